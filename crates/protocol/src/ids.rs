@@ -1,0 +1,150 @@
+//! Identifier types.
+
+use std::fmt;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! define_id {
+    ($(#[$attribute:meta])* $name:ident($integer:ty), $format:literal) => {
+        $(#[$attribute])*
+        #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub struct $name(pub $integer);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                write!(formatter, $format, self.0)
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                fmt::Display::fmt(self, formatter)
+            }
+        }
+    };
+}
+
+define_id!(ClusterId(u64), "cluster {:016x}");
+define_id!(
+    /// Set in the node's configuration.
+    NodeId(u32), "node {}"
+);
+define_id!(
+    /// Generated at random when a blank drive is labelled, so a wiped drive is a new drive.
+    DriveId(u64), "drive {:016x}"
+);
+define_id!(
+    /// Index of a zone on its drive.
+    ZoneId(u32), "zone {}"
+);
+define_id!(ShardId(u16), "shard {}");
+define_id!(
+    /// The owning shard in the top 12 bits, then a sequence number that is never reused.
+    InodeId(u64), "inode {:#x}"
+);
+define_id!(
+    /// Generated at random by a mount, once for each session with a shard.
+    SessionId(u64), "session {:016x}"
+);
+define_id!(
+    /// Identifies one binding of zones to a segment: 12 bits of shard, 22 bits of the issuing
+    /// leader's term and 30 bits of sequence number. Never reused.
+    AllocationId(u64), "allocation {:#x}"
+);
+define_id!(
+    /// The value of the [`AllocationId`] that created the segment.
+    SegmentId(u64), "segment {:#x}"
+);
+define_id!(
+    /// Increases each time a segment gets a new writer.
+    LeaseEpoch(u32), "epoch {}"
+);
+
+const SHARD_SHIFT: u32 = 52;
+const TERM_SHIFT: u32 = 30;
+pub const MAX_SHARD_COUNT: usize = 1 << (u64::BITS - SHARD_SHIFT);
+
+impl ShardId {
+    /// The shard of the root directory.
+    pub const ROOT: Self = Self(0);
+}
+
+impl InodeId {
+    pub const ROOT: Self = Self(1);
+
+    pub fn new(shard: ShardId, sequence: u64) -> Self {
+        assert!(
+            sequence < 1 << SHARD_SHIFT,
+            "{shard}: inode sequence {sequence} overflows"
+        );
+        Self(u64::from(shard.0) << SHARD_SHIFT | sequence)
+    }
+
+    pub fn shard(self) -> ShardId {
+        ShardId((self.0 >> SHARD_SHIFT) as u16)
+    }
+}
+
+impl AllocationId {
+    pub fn new(shard: ShardId, term: u64, sequence: u64) -> Self {
+        assert!(
+            term < 1 << (SHARD_SHIFT - TERM_SHIFT) && sequence < 1 << TERM_SHIFT,
+            "{shard}: term {term} or allocation sequence {sequence} overflows"
+        );
+        Self(u64::from(shard.0) << SHARD_SHIFT | term << TERM_SHIFT | sequence)
+    }
+
+    pub fn shard(self) -> ShardId {
+        ShardId((self.0 >> SHARD_SHIFT) as u16)
+    }
+
+    pub fn term(self) -> u64 {
+        (self.0 & ((1 << SHARD_SHIFT) - 1)) >> TERM_SHIFT
+    }
+}
+
+impl SegmentId {
+    pub fn shard(self) -> ShardId {
+        AllocationId(self.0).shard()
+    }
+}
+
+/// A Raft group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum GroupId {
+    ClusterMap,
+    Shard(ShardId),
+}
+
+impl fmt::Display for GroupId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::ClusterMap => formatter.write_str("cluster map"),
+            Self::Shard(shard) => shard.fmt(formatter),
+        }
+    }
+}
+
+/// A node's RPC endpoint as `host:port`.
+pub type Address = Arc<str>;
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn allocation_id_preserves_shard_and_term() {
+        let allocation = AllocationId::new(ShardId(4095), (1 << 22) - 1, 9);
+        assert_eq!(
+            (allocation.shard(), allocation.term()),
+            (ShardId(4095), (1 << 22) - 1)
+        );
+        assert_eq!(SegmentId(allocation.0).shard(), ShardId(4095));
+    }
+
+    #[test]
+    fn root_inode_is_on_root_shard() {
+        assert_eq!(InodeId::new(ShardId::ROOT, 1), InodeId::ROOT);
+    }
+}

@@ -1,0 +1,24 @@
+//! Identifiers, messages and errors that cross a process boundary or are stored on a drive.
+//!
+//! This crate does no I/O. See [`codec`] for the rules that keep stored records readable.
+
+pub mod codec;
+mod error;
+mod ids;
+mod request;
+
+pub use error::{Error, FileError, Result};
+pub use ids::*;
+pub use request::{Lane, Request, Role};
+
+/// Version of every on-drive header and record.
+pub const FORMAT_VERSION: u16 = 1;
+/// Version of the RPC framing and messages.
+pub const PROTOCOL_VERSION: u16 = 1;
+
+/// Size of a block on a drive, trailer included.
+pub const BLOCK_SIZE_BYTES: usize = 4096;
+/// File bytes in one block.
+pub const BLOCK_PAYLOAD_BYTES: usize = 4080;
+pub const MAX_DATA_COLUMN_COUNT: usize = 8;
+pub const PARITY_COLUMN_COUNT: usize = 2;

@@ -1,0 +1,114 @@
+//! The layout and the two checksums of one block.
+//!
+//! The inner hash is coded with the payload and is non-linear, so it verifies a decode. The outer
+//! CRC is not coded, so a drive can verify a parity block without the other columns.
+
+use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, BLOCK_SIZE_BYTES, FORMAT_VERSION, SegmentId};
+use twox_hash::XxHash3_64;
+
+pub(crate) type Block = [u8; BLOCK_SIZE_BYTES];
+
+/// The payload and its hash. The outer trailer follows.
+const CODED_BYTES: usize = BLOCK_PAYLOAD_BYTES + size_of::<u64>();
+const CRC_OFFSET: usize = BLOCK_SIZE_BYTES - size_of::<u32>();
+/// The format version and two reserved bytes.
+const VERSION_FIELD: [u8; CRC_OFFSET - CODED_BYTES] = (FORMAT_VERSION as u32).to_le_bytes();
+
+/// The identity of a block. Both checksums depend on it, so a misdirected block is detected.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BlockAddress {
+    pub segment: SegmentId,
+    pub column: u8,
+    pub block: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "{} column {} block {} is truncated or fails its hash",
+    address.segment, address.column, address.block
+)]
+pub struct CorruptBlock {
+    pub address: BlockAddress,
+}
+
+impl BlockAddress {
+    fn compute_seed(self) -> u64 {
+        let mut identity = [0; 13];
+        identity[..8].copy_from_slice(&self.segment.0.to_le_bytes());
+        identity[8..12].copy_from_slice(&self.block.to_le_bytes());
+        identity[12] = self.column;
+        XxHash3_64::oneshot(&identity)
+    }
+}
+
+fn compute_hash(address: BlockAddress, block: &Block) -> [u8; 8] {
+    XxHash3_64::oneshot_with_seed(address.compute_seed(), &block[..BLOCK_PAYLOAD_BYTES])
+        .to_le_bytes()
+}
+
+fn compute_crc(address: BlockAddress, block: &Block) -> [u8; 4] {
+    (crc_fast::crc32_iscsi(&block[..CRC_OFFSET]) ^ address.compute_seed() as u32).to_le_bytes()
+}
+
+pub(crate) fn write_hash(address: BlockAddress, block: &mut Block) {
+    let hash = compute_hash(address, block);
+    block[BLOCK_PAYLOAD_BYTES..CODED_BYTES].copy_from_slice(&hash);
+}
+
+pub(crate) fn verify_hash(address: BlockAddress, block: &Block) -> bool {
+    block[BLOCK_PAYLOAD_BYTES..CODED_BYTES] == compute_hash(address, block)
+}
+
+pub(crate) fn write_outer_trailer(address: BlockAddress, block: &mut Block) {
+    block[CODED_BYTES..CRC_OFFSET].copy_from_slice(&VERSION_FIELD);
+    let crc = compute_crc(address, block);
+    block[CRC_OFFSET..].copy_from_slice(&crc);
+}
+
+/// Checks the length, format version and outer CRC of `block`, and on a data column its hash.
+pub fn verify_block(address: BlockAddress, data_column_count: u8, block: &[u8]) -> bool {
+    <&Block>::try_from(block).is_ok_and(|block| {
+        block[CODED_BYTES..CRC_OFFSET] == VERSION_FIELD
+            && block[CRC_OFFSET..] == compute_crc(address, block)
+            && (address.column >= data_column_count || verify_hash(address, block))
+    })
+}
+
+/// Appends payload bytes `skip_bytes..skip_bytes + length_bytes` of `blocks` to `output`.
+///
+/// `blocks` are consecutive blocks of a data column, starting at `first`. Only the blocks that the
+/// range touches are verified. The error names the first of them that is corrupt or beyond the end
+/// of `blocks`; `output` is then unchanged.
+pub fn extract_payload(
+    first: BlockAddress,
+    blocks: &[u8],
+    skip_bytes: usize,
+    length_bytes: usize,
+    output: &mut Vec<u8>,
+) -> Result<(), CorruptBlock> {
+    let (blocks, _) = blocks.as_chunks::<BLOCK_SIZE_BYTES>();
+    let original_length = output.len();
+    output.reserve(length_bytes.min(blocks.len() * BLOCK_PAYLOAD_BYTES));
+    let mut index = skip_bytes / BLOCK_PAYLOAD_BYTES;
+    let mut offset = skip_bytes % BLOCK_PAYLOAD_BYTES;
+    let mut remaining_bytes = length_bytes;
+    while remaining_bytes > 0 {
+        let address = BlockAddress {
+            block: first.block.wrapping_add(index as u32),
+            ..first
+        };
+        let Some(block) = blocks
+            .get(index)
+            .filter(|block| verify_hash(address, block))
+        else {
+            output.truncate(original_length);
+            return Err(CorruptBlock { address });
+        };
+        let copied_bytes = remaining_bytes.min(BLOCK_PAYLOAD_BYTES - offset);
+        output.extend_from_slice(&block[offset..offset + copied_bytes]);
+        remaining_bytes -= copied_bytes;
+        index += 1;
+        offset = 0;
+    }
+    Ok(())
+}

@@ -1,0 +1,174 @@
+//! The command set of a host-managed zoned drive.
+
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use shinglefs_protocol::{BLOCK_SIZE_BYTES, ZoneId};
+
+use crate::ZoneError;
+
+pub(crate) const BLOCK_BYTES: u64 = BLOCK_SIZE_BYTES as u64;
+
+/// The open-zone limit of current host-managed SMR drives.
+pub const DEFAULT_MAX_OPEN_ZONE_COUNT: u32 = 128;
+const MAX_ZONE_COUNT: u32 = 1 << 24;
+const MIN_ZONE_SIZE_BYTES: u64 = 2 * BLOCK_BYTES;
+const MAX_ZONE_SIZE_BYTES: u64 = 64 << 30;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeviceGeometry {
+    pub zone_count: u32,
+    /// Writable bytes of each zone.
+    pub zone_size_bytes: u64,
+    /// Limit on the zones that are open or closed at the same time.
+    pub max_open_zone_count: u32,
+}
+
+impl DeviceGeometry {
+    pub fn validate(&self) -> Result<(), ZoneError> {
+        let reason = if !(2..=MAX_ZONE_COUNT).contains(&self.zone_count) {
+            format!("zone_count must be between 2 and {MAX_ZONE_COUNT}")
+        } else if !(MIN_ZONE_SIZE_BYTES..=MAX_ZONE_SIZE_BYTES).contains(&self.zone_size_bytes)
+            || !self.zone_size_bytes.is_multiple_of(BLOCK_BYTES)
+        {
+            format!(
+                "zone_size_bytes must be a multiple of {BLOCK_BYTES} between \
+                 {MIN_ZONE_SIZE_BYTES} and {MAX_ZONE_SIZE_BYTES}"
+            )
+        } else if self.max_open_zone_count == 0 {
+            "max_open_zone_count must be at least 1".to_owned()
+        } else {
+            return Ok(());
+        };
+        Err(ZoneError::InvalidGeometry {
+            geometry: *self,
+            reason,
+        })
+    }
+
+    pub(crate) fn check_zone(&self, zone: ZoneId) -> Result<(), ZoneError> {
+        if zone.0 < self.zone_count {
+            return Ok(());
+        }
+        Err(ZoneError::UnknownZone {
+            zone,
+            zone_count: self.zone_count,
+        })
+    }
+
+    /// Checks that a transfer is one or more whole blocks within one zone.
+    pub(crate) fn check_range(
+        &self,
+        zone: ZoneId,
+        offset_bytes: u64,
+        length_bytes: u64,
+    ) -> Result<(), ZoneError> {
+        self.check_zone(zone)?;
+        if length_bytes == 0 || !(offset_bytes | length_bytes).is_multiple_of(BLOCK_BYTES) {
+            return Err(ZoneError::Unaligned {
+                zone,
+                offset_bytes,
+                length_bytes,
+            });
+        }
+        if offset_bytes.saturating_add(length_bytes) > self.zone_size_bytes {
+            return Err(ZoneError::ZoneBoundaryCrossed {
+                zone,
+                offset_bytes,
+                length_bytes,
+                zone_size_bytes: self.zone_size_bytes,
+            });
+        }
+        Ok(())
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ZoneCondition {
+    Empty,
+    Open,
+    Closed,
+    Full,
+    ReadOnly,
+    Offline,
+}
+
+impl ZoneCondition {
+    /// Whether the zone counts against [`DeviceGeometry::max_open_zone_count`].
+    pub fn is_active(self) -> bool {
+        matches!(self, Self::Open | Self::Closed)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ZoneReport {
+    pub condition: ZoneCondition,
+    /// Relative to the zone's start. The zone size for a full, read-only or offline zone, whose
+    /// written length the drive does not report.
+    pub write_pointer_bytes: u64,
+}
+
+/// Counters since the device was opened. The emulator also keeps the first two across restarts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeviceStatistics {
+    /// Writes and zone commands that violated a zone rule.
+    pub rejected_write_count: u64,
+    /// High-water mark of the zones that were open or closed at the same time.
+    pub max_open_zone_count: u32,
+    pub read_count: u64,
+    pub read_bytes: u64,
+    pub write_count: u64,
+    pub written_bytes: u64,
+    pub flush_count: u64,
+    pub reset_count: u64,
+    pub busy_time: Duration,
+}
+
+/// A drive whose zones are written sequentially, in blocks of 4096 bytes.
+///
+/// A write, finish or reset is durable only after a later [`flush`](Self::flush). A command whose
+/// future is dropped may still execute, but before any command that is issued afterwards.
+#[async_trait]
+pub trait ZonedDevice: Send + Sync {
+    fn geometry(&self) -> DeviceGeometry;
+
+    fn get_statistics(&self) -> DeviceStatistics;
+
+    /// Returns one report for each zone, in zone order.
+    async fn report_zones(&self) -> Result<Vec<ZoneReport>, ZoneError>;
+
+    /// Writes the concatenation of `buffers`, a whole number of blocks, at the write pointer.
+    async fn write(
+        &self,
+        zone: ZoneId,
+        offset_bytes: u64,
+        buffers: Vec<Bytes>,
+    ) -> Result<(), ZoneError>;
+
+    /// Reads whole blocks. Blocks that were not written since the last reset contain filler.
+    async fn read(
+        &self,
+        zone: ZoneId,
+        offset_bytes: u64,
+        length_bytes: usize,
+    ) -> Result<Bytes, ZoneError>;
+
+    /// Makes every completed command durable.
+    async fn flush(&self) -> Result<(), ZoneError>;
+
+    async fn open_zone(&self, zone: ZoneId) -> Result<(), ZoneError>;
+
+    /// Closes the zone. It still counts against the open-zone limit unless it is empty.
+    async fn close_zone(&self, zone: ZoneId) -> Result<(), ZoneError>;
+
+    /// Makes the zone full, which erases its write pointer.
+    async fn finish_zone(&self, zone: ZoneId) -> Result<(), ZoneError>;
+
+    async fn reset_zone(&self, zone: ZoneId) -> Result<(), ZoneError>;
+}
+
+pub(crate) fn sum_lengths(buffers: &[Bytes]) -> u64 {
+    buffers.iter().map(|buffer| buffer.len() as u64).sum()
+}

@@ -1,0 +1,73 @@
+//! The faults that an emulated drive can be given at run time.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use shinglefs_protocol::ZoneId;
+
+use crate::device::BLOCK_BYTES;
+use crate::{ZoneCondition, ZoneError};
+
+/// Block indexes are relative to the start of the zone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fault {
+    /// Every command fails.
+    DeadDrive,
+    /// The zone goes offline.
+    DeadZone { zone: ZoneId },
+    /// The zone can be read, but not written, finished or reset.
+    ReadOnlyZone { zone: ZoneId },
+    /// Reads that include the block fail until the zone is reset.
+    UnreadableBlock { zone: ZoneId, block: u32 },
+    /// Inverts bit `bit % 32768` of a block, if it is written. Clearing faults does not undo it.
+    BitFlip { zone: ZoneId, block: u32, bit: u32 },
+    /// The next write succeeds but leaves filler at its offset. Its data overwrites the written
+    /// blocks from `block` of `zone` onwards.
+    MisdirectedWrite { zone: ZoneId, block: u32 },
+    /// No command starts for this long.
+    Stall { duration_ms: u32 },
+    /// Multiplies the service times. A drive without a timing model uses the unscaled HDD model.
+    Slowdown { factor: u16 },
+    /// After `io_count` more commands the drive loses power during the next one. Every command
+    /// then fails until [`simulate_crash`](super::Emulator::simulate_crash).
+    CrashAfter { io_count: u32 },
+}
+
+/// The faults of the medium that are in effect.
+#[derive(Default)]
+pub(super) struct MediumFaults {
+    pub failed_zones: BTreeMap<ZoneId, ZoneCondition>,
+    pub unreadable_blocks: BTreeSet<(ZoneId, u64)>,
+    /// The zone and offset in bytes that the next write goes to.
+    pub misdirection: Option<(ZoneId, u64)>,
+}
+
+impl MediumFaults {
+    pub fn check_writable(&self, zone: ZoneId) -> Result<(), ZoneError> {
+        match self.failed_zones.get(&zone) {
+            Some(&condition) => Err(ZoneError::ZoneFailed { zone, condition }),
+            None => Ok(()),
+        }
+    }
+
+    pub fn check_readable(
+        &self,
+        zone: ZoneId,
+        offset_bytes: u64,
+        length_bytes: u64,
+    ) -> Result<(), ZoneError> {
+        if self.failed_zones.get(&zone) == Some(&ZoneCondition::Offline) {
+            return self.check_writable(zone);
+        }
+        let first = (zone, offset_bytes / BLOCK_BYTES);
+        let end = (zone, (offset_bytes + length_bytes) / BLOCK_BYTES);
+        match self.unreadable_blocks.range(first..end).next() {
+            Some(_) => Err(ZoneError::Unreadable {
+                zone,
+                offset_bytes,
+                length_bytes,
+            }),
+            None => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,20 @@
+//! Zoned drives: the [`ZonedDevice`] interface, its back ends and the drive label.
+//!
+//! Every persistent byte of a cluster passes through [`ZonedDevice`] (I1).
+
+mod device;
+mod emulator;
+mod error;
+mod label;
+pub mod record;
+
+pub use device::{
+    DEFAULT_MAX_OPEN_ZONE_COUNT, DeviceGeometry, DeviceStatistics, ZoneCondition, ZoneReport,
+    ZonedDevice,
+};
+pub use emulator::{DriveImage, Emulator, Fault, TimingModel};
+pub use error::ZoneError;
+pub use label::{
+    DriveKind, DriveLabel, LABEL_ZONE, LabelError, erase_drive, load_or_create_label, read_label,
+};
+pub use shinglefs_protocol::ZoneId;

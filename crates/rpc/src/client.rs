@@ -1,0 +1,319 @@
+//! The calling side: one multiplexed connection per address and lane.
+//!
+//! Invariants:
+//! - A connection sends calls in the order in which their futures were first polled.
+//! - Dropping a call removes its frame unless sending has begun, so the queue holds only frames
+//!   whose callers are waiting, and a frame is never sent in part on a connection that stays open.
+//! - The reader never waits for a caller, so a server can always deliver its responses.
+//! - A stalled connection gets no new calls, but its calls in flight keep their own timeouts: a
+//!   slow server is indistinguishable from a partition and may still answer them.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use shinglefs_protocol::{Address, Error, Lane, Request, Result, Role, codec};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::sync::{Notify, oneshot};
+use tokio::time::Instant;
+use tokio_util::io::InspectReader;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::frame::{
+    Batch, Frame, FrameKind, FrameReader, create_protocol_error, exchange_versions,
+};
+use crate::{Connection, Network};
+
+/// Covers connecting, authentication and the version exchange.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// A connection is stalled if it received nothing for this long since an abandoned call began.
+const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A shared handle to a pool of connections, which are established on first use.
+#[derive(Clone)]
+pub struct RpcClient {
+    network: Arc<dyn Network>,
+    channels: Arc<Mutex<ChannelPool>>,
+}
+
+type ChannelPool = FxHashMap<(Address, Lane), Arc<Channel>>;
+
+impl RpcClient {
+    pub fn new(network: Arc<dyn Network>) -> Self {
+        Self {
+            network,
+            channels: Arc::default(),
+        }
+    }
+
+    /// Calls `address`. After `Timeout` or `Unreachable` the request may have been executed.
+    pub async fn call<R: Request>(
+        &self,
+        address: &Address,
+        request: &R,
+        timeout: Duration,
+    ) -> Result<R::Response> {
+        let (response, _) = self
+            .call_with_payload(address, request, Vec::new(), timeout)
+            .await?;
+        Ok(response)
+    }
+
+    /// Like [`Self::call`]. The handler receives the concatenation of `payload`.
+    pub async fn call_with_payload<R: Request>(
+        &self,
+        address: &Address,
+        request: &R,
+        payload: Vec<Bytes>,
+        timeout: Duration,
+    ) -> Result<(R::Response, Bytes)> {
+        let frame = Frame::encode(R::METHOD, FrameKind::Request, request, payload)?;
+        let (body, payload) = self
+            .exchange_frames(address, R::LANE, frame, timeout)
+            .await?;
+        Ok((codec::decode(&body)?, payload))
+    }
+
+    async fn exchange_frames(
+        &self,
+        address: &Address,
+        lane: Lane,
+        frame: Frame,
+        timeout: Duration,
+    ) -> Reply {
+        let channel = self.get_channel(address, lane);
+        let (_guard, receiver) = channel.calls.start_call(frame)?;
+        match tokio::time::timeout(timeout, receiver).await {
+            Ok(reply) => reply.expect("a registered call's sender is dropped only after use"),
+            Err(_) => Err(Error::Timeout {
+                address: address.clone(),
+                timeout_ms: timeout.as_millis() as u64,
+            }),
+        }
+    }
+
+    fn get_channel(&self, address: &Address, lane: Lane) -> Arc<Channel> {
+        let key = (address.clone(), lane);
+        let mut channels = self.channels.lock();
+        if let Some(channel) = channels.get(&key)
+            && !channel.task.is_finished()
+            && channel.calls.is_usable()
+        {
+            return channel.clone();
+        }
+        let calls = Arc::new(CallTable::default());
+        let task = tokio::spawn(run_channel(
+            self.network.clone(),
+            address.clone(),
+            calls.clone(),
+        ));
+        let channel = Arc::new(Channel {
+            calls,
+            task: AbortOnDropHandle::new(task),
+        });
+        channels.insert(key, channel.clone());
+        channel
+    }
+}
+
+/// The body and the payload of a response.
+type Reply = Result<(Bytes, Bytes)>;
+
+/// One connection. It closes when neither the pool nor a call refers to it.
+struct Channel {
+    calls: Arc<CallTable>,
+    task: AbortOnDropHandle<()>,
+}
+
+#[derive(Default)]
+struct CallTable {
+    state: Mutex<CallState>,
+    frame_queued: Notify,
+    received_bytes: AtomicU64,
+}
+
+#[derive(Default)]
+struct CallState {
+    next_call_id: u64,
+    unsent_frames: BTreeMap<u64, Frame>,
+    reply_senders: BTreeMap<u64, oneshot::Sender<Reply>>,
+    /// The start of the earliest call that was sent and abandoned with nothing received since.
+    abandoned_call: Option<CallStart>,
+    failure: Option<Error>,
+}
+
+#[derive(Clone, Copy)]
+struct CallStart {
+    time: Instant,
+    received_bytes: u64,
+}
+
+impl CallTable {
+    fn start_call(&self, mut frame: Frame) -> Result<(CallGuard<'_>, oneshot::Receiver<Reply>)> {
+        let start = CallStart {
+            time: Instant::now(),
+            received_bytes: self.received_bytes.load(Ordering::Relaxed),
+        };
+        let (sender, receiver) = oneshot::channel();
+        let mut state = self.state.lock();
+        if let Some(failure) = &state.failure {
+            return Err(failure.clone());
+        }
+        let call_id = state.next_call_id;
+        state.next_call_id += 1;
+        frame.header.call_id = call_id;
+        state.unsent_frames.insert(call_id, frame);
+        state.reply_senders.insert(call_id, sender);
+        drop(state);
+        self.frame_queued.notify_one();
+        Ok((
+            CallGuard {
+                calls: self,
+                call_id,
+                start,
+            },
+            receiver,
+        ))
+    }
+
+    fn is_silent_since(&self, start: &CallStart) -> bool {
+        start.received_bytes == self.received_bytes.load(Ordering::Relaxed)
+    }
+
+    fn is_usable(&self) -> bool {
+        let state = self.state.lock();
+        let is_stalled = state.abandoned_call.is_some_and(|start| {
+            self.is_silent_since(&start) && start.time.elapsed() >= STALL_TIMEOUT
+        });
+        state.failure.is_none() && !is_stalled
+    }
+
+    fn take_batch(&self) -> Batch {
+        let mut batch = Batch::default();
+        let mut state = self.state.lock();
+        while !batch.is_full()
+            && let Some((_, frame)) = state.unsent_frames.pop_first()
+        {
+            batch.push(frame);
+        }
+        batch
+    }
+
+    fn fail_calls(&self, failure: Error) {
+        let mut state = self.state.lock();
+        state.unsent_frames.clear();
+        while let Some((_, sender)) = state.reply_senders.pop_first() {
+            let _ = sender.send(Err(failure.clone()));
+        }
+        state.failure = Some(failure);
+    }
+}
+
+/// Unregisters a call that completed, timed out or was cancelled.
+struct CallGuard<'a> {
+    calls: &'a CallTable,
+    call_id: u64,
+    start: CallStart,
+}
+
+impl Drop for CallGuard<'_> {
+    fn drop(&mut self) {
+        let mut state = self.calls.state.lock();
+        let is_unanswered = state.reply_senders.remove(&self.call_id).is_some();
+        let is_sent = state.unsent_frames.remove(&self.call_id).is_none();
+        let is_recorded = state
+            .abandoned_call
+            .is_some_and(|start| self.calls.is_silent_since(&start));
+        if is_unanswered && is_sent && !is_recorded {
+            state.abandoned_call = Some(self.start);
+        }
+    }
+}
+
+async fn run_channel(network: Arc<dyn Network>, address: Address, calls: Arc<CallTable>) {
+    let Err(error) = run_connection(&*network, &address, &calls).await;
+    tracing::debug!(%address, %error, "outgoing connection ended");
+    let reason = match error.kind() {
+        io::ErrorKind::UnexpectedEof => "the server closed the connection".to_owned(),
+        _ => error.to_string(),
+    };
+    calls.fail_calls(Error::Unreachable { address, reason });
+}
+
+async fn run_connection(
+    network: &dyn Network,
+    address: &str,
+    calls: &CallTable,
+) -> io::Result<Infallible> {
+    let connection = tokio::time::timeout(CONNECT_TIMEOUT, connect(network, address))
+        .await
+        .map_err(|_| io::Error::other(format!("no connection within {CONNECT_TIMEOUT:?}")))??;
+    connection
+        .run(|reader, writer| {
+            (
+                receive_responses(reader, calls),
+                send_requests(writer, calls),
+            )
+        })
+        .await
+}
+
+async fn connect(network: &dyn Network, address: &str) -> io::Result<Connection> {
+    let mut connection = network.connect(address).await?;
+    if connection.peer.role != Role::Node {
+        return Err(io::Error::other(format!(
+            "the server has role {:?}, expected Node",
+            connection.peer.role
+        )));
+    }
+    exchange_versions(&mut *connection.stream).await?;
+    Ok(connection)
+}
+
+async fn send_requests(
+    mut writer: impl AsyncWrite + Unpin,
+    calls: &CallTable,
+) -> io::Result<Infallible> {
+    loop {
+        let batch = calls.take_batch();
+        if batch.is_empty() {
+            calls.frame_queued.notified().await;
+        } else {
+            batch.write_to(&mut writer).await?;
+        }
+    }
+}
+
+async fn receive_responses(
+    reader: impl AsyncRead + Unpin,
+    calls: &CallTable,
+) -> io::Result<Infallible> {
+    let mut reader = FrameReader::new(InspectReader::new(reader, |bytes: &[u8]| {
+        calls
+            .received_bytes
+            .fetch_add(bytes.len() as u64, Ordering::Relaxed);
+    }));
+    loop {
+        let header = reader.read_header().await?;
+        let (body, payload) = reader.read_content(&header).await?;
+        let reply = match header.kind {
+            FrameKind::Response => Ok((body, payload)),
+            FrameKind::Error => codec::decode(&body).and_then(Err),
+            FrameKind::Request => {
+                return Err(create_protocol_error(format!(
+                    "expected a response, got {header:?}"
+                )));
+            }
+        };
+        let sender = calls.state.lock().reply_senders.remove(&header.call_id);
+        if let Some(sender) = sender {
+            let _ = sender.send(reply);
+        }
+    }
+}

@@ -1,0 +1,239 @@
+//! The wire format.
+//!
+//! Each end first sends `MAGIC` and its protocol version (u16). Frames follow, little-endian:
+//!
+//! `call_id u64 | method u16 | kind u16 | body_bytes u32 | payload_bytes u32 | body | payload`
+//!
+//! The body is MessagePack and the payload is opaque. Both lengths are checked before any
+//! allocation. This module neither copies nor zero-fills a payload.
+
+use std::io::{self, IoSlice};
+
+use bytes::{BufMut, Bytes};
+use serde::Serialize;
+use shinglefs_protocol::{Error, PROTOCOL_VERSION, Result, codec};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
+
+use crate::Stream;
+
+/// Limit of the encoded size of a request or response.
+pub const MAX_BODY_BYTES: usize = 16 << 20;
+/// Limit of the payload of a request or response.
+pub const MAX_PAYLOAD_BYTES: usize = 32 << 20;
+
+const MAGIC: [u8; 6] = *b"SHGRPC";
+const HEADER_BYTES: usize = 20;
+/// Reads of at least this size bypass the buffer. It is the plaintext size of a TLS record.
+const READ_BUFFER_BYTES: usize = 16 << 10;
+/// A batch takes no further frame once it has this size.
+const BATCH_BYTES: usize = 256 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum FrameKind {
+    Request = 1,
+    Response = 2,
+    /// A response whose body is an [`Error`].
+    Error = 3,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Header {
+    pub call_id: u64,
+    pub method: u16,
+    pub kind: FrameKind,
+    pub body_bytes: usize,
+    pub payload_bytes: usize,
+}
+
+impl Header {
+    fn encode(&self, mut output: &mut [u8]) {
+        output.put_u64_le(self.call_id);
+        output.put_u16_le(self.method);
+        output.put_u16_le(self.kind as u16);
+        output.put_u32_le(self.body_bytes as u32);
+        output.put_u32_le(self.payload_bytes as u32);
+    }
+
+    fn decode(bytes: &[u8; HEADER_BYTES]) -> io::Result<Self> {
+        use bytes::Buf;
+        let mut input = &bytes[..];
+        let header = Self {
+            call_id: input.get_u64_le(),
+            method: input.get_u16_le(),
+            kind: match input.get_u16_le() {
+                1 => FrameKind::Request,
+                2 => FrameKind::Response,
+                3 => FrameKind::Error,
+                kind => return Err(create_protocol_error(format!("unknown frame kind {kind}"))),
+            },
+            body_bytes: input.get_u32_le() as usize,
+            payload_bytes: input.get_u32_le() as usize,
+        };
+        header.check_limits().map_err(create_protocol_error)?;
+        Ok(header)
+    }
+
+    fn check_limits(&self) -> Result<(), String> {
+        if self.body_bytes <= MAX_BODY_BYTES && self.payload_bytes <= MAX_PAYLOAD_BYTES {
+            return Ok(());
+        }
+        Err(format!(
+            "a frame of method {} has body_bytes={} and payload_bytes={}, but the limits are \
+             {MAX_BODY_BYTES} and {MAX_PAYLOAD_BYTES}",
+            self.method, self.body_bytes, self.payload_bytes
+        ))
+    }
+
+    pub fn content_bytes(&self) -> usize {
+        self.body_bytes + self.payload_bytes
+    }
+}
+
+pub(crate) fn create_protocol_error(reason: String) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, reason)
+}
+
+/// An outgoing frame that is within the limits.
+pub(crate) struct Frame {
+    pub header: Header,
+    /// Space for the header, followed by the body.
+    prefix: Vec<u8>,
+    payload: Vec<Bytes>,
+}
+
+impl Frame {
+    /// Encodes a frame with call id 0, which the sender replaces.
+    pub fn encode(
+        method: u16,
+        kind: FrameKind,
+        body: &impl Serialize,
+        payload: Vec<Bytes>,
+    ) -> Result<Self> {
+        let mut prefix = Vec::with_capacity(256);
+        prefix.resize(HEADER_BYTES, 0);
+        codec::encode_into(&mut prefix, body);
+        let header = Header {
+            call_id: 0,
+            method,
+            kind,
+            body_bytes: prefix.len() - HEADER_BYTES,
+            payload_bytes: payload.iter().map(Bytes::len).sum(),
+        };
+        header
+            .check_limits()
+            .map_err(|reason| Error::InvalidRequest { reason })?;
+        Ok(Self {
+            header,
+            prefix,
+            payload,
+        })
+    }
+
+    pub fn encode_error(method: u16, error: &Error) -> Self {
+        Self::encode(method, FrameKind::Error, error, Vec::new())
+            .unwrap_or_else(|size_error| Self::encode_error(method, &size_error))
+    }
+}
+
+/// Frames that are sent with one vectored write.
+#[derive(Default)]
+pub(crate) struct Batch {
+    buffers: Vec<Bytes>,
+    size_bytes: usize,
+}
+
+impl Batch {
+    pub fn is_empty(&self) -> bool {
+        self.size_bytes == 0
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.size_bytes >= BATCH_BYTES
+    }
+
+    pub fn push(&mut self, mut frame: Frame) {
+        frame.header.encode(&mut frame.prefix);
+        self.size_bytes += HEADER_BYTES + frame.header.content_bytes();
+        self.buffers.push(frame.prefix.into());
+        self.buffers
+            .extend(frame.payload.into_iter().filter(|piece| !piece.is_empty()));
+    }
+
+    pub async fn write_to(self, writer: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
+        let mut slices: Vec<_> = self
+            .buffers
+            .iter()
+            .map(|buffer| IoSlice::new(buffer))
+            .collect();
+        let mut remaining = &mut slices[..];
+        while !remaining.is_empty() {
+            match writer.write_vectored(remaining).await? {
+                0 => return Err(io::ErrorKind::WriteZero.into()),
+                written_bytes => IoSlice::advance_slices(&mut remaining, written_bytes),
+            }
+        }
+        writer.flush().await
+    }
+}
+
+pub(crate) struct FrameReader<R>(BufReader<R>);
+
+impl<R: AsyncRead + Unpin> FrameReader<R> {
+    pub fn new(reader: R) -> Self {
+        Self(BufReader::with_capacity(READ_BUFFER_BYTES, reader))
+    }
+
+    pub async fn read_header(&mut self) -> io::Result<Header> {
+        let mut bytes = [0; HEADER_BYTES];
+        self.0.read_exact(&mut bytes).await?;
+        Header::decode(&bytes)
+    }
+
+    /// Returns the body and the payload that follow `header`.
+    pub async fn read_content(&mut self, header: &Header) -> io::Result<(Bytes, Bytes)> {
+        let body = self.read_bytes(header.body_bytes).await?;
+        Ok((body, self.read_bytes(header.payload_bytes).await?))
+    }
+
+    /// Discards the body and the payload that follow `header`, without allocating.
+    pub async fn skip_content(&mut self, header: &Header) -> io::Result<()> {
+        let mut content = (&mut self.0).take(header.content_bytes() as u64);
+        tokio::io::copy_buf(&mut content, &mut tokio::io::sink()).await?;
+        if content.limit() > 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        Ok(())
+    }
+
+    async fn read_bytes(&mut self, length_bytes: usize) -> io::Result<Bytes> {
+        let mut buffer = Vec::with_capacity(length_bytes).limit(length_bytes);
+        while buffer.has_remaining_mut() {
+            if self.0.read_buf(&mut buffer).await? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+        }
+        Ok(buffer.into_inner().into())
+    }
+}
+
+/// Sends this end's protocol version and checks the peer's.
+pub(crate) async fn exchange_versions(stream: &mut dyn Stream) -> io::Result<()> {
+    stream
+        .write_all(&[&MAGIC[..], &PROTOCOL_VERSION.to_le_bytes()].concat())
+        .await?;
+    stream.flush().await?;
+    let mut magic = [0; MAGIC.len()];
+    stream.read_exact(&mut magic).await?;
+    if magic != MAGIC {
+        return Err(create_protocol_error(format!(
+            "the peer is not a shinglefs process: magic is {magic:02x?}, expected {MAGIC:02x?}"
+        )));
+    }
+    match stream.read_u16_le().await? {
+        PROTOCOL_VERSION => Ok(()),
+        version => Err(create_protocol_error(format!(
+            "the peer uses protocol version {version}, but this process uses version \
+             {PROTOCOL_VERSION}; upgrade the older one"
+        ))),
+    }
+}

@@ -1,0 +1,281 @@
+//! A deterministic in-process network for tests and the simulator.
+//!
+//! It behaves like TCP: bytes arrive in order, a partition holds them without any error until it
+//! heals, and a connection to an address without a listener is refused. It uses only tokio's clock
+//! and a seeded generator.
+
+mod pipe;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::ops::RangeInclusive;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::{FutureExt, future};
+use parking_lot::Mutex;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use shinglefs_protocol::{Address, Role};
+use tokio::sync::{Notify, mpsc};
+
+use self::pipe::{MemoryStream, Pipe};
+use crate::{CertificateSerial, Connection, Handshake, Listener, Network, Peer};
+
+/// Connecting takes at least this long, so that a retry loop lets paused time advance.
+const CONNECT_DELAY: Duration = Duration::from_millis(1);
+const LISTEN_BACKLOG: usize = 4096;
+
+type HostName = Arc<str>;
+/// The sending host and the receiving host.
+type Direction = (HostName, HostName);
+
+/// A shared handle to the network. Faults name hosts as given to [`Self::create_host`].
+#[derive(Clone)]
+pub struct MemoryNetwork {
+    state: Arc<Mutex<NetworkState>>,
+    latency: Arc<Mutex<LatencyModel>>,
+    partitions_changed: Arc<Notify>,
+}
+
+#[derive(Default)]
+struct NetworkState {
+    host_count: u64,
+    /// The latest listener of each address. It is closed if its queue is.
+    endpoints: BTreeMap<Address, Endpoint>,
+    blocked_directions: BTreeSet<Direction>,
+    isolated_hosts: BTreeSet<HostName>,
+    pipes: BTreeMap<Direction, Vec<Weak<Mutex<Pipe>>>>,
+}
+
+struct Endpoint {
+    host: HostName,
+    identity: Peer,
+    queue: mpsc::Sender<Connection>,
+}
+
+struct LatencyModel {
+    range: RangeInclusive<Duration>,
+    generator: ChaCha8Rng,
+}
+
+impl LatencyModel {
+    fn generate_latency(&mut self) -> Duration {
+        self.generator.random_range(self.range.clone())
+    }
+}
+
+impl NetworkState {
+    fn is_blocked(&self, direction: &Direction) -> bool {
+        let (source, destination) = direction;
+        let is_isolated =
+            self.isolated_hosts.contains(source) || self.isolated_hosts.contains(destination);
+        (is_isolated && source != destination) || self.blocked_directions.contains(direction)
+    }
+
+    fn create_pipe(&mut self, direction: Direction) -> Arc<Mutex<Pipe>> {
+        let pipe = Arc::default();
+        let pipes = self.pipes.entry(direction).or_default();
+        pipes.retain(|pipe| pipe.strong_count() > 0);
+        pipes.push(Arc::downgrade(&pipe));
+        pipe
+    }
+
+    fn visit_pipes(&self, visit: impl Fn(&Direction, &mut Pipe)) {
+        for (direction, pipes) in &self.pipes {
+            for pipe in pipes.iter().filter_map(Weak::upgrade) {
+                visit(direction, &mut pipe.lock());
+            }
+        }
+    }
+}
+
+impl MemoryNetwork {
+    /// Creates a network without latency or faults.
+    pub fn new(seed: u64) -> Self {
+        let latency = LatencyModel {
+            range: Duration::ZERO..=Duration::ZERO,
+            generator: ChaCha8Rng::seed_from_u64(seed),
+        };
+        Self {
+            state: Arc::default(),
+            latency: Arc::new(Mutex::new(latency)),
+            partitions_changed: Arc::default(),
+        }
+    }
+
+    /// Returns the [`Network`] of a process on host `name`, which may listen on any address.
+    pub fn create_host(&self, name: &str, role: Role) -> Arc<MemoryHost> {
+        let mut state = self.state.lock();
+        state.host_count += 1;
+        Arc::new(MemoryHost {
+            network: self.clone(),
+            name: name.into(),
+            identity: Peer {
+                role,
+                serial: CertificateSerial(state.host_count),
+            },
+        })
+    }
+
+    /// Delays each later write by a uniform one-way latency. Tokio rounds it up to milliseconds.
+    pub fn set_latency(&self, range: RangeInclusive<Duration>) {
+        self.latency.lock().range = range;
+    }
+
+    /// Holds the traffic from `source` to `destination`.
+    pub fn partition_one_way(&self, source: &str, destination: &str) {
+        self.update_partitions(|state| {
+            state
+                .blocked_directions
+                .insert((source.into(), destination.into()));
+        });
+    }
+
+    /// Holds the traffic between two hosts in both directions.
+    pub fn partition_hosts(&self, first: &str, second: &str) {
+        self.partition_one_way(first, second);
+        self.partition_one_way(second, first);
+    }
+
+    /// Holds the traffic between `host` and every other host.
+    pub fn isolate_host(&self, host: &str) {
+        self.update_partitions(|state| {
+            state.isolated_hosts.insert(host.into());
+        });
+    }
+
+    /// Ends the isolation of `host` and every partition that names it.
+    pub fn heal_host(&self, host: &str) {
+        self.update_partitions(|state| {
+            state.isolated_hosts.remove(host);
+            state
+                .blocked_directions
+                .retain(|direction| !involves_host(direction, host));
+        });
+    }
+
+    /// Ends all partitions and isolations. Held traffic is delivered.
+    pub fn heal_partitions(&self) {
+        self.update_partitions(|state| {
+            state.isolated_hosts.clear();
+            state.blocked_directions.clear();
+        });
+    }
+
+    /// Fails both ends of every connection of `host` and discards the bytes in transit.
+    pub fn reset_connections(&self, host: &str) {
+        self.state.lock().visit_pipes(|direction, pipe| {
+            if involves_host(direction, host) {
+                pipe.reset();
+            }
+        });
+    }
+
+    fn update_partitions(&self, update: impl FnOnce(&mut NetworkState)) {
+        let mut state = self.state.lock();
+        update(&mut state);
+        state.visit_pipes(|direction, pipe| pipe.set_held(state.is_blocked(direction)));
+        self.partitions_changed.notify_waiters();
+    }
+}
+
+fn involves_host((source, destination): &Direction, host: &str) -> bool {
+    **source == *host || **destination == *host
+}
+
+/// One process's view of a [`MemoryNetwork`].
+pub struct MemoryHost {
+    network: MemoryNetwork,
+    name: HostName,
+    identity: Peer,
+}
+
+impl MemoryHost {
+    /// Returns `None` while a partition separates this host from `address`.
+    fn try_connect(&self, address: &str) -> io::Result<Option<Connection>> {
+        let mut state = self.network.state.lock();
+        let endpoint = state
+            .endpoints
+            .get(address)
+            .ok_or(io::ErrorKind::ConnectionRefused)?;
+        let (server_identity, queue) = (endpoint.identity, endpoint.queue.clone());
+        let outbound = (self.name.clone(), endpoint.host.clone());
+        let inbound = (endpoint.host.clone(), self.name.clone());
+        if state.is_blocked(&outbound) || state.is_blocked(&inbound) {
+            return Ok(None);
+        }
+        let (outbound, inbound) = (state.create_pipe(outbound), state.create_pipe(inbound));
+        let create_end = |incoming, outgoing, peer| Connection {
+            stream: Box::new(MemoryStream::new(
+                incoming,
+                outgoing,
+                self.network.latency.clone(),
+            )),
+            peer,
+            revocation: future::pending().boxed(),
+        };
+        queue
+            .try_send(create_end(outbound.clone(), inbound.clone(), self.identity))
+            .map_err(|_| io::ErrorKind::ConnectionRefused)?;
+        Ok(Some(create_end(inbound, outbound, server_identity)))
+    }
+}
+
+#[async_trait]
+impl Network for MemoryHost {
+    async fn connect(&self, address: &str) -> io::Result<Connection> {
+        let latency = self.network.latency.lock().generate_latency();
+        tokio::time::sleep(CONNECT_DELAY + 2 * latency).await;
+        loop {
+            let partitions_changed = self.network.partitions_changed.notified();
+            if let Some(connection) = self.try_connect(address)? {
+                return Ok(connection);
+            }
+            partitions_changed.await;
+        }
+    }
+
+    async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
+        let mut state = self.network.state.lock();
+        // A restarted process replaces its predecessor, whose tasks may not have been dropped yet.
+        if let Some(endpoint) = state.endpoints.get(address)
+            && endpoint.host != self.name
+            && !endpoint.queue.is_closed()
+        {
+            let reason = format!("host {} already listens on {address}", endpoint.host);
+            return Err(io::Error::new(io::ErrorKind::AddrInUse, reason));
+        }
+        let (queue, connections) = mpsc::channel(LISTEN_BACKLOG);
+        let endpoint = Endpoint {
+            host: self.name.clone(),
+            identity: self.identity,
+            queue,
+        };
+        state.endpoints.insert(address.into(), endpoint);
+        Ok(Box::new(MemoryListener {
+            address: address.into(),
+            connections,
+        }))
+    }
+}
+
+struct MemoryListener {
+    address: Address,
+    connections: mpsc::Receiver<Connection>,
+}
+
+#[async_trait]
+impl Listener for MemoryListener {
+    async fn accept(&mut self) -> io::Result<Handshake> {
+        match self.connections.recv().await {
+            Some(connection) => Ok(future::ok(connection).boxed()),
+            None => future::pending().await,
+        }
+    }
+
+    fn local_address(&self) -> Address {
+        self.address.clone()
+    }
+}

@@ -1,0 +1,87 @@
+//! The interface to a network of authenticated byte streams.
+
+use std::convert::Infallible;
+use std::num::ParseIntError;
+use std::str::FromStr;
+use std::{fmt, io};
+
+use async_trait::async_trait;
+use futures::future::BoxFuture;
+use serde::{Deserialize, Serialize};
+use shinglefs_protocol::{Address, Role};
+use tokio::io::{AsyncRead, AsyncWrite, ReadHalf, WriteHalf};
+
+pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
+
+/// The serial number of a certificate, written as 16 hexadecimal digits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct CertificateSerial(pub u64);
+
+impl fmt::Display for CertificateSerial {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:016x}", self.0)
+    }
+}
+
+impl FromStr for CertificateSerial {
+    type Err = ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, ParseIntError> {
+        u64::from_str_radix(text, 16).map(Self)
+    }
+}
+
+/// The authenticated identity of one end of a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Peer {
+    pub role: Role,
+    pub serial: CertificateSerial,
+}
+
+pub struct Connection {
+    pub stream: Box<dyn Stream>,
+    pub peer: Peer,
+    /// Completes when the peer's certificate is revoked. The connection must then be closed.
+    pub revocation: BoxFuture<'static, io::Error>,
+}
+
+impl Connection {
+    /// Runs a receive loop and a send loop until either fails or the peer is revoked.
+    pub(crate) async fn run<R, W>(
+        self,
+        create_loops: impl FnOnce(ReadHalf<Box<dyn Stream>>, WriteHalf<Box<dyn Stream>>) -> (R, W),
+    ) -> io::Result<Infallible>
+    where
+        R: Future<Output = io::Result<Infallible>>,
+        W: Future<Output = io::Result<Infallible>>,
+    {
+        let (reader, writer) = tokio::io::split(self.stream);
+        let (receive_loop, send_loop) = create_loops(reader, writer);
+        tokio::select! {
+            biased;
+            error = self.revocation => Err(error),
+            // `try_join!` alternates the polling order, so neither direction starves the other.
+            Err(error) = async { tokio::try_join!(receive_loop, send_loop) } => Err(error),
+        }
+    }
+}
+
+/// Authenticates an accepted connection. It runs outside the accept loop.
+pub type Handshake = BoxFuture<'static, io::Result<Connection>>;
+
+#[async_trait]
+pub trait Listener: Send {
+    async fn accept(&mut self) -> io::Result<Handshake>;
+
+    /// Returns the bound address, with the assigned port if port 0 was requested.
+    fn local_address(&self) -> Address;
+}
+
+#[async_trait]
+pub trait Network: Send + Sync {
+    async fn connect(&self, address: &str) -> io::Result<Connection>;
+
+    async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>>;
+}

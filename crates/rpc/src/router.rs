@@ -1,0 +1,115 @@
+//! The table from method numbers to handlers.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::{FutureExt, TryFutureExt};
+use shinglefs_protocol::{Error, Lane, Request, Result, Role, codec};
+
+use crate::frame::{Frame, FrameKind};
+
+type Handler = dyn Fn(&[u8], Bytes) -> Result<BoxFuture<'static, Result<Frame>>> + Send + Sync;
+
+pub(crate) struct Route {
+    request_name: &'static str,
+    role: Role,
+    pub lane: Lane,
+    /// Takes the body and the payload of a request.
+    pub handler: Box<Handler>,
+}
+
+/// Handlers by method number.
+///
+/// A handler is called in the order in which a connection's requests arrive, and must not block.
+/// The future that it returns runs as a task of its own.
+#[derive(Default)]
+pub struct Router {
+    pub(crate) routes: BTreeMap<u16, Route>,
+}
+
+impl Router {
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Registers the handler of `R`. Panics if `R::METHOD` already has one.
+    pub fn add<R: Request>(&mut self, handler: impl Handle<R>) {
+        self.add_with_payload::<R>(move |request, _| {
+            handler(request).map_ok(|response| (response, Vec::new()))
+        });
+    }
+
+    /// Like [`Self::add`], for a handler that receives and returns a payload.
+    pub fn add_with_payload<R: Request>(&mut self, handler: impl HandleWithPayload<R>) {
+        let request_name = std::any::type_name::<R>();
+        let handler = Box::new(move |body: &[u8], payload| {
+            let response = handler(codec::decode(body)?, payload).map(|result| {
+                let (response, payload) = result?;
+                Frame::encode(R::METHOD, FrameKind::Response, &response, payload)
+            });
+            Ok(response.boxed())
+        });
+        let route = Route {
+            request_name,
+            role: R::ROLE,
+            lane: R::LANE,
+            handler,
+        };
+        if let Some(existing) = self.routes.insert(R::METHOD, route) {
+            panic!(
+                "method {} is registered for both {} and {request_name}",
+                R::METHOD,
+                existing.request_name
+            );
+        }
+    }
+
+    /// Returns the route of `method` if a peer with `role` may call it.
+    pub(crate) fn authorize_call(&self, method: u16, role: Role) -> Result<&Route> {
+        let route = self
+            .routes
+            .get(&method)
+            .ok_or_else(|| Error::InvalidRequest {
+                reason: format!("method {method} has no handler on this node"),
+            })?;
+        if role < route.role {
+            return Err(Error::Unauthorized {
+                method,
+                required: route.role,
+                actual: role,
+            });
+        }
+        Ok(route)
+    }
+}
+
+/// Any `Fn(R) -> impl Future<Output = Result<R::Response>>`.
+///
+/// Naming the future as an associated type lets callers write `router.add::<R>(...)`.
+pub trait Handle<R: Request>: Fn(R) -> Self::Future + Send + Sync + 'static {
+    type Future: Future<Output = Result<R::Response>> + Send + 'static;
+}
+
+impl<R: Request, H, F> Handle<R> for H
+where
+    H: Fn(R) -> F + Send + Sync + 'static,
+    F: Future<Output = Result<R::Response>> + Send + 'static,
+{
+    type Future = F;
+}
+
+/// Any `Fn(R, Bytes) -> impl Future<Output = Result<(R::Response, Vec<Bytes>)>>`.
+pub trait HandleWithPayload<R: Request>:
+    Fn(R, Bytes) -> Self::Future + Send + Sync + 'static
+{
+    type Future: Future<Output = Result<(R::Response, Vec<Bytes>)>> + Send + 'static;
+}
+
+impl<R: Request, H, F> HandleWithPayload<R> for H
+where
+    H: Fn(R, Bytes) -> F + Send + Sync + 'static,
+    F: Future<Output = Result<(R::Response, Vec<Bytes>)>> + Send + 'static,
+{
+    type Future = F;
+}

@@ -1,19 +1,24 @@
 //! Framed, multiplexed and mutually authenticated RPC.
 //!
 //! An [`RpcClient`] calls the handlers of a [`Router`] that an [`RpcServer`] serves. Both run over
-//! any [`Network`]. A call is sent at most once; retries are the caller's decision.
+//! any [`Network`]: [`TlsNetwork`] in production, [`MemoryNetwork`] in tests.
+//! A call is sent at most once; retries are the caller's decision.
 
 mod admission;
 mod client;
+mod credentials;
 mod frame;
 mod memory;
 mod network;
 mod router;
 mod server;
+mod tls;
 
 pub use client::RpcClient;
+pub use credentials::{Authority, CertificateInfo, Credentials, CredentialsError};
 pub use frame::{MAX_BODY_BYTES, MAX_PAYLOAD_BYTES};
 pub use memory::{MemoryHost, MemoryNetwork};
 pub use network::{CertificateSerial, Connection, Handshake, Listener, Network, Peer, Stream};
 pub use router::{Handle, HandleWithPayload, Router};
 pub use server::RpcServer;
+pub use tls::{Encryption, TlsNetwork};

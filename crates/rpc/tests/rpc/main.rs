@@ -1,4 +1,9 @@
 //! Tests of the crate's public interface.
 
 mod calls;
+mod credentials;
+mod faults;
 mod fixture;
+mod malformed_input;
+mod overload;
+mod tls;

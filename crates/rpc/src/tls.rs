@@ -1,0 +1,270 @@
+//! TCP with mutual TLS 1.3.
+//!
+//! Invariants:
+//! - A [`Connection`] exists only after the peer proved that it holds an unexpired, unrevoked
+//!   certificate of this cluster's authority. Sessions are never resumed, so every connection
+//!   verifies a certificate.
+//! - Encryption ends after the handshake only if both ends ask for that.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use futures::{FutureExt, future};
+use parking_lot::Mutex;
+use rustls::client::Resumption;
+use rustls::crypto::{CryptoProvider, aws_lc_rs};
+use rustls::pki_types::ServerName;
+use rustls::server::WebPkiClientVerifier;
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use shinglefs_protocol::Address;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::watch;
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+
+use crate::credentials::SERVER_NAME;
+use crate::{
+    CertificateInfo, CertificateSerial, Connection, Credentials, CredentialsError, Handshake,
+    Listener, Network, Stream,
+};
+
+/// rustls reads at most one 16 KiB record per call, so a buffer beneath it saves system calls.
+const SOCKET_READ_BUFFER_BYTES: usize = 128 << 10;
+/// Ciphertext that rustls accumulates for one vectored write.
+const SEND_BUFFER_BYTES: usize = 256 << 10;
+/// Large enough for all mounts of a cluster to reconnect at once. The kernel may cap it.
+const LISTEN_BACKLOG: u32 = 4096;
+
+const ALPN_ENCRYPTED: &[u8] = b"shinglefs";
+const ALPN_CLEARTEXT: &[u8] = b"shinglefs-cleartext";
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Encryption {
+    #[default]
+    Enabled,
+    /// Authenticates by TLS, then continues in cleartext if the peer has the same setting. This
+    /// roughly halves the transport's CPU time per byte (journal/rpc.md). It is off by default
+    /// because anyone on the path can then read data and take over an authenticated connection.
+    /// Turn it on to measure the cost of TLS, or if a lower layer already encrypts the network.
+    AuthenticateOnly,
+}
+
+/// The production [`Network`]. Clones share their credentials and revocations.
+#[derive(Clone)]
+pub struct TlsNetwork {
+    encryption: Encryption,
+    configs: Arc<Mutex<TlsConfigs>>,
+    revoked_serials: watch::Sender<BTreeSet<CertificateSerial>>,
+}
+
+struct TlsConfigs {
+    client: Arc<ClientConfig>,
+    server: Arc<ServerConfig>,
+}
+
+impl TlsConfigs {
+    fn new(credentials: &Credentials, encryption: Encryption) -> Result<Self, CredentialsError> {
+        let provider = Arc::new(CryptoProvider {
+            cipher_suites: vec![
+                aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256,
+                aws_lc_rs::cipher_suite::TLS13_AES_256_GCM_SHA384,
+            ],
+            ..aws_lc_rs::default_provider()
+        });
+        let mut roots = RootCertStore::empty();
+        roots.add(credentials.authority.clone())?;
+        let roots = Arc::new(roots);
+        let chain = vec![credentials.certificate.clone()];
+        let alpn_protocols = match encryption {
+            Encryption::Enabled => vec![ALPN_ENCRYPTED.to_vec()],
+            Encryption::AuthenticateOnly => vec![ALPN_CLEARTEXT.to_vec(), ALPN_ENCRYPTED.to_vec()],
+        };
+
+        let mut client = ClientConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_root_certificates(roots.clone())
+            .with_client_auth_cert(chain.clone(), credentials.key.clone_key())?;
+        client.resumption = Resumption::disabled();
+        client.alpn_protocols = alpn_protocols.clone();
+
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone())
+            .build()
+            .expect("there is one root and no revocation list");
+        let mut server = ServerConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_client_cert_verifier(verifier)
+            .with_single_cert(chain, credentials.key.clone_key())?;
+        server.send_tls13_tickets = 0;
+        server.alpn_protocols = alpn_protocols;
+
+        Ok(Self {
+            client: Arc::new(client),
+            server: Arc::new(server),
+        })
+    }
+}
+
+impl TlsNetwork {
+    pub fn new(
+        credentials: &Credentials,
+        encryption: Encryption,
+    ) -> Result<Self, CredentialsError> {
+        Ok(Self {
+            encryption,
+            configs: Arc::new(Mutex::new(TlsConfigs::new(credentials, encryption)?)),
+            revoked_serials: watch::Sender::default(),
+        })
+    }
+
+    /// Uses `credentials` for later handshakes. Established connections continue.
+    pub fn replace_credentials(&self, credentials: &Credentials) -> Result<(), CredentialsError> {
+        *self.configs.lock() = TlsConfigs::new(credentials, self.encryption)?;
+        Ok(())
+    }
+
+    /// Replaces the set of refused peers, and closes the established connections of its members.
+    pub fn set_revoked_serials(&self, serials: BTreeSet<CertificateSerial>) {
+        self.revoked_serials.send_if_modified(|current| {
+            let previous = std::mem::replace(current, serials);
+            previous != *current
+        });
+    }
+
+    async fn accept_stream(&self, socket: TcpStream) -> io::Result<Connection> {
+        let acceptor = TlsAcceptor::from(self.configs.lock().server.clone());
+        let mut stream = acceptor.accept(prepare_socket(socket)?).await?;
+        stream.get_mut().1.set_buffer_limit(Some(SEND_BUFFER_BYTES));
+        self.create_connection(stream.into()).await
+    }
+
+    async fn create_connection(&self, stream: TlsStream<Socket>) -> io::Result<Connection> {
+        let (_, session) = stream.get_ref();
+        let certificate = session.peer_certificates().and_then(<[_]>::first);
+        let certificate = certificate.ok_or(io::ErrorKind::PermissionDenied)?;
+        let peer = CertificateInfo::parse(certificate)
+            .map_err(io::Error::other)?
+            .peer;
+        let create_revocation_error = move || {
+            let reason = format!("the peer's certificate {} is revoked", peer.serial);
+            io::Error::new(io::ErrorKind::PermissionDenied, reason)
+        };
+        let mut revoked_serials = self.revoked_serials.subscribe();
+        if revoked_serials.borrow().contains(&peer.serial) {
+            return Err(create_revocation_error());
+        }
+        let revocation = async move {
+            if revoked_serials
+                .wait_for(|serials| serials.contains(&peer.serial))
+                .await
+                .is_err()
+            {
+                future::pending::<()>().await;
+            }
+            create_revocation_error()
+        };
+        let stream: Box<dyn Stream> = if session.alpn_protocol() == Some(ALPN_CLEARTEXT) {
+            Box::new(end_encryption(stream).await?)
+        } else {
+            Box::new(stream)
+        };
+        Ok(Connection {
+            stream,
+            peer,
+            revocation: revocation.boxed(),
+        })
+    }
+}
+
+type Socket = BufReader<TcpStream>;
+
+fn prepare_socket(socket: TcpStream) -> io::Result<Socket> {
+    socket.set_nodelay(true)?;
+    Ok(BufReader::with_capacity(SOCKET_READ_BUFFER_BYTES, socket))
+}
+
+/// Returns the socket beneath `stream`. The server sends the last encrypted byte and waits for the
+/// client's first cleartext byte, so neither end's TLS buffers can hold cleartext.
+async fn end_encryption(stream: TlsStream<Socket>) -> io::Result<TcpStream> {
+    match stream {
+        TlsStream::Server(mut stream) => {
+            stream.write_u8(0).await?;
+            stream.flush().await?;
+            let mut socket = stream.into_inner().0.into_inner();
+            socket.read_u8().await?;
+            Ok(socket)
+        }
+        TlsStream::Client(mut stream) => {
+            stream.read_u8().await?;
+            let mut socket = stream.into_inner().0.into_inner();
+            socket.write_u8(0).await?;
+            Ok(socket)
+        }
+    }
+}
+
+#[async_trait]
+impl Network for TlsNetwork {
+    async fn connect(&self, address: &str) -> io::Result<Connection> {
+        let socket = prepare_socket(TcpStream::connect(address).await?)?;
+        let connector = TlsConnector::from(self.configs.lock().client.clone());
+        let server_name = ServerName::try_from(SERVER_NAME).expect("the name is a valid DNS name");
+        let mut stream = connector.connect(server_name, socket).await?;
+        stream.get_mut().1.set_buffer_limit(Some(SEND_BUFFER_BYTES));
+        self.create_connection(stream.into()).await
+    }
+
+    async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
+        let listener = bind_listener(address).await.map_err(|error| {
+            io::Error::new(error.kind(), format!("cannot listen on {address}: {error}"))
+        })?;
+        let address = listener.local_addr()?.to_string().into();
+        Ok(Box::new(TlsListener {
+            network: self.clone(),
+            listener,
+            address,
+        }))
+    }
+}
+
+async fn bind_listener(address: &str) -> io::Result<TcpListener> {
+    let address = tokio::net::lookup_host(address).await?.next();
+    let address = address.ok_or(io::ErrorKind::AddrNotAvailable)?;
+    let socket = if address.is_ipv4() {
+        TcpSocket::new_v4()
+    } else {
+        TcpSocket::new_v6()
+    }?;
+    socket.set_reuseaddr(true)?;
+    // Accepted sockets inherit keepalive, which closes idle connections of crashed hosts.
+    socket.set_keepalive(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
+}
+
+struct TlsListener {
+    network: TlsNetwork,
+    listener: TcpListener,
+    address: Address,
+}
+
+#[async_trait]
+impl Listener for TlsListener {
+    async fn accept(&mut self) -> io::Result<Handshake> {
+        let (socket, peer_address) = self.listener.accept().await?;
+        let network = self.network.clone();
+        Ok(Box::pin(async move {
+            network.accept_stream(socket).await.map_err(|error| {
+                io::Error::new(
+                    error.kind(),
+                    format!("handshake with {peer_address}: {error}"),
+                )
+            })
+        }))
+    }
+
+    fn local_address(&self) -> Address {
+        self.address.clone()
+    }
+}

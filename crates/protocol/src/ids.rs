@@ -44,7 +44,7 @@ define_id!(
     InodeId(u64), "inode {:#x}"
 );
 define_id!(
-    /// Generated at random by a mount, once for each session with a shard.
+    /// Assigned by a shard and never reused on it.
     SessionId(u64), "session {:016x}"
 );
 define_id!(

@@ -2,10 +2,16 @@
 //!
 //! This crate does no I/O. See [`codec`] for the rules that keep stored records readable.
 
+pub mod cluster;
 pub mod codec;
+pub mod drive;
 mod error;
+pub mod file;
 mod ids;
+pub mod maintenance;
 mod request;
+pub mod segment;
+pub mod session;
 
 pub use error::{Error, FileError, Result};
 pub use ids::*;

@@ -1,0 +1,239 @@
+//! The cluster map, space accounting, and placement.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use crate::segment::Stream;
+use crate::{
+    Address, BLOCK_PAYLOAD_BYTES, BLOCK_SIZE_BYTES, ClusterId, DriveId, MAX_DATA_COLUMN_COUNT,
+    NodeId, SegmentId, ShardId, define_requests,
+};
+
+/// Fixed when the cluster is created.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterParameters {
+    pub cluster: ClusterId,
+    /// The writable size of every data zone.
+    pub zone_size_bytes: u64,
+}
+
+impl ClusterParameters {
+    /// Blocks in one column: the zone without its header.
+    pub fn column_block_count(&self) -> u32 {
+        (self.zone_size_bytes / BLOCK_SIZE_BYTES as u64) as u32 - 1
+    }
+
+    /// Blocks in the tallest cell: 1/32 of a zone, and at most 8 MiB.
+    pub fn max_cell_block_count(&self) -> u32 {
+        ((self.column_block_count() + 1) / 32).clamp(1, 2048)
+    }
+
+    pub fn max_cell_payload_bytes(&self) -> usize {
+        self.max_cell_block_count() as usize * BLOCK_PAYLOAD_BYTES
+    }
+
+    pub fn max_stripe_payload_bytes(&self) -> usize {
+        self.max_cell_payload_bytes() * MAX_DATA_COLUMN_COUNT
+    }
+
+    pub fn column_payload_bytes(&self) -> u64 {
+        u64::from(self.column_block_count()) * BLOCK_PAYLOAD_BYTES as u64
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NodeLiveness {
+    Up,
+    /// Its heartbeats stopped. It gets no new columns, and readers decode around it.
+    Down,
+    /// Down for longer than the grace period. Its columns are rebuilt.
+    Lost,
+}
+
+/// What the operator has asked of a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NodeMode {
+    Active,
+    /// It gets no new columns and is never declared lost.
+    Maintenance,
+    /// Its columns and voters move to other nodes.
+    Draining,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeInfo {
+    pub address: Address,
+    pub rack: Option<String>,
+    pub liveness: NodeLiveness,
+    pub mode: NodeMode,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DriveInfo {
+    pub node: NodeId,
+    pub zone_count: u32,
+    /// Its node reports it dead or no longer has it. Cleared if the drive returns.
+    pub is_failed: bool,
+    pub is_draining: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardInfo {
+    pub voters: Vec<NodeId>,
+}
+
+/// Whether a drive's columns can be read, and whether they must move.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DriveHealth {
+    Healthy,
+    /// Readable. Its columns move elsewhere.
+    Draining,
+    /// Unreadable, and expected to return.
+    Down,
+    /// Unreadable. Its columns are rebuilt.
+    Lost,
+}
+
+impl DriveHealth {
+    pub fn is_readable(self) -> bool {
+        matches!(self, Self::Healthy | Self::Draining)
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ClusterMap {
+    pub version: u64,
+    pub parameters: ClusterParameters,
+    pub nodes: BTreeMap<NodeId, NodeInfo>,
+    pub drives: BTreeMap<DriveId, DriveInfo>,
+    /// Indexed by [`ShardId`].
+    pub shards: Vec<ShardInfo>,
+    /// Serial numbers of revoked certificates.
+    pub revoked_serials: BTreeSet<u64>,
+}
+
+impl ClusterMap {
+    /// Returns the node that has, or last had, `drive`.
+    pub fn find_drive_node(&self, drive: DriveId) -> Option<(NodeId, &NodeInfo)> {
+        let node = self.drives.get(&drive)?.node;
+        Some((node, self.nodes.get(&node)?))
+    }
+
+    /// A drive that this map lacks is `Down`, not `Lost`, because the map may be older than it.
+    pub fn get_drive_health(&self, drive: DriveId) -> DriveHealth {
+        let Some((_, node)) = self.find_drive_node(drive) else {
+            return DriveHealth::Down;
+        };
+        let drive = &self.drives[&drive];
+        if drive.is_failed || node.liveness == NodeLiveness::Lost {
+            DriveHealth::Lost
+        } else if node.liveness == NodeLiveness::Down {
+            DriveHealth::Down
+        } else if drive.is_draining || node.mode == NodeMode::Draining {
+            DriveHealth::Draining
+        } else {
+            DriveHealth::Healthy
+        }
+    }
+
+    pub fn list_shards(&self) -> impl Iterator<Item = ShardId> + use<> {
+        (0..self.shards.len()).map(|index| ShardId(index as u16))
+    }
+}
+
+/// What a shard's leader reports with its node's heartbeat.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ShardReport {
+    pub shard: ShardId,
+    pub inode_count: u64,
+    pub memory_bytes: u64,
+    pub session_count: u64,
+    pub segment_count: u64,
+    pub open_segment_count: u64,
+    /// File bytes that extents refer to.
+    pub live_bytes: u64,
+    /// `live_bytes` with parity and block trailers, at each segment's present width.
+    pub live_raw_bytes: u64,
+    /// File bytes that mounts have ever committed. Persistent.
+    pub user_bytes_written: u64,
+    /// File bytes that the cleaner has ever copied. Persistent.
+    pub cleaner_bytes_written: u64,
+    /// Column bytes that have ever been rebuilt or moved. Persistent.
+    pub repair_bytes_written: u64,
+    /// Filled in by the maintenance planner of the shard.
+    pub maintenance: MaintenanceReport,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct MaintenanceReport {
+    /// Segments with at least one column that is unreadable or damaged.
+    pub degraded_segment_count: u64,
+    /// Those of them with exactly two such columns.
+    pub unprotected_segment_count: u64,
+    /// Those of them with more than two.
+    pub unreadable_segment_count: u64,
+    /// Column bytes that wait for a rebuild or a move.
+    pub pending_repair_bytes: u64,
+    /// Zones that cleaning all sealed segments would yield.
+    pub reclaimable_zone_count: u64,
+    /// The cleaner's score of the shard's best victim; zero if there is none.
+    pub best_victim_score: f64,
+}
+
+/// The map leader's summary of space. It is soft state, at most about a second old.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ClusterUsage {
+    /// File bytes that the data drives could hold at 8+2, reserves included.
+    pub capacity_bytes: u64,
+    /// The part of `capacity_bytes` that applications cannot fill.
+    pub reserved_bytes: u64,
+    /// Full-width segments that foreground writers could allocate now.
+    pub writable_segment_count: u64,
+    /// The cleaner runs while `writable_segment_count` is below this.
+    pub target_writable_segment_count: u64,
+    /// Indexed by [`ShardId`].
+    pub shards: Vec<ShardReport>,
+}
+
+impl ClusterUsage {
+    pub fn live_bytes(&self) -> u64 {
+        self.shards.iter().map(|shard| shard.live_bytes).sum()
+    }
+
+    pub fn available_bytes(&self) -> u64 {
+        self.capacity_bytes
+            .saturating_sub(self.reserved_bytes + self.live_bytes())
+    }
+}
+
+/// Asks the map leader, which sees the active writers of all shards, where a writer should go.
+///
+/// Fails with `Error::NoWritableSegment` or `FileError::NoSpace` as `AcquireSegment` does.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PlaceSegment {
+    pub stream: Stream,
+    pub avoided_nodes: Vec<NodeId>,
+    /// The shard's pooled segments of `stream`, with their drives.
+    pub pooled_segments: Vec<(SegmentId, Vec<DriveId>)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Placement {
+    Pooled(SegmentId),
+    /// k+2 drives on distinct nodes.
+    New(Vec<DriveId>),
+}
+
+/// Asks the map leader for the destination of a rebuilt or moved column.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PlaceColumn {
+    /// The drives of the segment's other columns. Their nodes are excluded.
+    pub sibling_drives: Vec<DriveId>,
+    pub excluded_drives: Vec<DriveId>,
+}
+
+define_requests! {
+    300: PlaceSegment => Placement, Node, Control;
+    301: PlaceColumn => DriveId, Node, Control;
+}

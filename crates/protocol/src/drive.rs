@@ -1,0 +1,133 @@
+//! Requests to the drive service. Block indexes count from the block after the zone header.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{AllocationId, DriveId, LeaseEpoch, SegmentId, ZoneId, define_requests};
+
+/// The scheduler's accounting class of a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum IoClass {
+    Write,
+    Read,
+    /// Repair of a segment that has no redundancy left. It has no budget.
+    UrgentRepair,
+    Repair,
+    Clean,
+    Scrub,
+}
+
+/// Decides which reserves of empty zones and open-zone slots an allocation may use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum AllocationClass {
+    Foreground,
+    Repair,
+    /// May use every reserve, because only the cleaner can produce empty zones.
+    Clean,
+}
+
+/// The zone that holds one column of a segment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ColumnLocation {
+    pub drive: DriveId,
+    pub zone: ZoneId,
+    pub allocation: AllocationId,
+}
+
+/// Binds an empty zone to a column. Idempotent for one `allocation`, and never waits.
+///
+/// It does no I/O: the zone header is written with the first append. A restart drops an unwritten
+/// binding and finishes a written zone, so every later append is refused in both cases.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BindZone {
+    pub drive: DriveId,
+    pub allocation: AllocationId,
+    pub segment: SegmentId,
+    pub column: u8,
+    pub epoch: LeaseEpoch,
+    pub class: AllocationClass,
+}
+
+/// Appends the payload's blocks. The reply means that they, and all before them, are durable.
+///
+/// An append that arrives before its predecessor waits for it for a bounded time.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AppendBlocks {
+    pub location: ColumnLocation,
+    pub epoch: LeaseEpoch,
+    pub first_block: u32,
+    pub class: IoClass,
+}
+
+/// Installs a higher `epoch`, then fails unless the zone is writable and has accepted exactly
+/// `expected_block_count` blocks, queued appends included.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HandOverZone {
+    pub location: ColumnLocation,
+    pub epoch: LeaseEpoch,
+    pub expected_block_count: u32,
+}
+
+/// Refuses further appends and releases the zone's open-zone slot. Idempotent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FinishZone {
+    pub location: ColumnLocation,
+}
+
+/// Empties the zone if it is bound to `location.allocation`, and otherwise does nothing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ResetZone {
+    pub location: ColumnLocation,
+}
+
+/// Returns the blocks as the payload, unverified. The drive compares the allocation id only if
+/// it has the zone's header in memory, since every block's hash covers its identity.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadBlocks {
+    pub location: ColumnLocation,
+    pub first_block: u32,
+    pub block_count: u32,
+    pub class: IoClass,
+}
+
+define_requests! {
+    200: BindZone => ZoneId, Node, Control;
+    201: AppendBlocks => (), Client, Bulk;
+    202: HandOverZone => (), Node, Control;
+    203: FinishZone => (), Node, Control;
+    204: ResetZone => (), Node, Control;
+    205: ReadBlocks => (), Client, Bulk;
+}
+
+/// The state and counters of one data drive. Counters restart with the node unless noted.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct DriveReport {
+    pub drive: DriveId,
+    pub is_failed: bool,
+    /// Zones that can hold a column.
+    pub zone_count: u32,
+    pub empty_zone_count: u32,
+    /// Empty zones that `AllocationClass::Foreground` may not bind.
+    pub reserved_zone_count: u32,
+    /// Zones that are bound and not finished.
+    pub open_zone_count: u32,
+    /// The `open_zone_count` at which `AllocationClass::Foreground` binds are refused.
+    pub foreground_open_zone_limit: u32,
+    /// Drive time that appends demanded recently, queued ones included, as a fraction of real time.
+    pub write_load: f32,
+    /// The same for all other requests.
+    pub read_load: f32,
+    /// Recent drive time per byte of large requests, in seconds. Zero if unknown.
+    pub seconds_per_byte: f64,
+    /// Persistent.
+    pub rejected_write_count: u64,
+    /// Persistent.
+    pub max_open_zone_count: u32,
+    /// Binds that were refused for lack of an open-zone slot.
+    pub refused_bind_count: u64,
+    pub read_count: u64,
+    pub read_bytes: u64,
+    pub written_bytes: u64,
+    pub busy_seconds: f64,
+    pub repair_bytes: u64,
+    pub repair_busy_seconds: f64,
+}

@@ -1,0 +1,376 @@
+//! Inodes, directory entries, and the requests that read and change them.
+//!
+//! The kernel of the mount's host checks permissions; a shard checks only structure and limits.
+
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::segment::{Extent, Lifetime, SegmentLayout, SegmentLease};
+use crate::{FileError, InodeId, SessionId, ShardId, define_mutations, define_queries};
+
+pub const MAX_NAME_BYTES: usize = 255;
+pub const MAX_SYMLINK_BYTES: usize = 4095;
+pub const MAX_FILE_SIZE_BYTES: u64 = 1 << 50;
+pub const MAX_LINK_COUNT: u32 = 65_000;
+/// The limit on the names and values of all extended attributes of one inode together.
+pub const MAX_XATTR_BYTES: usize = 64 * 1024;
+/// The most extents in one commit or one page.
+pub const MAX_EXTENT_COUNT: usize = 8192;
+/// How long a mount may answer from a directory lease, counted from when it sent the request.
+pub const DIRECTORY_LEASE_DURATION: Duration = Duration::from_secs(1);
+/// Overrides the lifetime that the shard infers: `short` or `long`. New directories inherit it.
+pub const LIFETIME_XATTR: &[u8] = b"user.shinglefs.lifetime";
+
+/// Wall time relative to the Unix epoch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Timestamp {
+    pub seconds: i64,
+    pub nanoseconds: u32,
+}
+
+impl From<SystemTime> for Timestamp {
+    fn from(time: SystemTime) -> Self {
+        let total_nanoseconds = match time.duration_since(UNIX_EPOCH) {
+            Ok(duration) => duration.as_nanos() as i128,
+            Err(error) => -(error.duration().as_nanos() as i128),
+        };
+        Self {
+            seconds: total_nanoseconds.div_euclid(1_000_000_000) as i64,
+            nanoseconds: total_nanoseconds.rem_euclid(1_000_000_000) as u32,
+        }
+    }
+}
+
+impl From<Timestamp> for SystemTime {
+    fn from(time: Timestamp) -> Self {
+        let seconds = Duration::from_secs(time.seconds.unsigned_abs());
+        let whole = if time.seconds < 0 {
+            UNIX_EPOCH - seconds
+        } else {
+            UNIX_EPOCH + seconds
+        };
+        whole + Duration::from_nanos(u64::from(time.nanoseconds % 1_000_000_000))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FileKind {
+    Regular,
+    Directory,
+    Symlink,
+    Fifo,
+    Socket,
+    CharacterDevice,
+    BlockDevice,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attributes {
+    pub inode: InodeId,
+    pub kind: FileKind,
+    /// Permission, setuid, setgid and sticky bits.
+    pub mode: u16,
+    pub uid: u32,
+    pub gid: u32,
+    pub link_count: u32,
+    pub device_number: u32,
+    pub size_bytes: u64,
+    /// Bytes that extents cover.
+    pub allocated_bytes: u64,
+    pub access_time: Timestamp,
+    pub modification_time: Timestamp,
+    pub change_time: Timestamp,
+    /// Increases by one with each committed update, truncation or hole. Relocation keeps it.
+    pub data_version: u64,
+}
+
+/// What a directory entry names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EntryTarget {
+    pub inode: InodeId,
+    pub kind: FileKind,
+}
+
+/// Resolves one name. An entry that names a directory is leased to `session`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LookUp {
+    pub session: SessionId,
+    pub parent: InodeId,
+    pub name: Bytes,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LookUpResponse {
+    pub target: EntryTarget,
+    /// `None` if the inode is on another shard.
+    pub attributes: Option<Attributes>,
+    /// Whether the entry, and `attributes` if present, are leased.
+    pub is_leased: bool,
+}
+
+/// A directory's existence, mode and owner are leased to `session`; its times and counts are not.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetAttributes {
+    pub session: SessionId,
+    pub inode: InodeId,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetAttributesResponse {
+    pub attributes: Attributes,
+    pub is_leased: bool,
+}
+
+/// Lists entries in cookie order. An entry's cookie is stable, is at least 3 and is below 2^63.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadDirectory {
+    pub directory: InodeId,
+    pub after_cookie: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DirectoryEntry {
+    pub cookie: u64,
+    pub name: Bytes,
+    pub target: EntryTarget,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DirectoryPage {
+    pub parent: InodeId,
+    pub entries: Vec<DirectoryEntry>,
+    pub is_last: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadSymlink {
+    pub inode: InodeId,
+}
+
+/// Registers a handle (see `KeepAlive`) and returns the first extents.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OpenFile {
+    pub session: SessionId,
+    pub handle_sequence: u64,
+    pub inode: InodeId,
+}
+
+/// Returns the extents that end after `offset`, in order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetExtents {
+    pub inode: InodeId,
+    pub offset: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ExtentPage {
+    pub attributes: Attributes,
+    pub lifetime: Lifetime,
+    pub extents: Vec<Extent>,
+    /// The layout of each segment that `extents` refer to.
+    pub layouts: Vec<SegmentLayout>,
+    /// The page describes the file up to this offset; `u64::MAX` if no extent follows.
+    pub end_offset: u64,
+}
+
+/// Creates an inode of any kind. Fails with `AlreadyExists` if the name exists.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CreateInode {
+    pub parent: InodeId,
+    pub name: Bytes,
+    pub kind: FileKind,
+    pub mode: u16,
+    pub uid: u32,
+    /// A parent with the setgid bit overrides it.
+    pub gid: u32,
+    pub device_number: u32,
+    pub symlink_target: Bytes,
+    /// Registers a handle on the new file, as `OpenFile` does. The client does not know the inode
+    /// id yet, so it keeps the `handle_sequence` of its keep-alives below this until the reply.
+    pub handle_sequence: Option<u64>,
+    /// The shard of a new directory. Other inodes are created on their parent's shard.
+    pub directory_shard: Option<ShardId>,
+}
+
+/// The inode that a new entry names.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CreatedEntry {
+    pub attributes: Attributes,
+    pub lifetime: Lifetime,
+    pub parent_attributes: Attributes,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CreateLink {
+    pub parent: InodeId,
+    pub name: Bytes,
+    pub inode: InodeId,
+}
+
+/// `unlink` or `rmdir`. Returns the attributes of `parent`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RemoveEntry {
+    pub parent: InodeId,
+    pub name: Bytes,
+    pub is_directory: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RenameMode {
+    Replace,
+    NoReplace,
+    Exchange,
+}
+
+/// Returns the attributes of `source_parent`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RenameEntry {
+    pub source_parent: InodeId,
+    pub source_name: Bytes,
+    pub target_parent: InodeId,
+    pub target_name: Bytes,
+    pub mode: RenameMode,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SetAttributes {
+    pub inode: InodeId,
+    pub mode: Option<u16>,
+    pub uid: Option<u32>,
+    pub gid: Option<u32>,
+    pub size_bytes: Option<u64>,
+    pub access_time: Option<Timestamp>,
+    pub modification_time: Option<Timestamp>,
+}
+
+/// The effect of `fallocate` on a byte range.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChangeRange {
+    pub inode: InodeId,
+    pub offset: u64,
+    pub length_bytes: u64,
+    pub is_hole_punched: bool,
+    /// Whether the size rises to at least the end of the range.
+    pub is_size_extended: bool,
+}
+
+/// Durable bytes of one file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FileUpdate {
+    pub inode: InodeId,
+    /// Applied in order, so a later extent overwrites an earlier one.
+    pub extents: Vec<Extent>,
+    /// Whether each `file_offset` is relative to the file's size before this update.
+    pub is_append: bool,
+    pub modification_time: Timestamp,
+}
+
+/// Applies updates in order. Returns each update's resulting attributes, or why it was dropped.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CommitWrites {
+    pub shard: ShardId,
+    pub leases: Vec<SegmentLease>,
+    pub updates: Vec<FileUpdate>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetXattrs {
+    pub inode: InodeId,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum XattrPrecondition {
+    None,
+    Absent,
+    Present,
+}
+
+/// Sets an extended attribute, or removes it if `value` is `None`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetXattr {
+    pub inode: InodeId,
+    pub name: Bytes,
+    pub value: Option<Bytes>,
+    pub precondition: XattrPrecondition,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LockMode {
+    Shared,
+    Exclusive,
+    Unlocked,
+}
+
+/// An advisory lock. `flock` locks and `fcntl` locks never conflict with each other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileLock {
+    pub is_flock: bool,
+    /// Unique within a session.
+    pub owner: u64,
+    pub pid: u32,
+    pub mode: LockMode,
+    pub first_offset: u64,
+    pub last_offset: u64,
+}
+
+/// Takes, changes or releases a lock, or fails with `LockConflict`. Locks are replicated state,
+/// and end with their session.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetLock {
+    pub inode: InodeId,
+    pub lock: FileLock,
+}
+
+/// Returns a lock that conflicts with `lock`. With `is_waiting`, the leader first waits up to
+/// half a second for the conflict to end.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindLockConflict {
+    pub session: SessionId,
+    pub inode: InodeId,
+    pub lock: FileLock,
+    pub is_waiting: bool,
+}
+
+define_queries! {
+    410: LookUp => LookUpResponse, Client, |request| request.parent.shard();
+    411: GetAttributes => GetAttributesResponse, Client, |request| request.inode.shard();
+    412: ReadDirectory => DirectoryPage, Client, |request| request.directory.shard();
+    413: ReadSymlink => Bytes, Client, |request| request.inode.shard();
+    414: OpenFile => ExtentPage, Client, |request| request.inode.shard();
+    415: GetExtents => ExtentPage, Client, |request| request.inode.shard();
+    416: GetXattrs => Vec<(Bytes, Bytes)>, Client, |request| request.inode.shard();
+    417: FindLockConflict => Option<FileLock>, Client, |request| request.inode.shard();
+}
+
+define_mutations! {
+    430: CreateInode => CreatedEntry, Client, |request| request.parent.shard();
+    431: CreateLink => CreatedEntry, Client, |request| request.parent.shard();
+    432: RemoveEntry => Attributes, Client, |request| request.parent.shard();
+    433: RenameEntry => Attributes, Client, |request| request.source_parent.shard();
+    434: SetAttributes => Attributes, Client, |request| request.inode.shard();
+    435: ChangeRange => Attributes, Client, |request| request.inode.shard();
+    436: CommitWrites => Vec<Result<Attributes, FileError>>, Client, |request| request.shard;
+    437: SetXattr => (), Client, |request| request.inode.shard();
+    438: SetLock => (), Client, |request| request.inode.shard();
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn timestamp_round_trips_time_before_epoch() {
+        let time = UNIX_EPOCH - Duration::from_millis(1500);
+        let timestamp = Timestamp::from(time);
+        assert_eq!(
+            timestamp,
+            Timestamp {
+                seconds: -2,
+                nanoseconds: 500_000_000
+            }
+        );
+        assert_eq!(SystemTime::from(timestamp), time);
+    }
+}

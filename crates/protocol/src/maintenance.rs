@@ -1,0 +1,107 @@
+//! Requests that the cleaner, rebuild, reconciliation and fsck make to a shard.
+
+use serde::{Deserialize, Serialize};
+
+use crate::drive::ColumnLocation;
+use crate::file::Attributes;
+use crate::segment::{Extent, Segment, SegmentLease};
+use crate::{DriveId, InodeId, SegmentId, ShardId, define_mutations, define_queries};
+
+/// Lists the extents that refer to a segment, by inode and file offset. An empty page is the end.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListLiveExtents {
+    pub segment: SegmentId,
+    pub after: Option<(InodeId, u64)>,
+}
+
+/// A copy of `source`. Both extents have the same file offset and length.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ExtentMove {
+    pub inode: InodeId,
+    pub source: Extent,
+    pub destination: Extent,
+}
+
+/// Remaps each byte that still maps as its `source` says. Returns the number of remapped bytes.
+///
+/// A sealed segment is freed, and its zones are reset, as soon as it has no live byte.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RelocateExtents {
+    pub shard: ShardId,
+    pub leases: Vec<SegmentLease>,
+    pub moves: Vec<ExtentMove>,
+}
+
+/// Seals a leased or pooled segment at its committed length.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SealSegment {
+    pub segment: SegmentId,
+}
+
+/// Lists a shard's segments by id, or only those with a column on `drive`. An empty page is the end.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListSegments {
+    pub shard: ShardId,
+    pub drive: Option<DriveId>,
+    pub after: Option<SegmentId>,
+}
+
+/// Lists a shard's inodes by id. An empty page is the end.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListInodes {
+    pub shard: ShardId,
+    pub after: Option<InodeId>,
+}
+
+/// Returns those of `zones` that can never be referenced again and may be reset (I8).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindOrphanZones {
+    pub shard: ShardId,
+    pub zones: Vec<(SegmentId, ColumnLocation)>,
+}
+
+/// Seals the segment and marks the column at `location` as damaged, if it is still there.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportDamagedColumn {
+    pub segment: SegmentId,
+    pub location: ColumnLocation,
+}
+
+/// Binds a zone, under `LeaseEpoch(0)`, as the future location of a sealed segment's column.
+///
+/// The zone is on a node that holds none of the segment's other columns. It stays pending until a
+/// [`ReplaceColumn`], a change of leader or a timeout. After that it is an orphan.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AllocateColumn {
+    pub segment: SegmentId,
+    pub column: u8,
+    /// Further drives that must not be chosen, for rebalancing.
+    pub excluded_drives: Vec<DriveId>,
+}
+
+/// Swaps a column's location and clears its damage mark. Idempotent.
+///
+/// Returns false, and resets `destination`, unless the column is still at `source`, `destination`
+/// is pending, and the segment's nodes stay distinct.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReplaceColumn {
+    pub segment: SegmentId,
+    pub column: u8,
+    pub source: ColumnLocation,
+    pub destination: ColumnLocation,
+}
+
+define_mutations! {
+    600: RelocateExtents => u64, Node, |request| request.shard;
+}
+
+define_queries! {
+    601: ListLiveExtents => Vec<(InodeId, Extent)>, Admin, |request| request.segment.shard();
+    602: SealSegment => (), Node, |request| request.segment.shard();
+    603: ListSegments => Vec<Segment>, Admin, |request| request.shard;
+    604: ListInodes => Vec<Attributes>, Admin, |request| request.shard;
+    605: FindOrphanZones => Vec<ColumnLocation>, Node, |request| request.shard;
+    606: ReportDamagedColumn => (), Node, |request| request.segment.shard();
+    607: AllocateColumn => ColumnLocation, Node, |request| request.segment.shard();
+    608: ReplaceColumn => bool, Node, |request| request.segment.shard();
+}

@@ -1,0 +1,218 @@
+//! Segments, extents, and the requests that lease segments and commit data to them.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::drive::{AllocationClass, ColumnLocation};
+use crate::file::Timestamp;
+use crate::{
+    BLOCK_PAYLOAD_BYTES, LeaseEpoch, NodeId, PARITY_COLUMN_COUNT, SegmentId, SessionId, ShardId,
+    define_mutations, define_queries,
+};
+
+/// The expected lifetime of a file's data.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Lifetime {
+    Short,
+    #[default]
+    Long,
+}
+
+/// A class of data that shares segments with no other class.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Stream {
+    /// Small flushes, coded 1+2 until the cleaner converts them.
+    Staging,
+    /// Small files, several to a stripe.
+    Packed(Lifetime),
+    /// Large files, written in bursts to several segments at once.
+    Bulk(Lifetime),
+    /// Data that the cleaner copied, by generation. Generation 0 is the youngest.
+    Survivor(u8),
+}
+
+impl Stream {
+    pub fn allocation_class(self) -> AllocationClass {
+        match self {
+            Self::Survivor(_) => AllocationClass::Clean,
+            _ => AllocationClass::Foreground,
+        }
+    }
+}
+
+/// Where a segment's columns are: the data columns, then P, then Q.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SegmentLayout {
+    pub id: SegmentId,
+    pub columns: Vec<ColumnLocation>,
+}
+
+impl SegmentLayout {
+    pub fn data_column_count(&self) -> u8 {
+        (self.columns.len() - PARITY_COLUMN_COUNT) as u8
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SegmentState {
+    Leased(SessionId),
+    /// Open, and waiting for the next writer of its stream.
+    Pooled,
+    Sealed,
+}
+
+/// A row of a shard's segment table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Segment {
+    pub layout: SegmentLayout,
+    pub stream: Stream,
+    pub state: SegmentState,
+    pub epoch: LeaseEpoch,
+    /// Blocks per column that all columns have flushed.
+    pub committed_block_count: u32,
+    /// File bytes that extents refer to.
+    pub live_bytes: u64,
+    /// Bit `i` is set if column `i` is known to be missing, short or partly corrupt.
+    pub damaged_columns: u16,
+    pub creation_time: Timestamp,
+    /// The shard's `user_bytes_written` at the latest commit to this segment: a logical clock
+    /// that measures age independently of the write rate.
+    pub write_clock_bytes: u64,
+}
+
+/// The position of one stripe in its segment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct StripeAddress {
+    pub segment: SegmentId,
+    pub first_block: u32,
+    pub cell_block_count: u32,
+}
+
+impl StripeAddress {
+    pub fn end_block(&self) -> u32 {
+        self.first_block + self.cell_block_count
+    }
+
+    pub fn cell_payload_bytes(&self) -> u32 {
+        self.cell_block_count * BLOCK_PAYLOAD_BYTES as u32
+    }
+}
+
+/// A byte range of a file, mapped to a byte range of one stripe's concatenated data cells.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    pub file_offset: u64,
+    pub length_bytes: u32,
+    pub stripe: StripeAddress,
+    pub stripe_offset: u32,
+}
+
+impl Extent {
+    pub fn end_offset(&self) -> u64 {
+        self.file_offset + u64::from(self.length_bytes)
+    }
+
+    /// Returns the part of this extent that lies inside `file_range`.
+    pub fn clip(&self, file_range: Range<u64>) -> Option<Self> {
+        let start = self.file_offset.max(file_range.start);
+        let end = self.end_offset().min(file_range.end);
+        (start < end).then(|| Self {
+            file_offset: start,
+            length_bytes: (end - start) as u32,
+            stripe: self.stripe,
+            stripe_offset: self.stripe_offset + (start - self.file_offset) as u32,
+        })
+    }
+
+    /// Returns the union with `next` if `next` continues this extent in the file and the stripe.
+    pub fn merge(&self, next: &Self) -> Option<Self> {
+        (self.stripe == next.stripe
+            && self.end_offset() == next.file_offset
+            && self.stripe_offset + self.length_bytes == next.stripe_offset)
+            .then(|| Self {
+                length_bytes: self.length_bytes + next.length_bytes,
+                ..*self
+            })
+    }
+}
+
+/// A writer's claim on a segment. A commit lists one for each segment that its extents refer to.
+///
+/// If any is not the session's current lease, the whole commit fails with `Error::LeaseLost`.
+/// Otherwise each segment's committed length rises to cover the stripes of the commit's extents.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SegmentLease {
+    pub segment: SegmentId,
+    pub epoch: LeaseEpoch,
+}
+
+/// Leases a pooled or a new segment of `stream` that has room for at least one block.
+///
+/// Fails with `Error::NoWritableSegment` while the caller should wait, and with
+/// `FileError::NoSpace` when waiting cannot help.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AcquireSegment {
+    pub shard: ShardId,
+    pub stream: Stream,
+    /// Nodes that the caller found slow or unreachable. They get no column, if any placement
+    /// without them exists.
+    pub avoided_nodes: Vec<NodeId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AcquiredSegment {
+    pub layout: SegmentLayout,
+    pub epoch: LeaseEpoch,
+    pub committed_block_count: u32,
+}
+
+/// Ends a lease. Does nothing if the lease is already lost.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReleaseSegment {
+    pub lease: SegmentLease,
+    /// `Some(n)`: every column has flushed exactly `n` blocks, so the committed length becomes `n`
+    /// and the segment is pooled, unless it is full. `None`: an append failed; seal the segment.
+    pub flushed_block_count: Option<u32>,
+}
+
+/// Fails with `Error::UnknownSegment` if the segment was freed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetSegment {
+    pub segment: SegmentId,
+}
+
+define_mutations! {
+    500: AcquireSegment => AcquiredSegment, Client, |request| request.shard;
+    501: ReleaseSegment => (), Client, |request| request.lease.segment.shard();
+}
+
+define_queries! {
+    502: GetSegment => Segment, Client, |request| request.segment.shard();
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn merge_restores_extent_after_clip() {
+        let stripe = StripeAddress {
+            segment: SegmentId(1),
+            first_block: 4,
+            cell_block_count: 2,
+        };
+        let extent = Extent {
+            file_offset: 100,
+            length_bytes: 50,
+            stripe,
+            stripe_offset: 7,
+        };
+        let head = extent.clip(0..120).unwrap();
+        let tail = extent.clip(120..999).unwrap();
+        assert_eq!((tail.stripe_offset, tail.length_bytes), (27, 30));
+        assert_eq!(head.merge(&tail), Some(extent));
+        assert_eq!(tail.merge(&head), None);
+        assert_eq!(extent.clip(150..160), None);
+    }
+}

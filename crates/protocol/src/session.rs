@@ -1,0 +1,119 @@
+//! Sessions with a shard, and the envelopes of shard requests.
+//!
+//! A session carries a writer's segment leases, locks and open handles, and the results of its
+//! recent mutations, so that a retried mutation takes effect at most once (I11).
+
+use std::time::Duration;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::{InodeId, Lane, Request, Role, SessionId, ShardId};
+
+/// A leader expires a session that has sent it no [`KeepAlive`] for this long.
+pub const SESSION_TIMEOUT: Duration = Duration::from_secs(30);
+/// The most mutations that one session may have above its `completed_below`.
+pub const MAX_PENDING_MUTATION_COUNT: u64 = 4096;
+
+/// A request that the leader of one shard serves, and that is safe to repeat.
+pub trait ShardRequest: Request {
+    fn shard(&self) -> ShardId;
+}
+
+/// A change that must take effect at most once. It is sent inside a [`SessionRequest`].
+pub trait Mutation: Serialize + DeserializeOwned + Send + Sync + 'static {
+    const METHOD: u16;
+    const ROLE: Role;
+    type Response: Serialize + DeserializeOwned + Send + 'static;
+    fn shard(&self) -> ShardId;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RequestId {
+    pub session: SessionId,
+    pub sequence: u64,
+    /// The client no longer waits for any lower sequence number. The shard drops those results,
+    /// and refuses those requests.
+    pub completed_below: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SessionRequest<M> {
+    pub id: RequestId,
+    pub mutation: M,
+}
+
+impl<M: Mutation> Request for SessionRequest<M> {
+    const METHOD: u16 = M::METHOD;
+    const ROLE: Role = M::ROLE;
+    const LANE: Lane = Lane::Control;
+    type Response = M::Response;
+}
+
+impl<M: Mutation> ShardRequest for SessionRequest<M> {
+    fn shard(&self) -> ShardId {
+        self.mutation.shard()
+    }
+}
+
+/// Implements [`Mutation`] for each `method: Type => Response, Role, |request| shard;` row.
+#[macro_export]
+macro_rules! define_mutations {
+    ($($method:literal: $type:ty => $response:ty, $role:ident, |$request:ident| $shard:expr;)+) => {$(
+        impl $crate::session::Mutation for $type {
+            const METHOD: u16 = $method;
+            const ROLE: $crate::Role = $crate::Role::$role;
+            type Response = $response;
+            fn shard(&self) -> $crate::ShardId {
+                let $request = self;
+                $shard
+            }
+        }
+    )+};
+}
+
+/// Implements [`ShardRequest`] for each `method: Type => Response, Role, |request| shard;` row.
+#[macro_export]
+macro_rules! define_queries {
+    ($($method:literal: $type:ty => $response:ty, $role:ident, |$request:ident| $shard:expr;)+) => {$(
+        $crate::define_requests! { $method: $type => $response, $role, Control; }
+        impl $crate::session::ShardRequest for $type {
+            fn shard(&self) -> $crate::ShardId {
+                let $request = self;
+                $shard
+            }
+        }
+    )+};
+}
+
+/// A repeated request opens a second session, which expires unused.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OpenSession {
+    pub shard: ShardId,
+}
+
+/// Ends the session as its expiry would.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CloseSession {
+    pub shard: ShardId,
+    pub session: SessionId,
+}
+
+/// Renews a session and replaces the leader's set of its open inodes.
+///
+/// The leader also keeps every inode that was opened with a `handle_sequence` above this
+/// request's, and ignores the inodes of a keep-alive whose `handle_sequence` is not the newest.
+/// So there is no close request, and a new leader learns all handles from one keep-alive.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KeepAlive {
+    pub shard: ShardId,
+    pub session: SessionId,
+    pub handle_sequence: u64,
+    pub open_inodes: Vec<InodeId>,
+}
+
+define_queries! {
+    400: OpenSession => SessionId, Client, |request| request.shard;
+    401: CloseSession => (), Client, |request| request.shard;
+    402: KeepAlive => (), Client, |request| request.shard;
+}

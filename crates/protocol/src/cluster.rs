@@ -1,13 +1,14 @@
 //! The cluster map, space accounting, and placement.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use crate::segment::Stream;
 use crate::{
-    Address, BLOCK_PAYLOAD_BYTES, BLOCK_SIZE_BYTES, ClusterId, DriveId, MAX_DATA_COLUMN_COUNT,
-    NodeId, SegmentId, ShardId, define_requests,
+    Address, BLOCK_PAYLOAD_BYTES, BLOCK_SIZE_BYTES, ClusterId, DriveId, GroupId,
+    MAX_DATA_COLUMN_COUNT, NodeId, SegmentId, ShardId, define_requests,
 };
 
 /// Fixed when the cluster is created.
@@ -111,6 +112,9 @@ pub struct ClusterMap {
     pub shards: Vec<ShardInfo>,
     /// Serial numbers of revoked certificates.
     pub revoked_serials: BTreeSet<u64>,
+    /// The voters of the cluster map's own Raft group.
+    #[serde(default)]
+    pub map_voters: Vec<NodeId>,
 }
 
 impl ClusterMap {
@@ -134,6 +138,17 @@ impl ClusterMap {
             DriveHealth::Draining
         } else {
             DriveHealth::Healthy
+        }
+    }
+
+    /// Returns no node for a shard that this map lacks.
+    pub fn get_voters(&self, group: GroupId) -> &[NodeId] {
+        match group {
+            GroupId::ClusterMap => &self.map_voters,
+            GroupId::Shard(shard) => self
+                .shards
+                .get(usize::from(shard.0))
+                .map_or(&[], |shard| &shard.voters),
         }
     }
 
@@ -233,7 +248,40 @@ pub struct PlaceColumn {
     pub excluded_drives: Vec<DriveId>,
 }
 
+/// Asks any node which leader of `group` it knows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindLeader {
+    pub group: GroupId,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaderHint {
+    pub term: u64,
+    pub address: Address,
+}
+
+/// Asks any node for its cached view. It replies when it has a newer map, or after two seconds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WatchCluster {
+    pub known_map_version: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ClusterUpdate {
+    /// `None` unless it is newer than the caller's.
+    pub map: Option<Arc<ClusterMap>>,
+    /// `None` if the sender has no recent summary.
+    pub usage: Option<Arc<ClusterUsage>>,
+}
+
+/// Asks the map leader for its latest summary.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetClusterUsage;
+
 define_requests! {
     300: PlaceSegment => Placement, Node, Control;
     301: PlaceColumn => DriveId, Node, Control;
+    302: FindLeader => Option<LeaderHint>, Client, Control;
+    303: WatchCluster => ClusterUpdate, Client, Control;
+    304: GetClusterUsage => Arc<ClusterUsage>, Client, Control;
 }

@@ -1,0 +1,171 @@
+//! The handle through which mounts and nodes reach shards, drives and the map leader.
+
+mod routing;
+mod view;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use shinglefs_environment::Environment;
+use shinglefs_protocol::cluster::{
+    ClusterMap, ClusterUsage, GetClusterUsage, PlaceColumn, PlaceSegment, Placement,
+};
+use shinglefs_protocol::session::ShardRequest;
+use shinglefs_protocol::{Address, DriveId, Error, GroupId, Request, Result};
+use shinglefs_rpc::RpcClient;
+use tokio::sync::watch;
+use tokio_util::task::AbortOnDropHandle;
+
+use routing::LeaderRouter;
+use view::View;
+
+/// How long a call to an unknown drive waits for a map that has it.
+const UNKNOWN_DRIVE_TIMEOUT: Duration = Duration::from_secs(1);
+const FETCH_USAGE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A shared handle to the cached cluster map and the routes to all leaders.
+#[derive(Clone)]
+pub struct ClusterClient {
+    shared: Arc<Shared>,
+}
+
+struct Shared {
+    rpc: RpcClient,
+    environment: Environment,
+    view: Arc<View>,
+    router: LeaderRouter,
+    _poll_task: Option<AbortOnDropHandle<()>>,
+}
+
+impl ClusterClient {
+    /// Waits, without a timeout, until one of `seeds` returns a cluster map.
+    pub async fn connect(rpc: RpcClient, seeds: Vec<Address>, environment: Environment) -> Self {
+        let view = Arc::new(View::default());
+        let poll_task = AbortOnDropHandle::new(tokio::spawn(view::poll_updates(
+            view.clone(),
+            rpc.clone(),
+            seeds.clone(),
+            environment.clone(),
+        )));
+        view.wait_for_map(0).await;
+        Self::new(rpc, seeds, environment, view, Some(poll_task))
+    }
+
+    fn new(
+        rpc: RpcClient,
+        seeds: Vec<Address>,
+        environment: Environment,
+        view: Arc<View>,
+        poll_task: Option<AbortOnDropHandle<()>>,
+    ) -> Self {
+        let router = LeaderRouter::new(
+            rpc.clone(),
+            environment.clone(),
+            seeds,
+            view.map.subscribe(),
+        );
+        Self {
+            shared: Arc::new(Shared {
+                rpc,
+                environment,
+                view,
+                router,
+                _poll_task: poll_task,
+            }),
+        }
+    }
+
+    pub fn rpc(&self) -> &RpcClient {
+        &self.shared.rpc
+    }
+
+    pub fn environment(&self) -> &Environment {
+        &self.shared.environment
+    }
+
+    pub fn get_map(&self) -> Arc<ClusterMap> {
+        self.shared.view.get_map()
+    }
+
+    pub fn watch_map(&self) -> watch::Receiver<Arc<ClusterMap>> {
+        self.shared.view.map.subscribe()
+    }
+
+    /// Returns the cached summary. Its `capacity_bytes` is zero until the first one has arrived.
+    pub fn get_usage(&self) -> Arc<ClusterUsage> {
+        self.shared.view.usage.lock().clone()
+    }
+
+    /// Returns the map leader's summary, or the cached one if it does not answer within a second.
+    pub async fn fetch_usage(&self) -> Arc<ClusterUsage> {
+        let fetch = self.call_map_leader(&GetClusterUsage);
+        if let Ok(Ok(usage)) = tokio::time::timeout(FETCH_USAGE_TIMEOUT, fetch).await {
+            *self.shared.view.usage.lock() = usage;
+        }
+        self.get_usage()
+    }
+
+    /// Calls the shard's leader, and retries transient errors until the future is dropped.
+    pub async fn call_shard<R: ShardRequest>(&self, request: &R) -> Result<R::Response> {
+        self.call_shard_tracked(request).await.0
+    }
+
+    /// Like [`Self::call_shard`]. Also returns whether an earlier attempt may have been executed.
+    pub async fn call_shard_tracked<R: ShardRequest>(
+        &self,
+        request: &R,
+    ) -> (Result<R::Response>, bool) {
+        let group = GroupId::Shard(request.shard());
+        self.shared.router.call(group, request).await
+    }
+
+    /// Calls the map leader, and retries transient errors until the future is dropped.
+    pub async fn call_map_leader<R: Request>(&self, request: &R) -> Result<R::Response> {
+        self.shared
+            .router
+            .call(GroupId::ClusterMap, request)
+            .await
+            .0
+    }
+
+    /// Makes one attempt to call the node of `drive`.
+    pub async fn call_drive<R: Request>(
+        &self,
+        drive: DriveId,
+        request: &R,
+        payload: Vec<Bytes>,
+        timeout: Duration,
+    ) -> Result<(R::Response, Bytes)> {
+        let address = self
+            .resolve_drive(drive, timeout.min(UNKNOWN_DRIVE_TIMEOUT))
+            .await?;
+        self.rpc()
+            .call_with_payload(&address, request, payload, timeout)
+            .await
+    }
+
+    pub async fn place_segment(&self, request: PlaceSegment) -> Result<Placement> {
+        self.call_map_leader(&request).await
+    }
+
+    pub async fn place_column(&self, request: PlaceColumn) -> Result<DriveId> {
+        self.call_map_leader(&request).await
+    }
+
+    async fn resolve_drive(&self, drive: DriveId, timeout: Duration) -> Result<Address> {
+        if !self.get_map().drives.contains_key(&drive) {
+            let mut receiver = self.watch_map();
+            let has_drive = receiver.wait_for(|map| map.drives.contains_key(&drive));
+            let _ = tokio::time::timeout(timeout, has_drive).await;
+        }
+        let map = self.get_map();
+        match map.find_drive_node(drive) {
+            Some((_, node)) => Ok(node.address.clone()),
+            None => Err(Error::DriveFailed {
+                drive,
+                reason: format!("version {} of the cluster map lacks it", map.version),
+            }),
+        }
+    }
+}

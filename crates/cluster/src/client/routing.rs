@@ -1,0 +1,231 @@
+//! Sends requests to the leader of a Raft group.
+//!
+//! Invariants:
+//! - A request is resent only after an error, a change of leader or term, or a timeout that
+//!   doubles. So a slow leader gets few duplicates, and a silent one costs only its election.
+//! - All callers of a group share one route and one probe rate, so the probe traffic of a process
+//!   does not grow with its outstanding requests.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rand::seq::IndexedRandom;
+use shinglefs_environment::Environment;
+use shinglefs_protocol::cluster::{ClusterMap, FindLeader, LeaderHint};
+use shinglefs_protocol::{Address, Error, GroupId, Request, Result};
+use shinglefs_rpc::RpcClient;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+
+/// A request that is outstanding for this long starts the probes.
+const FIRST_PROBE_DELAY: Duration = Duration::from_millis(200);
+const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+const PROBED_SEED_COUNT: usize = 5;
+const FIRST_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(40);
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(5);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(150);
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum RouteState {
+    /// There is no address, or the last request to it failed.
+    #[default]
+    Invalid,
+    /// The address came from a `NotLeader` error, so `term` is only a lower bound.
+    Redirected,
+    Confirmed,
+}
+
+#[derive(Default)]
+struct Route {
+    address: Address,
+    term: u64,
+    state: RouteState,
+}
+
+impl Route {
+    /// Returns whether outstanding requests must be resent.
+    fn apply_hint(&mut self, hint: LeaderHint) -> bool {
+        if self.state != RouteState::Invalid && hint.term <= self.term {
+            return false;
+        }
+        let is_same_leader = self.state == RouteState::Redirected && hint.address == self.address;
+        *self = Self {
+            address: hint.address,
+            term: hint.term,
+            state: RouteState::Confirmed,
+        };
+        !is_same_leader
+    }
+
+    /// Returns whether outstanding requests must be resent.
+    fn apply_failure(&mut self, address: &Address, error: &Error) -> bool {
+        if self.address != *address {
+            return false;
+        }
+        match error {
+            Error::NotLeader {
+                leader: Some(leader),
+                ..
+            } => {
+                self.address = leader.clone();
+                self.state = RouteState::Redirected;
+                leader != address
+            }
+            Error::Unavailable { .. } => false,
+            _ => {
+                self.state = RouteState::Invalid;
+                false
+            }
+        }
+    }
+}
+
+#[derive(Default)]
+struct GroupRoute {
+    route: watch::Sender<Route>,
+    probes: Mutex<Probes>,
+}
+
+#[derive(Default)]
+struct Probes {
+    last_start_time: Option<Instant>,
+    tasks: JoinSet<()>,
+}
+
+pub(crate) struct LeaderRouter {
+    rpc: RpcClient,
+    environment: Environment,
+    seeds: Vec<Address>,
+    map: watch::Receiver<Arc<ClusterMap>>,
+    groups: Mutex<BTreeMap<GroupId, Arc<GroupRoute>>>,
+}
+
+impl LeaderRouter {
+    pub fn new(
+        rpc: RpcClient,
+        environment: Environment,
+        seeds: Vec<Address>,
+        map: watch::Receiver<Arc<ClusterMap>>,
+    ) -> Self {
+        Self {
+            rpc,
+            environment,
+            seeds,
+            map,
+            groups: Mutex::default(),
+        }
+    }
+
+    /// Retries transient errors for ever. Also returns whether the request was sent more than once.
+    pub async fn call<R: Request>(
+        &self,
+        group: GroupId,
+        request: &R,
+    ) -> (Result<R::Response>, bool) {
+        let group_route = self.get_route(group);
+        let mut receiver = group_route.route.subscribe();
+        let start_time = Instant::now();
+        let mut attempt_timeout = FIRST_ATTEMPT_TIMEOUT;
+        let mut retry_delay = Duration::ZERO;
+        let mut is_repeated = false;
+        loop {
+            let address = {
+                let route = receiver.borrow_and_update();
+                (route.state != RouteState::Invalid).then(|| route.address.clone())
+            };
+            let Some(address) = address else {
+                tokio::select! {
+                    biased;
+                    _ = receiver.changed() => {}
+                    () = self.probe_repeatedly(group, &group_route, start_time) => {}
+                }
+                continue;
+            };
+            let result = tokio::select! {
+                biased;
+                result = self.rpc.call(&address, request, attempt_timeout) => Some(result),
+                _ = receiver.changed() => None,
+                () = async {
+                    if !is_repeated {
+                        sleep(FIRST_PROBE_DELAY).await;
+                    }
+                    self.probe_repeatedly(group, &group_route, start_time).await;
+                } => None,
+            };
+            match result {
+                Some(Err(error)) if error.is_transient() => {
+                    if matches!(error, Error::Timeout { .. }) {
+                        attempt_timeout = (attempt_timeout * 2).min(MAX_ATTEMPT_TIMEOUT);
+                    }
+                    group_route
+                        .route
+                        .send_if_modified(|route| route.apply_failure(&address, &error));
+                    sleep(self.environment.add_jitter(retry_delay)).await;
+                    retry_delay = (retry_delay * 2).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+                }
+                Some(result) => return (result, is_repeated),
+                None => {}
+            }
+            is_repeated = true;
+        }
+    }
+
+    fn get_route(&self, group: GroupId) -> Arc<GroupRoute> {
+        self.groups.lock().entry(group).or_default().clone()
+    }
+
+    /// Never returns. The interval grows with the time since `start_time`.
+    async fn probe_repeatedly(&self, group: GroupId, route: &GroupRoute, start_time: Instant) {
+        loop {
+            let interval =
+                (start_time.elapsed() / 16).clamp(MIN_PROBE_INTERVAL, MAX_PROBE_INTERVAL);
+            self.start_probes(group, route, interval);
+            sleep(interval).await;
+        }
+    }
+
+    /// Asks the voters who leads, unless they were asked within `interval`.
+    fn start_probes(&self, group: GroupId, group_route: &GroupRoute, interval: Duration) {
+        let mut probes = group_route.probes.lock();
+        if probes
+            .last_start_time
+            .is_some_and(|time| time.elapsed() < interval)
+        {
+            return;
+        }
+        probes.last_start_time = Some(Instant::now());
+        while probes.tasks.try_join_next().is_some() {}
+        for address in self.list_probe_targets(group) {
+            let (rpc, route) = (self.rpc.clone(), group_route.route.clone());
+            probes.tasks.spawn(async move {
+                let reply = rpc
+                    .call(&address, &FindLeader { group }, PROBE_TIMEOUT)
+                    .await;
+                if let Ok(Some(hint)) = reply {
+                    route.send_if_modified(|route| route.apply_hint(hint));
+                }
+            });
+        }
+    }
+
+    fn list_probe_targets(&self, group: GroupId) -> Vec<Address> {
+        let map = self.map.borrow().clone();
+        if map.version == 0 {
+            let mut generator = self.environment.create_generator();
+            return (self.seeds)
+                .choose_multiple(&mut generator, PROBED_SEED_COUNT)
+                .cloned()
+                .collect();
+        }
+        map.get_voters(group)
+            .iter()
+            .filter_map(|node| Some(map.nodes.get(node)?.address.clone()))
+            .collect()
+    }
+}

@@ -1,0 +1,5 @@
+//! The cluster map, failure detection, placement, and routing of requests to Raft leaders.
+
+mod client;
+
+pub use client::ClusterClient;

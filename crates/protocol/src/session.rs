@@ -90,6 +90,8 @@ macro_rules! define_queries {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OpenSession {
     pub shard: ShardId,
+    /// Random, and equal for all sessions of one mount.
+    pub mount_id: u64,
 }
 
 /// Ends the session as its expiry would.
@@ -103,17 +105,21 @@ pub struct CloseSession {
 ///
 /// The leader also keeps every inode that was opened with a `handle_sequence` above this
 /// request's, and ignores the inodes of a keep-alive whose `handle_sequence` is not the newest.
-/// So there is no close request, and a new leader learns all handles from one keep-alive.
+/// So there is no close request. The response is the leader's term.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct KeepAlive {
     pub shard: ShardId,
     pub session: SessionId,
     pub handle_sequence: u64,
     pub open_inodes: Vec<InodeId>,
+    /// `open_inodes` includes every handle that a leader before this term granted. A new leader's
+    /// grace period waits for a keep-alive with its own term here, because a resent keep-alive
+    /// can be older than the previous leader's last open.
+    pub asserted_term: u64,
 }
 
 define_queries! {
     400: OpenSession => SessionId, Client, |request| request.shard;
     401: CloseSession => (), Client, |request| request.shard;
-    402: KeepAlive => (), Client, |request| request.shard;
+    402: KeepAlive => u64, Client, |request| request.shard;
 }

@@ -1,6 +1,6 @@
 //! Builds the cells of one stripe.
 //!
-//! The stripe is built one codeword at a time, so each block is copied, hashed, coded and
+//! The stripe is built a few codewords at a time, so each block is copied, hashed, coded and
 //! checksummed while it is in the CPU cache, and each output byte is written to memory once.
 
 use bytes::Bytes;
@@ -10,6 +10,10 @@ use shinglefs_protocol::{
 
 use crate::block::{Block, BlockAddress, write_hash, write_outer_trailer};
 use crate::code::Code;
+
+/// Consecutive blocks that are built in one cell before the next cell. Longer runs help the
+/// hardware prefetcher; a tile of all columns must fit the L2 cache (`journal/block-format.md`).
+const TILE_BLOCK_COUNT: u32 = 8;
 
 /// A read position in the concatenation of `pieces`.
 #[derive(Clone, Copy)]
@@ -74,26 +78,37 @@ pub fn encode_stripe(
     let (data_cells, parity_cells) = cells.split_at_mut(data_cell_count);
     let mut parity = [[0; BLOCK_SIZE_BYTES]; PARITY_COLUMN_COUNT];
 
-    for block in first_block..first_block + cell_block_count {
-        let get_address = |column: usize| BlockAddress {
+    let end_block = first_block + cell_block_count;
+    for tile_start in (first_block..end_block).step_by(TILE_BLOCK_COUNT as usize) {
+        let tile = tile_start..end_block.min(tile_start.saturating_add(TILE_BLOCK_COUNT));
+        let get_address = |column: usize, block| BlockAddress {
             segment,
             column: column as u8,
             block,
         };
-        let mut data: [&[u8]; MAX_DATA_COLUMN_COUNT] = Default::default();
         for (column, (cell, cursor)) in data_cells.iter_mut().zip(&mut cursors).enumerate() {
-            let block_end = cell.len() + BLOCK_SIZE_BYTES;
-            cursor.advance(BLOCK_PAYLOAD_BYTES, |bytes| cell.extend_from_slice(bytes));
-            cell.resize(block_end, 0);
-            let block: &mut Block = cell.last_chunk_mut().expect("a block was appended");
-            write_hash(get_address(column), block);
-            write_outer_trailer(get_address(column), block);
-            data[column] = block;
+            for index in tile.clone() {
+                let block_end = cell.len() + BLOCK_SIZE_BYTES;
+                cursor.advance(BLOCK_PAYLOAD_BYTES, |bytes| cell.extend_from_slice(bytes));
+                cell.resize(block_end, 0);
+                let block: &mut Block = cell.last_chunk_mut().expect("a block was appended");
+                write_hash(get_address(column, index), block);
+                write_outer_trailer(get_address(column, index), block);
+            }
         }
-        code.compute_parity(&data[..data_cell_count], &mut parity);
-        for (index, (cell, block)) in parity_cells.iter_mut().zip(&mut parity).enumerate() {
-            write_outer_trailer(get_address(data_cell_count + index), block);
-            cell.extend_from_slice(block);
+        for index in tile {
+            let offset = (index - first_block) as usize * BLOCK_SIZE_BYTES;
+            let mut data: [&[u8]; MAX_DATA_COLUMN_COUNT] = Default::default();
+            for (block, cell) in data.iter_mut().zip(data_cells.iter()) {
+                *block = &cell[offset..offset + BLOCK_SIZE_BYTES];
+            }
+            code.compute_parity(&data[..data_cell_count], &mut parity);
+            for (column, (cell, block)) in
+                (data_cell_count..).zip(parity_cells.iter_mut().zip(&mut parity))
+            {
+                write_outer_trailer(get_address(column, index), block);
+                cell.extend_from_slice(block);
+            }
         }
     }
     cells.into_iter().map(Bytes::from).collect()

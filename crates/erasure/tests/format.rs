@@ -118,6 +118,28 @@ fn encode_matches_reference_for_any_split_into_pieces() {
 }
 
 #[test]
+fn encode_of_tall_stripe_round_trips_through_parity() {
+    let (block_count, cell_bytes) = (21, 21 * 4080);
+    let payload = generate_bytes(9, 3 * cell_bytes);
+    let cells = encode_stripe(
+        SEGMENT,
+        FIRST_BLOCK,
+        block_count,
+        3,
+        std::slice::from_ref(&payload),
+    );
+    let columns = erase_columns(&cells, &[0, 2]);
+    let mut output = Vec::new();
+    for (column, expected) in cells[..3].iter().enumerate() {
+        let cell = reconstruct_column(SEGMENT, FIRST_BLOCK, block_count, 3, &columns, column as u8)
+            .unwrap();
+        assert!(cell == expected);
+        extract_payload(get_address(column, 0), &cell, 0, cell_bytes, &mut output).unwrap();
+    }
+    assert!(output == payload);
+}
+
+#[test]
 fn encode_matches_golden_vectors() {
     let payload: Bytes = (0..8 * CELL_PAYLOAD_BYTES)
         .map(|offset| (offset % 251) as u8)

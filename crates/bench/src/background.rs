@@ -1,0 +1,281 @@
+//! The load that runs beside a measurement: paced readers of the corpus and paced, skewed churn.
+
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use hdrhistogram::Histogram;
+use parking_lot::Mutex;
+use serde::Serialize;
+
+use crate::dataset::{ChurnDistribution, Dataset, FileSet};
+use crate::harness::Harness;
+use crate::parallel::{Pacer, StopFlag, run_threads};
+use crate::report::{Report, format_bytes, format_verdict};
+
+const WINDOW_SECONDS: usize = 10;
+const MIN_OVERALL_PACE: f64 = 0.99;
+const MIN_WINDOW_PACE: f64 = 0.9;
+const MAX_P99_SECONDS: f64 = 1.0;
+/// Churn has enough threads to hold its pace if a replacement takes this long.
+const CHURN_LATENCY_SECONDS: f64 = 1.5;
+
+/// The latency and the completion time of reads.
+pub struct ReadRecorder {
+    start: Instant,
+    latencies_us: Histogram<u64>,
+    bytes_by_second: Vec<u64>,
+}
+
+impl ReadRecorder {
+    pub fn new(start: Instant) -> Self {
+        let latencies_us = Histogram::new(3).expect("3 significant digits are supported");
+        Self {
+            start,
+            latencies_us,
+            bytes_by_second: Vec::new(),
+        }
+    }
+
+    pub fn record_read(&mut self, start: Instant, end: Instant, length_bytes: u64) {
+        (self.latencies_us.record((end - start).as_micros() as u64))
+            .expect("the histogram resizes itself");
+        let second = (end - self.start).as_secs() as usize;
+        self.bytes_by_second
+            .resize(self.bytes_by_second.len().max(second + 1), 0);
+        self.bytes_by_second[second] += length_bytes;
+    }
+
+    pub fn total_bytes(&self) -> u64 {
+        self.bytes_by_second.iter().sum()
+    }
+
+    pub fn get_latency_seconds(&self, quantile: f64) -> f64 {
+        self.latencies_us.value_at_quantile(quantile) as f64 / 1e6
+    }
+
+    fn summarize(mut self, bytes_per_second: f64, duration: Duration) -> ReaderSummary {
+        let overall_pace = self.total_bytes() as f64 / (bytes_per_second * duration.as_secs_f64());
+        self.bytes_by_second.resize(duration.as_secs() as usize, 0);
+        let worst_window_pace = (self.bytes_by_second.windows(WINDOW_SECONDS))
+            .map(|window| {
+                window.iter().sum::<u64>() as f64 / (bytes_per_second * WINDOW_SECONDS as f64)
+            })
+            .reduce(f64::min)
+            .unwrap_or(overall_pace);
+        let p99_seconds = self.get_latency_seconds(0.99);
+        ReaderSummary {
+            bytes_per_second,
+            overall_pace,
+            worst_window_pace,
+            p50_seconds: self.get_latency_seconds(0.5),
+            p99_seconds,
+            max_seconds: self.get_latency_seconds(1.0),
+            is_guard_met: overall_pace >= MIN_OVERALL_PACE
+                && worst_window_pace >= MIN_WINDOW_PACE
+                && p99_seconds < MAX_P99_SECONDS,
+        }
+    }
+}
+
+/// Paces are fractions of `bytes_per_second`.
+#[derive(Debug, Serialize)]
+pub struct ReaderSummary {
+    bytes_per_second: f64,
+    pub overall_pace: f64,
+    worst_window_pace: f64,
+    p50_seconds: f64,
+    p99_seconds: f64,
+    max_seconds: f64,
+    is_guard_met: bool,
+}
+
+impl ReaderSummary {
+    fn add_to_report(&self, report: &mut Report) {
+        report.add_row(
+            "readers",
+            format!(
+                "{:.1}% of {}/s, {:.1}% in the worst 10 s, p99 {:.3} s; guard {}",
+                100.0 * self.overall_pace,
+                format_bytes(self.bytes_per_second),
+                100.0 * self.worst_window_pace,
+                self.p99_seconds,
+                format_verdict(self.is_guard_met)
+            ),
+        );
+        report.add_field("readers", self);
+    }
+}
+
+/// Lets the foreground wait, and learn that the background load has failed.
+pub struct Background<'a>(&'a StopFlag);
+
+impl Background<'_> {
+    pub fn sleep_until(&self, deadline: Instant) -> Result<()> {
+        ensure!(self.0.sleep_until(deadline), "the background load failed");
+        Ok(())
+    }
+}
+
+/// Runs `foreground` beside the readers and the churn, and adds their results to `report`.
+pub fn run_with_background<T>(
+    harness: &Harness,
+    dataset: Option<&Dataset>,
+    report: &mut Report,
+    foreground: impl FnOnce(&Background) -> Result<T>,
+) -> Result<T> {
+    let stop = &StopFlag::default();
+    let Some(dataset) = dataset else {
+        return foreground(&Background(stop));
+    };
+    let settings = &harness.settings;
+    let start = Instant::now();
+    let (result, duration, readers, churn) = std::thread::scope(|scope| {
+        let readers = (settings.has_readers)
+            .then(|| scope.spawn(|| run_readers(harness, &dataset.corpus, start, stop)));
+        let churn = scope.spawn(|| run_churn(harness, &dataset.tree, start, stop));
+        let result = foreground(&Background(stop));
+        let duration = start.elapsed();
+        stop.set();
+        let readers = readers.map(|readers| readers.join().expect("a reader panicked"));
+        (
+            result,
+            duration,
+            readers,
+            churn.join().expect("a churn thread panicked"),
+        )
+    });
+    if let Some(recorder) = readers.transpose()? {
+        recorder
+            .summarize(settings.reader_bytes_per_second, duration)
+            .add_to_report(report);
+    }
+    let churn_pace = churn? as f64 / (settings.churn_bytes_per_second * duration.as_secs_f64());
+    report.add_row(
+        "churn",
+        format!(
+            "{:.1}% of {}/s",
+            100.0 * churn_pace,
+            format_bytes(settings.churn_bytes_per_second)
+        ),
+    );
+    report.add_field("churn_pace", churn_pace);
+    result
+}
+
+/// Each reader has its own pace, so a fast reader cannot compensate for a stalled one.
+fn run_readers(
+    harness: &Harness,
+    corpus: &FileSet,
+    start: Instant,
+    stop: &StopFlag,
+) -> Result<ReadRecorder> {
+    let settings = &harness.settings;
+    // The least recently read file is next, which is the worst case for every cache.
+    let idle_files = Mutex::new(VecDeque::from_iter(0..corpus.file_count()));
+    let recorder = Mutex::new(ReadRecorder::new(start));
+    let read_size_bytes = settings
+        .read_size_bytes
+        .min(corpus.size_bytes(0).next_multiple_of(8) as usize);
+    run_threads(settings.reader_count, stop, |reader| {
+        let root = &harness.mounts.readers[reader % harness.mounts.readers.len()];
+        let phase_seconds = (reader * read_size_bytes) as f64 / settings.reader_bytes_per_second;
+        let pacer = Pacer::new(
+            start + Duration::from_secs_f64(phase_seconds),
+            settings.reader_bytes_per_second / settings.reader_count as f64,
+        );
+        let mut buffer = vec![0; read_size_bytes];
+        loop {
+            let index = idle_files
+                .lock()
+                .pop_front()
+                .expect("there are more files than readers");
+            let mut remaining_bytes = corpus.size_bytes(index);
+            let mut open_file = None;
+            while remaining_bytes > 0 {
+                if !stop
+                    .sleep_until(pacer.reserve_bytes(remaining_bytes.min(read_size_bytes as u64)))
+                {
+                    return Ok(());
+                }
+                let read_start = Instant::now();
+                let file = match &mut open_file {
+                    Some(file) => file,
+                    None => open_file.insert(corpus.open_file(root, index)?),
+                };
+                let length_bytes = file.read_chunk(&mut buffer)?;
+                let read_end = Instant::now();
+                // A read that completes after the end counts for latency only.
+                let counted_bytes = if stop.is_set() { 0 } else { length_bytes };
+                recorder
+                    .lock()
+                    .record_read(read_start, read_end, counted_bytes);
+                remaining_bytes -= length_bytes;
+            }
+            idle_files.lock().push_back(index);
+        }
+    })?;
+    Ok(recorder.into_inner())
+}
+
+/// Returns the number of bytes written.
+fn run_churn(harness: &Harness, tree: &FileSet, start: Instant, stop: &StopFlag) -> Result<u64> {
+    let settings = &harness.settings;
+    let pacer = Pacer::new(start, settings.churn_bytes_per_second);
+    let files_per_second = settings.churn_bytes_per_second / settings.mean_file_size_bytes as f64;
+    let written_bytes = AtomicU64::new(0);
+    run_threads(
+        (files_per_second * CHURN_LATENCY_SECONDS).ceil() as usize,
+        stop,
+        |thread| {
+            let root = &harness.mounts.churn[thread % harness.mounts.churn.len()];
+            loop {
+                let index = tree.choose_file(ChurnDistribution::Skewed, &mut rand::rng());
+                if !stop.sleep_until(pacer.reserve_bytes(tree.size_bytes(index))) {
+                    return Ok(());
+                }
+                tree.replace_file(root, index)?;
+                written_bytes.fetch_add(tree.size_bytes(index), Relaxed);
+            }
+        },
+    )?;
+    Ok(written_bytes.into_inner())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Summarizes 40 s at a pace of 100 bytes per second, with one read in each second.
+    fn summarize_reads(latency: Duration, get_bytes: impl Fn(u64) -> u64) -> ReaderSummary {
+        let start = Instant::now();
+        let mut recorder = ReadRecorder::new(start + latency);
+        for second in 0..40 {
+            let read_start = start + Duration::from_secs(second);
+            recorder.record_read(read_start, read_start + latency, get_bytes(second));
+        }
+        recorder.summarize(100.0, Duration::from_secs(40))
+    }
+
+    #[test]
+    fn guard_fails_on_low_pace_stall_or_high_latency() {
+        let latency = Duration::from_millis(10);
+        assert!(summarize_reads(latency, |_| 100).is_guard_met);
+        assert!(!summarize_reads(latency, |_| 98).is_guard_met);
+        assert!(!summarize_reads(Duration::from_secs(2), |_| 100).is_guard_met);
+        let stalled = summarize_reads(latency, |second| match second {
+            19 | 20 => 0,
+            21 => 300,
+            _ => 100,
+        });
+        assert_eq!(
+            (
+                stalled.overall_pace,
+                stalled.worst_window_pace,
+                stalled.is_guard_met
+            ),
+            (1.0, 0.8, false)
+        );
+    }
+}

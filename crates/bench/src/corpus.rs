@@ -1,0 +1,212 @@
+//! `bench corpus`: unpaced reads with no other load (T4, T5).
+
+use std::num::NonZeroUsize;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use rand::seq::SliceRandom;
+use rand_distr::{Distribution, Zipf};
+use serde::Serialize;
+
+use crate::background::ReadRecorder;
+use crate::checkpoint::count_reserved_checkpoints;
+use crate::dataset::FileSet;
+use crate::harness::Harness;
+use crate::parallel::{StopFlag, run_threads};
+use crate::report::{Report, format_bytes};
+use crate::settings::{
+    DEPLOYMENT_DRIVE_COUNT, DRIVE_SEEK_SECONDS, Profile, Settings, SetupArguments, parse_seconds,
+};
+
+/// Fits one block. It is not scaled, because seeks and not bytes limit small files.
+const SMALL_FILE_SIZE_BYTES: u64 = 4000;
+const ZIPF_EXPONENT: f64 = 1.0;
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+enum Pattern {
+    /// Large files, each at most once
+    Large,
+    /// Lognormal files in shuffled order, each at most once
+    Mixed,
+    /// Files of 4,000 bytes in shuffled order, each at most once
+    Small,
+    /// Lognormal files, chosen with a Zipf distribution of exponent 1
+    Zipf,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct CorpusArguments {
+    /// Access patterns to measure
+    #[arg(long, value_delimiter = ',', default_value = "large,mixed,small,zipf")]
+    patterns: Vec<Pattern>,
+    /// Time limit of each pattern
+    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds, default_value = "20")]
+    duration: Duration,
+    /// Concurrent readers [default: four per drive, at most 2048]
+    #[arg(long = "threads", value_name = "COUNT")]
+    thread_count: Option<NonZeroUsize>,
+    /// Number of small files [default: 500 per drive]
+    #[arg(long = "small-files", value_name = "COUNT")]
+    small_file_count: Option<NonZeroUsize>,
+    #[command(flatten)]
+    setup: SetupArguments,
+}
+
+#[derive(Serialize)]
+struct PatternRecord {
+    pattern: Pattern,
+    thread_count: usize,
+    seconds: f64,
+    bytes_per_second: f64,
+    files_per_second: f64,
+    p50_seconds: f64,
+    p99_seconds: f64,
+    /// One seek and the transfer for each file or cell, on evenly loaded drives without caches.
+    roofline_bytes_per_second: Option<f64>,
+}
+
+pub fn run_corpus(arguments: &CorpusArguments) -> Result<Report> {
+    let settings = Settings::new(&arguments.setup, Profile::ModelSmall)?;
+    settings.require_fill()?;
+    let drive_count = settings.cluster.drive_count();
+    let small_file_count = arguments
+        .small_file_count
+        .map_or(500 * drive_count, NonZeroUsize::get);
+    let small_files = FileSet::new("small", vec![SMALL_FILE_SIZE_BYTES; small_file_count]);
+    let thread_count = arguments
+        .thread_count
+        .map_or((4 * drive_count).min(2048), NonZeroUsize::get);
+    let harness = Harness::start(&arguments.setup, settings, small_files.total_bytes())?;
+    let (dataset, store) = harness.prepare_data(count_reserved_checkpoints(0))?;
+    let dataset = dataset.expect("the fill level is positive");
+    let mut report = harness.create_report("corpus");
+    let mut records = Vec::new();
+    for &pattern in &arguments.patterns {
+        let files = match pattern {
+            Pattern::Large => &dataset.corpus,
+            Pattern::Mixed | Pattern::Zipf => &dataset.tree,
+            Pattern::Small => {
+                // The churn mounts do not read, so no reading mount has cached these files.
+                harness.run_untimed(|| {
+                    small_files
+                        .create_files(&harness.mounts.churn, harness.settings.fill_thread_count)
+                })?;
+                &small_files
+            }
+        };
+        let record = measure_pattern(&harness, files, pattern, thread_count, arguments.duration)?;
+        let label = format!("{pattern:?}").to_lowercase();
+        eprintln!("read {label} files for {:.1} s", record.seconds);
+        report.add_row(
+            &label,
+            format!(
+                "{}/s, {:.0} files/s, p99 {:.3} s, {} threads",
+                format_bytes(record.bytes_per_second),
+                record.files_per_second,
+                record.p99_seconds,
+                record.thread_count
+            ),
+        );
+        if let Some(roofline) = record.roofline_bytes_per_second {
+            let factor = DEPLOYMENT_DRIVE_COUNT / drive_count as f64;
+            let projection = match pattern {
+                Pattern::Small => format!("{:.0} files/s", record.files_per_second * factor),
+                _ => format!(
+                    "{}/s",
+                    format_bytes(
+                        record.bytes_per_second * factor * harness.settings.cluster.scale as f64
+                    )
+                ),
+            };
+            let percent = 100.0 * record.bytes_per_second / roofline;
+            report.add_row(
+                "",
+                format!(
+                    "{percent:.0}% of the roofline; extrapolated to 1,840 drives: {projection}"
+                ),
+            );
+        }
+        records.push(record);
+    }
+    report.add_field("patterns", records);
+    harness.verify_final_state(Some(&dataset), &store, &mut report)?;
+    Ok(report)
+}
+
+/// Measures until `duration` ends or a thread finds no unread file, so all threads are busy
+/// throughout. Reads that complete later are verified, but not counted.
+fn measure_pattern(
+    harness: &Harness,
+    files: &FileSet,
+    pattern: Pattern,
+    thread_count: usize,
+    duration: Duration,
+) -> Result<PatternRecord> {
+    let thread_count = thread_count.min(files.file_count().div_ceil(2));
+    let roots: Vec<_> = harness
+        .mounts
+        .ranks
+        .iter()
+        .chain(&harness.mounts.readers)
+        .collect();
+    let mut order = Vec::from_iter(0..files.file_count());
+    order.shuffle(&mut rand::rng());
+    let zipf = Zipf::new(order.len() as f64, ZIPF_EXPONENT)?;
+    let next_position = AtomicUsize::new(0);
+    let choose_file = || match pattern {
+        Pattern::Zipf => order.get(zipf.sample(&mut rand::rng()) as usize - 1),
+        _ => order.get(next_position.fetch_add(1, Relaxed)),
+    };
+
+    let (start, end, stop) = (Instant::now(), OnceLock::new(), StopFlag::default());
+    let recorder = Mutex::new(ReadRecorder::new(start));
+    let read_size_bytes = harness.settings.read_size_bytes;
+    let file_counts = run_threads(thread_count, &stop, |thread| {
+        let mut buffer = vec![0; read_size_bytes];
+        let mut file_count = 0u64;
+        'files: while let Some(&index) = choose_file() {
+            let mut read_start = Instant::now();
+            let mut file = files.open_file(roots[thread % roots.len()], index)?;
+            while file.remaining_bytes() > 0 {
+                let length_bytes = file.read_chunk(&mut buffer)?;
+                let read_end = Instant::now();
+                if stop.is_set() || read_end - start > duration {
+                    break 'files;
+                }
+                recorder
+                    .lock()
+                    .record_read(read_start, read_end, length_bytes);
+                read_start = read_end;
+            }
+            file_count += 1;
+        }
+        stop.set();
+        end.get_or_init(Instant::now);
+        Ok(file_count)
+    })?;
+
+    let seconds = (*end.wait() - start).as_secs_f64();
+    let recorder = recorder.into_inner();
+    let request_count: u64 = (order.iter())
+        .map(|&index| files.size_bytes(index).div_ceil(read_size_bytes as u64))
+        .sum();
+    let seek_seconds =
+        request_count as f64 * DRIVE_SEEK_SECONDS / harness.settings.cluster.drive_count() as f64;
+    let total_bytes = files.total_bytes() as f64;
+    Ok(PatternRecord {
+        pattern,
+        thread_count,
+        seconds,
+        bytes_per_second: recorder.total_bytes() as f64 / seconds,
+        files_per_second: file_counts.iter().sum::<u64>() as f64 / seconds,
+        p50_seconds: recorder.get_latency_seconds(0.5),
+        p99_seconds: recorder.get_latency_seconds(0.99),
+        roofline_bytes_per_second: harness
+            .get_drive_bytes_per_second()
+            .map(|rate| total_bytes / (seek_seconds + total_bytes / rate)),
+    })
+}

@@ -1,0 +1,65 @@
+//! Benchmarks and the demo; `docs/benchmarks.md` describes the methods.
+//!
+//! This crate uses a cluster as a user does: through the `shinglefs` command line and POSIX calls
+//! on the mounts. It links no server or client code.
+//!
+//! Invariants:
+//! - Every byte that a workload reads is compared with the content that was written.
+//! - A wrong byte, an I/O error or a rejected zone write fails the run. A missed speed target or
+//!   reader guard is reported, and does not.
+
+mod admin;
+mod background;
+mod checkpoint;
+mod checkpoint_store;
+mod churn;
+mod content;
+mod corpus;
+mod dataset;
+mod demo;
+mod fault;
+mod harness;
+mod local_cluster;
+mod parallel;
+mod rebuild;
+mod report;
+mod restore;
+mod settings;
+
+pub use admin::{Admin, ClusterStatus, DriveFault, DriveStatus, ShardStatus};
+pub use demo::{DemoArguments, run_demo};
+pub use local_cluster::{ClusterOptions, LocalCluster};
+pub use report::Report;
+
+#[derive(Debug, clap::Subcommand)]
+pub enum BenchCommand {
+    /// Save checkpoints on an aged cluster, beside paced readers and churn
+    Checkpoint(checkpoint::CheckpointArguments),
+    /// Read checkpoints from cold mounts, including one file that every rank reads
+    Restore(restore::RestoreArguments),
+    /// Read large, mixed, small and Zipf-distributed files at full speed
+    Corpus(corpus::CorpusArguments),
+    /// Measure the cleaner's write amplification in steady state
+    Churn(churn::ChurnArguments),
+    /// Fail drives and measure the rebuild, beside paced readers and churn
+    Rebuild(rebuild::RebuildArguments),
+}
+
+impl BenchCommand {
+    /// Runs the benchmark and returns its report. Only progress is printed, to stderr.
+    pub fn run(&self) -> anyhow::Result<Report> {
+        match self {
+            Self::Checkpoint(arguments) => checkpoint::run_checkpoint(arguments),
+            Self::Restore(arguments) => restore::run_restore(arguments),
+            Self::Corpus(arguments) => corpus::run_corpus(arguments),
+            Self::Churn(arguments) => churn::run_churn(arguments),
+            Self::Rebuild(arguments) => rebuild::run_rebuild(arguments),
+        }
+    }
+}
+
+/// Runs `command` and prints its report to stdout.
+pub fn run_bench(command: BenchCommand) -> anyhow::Result<()> {
+    println!("{}", command.run()?);
+    Ok(())
+}

@@ -1,0 +1,168 @@
+//! Runs the workloads on plain directories, which stand for the mounts of one filesystem.
+
+use std::fs;
+use std::path::Path;
+
+use clap::Parser;
+use serde_json::Value;
+use shinglefs_bench::{BenchCommand, ClusterOptions, LocalCluster};
+
+const SMALL_DATA: &str = "--profile capacity --raw-capacity 8MB --ranks 4 --mounts 2 --rank-size 20001 --write-size 4KiB --fill-threads 4";
+
+#[derive(Parser)]
+struct CommandLine {
+    #[command(subcommand)]
+    command: BenchCommand,
+}
+
+fn run_benchmark(arguments: &str, path_option: &str, paths: &[&Path]) -> anyhow::Result<Value> {
+    let paths = paths
+        .iter()
+        .flat_map(|path| [path_option, path.to_str().unwrap()]);
+    let words = ["bench"]
+        .into_iter()
+        .chain(arguments.split_whitespace())
+        .chain(paths);
+    Ok(CommandLine::try_parse_from(words)?.command.run()?.to_json())
+}
+
+fn run_on_directory(arguments: &str, directory: &Path) -> anyhow::Result<Value> {
+    run_benchmark(
+        &format!("{arguments} {SMALL_DATA}"),
+        "--mount",
+        &[directory, directory],
+    )
+}
+
+fn list_names(directory: &Path) -> Vec<String> {
+    let entries = fs::read_dir(directory).unwrap();
+    let mut names: Vec<_> = entries
+        .map(|entry| entry.unwrap().file_name().into_string().unwrap())
+        .collect();
+    names.sort();
+    names
+}
+
+fn sum_file_sizes(path: &Path) -> u64 {
+    match fs::read_dir(path) {
+        Ok(entries) => entries
+            .map(|entry| sum_file_sizes(&entry.unwrap().path()))
+            .sum(),
+        Err(_) => path.metadata().unwrap().len(),
+    }
+}
+
+#[test]
+fn checkpoint_applies_retention_and_holds_fill_level() {
+    let directory = tempfile::tempdir().unwrap();
+    let root = directory.path().join("shinglefs-bench");
+    let report = run_on_directory("checkpoint --interval 0.02 --keep", directory.path()).unwrap();
+    assert_eq!(report["checkpoints"].as_array().unwrap().len(), 20);
+    assert!(report["readers"]["overall_pace"].as_f64().unwrap() > 0.0);
+    let expected = [5, 10, 15, 18, 19, 20].map(|number| format!("step+{number:04}"));
+    assert_eq!(list_names(&root.join("checkpoints")), expected);
+    assert_eq!(list_names(&root.join("checkpoints/step+0020")).len(), 4);
+    let get_fill = || sum_file_sizes(&root) as f64 * 1.25 * 4096.0 / 4080.0 / 8e6;
+    assert!((get_fill() - 0.85).abs() < 0.01, "fill={}", get_fill());
+
+    run_on_directory("checkpoint --interval 0 --checkpoints 1", directory.path()).unwrap();
+    assert!((get_fill() - 0.85).abs() < 0.01, "fill={}", get_fill());
+}
+
+#[test]
+fn reused_directory_is_verified_and_must_match_options() {
+    let directory = tempfile::tempdir().unwrap();
+    let arguments = "checkpoint --checkpoints 1 --interval 0 --keep";
+    run_on_directory(arguments, directory.path()).unwrap();
+    let error = run_on_directory(&format!("{arguments} --fill 0.6"), directory.path()).unwrap_err();
+    assert!(
+        error.to_string().contains("the existing files have"),
+        "{error}"
+    );
+
+    let path = directory.path().join("shinglefs-bench/corpus/0/7");
+    let mut content = fs::read(&path).unwrap();
+    content[100] ^= 1;
+    fs::write(&path, content).unwrap();
+    let error = run_on_directory(arguments, directory.path()).unwrap_err();
+    assert!(
+        error.to_string().contains("corpus/0/7 at offset 100"),
+        "{error}"
+    );
+}
+
+#[test]
+fn restore_and_corpus_report_results_and_delete_only_their_files() {
+    let directory = tempfile::tempdir().unwrap();
+    fs::write(directory.path().join("unrelated"), "content").unwrap();
+    let report = run_on_directory("restore --restores 2", directory.path()).unwrap();
+    assert_eq!(report["restores"].as_array().unwrap().len(), 2);
+    let report = run_on_directory(
+        "corpus --duration 1 --threads 2 --small-files 50",
+        directory.path(),
+    )
+    .unwrap();
+    let patterns = report["patterns"].as_array().unwrap();
+    assert_eq!(patterns.len(), 4);
+    assert!(
+        patterns
+            .iter()
+            .all(|pattern| pattern["bytes_per_second"].as_f64().unwrap() > 0.0)
+    );
+    assert_eq!(list_names(directory.path()), ["unrelated"]);
+}
+
+#[test]
+fn invalid_options_fail_before_any_file_is_created() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("cluster");
+    for (arguments, expected) in [
+        ("checkpoint --fill 85", "--fill is 85"),
+        ("checkpoint --rank-size 0", "--rank-size is 0"),
+        (
+            "checkpoint --fault kill --checkpoints 1",
+            "--fault-checkpoints is [1]",
+        ),
+        (
+            "checkpoint --fault kill --fault-node 20",
+            "--fault-node is 20",
+        ),
+        ("checkpoint --fault slow --profile plain", "HDD timing"),
+        ("checkpoint --zones-per-drive 100000000", "the drives need"),
+        ("corpus --profile plain", "--fill is 0"),
+        (
+            "rebuild --fill 0.95 --failed-nodes 2 --whole-node",
+            "108 surviving drives",
+        ),
+    ] {
+        let error = run_benchmark(arguments, "--dir", &[&path]).unwrap_err();
+        assert!(error.to_string().contains(expected), "{arguments}: {error}");
+    }
+    assert!(list_names(directory.path()).is_empty());
+}
+
+#[test]
+fn mounts_of_different_filesystems_are_refused() {
+    let directories = [tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap()];
+    let paths = directories.each_ref().map(|directory| directory.path());
+    let error = run_benchmark(&format!("checkpoint {SMALL_DATA}"), "--mount", &paths).unwrap_err();
+    assert!(error.to_string().contains("the same filesystem"), "{error}");
+    assert!(list_names(paths[0]).is_empty());
+}
+
+#[test]
+fn failed_start_deletes_new_directory_and_preserves_foreign_directory() {
+    let directory = tempfile::tempdir().unwrap();
+    fs::write(directory.path().join("unrelated"), "content").unwrap();
+    let binary = directory.path().join("missing-binary");
+    for (path, expected) in [
+        (directory.path().join("new"), "cannot run"),
+        (directory.path().to_owned(), "is not empty"),
+    ] {
+        let error = LocalCluster::start(&binary, &path, ClusterOptions::default())
+            .err()
+            .unwrap();
+        assert!(error.to_string().contains(expected), "{error}");
+    }
+    assert_eq!(list_names(directory.path()), ["unrelated"]);
+}

@@ -10,6 +10,8 @@ use shinglefs_protocol::{BLOCK_SIZE_BYTES, ZoneId};
 use crate::ZoneError;
 
 pub(crate) const BLOCK_BYTES: u64 = BLOCK_SIZE_BYTES as u64;
+/// What an unwritten block contains. Not zero, so that no reader can mistake it for padding.
+pub(crate) const FILLER_BYTE: u8 = 0xa5;
 
 /// The open-zone limit of current host-managed SMR drives.
 pub const DEFAULT_MAX_OPEN_ZONE_COUNT: u32 = 128;
@@ -110,6 +112,19 @@ pub struct ZoneReport {
     pub write_pointer_bytes: u64,
 }
 
+impl ZoneReport {
+    pub(crate) fn check_offset(&self, zone: ZoneId, offset_bytes: u64) -> Result<(), ZoneError> {
+        if offset_bytes == self.write_pointer_bytes {
+            return Ok(());
+        }
+        Err(ZoneError::NonSequentialWrite {
+            zone,
+            offset_bytes,
+            write_pointer_bytes: self.write_pointer_bytes,
+        })
+    }
+}
+
 /// Counters since the device was opened. The emulator also keeps the first two across restarts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DeviceStatistics {
@@ -124,6 +139,43 @@ pub struct DeviceStatistics {
     pub flush_count: u64,
     pub reset_count: u64,
     pub busy_time: Duration,
+}
+
+impl DeviceStatistics {
+    pub(crate) fn record_success(&mut self, command: Command) {
+        match command {
+            Command::Read(_, _, length_bytes) => {
+                self.read_count += 1;
+                self.read_bytes += length_bytes;
+            }
+            Command::Write(_, _, length_bytes) => {
+                self.write_count += 1;
+                self.written_bytes += length_bytes;
+            }
+            Command::Flush => self.flush_count += 1,
+            Command::Reset => self.reset_count += 1,
+            Command::Finish | Command::Other => {}
+        }
+    }
+}
+
+/// A command as statistics and timing see it. A transfer has a zone, an offset and a length.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Command {
+    Read(ZoneId, u64, u64),
+    Write(ZoneId, u64, u64),
+    Flush,
+    Finish,
+    Reset,
+    /// A report, open or close.
+    Other,
+}
+
+impl Command {
+    /// Whether `error` counts in [`DeviceStatistics::rejected_write_count`].
+    pub fn is_rejected_write(self, error: &ZoneError) -> bool {
+        error.is_rejection() && !matches!(self, Self::Read(..))
+    }
 }
 
 /// A drive whose zones are written sequentially, in blocks of 4096 bytes.

@@ -101,6 +101,12 @@ impl ZoneError {
         )
     }
 
+    pub(crate) fn from_fatal(error: impl std::fmt::Display) -> Self {
+        Self::DriveFailed {
+            reason: error.to_string(),
+        }
+    }
+
     pub(crate) fn from_io(
         operation: &'static str,
         path: &Path,

@@ -6,6 +6,8 @@ mod device;
 mod emulator;
 mod error;
 mod label;
+mod linux;
+mod open;
 pub mod record;
 
 pub use device::{
@@ -17,4 +19,5 @@ pub use error::ZoneError;
 pub use label::{
     DriveKind, DriveLabel, LABEL_ZONE, LabelError, erase_drive, load_or_create_label, read_label,
 };
+pub use open::{OpenedDevice, open_device};
 pub use shinglefs_protocol::ZoneId;

@@ -6,9 +6,9 @@
 //! - A pointer is written only after an `fdatasync` of the data below it.
 //! - A zone's data is discarded or overwritten only after an `fdatasync` of its zero pointer.
 
-use std::fs::{File, OpenOptions};
+use std::fs::File;
 use std::io::{self, IoSlice, Seek, SeekFrom};
-use std::os::unix::fs::{FileExt, FileTypeExt, OpenOptionsExt};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use bytes::{Buf, BufMut, Bytes};
@@ -19,6 +19,8 @@ use shinglefs_protocol::{BLOCK_SIZE_BYTES, ZoneId};
 
 use super::backing::{Backing, PersistentCounters, ZonePointer};
 use crate::device::BLOCK_BYTES;
+use crate::linux::is_zoned_block_device;
+use crate::open::{is_block_device, open_exclusively};
 use crate::record::{decode_record, encode_record};
 use crate::{DeviceGeometry, ZoneError};
 
@@ -49,22 +51,6 @@ fn get_zone_position(geometry: DeviceGeometry, zone_index: u32) -> u64 {
         + u64::from(zone_index) * geometry.zone_size_bytes
 }
 
-fn is_block_device(path: &Path) -> bool {
-    path.metadata()
-        .is_ok_and(|metadata| metadata.file_type().is_block_device())
-}
-
-/// Opens and locks `path`. `O_EXCL` also refuses a block device that is mounted.
-fn open_exclusively(path: &Path) -> io::Result<File> {
-    let file = OpenOptions::new()
-        .read(true)
-        .write(true)
-        .custom_flags(OFlags::EXCL.bits() as i32)
-        .open(path)?;
-    file.try_lock()?;
-    Ok(file)
-}
-
 /// Allocates the table, so that a reset needs no space, and then writes the header.
 fn write_blank_drive(file: &File, geometry: DeviceGeometry) -> io::Result<()> {
     file.write_all_at(&vec![0; get_table_end(geometry) as usize], 0)?;
@@ -84,7 +70,10 @@ fn create_sparse_file(path: &Path, geometry: DeviceGeometry, size_bytes: u64) ->
 }
 
 fn format_block_device(path: &Path, geometry: DeviceGeometry, size_bytes: u64) -> io::Result<()> {
-    let mut file = open_exclusively(path)?;
+    let mut file = open_exclusively(path, OFlags::empty())?;
+    if is_zoned_block_device(path) {
+        return Err(io::Error::other("a zoned block device needs no emulator"));
+    }
     if file.seek(SeekFrom::End(0))? < size_bytes {
         return Err(io::ErrorKind::FileTooLarge.into());
     }
@@ -122,7 +111,7 @@ impl FileBacking {
             path: path.to_owned(),
             reason,
         };
-        let mut file = open_exclusively(path).map_err(convert_error)?;
+        let mut file = open_exclusively(path, OFlags::empty()).map_err(convert_error)?;
         let size_bytes = file.seek(SeekFrom::End(0)).map_err(convert_error)?;
         let mut header = vec![0; size_bytes.min(BLOCK_BYTES) as usize];
         file.read_exact_at(&mut header, 0).map_err(convert_error)?;
@@ -186,9 +175,7 @@ impl FileBacking {
 
     /// After a failed `fdatasync` the kernel may have dropped dirty pages, so the drive is lost.
     fn convert_sync_error(&self, error: io::Error) -> ZoneError {
-        ZoneError::DriveFailed {
-            reason: ZoneError::from_io("flush", &self.path, error).to_string(),
-        }
+        ZoneError::from_fatal(ZoneError::from_io("flush", &self.path, error))
     }
 }
 

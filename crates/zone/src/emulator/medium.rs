@@ -14,11 +14,8 @@ use shinglefs_protocol::{BLOCK_SIZE_BYTES, ZoneId};
 
 use super::backing::{Backing, MemoryBacking, PersistentCounters, ZonePointer};
 use super::fault::MediumFaults;
-use crate::device::{BLOCK_BYTES, sum_lengths};
+use crate::device::{BLOCK_BYTES, FILLER_BYTE, sum_lengths};
 use crate::{DeviceGeometry, ZoneCondition, ZoneError, ZoneReport};
-
-/// Not zero, so that no reader can mistake it for padding.
-const FILLER_BYTE: u8 = 0xa5;
 
 /// What a crash can revert a zone to.
 #[derive(Clone, Copy)]
@@ -180,14 +177,7 @@ impl Medium {
         self.geometry
             .check_range(zone, offset_bytes, length_bytes)?;
         self.faults.check_writable(zone)?;
-        let write_pointer_bytes = self.report_zone(zone).write_pointer_bytes;
-        if offset_bytes != write_pointer_bytes {
-            return Err(ZoneError::NonSequentialWrite {
-                zone,
-                offset_bytes,
-                write_pointer_bytes,
-            });
-        }
+        self.report_zone(zone).check_offset(zone, offset_bytes)?;
         self.check_open_slot(zone)?;
         if let Some((target_zone, target_offset_bytes)) = self.faults.misdirection.take() {
             let filler = vec![FILLER_BYTE; length_bytes as usize];

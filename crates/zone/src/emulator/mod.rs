@@ -30,22 +30,11 @@ pub use self::medium::DriveImage;
 use self::medium::Medium;
 pub use self::timing::TimingModel;
 use self::timing::{Cost, VirtualClock};
-use crate::device::{BLOCK_BYTES, sum_lengths};
+use crate::device::{BLOCK_BYTES, Command, sum_lengths};
 use crate::{DeviceGeometry, DeviceStatistics, ZoneCondition, ZoneError, ZoneReport, ZonedDevice};
 
 /// On tmpfs, a transfer up to this size takes less time than a hop to a blocking thread.
 const MAX_INLINE_TMPFS_BYTES: u64 = 128 << 10;
-
-#[derive(Clone, Copy, PartialEq)]
-enum Command {
-    Read(ZoneId, u64, u64),
-    Write(ZoneId, u64, u64),
-    Flush,
-    Finish,
-    Reset,
-    /// A report, open or close, which the model does not charge for.
-    Other,
-}
 
 /// The state outside the medium. Its lock is never held across I/O.
 #[derive(Default)]
@@ -77,23 +66,6 @@ impl Controller {
     fn record_counters(&mut self, counters: PersistentCounters) {
         self.statistics.rejected_write_count = counters.rejected_write_count;
         self.statistics.max_open_zone_count = counters.max_open_zone_count;
-    }
-
-    fn record_success(&mut self, command: Command) {
-        let statistics = &mut self.statistics;
-        match command {
-            Command::Read(_, _, length_bytes) => {
-                statistics.read_count += 1;
-                statistics.read_bytes += length_bytes;
-            }
-            Command::Write(_, _, length_bytes) => {
-                statistics.write_count += 1;
-                statistics.written_bytes += length_bytes;
-            }
-            Command::Flush => statistics.flush_count += 1,
-            Command::Reset => statistics.reset_count += 1,
-            Command::Finish | Command::Other => {}
-        }
     }
 }
 
@@ -286,9 +258,7 @@ impl Emulator {
             let apply = move || (drive.apply(command, crash_count, operation), queue_guard);
             tokio::task::spawn_blocking(apply)
                 .await
-                .map_err(|error| ZoneError::DriveFailed {
-                    reason: error.to_string(),
-                })?
+                .map_err(ZoneError::from_fatal)?
         };
         if let Some((_, completion)) = timing.filter(|timing| timing.1 > Instant::now()) {
             sleep_until(completion).await;
@@ -381,15 +351,15 @@ impl Drive {
         drop(controller);
 
         let result = operation(&mut medium);
-        if result.as_ref().is_err_and(ZoneError::is_rejection)
-            && !matches!(command, Command::Read(..))
+        if let Err(error) = &result
+            && command.is_rejected_write(error)
         {
             medium.count_rejection()?;
         }
         let mut controller = self.controller.lock();
         controller.record_counters(medium.counters);
         match &result {
-            Ok(_) => controller.record_success(command),
+            Ok(_) => controller.statistics.record_success(command),
             Err(ZoneError::DriveFailed { reason }) => {
                 controller.failure_reason = Some(reason.clone());
             }

@@ -1,0 +1,267 @@
+//! Blocking commands on a zoned block device.
+//!
+//! Invariants:
+//! - A copy of the zone table is checked first, so the device never sees a non-sequential write.
+//!   The open-zone limit counts closed zones too, although SMR drives would not.
+//! - A write is issued in pieces that the kernel does not split, one at a time, so its order does
+//!   not depend on the I/O scheduler.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use bytes::{Buf, Bytes, BytesMut};
+use rustix::fs::OFlags;
+use rustix::ioctl::Opcode;
+use shinglefs_protocol::{BLOCK_SIZE_BYTES, ZoneId};
+
+use super::kernel::{self, SequentialZone, read_queue_limit};
+use crate::device::{BLOCK_BYTES, FILLER_BYTE, sum_lengths};
+use crate::open::open_exclusively;
+use crate::{DEFAULT_MAX_OPEN_ZONE_COUNT, DeviceGeometry, ZoneCondition, ZoneError, ZoneReport};
+
+/// The 256 pages of one `bio`.
+const MAX_REQUEST_BYTES: u64 = 1 << 20;
+
+pub(super) struct BlockDrive {
+    file: File,
+    path: PathBuf,
+    pub geometry: DeviceGeometry,
+    /// Indexed by [`ZoneId`]. Conventional zones are not part of it.
+    zones: Vec<SequentialZone>,
+    pub active_zone_count: u32,
+    /// Aligned for `O_DIRECT`, and as large as the largest write request.
+    write_buffer: BytesMut,
+}
+
+fn allocate_aligned(length_bytes: usize) -> BytesMut {
+    let mut buffer = BytesMut::zeroed(length_bytes + BLOCK_SIZE_BYTES);
+    buffer.advance(buffer.as_ptr().align_offset(BLOCK_SIZE_BYTES));
+    buffer.truncate(length_bytes);
+    buffer
+}
+
+impl BlockDrive {
+    pub fn open(path: &Path) -> Result<Self, ZoneError> {
+        let convert_error = |error| ZoneError::from_io("open", path, error);
+        let reject_drive = |reason: String| ZoneError::InvalidDrive {
+            path: path.to_owned(),
+            reason,
+        };
+        let read_limit = |name| read_queue_limit(path, name).map_err(convert_error);
+        let file = open_exclusively(path, OFlags::DIRECT).map_err(convert_error)?;
+        let granularity_bytes = read_limit("zone_write_granularity")?;
+        if granularity_bytes > BLOCK_BYTES {
+            return Err(reject_drive(format!(
+                "zone_write_granularity is {granularity_bytes}, expected at most {BLOCK_BYTES}"
+            )));
+        }
+        let mut zones =
+            kernel::report_sequential_zones(&file, 0, usize::MAX).map_err(convert_error)?;
+        let zone_size_bytes = zones.first().map_or(0, |zone| zone.capacity_bytes);
+        // The last zone of a drive may be shorter than the others.
+        zones.pop_if(|zone| zone.capacity_bytes < zone_size_bytes);
+        if let Some(zone) = zones
+            .iter()
+            .find(|zone| zone.capacity_bytes != zone_size_bytes)
+        {
+            return Err(reject_drive(format!(
+                "the zone at byte {} has a capacity of {} bytes, expected {zone_size_bytes}",
+                zone.start_bytes, zone.capacity_bytes
+            )));
+        }
+        // Zero means that the device has no such limit.
+        let zone_limits = [
+            read_limit("max_open_zones")?,
+            read_limit("max_active_zones")?,
+        ];
+        let zone_limit = zone_limits.into_iter().filter(|&limit| limit > 0).min();
+        let geometry = DeviceGeometry {
+            zone_count: zones.len() as u32,
+            zone_size_bytes,
+            max_open_zone_count: zone_limit
+                .map_or(DEFAULT_MAX_OPEN_ZONE_COUNT, |limit| limit as u32),
+        };
+        geometry.validate()?;
+        let request_bytes = MAX_REQUEST_BYTES
+            .min(read_limit("max_sectors_kb")? * 1024)
+            .min(read_limit("max_segments")? * BLOCK_BYTES);
+        let request_block_count = (request_bytes / BLOCK_BYTES).max(1) as usize;
+        let active_zones = zones
+            .iter()
+            .filter(|zone| zone.report.condition.is_active());
+        Ok(Self {
+            file,
+            path: path.to_owned(),
+            geometry,
+            active_zone_count: active_zones.count() as u32,
+            zones,
+            write_buffer: allocate_aligned(request_block_count * BLOCK_SIZE_BYTES),
+        })
+    }
+
+    fn convert_fatal_error(&self, operation: &'static str, error: io::Error) -> ZoneError {
+        ZoneError::from_fatal(ZoneError::from_io(operation, &self.path, error))
+    }
+
+    fn store_report(&mut self, zone_index: usize, report: ZoneReport) {
+        let old_report = std::mem::replace(&mut self.zones[zone_index].report, report);
+        self.active_zone_count += u32::from(report.condition.is_active());
+        self.active_zone_count -= u32::from(old_report.condition.is_active());
+    }
+
+    /// Updates the copy of the zone table from the device.
+    fn refresh_zones(&mut self, first_index: usize, zone_count: usize) -> Result<(), ZoneError> {
+        let start_bytes = self.zones[first_index].start_bytes;
+        let zones = kernel::report_sequential_zones(&self.file, start_bytes, zone_count)
+            .map_err(|error| self.convert_fatal_error("report the zones of", error))?;
+        for (index, zone) in (first_index..).zip(zones) {
+            self.store_report(index, zone.report);
+        }
+        Ok(())
+    }
+
+    pub fn report_zones(&mut self) -> Result<Vec<ZoneReport>, ZoneError> {
+        self.refresh_zones(0, self.zones.len())?;
+        Ok(self.zones.iter().map(|zone| zone.report).collect())
+    }
+
+    fn get_writable_zone(&self, zone: ZoneId) -> Result<SequentialZone, ZoneError> {
+        self.geometry.check_zone(zone)?;
+        let descriptor = self.zones[zone.0 as usize];
+        match descriptor.report.condition {
+            condition @ (ZoneCondition::ReadOnly | ZoneCondition::Offline) => {
+                Err(ZoneError::ZoneFailed { zone, condition })
+            }
+            _ => Ok(descriptor),
+        }
+    }
+
+    fn check_open_slot(&self, zone: ZoneId, report: ZoneReport) -> Result<(), ZoneError> {
+        let max_open_zone_count = self.geometry.max_open_zone_count;
+        if report.condition == ZoneCondition::Empty && self.active_zone_count >= max_open_zone_count
+        {
+            return Err(ZoneError::TooManyOpenZones {
+                zone,
+                max_open_zone_count,
+            });
+        }
+        Ok(())
+    }
+
+    /// Rereads the state of `zone` after a command, and attributes a failure to it if it failed.
+    fn complete_command(
+        &mut self,
+        operation: &'static str,
+        zone: ZoneId,
+        result: io::Result<()>,
+    ) -> Result<(), ZoneError> {
+        self.refresh_zones(zone.0 as usize, 1)?;
+        self.get_writable_zone(zone)?;
+        result.map_err(|error| ZoneError::from_io(operation, &self.path, error))
+    }
+
+    fn write_requests(&mut self, mut position: u64, buffers: &[Bytes]) -> io::Result<()> {
+        let mut filled_length = 0;
+        for mut source in buffers.iter().map(|buffer| &buffer[..]) {
+            while !source.is_empty() {
+                let length = source.len().min(self.write_buffer.len() - filled_length);
+                source.copy_to_slice(&mut self.write_buffer[filled_length..][..length]);
+                filled_length += length;
+                if filled_length == self.write_buffer.len() {
+                    self.file.write_all_at(&self.write_buffer, position)?;
+                    position += std::mem::take(&mut filled_length) as u64;
+                }
+            }
+        }
+        self.file
+            .write_all_at(&self.write_buffer[..filled_length], position)
+    }
+
+    pub fn write(
+        &mut self,
+        zone: ZoneId,
+        offset_bytes: u64,
+        buffers: &[Bytes],
+    ) -> Result<(), ZoneError> {
+        let length_bytes = sum_lengths(buffers);
+        self.geometry
+            .check_range(zone, offset_bytes, length_bytes)?;
+        let descriptor = self.get_writable_zone(zone)?;
+        descriptor.report.check_offset(zone, offset_bytes)?;
+        self.check_open_slot(zone, descriptor.report)?;
+        if let Err(error) = self.write_requests(descriptor.start_bytes + offset_bytes, buffers) {
+            return self.complete_command("write", zone, Err(error));
+        }
+        let write_pointer_bytes = offset_bytes + length_bytes;
+        let condition = if write_pointer_bytes == self.geometry.zone_size_bytes {
+            ZoneCondition::Full
+        } else {
+            ZoneCondition::Open
+        };
+        let report = ZoneReport {
+            condition,
+            write_pointer_bytes,
+        };
+        self.store_report(zone.0 as usize, report);
+        Ok(())
+    }
+
+    pub fn read(
+        &mut self,
+        zone: ZoneId,
+        offset_bytes: u64,
+        length_bytes: usize,
+    ) -> Result<Bytes, ZoneError> {
+        self.geometry
+            .check_range(zone, offset_bytes, length_bytes as u64)?;
+        let zone_index = zone.0 as usize;
+        let descriptor = self.zones[zone_index];
+        // Some drives refuse to read beyond the write pointer.
+        let written_bytes = descriptor.report.write_pointer_bytes;
+        let written_length = length_bytes.min(written_bytes.saturating_sub(offset_bytes) as usize);
+        let mut buffer = allocate_aligned(length_bytes);
+        let (written_part, unwritten_part) = buffer.split_at_mut(written_length);
+        unwritten_part.fill(FILLER_BYTE);
+        let position = descriptor.start_bytes + offset_bytes;
+        let result = self.file.read_exact_at(written_part, position);
+        if result.is_err() {
+            self.refresh_zones(zone_index, 1)?;
+        }
+        match (result, self.zones[zone_index].report.condition) {
+            (_, condition @ ZoneCondition::Offline) => {
+                Err(ZoneError::ZoneFailed { zone, condition })
+            }
+            (Ok(()), _) => Ok(buffer.freeze()),
+            (Err(_), _) => Err(ZoneError::Unreadable {
+                zone,
+                offset_bytes,
+                length_bytes: length_bytes as u64,
+            }),
+        }
+    }
+
+    /// A failed flush may have dropped cached writes of any zone, so it fails the drive.
+    pub fn flush(&mut self) -> Result<(), ZoneError> {
+        self.file
+            .sync_data()
+            .map_err(|error| self.convert_fatal_error("flush", error))
+    }
+
+    pub fn manage_zone<const OPCODE: Opcode>(&mut self, zone: ZoneId) -> Result<(), ZoneError> {
+        let descriptor = self.get_writable_zone(zone)?;
+        // Devices differ on whether a transition that changes nothing is an error.
+        match (OPCODE, descriptor.report.condition) {
+            (kernel::BLKOPENZONE | kernel::BLKCLOSEZONE, ZoneCondition::Full)
+            | (kernel::BLKCLOSEZONE, ZoneCondition::Empty) => return Ok(()),
+            // Finishing an empty zone opens it first.
+            (kernel::BLKOPENZONE | kernel::BLKFINISHZONE, _) => {
+                self.check_open_slot(zone, descriptor.report)?;
+            }
+            _ => {}
+        }
+        let result = kernel::manage_zone::<OPCODE>(&self.file, &descriptor);
+        self.complete_command("change a zone of", zone, result)
+    }
+}

@@ -1,0 +1,168 @@
+//! The kernel's interface to zoned block devices: `<linux/blkzoned.h>` and the sysfs queue limits.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use rustix::ioctl::{Opcode, Setter, Updater, ioctl, opcode};
+
+use crate::open::is_block_device;
+use crate::{ZoneCondition, ZoneReport};
+
+const SECTOR_BYTES: u64 = 512;
+const BLK_ZONE_TYPE_CONVENTIONAL: u8 = 1;
+const BLK_ZONE_REP_CAPACITY: u32 = 1;
+const MAX_ZONES_PER_REPORT: usize = 1024;
+
+const BLKREPORTZONE: Opcode = opcode::read_write::<ReportHeader>(0x12, 130);
+pub(super) const BLKRESETZONE: Opcode = opcode::write::<ZoneRange>(0x12, 131);
+pub(super) const BLKOPENZONE: Opcode = opcode::write::<ZoneRange>(0x12, 134);
+pub(super) const BLKCLOSEZONE: Opcode = opcode::write::<ZoneRange>(0x12, 135);
+pub(super) const BLKFINISHZONE: Opcode = opcode::write::<ZoneRange>(0x12, 136);
+
+/// `struct blk_zone`, in sectors.
+#[repr(C)]
+#[derive(Clone, Copy, Default)]
+struct ZoneDescriptor {
+    start: u64,
+    length: u64,
+    write_pointer: u64,
+    zone_type: u8,
+    condition: u8,
+    _flags: [u8; 6],
+    capacity: u64,
+    _reserved: [u8; 24],
+}
+
+/// `struct blk_zone_report` without its flexible array.
+#[repr(C)]
+struct ReportHeader {
+    sector: u64,
+    zone_count: u32,
+    flags: u32,
+}
+
+#[repr(C)]
+struct ReportBuffer {
+    header: ReportHeader,
+    zones: [ZoneDescriptor; MAX_ZONES_PER_REPORT],
+}
+
+/// `struct blk_zone_range`.
+#[repr(C)]
+struct ZoneRange {
+    sector: u64,
+    sector_count: u64,
+}
+
+const _: () = assert!(size_of::<ZoneDescriptor>() == 64 && size_of::<ReportHeader>() == 16);
+
+/// A zone that has a write pointer.
+#[derive(Clone, Copy)]
+pub(super) struct SequentialZone {
+    pub start_bytes: u64,
+    length_bytes: u64,
+    /// At most the length: the rest of the zone cannot be written.
+    pub capacity_bytes: u64,
+    pub report: ZoneReport,
+}
+
+impl SequentialZone {
+    fn from_descriptor(zone: &ZoneDescriptor, has_capacity: bool) -> Self {
+        let capacity = if has_capacity {
+            zone.capacity
+        } else {
+            zone.length
+        };
+        let written_sectors = zone.write_pointer.saturating_sub(zone.start);
+        let (condition, write_pointer) = match zone.condition {
+            0x1 => (ZoneCondition::Empty, 0),
+            0x2 | 0x3 => (ZoneCondition::Open, written_sectors),
+            0x4 => (ZoneCondition::Closed, written_sectors),
+            0xd => (ZoneCondition::ReadOnly, capacity),
+            0xe => (ZoneCondition::Full, capacity),
+            _ => (ZoneCondition::Offline, capacity),
+        };
+        Self {
+            start_bytes: zone.start * SECTOR_BYTES,
+            length_bytes: zone.length * SECTOR_BYTES,
+            capacity_bytes: capacity * SECTOR_BYTES,
+            report: ZoneReport {
+                condition,
+                write_pointer_bytes: write_pointer * SECTOR_BYTES,
+            },
+        }
+    }
+}
+
+/// Reports the sequential zones from `start_bytes` onwards, at most `max_zone_count` of them.
+pub(super) fn report_sequential_zones(
+    file: &File,
+    start_bytes: u64,
+    max_zone_count: usize,
+) -> io::Result<Vec<SequentialZone>> {
+    let mut zones = Vec::new();
+    let mut sector = start_bytes / SECTOR_BYTES;
+    while zones.len() < max_zone_count {
+        let mut buffer = Box::new(ReportBuffer {
+            header: ReportHeader {
+                sector,
+                zone_count: (max_zone_count - zones.len()).min(MAX_ZONES_PER_REPORT) as u32,
+                flags: 0,
+            },
+            zones: [ZoneDescriptor::default(); MAX_ZONES_PER_REPORT],
+        });
+        // SAFETY: `buffer` is a `blk_zone_report` followed by at least `zone_count` descriptors.
+        unsafe { ioctl(file, Updater::<BLKREPORTZONE, _>::new(&mut *buffer)) }?;
+        let descriptors = &buffer.zones[..buffer.header.zone_count as usize];
+        let Some(last) = descriptors.last() else {
+            break;
+        };
+        sector = last.start + last.length;
+        let has_capacity = buffer.header.flags & BLK_ZONE_REP_CAPACITY != 0;
+        zones.extend(
+            descriptors
+                .iter()
+                .filter(|zone| zone.zone_type != BLK_ZONE_TYPE_CONVENTIONAL)
+                .map(|zone| SequentialZone::from_descriptor(zone, has_capacity)),
+        );
+    }
+    Ok(zones)
+}
+
+/// Opens, closes, finishes or resets `zone`.
+pub(super) fn manage_zone<const OPCODE: Opcode>(
+    file: &File,
+    zone: &SequentialZone,
+) -> io::Result<()> {
+    const {
+        assert!(matches!(
+            OPCODE,
+            BLKRESETZONE | BLKOPENZONE | BLKCLOSEZONE | BLKFINISHZONE
+        ))
+    };
+    let range = ZoneRange {
+        sector: zone.start_bytes / SECTOR_BYTES,
+        sector_count: zone.length_bytes / SECTOR_BYTES,
+    };
+    // SAFETY: each of the opcodes above only reads one `blk_zone_range`.
+    Ok(unsafe { ioctl(file, Setter::<OPCODE, _>::new(range)) }?)
+}
+
+fn read_queue_attribute(path: &Path, name: &str) -> io::Result<String> {
+    let device = path.metadata()?.rdev();
+    let (major, minor) = (rustix::fs::major(device), rustix::fs::minor(device));
+    let value = std::fs::read_to_string(format!("/sys/dev/block/{major}:{minor}/queue/{name}"))?;
+    Ok(value.trim().to_owned())
+}
+
+pub(super) fn read_queue_limit(path: &Path, name: &str) -> io::Result<u64> {
+    read_queue_attribute(path, name)
+        .and_then(|value| value.parse().map_err(io::Error::other))
+        .map_err(|error| io::Error::other(format!("sysfs attribute queue/{name}: {error}")))
+}
+
+pub(crate) fn is_zoned_block_device(path: &Path) -> bool {
+    is_block_device(path) && read_queue_attribute(path, "zoned").is_ok_and(|model| model != "none")
+}

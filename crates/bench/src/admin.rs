@@ -19,7 +19,7 @@ pub struct ClusterStatus {
     pub health: String,
     pub degraded_segment_count: u64,
     /// Segments that miss two columns.
-    pub critical_segment_count: Option<u64>,
+    pub unprotected_segment_count: Option<u64>,
     pub rejected_write_count: u64,
     pub max_open_zone_count: u64,
     pub user_bytes_written: u64,

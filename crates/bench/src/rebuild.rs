@@ -15,6 +15,7 @@ use crate::report::{Report, format_bytes, format_verdict};
 use crate::settings::{DEPLOYMENT_DRIVE_COUNT, Profile, Settings, SetupArguments, parse_seconds};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
+const DETECTION_TIMEOUT: Duration = Duration::from_secs(15);
 const WINDOW_SECONDS: f64 = 10.0;
 const DEPLOYMENT_DRIVE_BYTES: f64 = 17e12;
 const MIN_PARTICIPATION: f64 = 0.8;
@@ -107,12 +108,12 @@ fn summarize_samples(samples: &[Sample], failed_node_count: usize) -> RebuildSum
             max_drive_time_share = max_drive_time_share.max(busy_seconds / window_seconds);
         }
     }
-    let last_critical = samples
+    let last_unprotected = samples
         .iter()
-        .rposition(|sample| sample.status.critical_segment_count.unwrap_or(0) > 0);
+        .rposition(|sample| sample.status.unprotected_segment_count.unwrap_or(0) > 0);
     RebuildSummary {
         rebuild_seconds: last.seconds,
-        reprotect_seconds: last_critical
+        reprotect_seconds: last_unprotected
             .and_then(|index| samples.get(index + 1))
             .map(|sample| sample.seconds),
         rebuilt_bytes: last
@@ -147,14 +148,16 @@ fn sample_rebuild(
     for &(node, drive) in drives {
         admin.set_drive_fault(node, drive, DriveFault::Dead)?;
     }
-    let mut next_line_time = start;
+    let (mut next_line_time, mut has_started) = (start, false);
     loop {
         background.sleep_until(Instant::now() + SAMPLE_INTERVAL)?;
         let status = admin.get_status()?;
-        let (degraded_count, has_started) = (
-            status.degraded_segment_count,
-            status.repair_bytes_written > initial_repair_bytes,
-        );
+        let degraded_count = status.degraded_segment_count;
+        // Without drive timing a rebuild can fit between two samples. Rebalancing also adds repair
+        // bytes, so they count only after the failure must have been detected.
+        has_started |= degraded_count > 0
+            || (status.repair_bytes_written > initial_repair_bytes
+                && start.elapsed() > DETECTION_TIMEOUT);
         samples.push(Sample {
             seconds: start.elapsed().as_secs_f64(),
             status,
@@ -273,7 +276,7 @@ mod tests {
 
     #[test]
     fn summary_excludes_failed_node_and_earlier_repairs() {
-        let create_sample = |seconds: f64, critical_count: u64, amounts: [u64; 6]| {
+        let create_sample = |seconds: f64, unprotected_count: u64, amounts: [u64; 6]| {
             let drives = (amounts.iter().enumerate()).map(|(index, &amount)| DriveStatus {
                 node: index / 2,
                 repair_bytes: amount,
@@ -281,7 +284,7 @@ mod tests {
                 ..DriveStatus::default()
             });
             let status = ClusterStatus {
-                critical_segment_count: Some(critical_count),
+                unprotected_segment_count: Some(unprotected_count),
                 repair_bytes_written: amounts.iter().sum(),
                 drives: drives.collect(),
                 ..ClusterStatus::default()

@@ -1,0 +1,144 @@
+//! The write state of an open zone: its fence and the blocks that wait for the device.
+//!
+//! Invariant: `durable_block_count <= dispatched_block_count <= accepted_block_count`, and the
+//! queued pieces are exactly the blocks between the last two.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use shinglefs_protocol::drive::ColumnLocation;
+use shinglefs_protocol::{BLOCK_SIZE_BYTES, Error, LeaseEpoch, Result};
+use tokio::sync::watch;
+
+/// What appends wait for. It is also signalled when the epoch or the accepted count changes.
+#[derive(Default)]
+pub(crate) struct Progress {
+    pub durable_block_count: u32,
+    /// Set once, when the zone stops taking appends.
+    pub closing_error: Option<Error>,
+}
+
+/// Where an append lies relative to the accepted blocks.
+pub(crate) enum Position {
+    Next,
+    Duplicate,
+    Early,
+}
+
+pub(crate) struct OpenZone {
+    pub location: ColumnLocation,
+    pub epoch: LeaseEpoch,
+    pub accepted_block_count: u32,
+    pub dispatched_block_count: u32,
+    pub progress: watch::Sender<Progress>,
+    pieces: VecDeque<Bytes>,
+}
+
+impl OpenZone {
+    pub fn new(location: ColumnLocation, epoch: LeaseEpoch) -> Self {
+        Self {
+            location,
+            epoch,
+            accepted_block_count: 0,
+            dispatched_block_count: 0,
+            progress: watch::Sender::default(),
+            pieces: VecDeque::new(),
+        }
+    }
+
+    pub fn count_queued_pieces(&self) -> usize {
+        self.pieces.len()
+    }
+
+    pub fn locate_append(
+        &self,
+        epoch: LeaseEpoch,
+        first_block: u32,
+        block_count: u32,
+    ) -> Result<Position> {
+        let accepted_count = self.accepted_block_count;
+        let reason = if epoch != self.epoch {
+            format!("the zone is under {}", self.epoch)
+        } else if first_block == accepted_count {
+            return Ok(Position::Next);
+        } else if first_block > accepted_count {
+            return Ok(Position::Early);
+        } else if first_block + block_count <= accepted_count {
+            return Ok(Position::Duplicate);
+        } else {
+            format!("first_block={first_block} overlaps the {accepted_count} accepted blocks")
+        };
+        Err(create_refusal(self.location, epoch, reason))
+    }
+
+    /// Queues `payload` in pieces of at most `max_piece_bytes`.
+    pub fn accept_payload(&mut self, mut payload: Bytes, max_piece_bytes: usize) {
+        self.accepted_block_count += (payload.len() / BLOCK_SIZE_BYTES) as u32;
+        while !payload.is_empty() {
+            let piece = payload.split_to(payload.len().min(max_piece_bytes));
+            self.pieces.push_back(piece);
+        }
+        self.progress.send_modify(|_| {});
+    }
+
+    /// Takes the next pieces, at most `max_bytes` in total, for one device write.
+    pub fn dispatch_pieces(&mut self, mut max_bytes: usize) -> Vec<Bytes> {
+        let mut pieces = Vec::new();
+        while let Some(piece) = self.pieces.pop_front_if(|piece| piece.len() <= max_bytes) {
+            max_bytes -= piece.len();
+            self.dispatched_block_count += (piece.len() / BLOCK_SIZE_BYTES) as u32;
+            pieces.push(piece);
+        }
+        pieces
+    }
+
+    pub fn hand_over(&mut self, epoch: LeaseEpoch, expected_block_count: u32) -> Result<()> {
+        self.epoch = self.epoch.max(epoch);
+        self.progress.send_modify(|_| {});
+        let reason = if epoch < self.epoch {
+            format!("the zone is under {}", self.epoch)
+        } else if self.accepted_block_count != expected_block_count {
+            format!(
+                "the zone has accepted {} blocks, expected {expected_block_count}",
+                self.accepted_block_count
+            )
+        } else {
+            return Ok(());
+        };
+        Err(create_refusal(self.location, epoch, reason))
+    }
+
+    /// Fails every append that is not durable yet.
+    pub fn close(self, error: Error) {
+        self.progress
+            .send_modify(|progress| progress.closing_error = Some(error));
+    }
+}
+
+pub(crate) fn create_refusal(
+    location: ColumnLocation,
+    epoch: LeaseEpoch,
+    reason: impl Into<String>,
+) -> Error {
+    Error::AppendRefused {
+        drive: location.drive,
+        zone: location.zone,
+        epoch,
+        reason: reason.into(),
+    }
+}
+
+pub(crate) async fn wait_until_durable(
+    mut progress: watch::Receiver<Progress>,
+    block_count: u32,
+) -> Result<()> {
+    let is_durable = |progress: &Progress| progress.durable_block_count >= block_count;
+    let progress = progress
+        .wait_for(|progress| is_durable(progress) || progress.closing_error.is_some())
+        .await
+        .expect("an open zone is closed before it is dropped");
+    match &progress.closing_error {
+        Some(error) if !is_durable(&progress) => Err(error.clone()),
+        _ => Ok(()),
+    }
+}

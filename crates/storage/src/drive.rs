@@ -1,0 +1,440 @@
+//! The request handlers of one drive. They validate a request, queue it and await the worker.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use parking_lot::MutexGuard;
+use shinglefs_protocol::drive::{
+    AppendBlocks, BindZone, ColumnLocation, DriveReport, FinishZone, HandOverZone, IoClass,
+    ReadBlocks, ResetZone,
+};
+use shinglefs_protocol::{DriveId, Error, Result, ZoneId};
+use shinglefs_zone::{DeviceGeometry, DriveLabel, ZonedDevice};
+use tokio::sync::{oneshot, watch};
+use tokio::time::{Instant, timeout_at};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::append::{OpenZone, Position, create_refusal, wait_until_durable};
+use crate::cache::{ContentId, PendingRead};
+use crate::state::{
+    BLOCK_BYTES, DriveState, Job, Mutation, ReadJob, Reply, SharedDrive, get_block_offset,
+};
+use crate::worker::Worker;
+use crate::zones::create_mismatch_error;
+use crate::{ReadCache, ZoneHeader, ZoneState, ZoneSummary};
+
+const MAX_READ_BYTES: u64 = shinglefs_rpc::MAX_PAYLOAD_BYTES as u64;
+/// How long an append waits for the blocks before it.
+const REORDER_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Debug)]
+pub struct DriveConfig {
+    /// Clones of one configuration share the cache.
+    pub read_cache: ReadCache,
+    /// The most drive time that [`IoClass::Repair`] gets in any 10 s, between 0.01 and 1.
+    pub max_repair_share: f64,
+    /// A command that takes longer marks the drive as failed until it answers again.
+    pub hang_timeout: Duration,
+}
+
+impl Default for DriveConfig {
+    fn default() -> Self {
+        Self {
+            read_cache: ReadCache::default(),
+            max_repair_share: 0.3,
+            hang_timeout: Duration::from_secs(15),
+        }
+    }
+}
+
+/// Serves one data drive until it is dropped.
+pub struct DriveService {
+    device: Arc<dyn ZonedDevice>,
+    shared: Arc<SharedDrive>,
+    cache: ReadCache,
+    cache_owner: u32,
+    _worker: AbortOnDropHandle<()>,
+}
+
+impl DriveService {
+    /// Finishes every partly written zone and serves from the zone report, without reading a header.
+    pub async fn start(
+        device: Arc<dyn ZonedDevice>,
+        label: DriveLabel,
+        config: DriveConfig,
+    ) -> Result<Arc<Self>> {
+        if !(0.01..=1.0).contains(&config.max_repair_share) {
+            let share = config.max_repair_share;
+            return Err(Error::InvalidRequest {
+                reason: format!("max_repair_share is {share}, expected between 0.01 and 1"),
+            });
+        }
+        let shared = Arc::new(SharedDrive::new(label, device.geometry()));
+        let worker = Worker::new(device.clone(), shared.clone(), &config);
+        let result = worker.recover_drive().await;
+        result.map_err(|error| Error::DriveFailed {
+            drive: label.drive,
+            reason: error.to_string(),
+        })?;
+        Ok(Arc::new(Self {
+            device,
+            shared,
+            cache_owner: config.read_cache.register_owner(),
+            cache: config.read_cache,
+            _worker: AbortOnDropHandle::new(tokio::spawn(worker.run())),
+        }))
+    }
+
+    pub fn id(&self) -> DriveId {
+        self.shared.label.drive
+    }
+
+    pub fn geometry(&self) -> DeviceGeometry {
+        self.shared.geometry
+    }
+
+    pub fn get_report(&self) -> DriveReport {
+        let statistics = self.device.get_statistics();
+        DriveReport {
+            rejected_write_count: statistics.rejected_write_count,
+            max_open_zone_count: statistics.max_open_zone_count,
+            read_count: statistics.read_count,
+            read_bytes: statistics.read_bytes,
+            written_bytes: statistics.written_bytes,
+            busy_seconds: statistics.busy_time.as_secs_f64(),
+            ..self.shared.state.lock().create_report()
+        }
+    }
+
+    /// Lists every zone except the label's, in zone order.
+    pub fn list_zones(&self) -> Vec<ZoneSummary> {
+        self.shared.state.lock().zones.list_zones()
+    }
+
+    pub(crate) fn set_change_sender(&self, changed: watch::Sender<()>) {
+        self.shared.state.lock().changed = changed;
+    }
+
+    /// Locks the state for a request that names `drive`.
+    fn lock_state(&self, drive: DriveId) -> Result<MutexGuard<'_, DriveState>> {
+        if drive != self.id() {
+            return Err(Error::InvalidRequest {
+                reason: format!("a request for {drive} reached {}", self.id()),
+            });
+        }
+        let state = self.shared.state.lock();
+        state.check_alive()?;
+        Ok(state)
+    }
+
+    /// Returns the byte range of the blocks within their zone.
+    fn check_block_range(&self, first_block: u32, length_bytes: u64) -> Result<Range<u64>> {
+        let start = get_block_offset(first_block);
+        let zone_size_bytes = self.shared.geometry.zone_size_bytes;
+        if length_bytes == 0
+            || !length_bytes.is_multiple_of(BLOCK_BYTES)
+            || start + length_bytes > zone_size_bytes
+        {
+            return Err(Error::InvalidRequest {
+                reason: format!(
+                    "first_block={first_block} and length_bytes={length_bytes} do not describe \
+                     one or more whole blocks of a column of {} blocks",
+                    zone_size_bytes / BLOCK_BYTES - 1
+                ),
+            });
+        }
+        Ok(start..start + length_bytes)
+    }
+
+    pub fn bind_zone(&self, request: BindZone) -> Result<ZoneId> {
+        let mut state = self.lock_state(request.drive)?;
+        let (zone, is_new) = state.zones.bind_zone(&request)?;
+        if is_new {
+            let location = ColumnLocation {
+                drive: request.drive,
+                zone,
+                allocation: request.allocation,
+            };
+            let open_zone = OpenZone::new(location, request.epoch);
+            state.open_zones.insert(zone, open_zone);
+            state.changed.send_replace(());
+        }
+        Ok(zone)
+    }
+
+    pub fn hand_over_zone(&self, request: HandOverZone) -> Result<()> {
+        self.lock_state(request.location.drive)?
+            .get_open_zone(request.location, request.epoch)?
+            .hand_over(request.epoch, request.expected_block_count)
+    }
+
+    pub async fn append_blocks(&self, request: AppendBlocks, payload: Bytes) -> Result<()> {
+        let AppendBlocks {
+            location,
+            epoch,
+            first_block,
+            class,
+        } = request;
+        let range = self.check_block_range(first_block, payload.len() as u64)?;
+        let block_count = (payload.len() as u64 / BLOCK_BYTES) as u32;
+        let deadline = Instant::now() + REORDER_TIMEOUT;
+        let (progress, duplicate_payload) = loop {
+            let mut progress = {
+                let mut state = self.lock_state(location.drive)?;
+                let piece_count = state.get_open_zone(location, epoch)?.count_queued_pieces();
+                state.check_queue_length(class, piece_count)?;
+                let open_zone = state.get_open_zone(location, epoch)?;
+                let progress = open_zone.progress.subscribe();
+                match open_zone.locate_append(epoch, first_block, block_count)? {
+                    Position::Early => progress,
+                    Position::Duplicate => break (progress, Some(payload)),
+                    Position::Next => {
+                        open_zone.accept_payload(payload, self.shared.max_transfer_bytes as usize);
+                        if piece_count == 0 {
+                            state.queue_mutation(class, location.zone, Mutation::Append);
+                            self.shared.job_queued.notify_one();
+                        }
+                        break (progress, None);
+                    }
+                }
+            };
+            if timeout_at(deadline, progress.changed()).await.is_err() {
+                let reason = format!(
+                    "the blocks before first_block={first_block} did not arrive within \
+                     {REORDER_TIMEOUT:?}"
+                );
+                return Err(create_refusal(location, epoch, reason));
+            }
+        };
+        wait_until_durable(progress, first_block + block_count).await?;
+        if let Some(payload) = duplicate_payload
+            && self
+                .read_range(location, range, class, false)
+                .await?
+                .concat()
+                != payload
+        {
+            let reason = format!("other data was written at first_block={first_block}");
+            return Err(create_refusal(location, epoch, reason));
+        }
+        Ok(())
+    }
+
+    /// Only [`IoClass::Read`] uses the cache. The other classes always read the medium.
+    pub async fn read_blocks(&self, request: ReadBlocks) -> Result<Bytes> {
+        let mut pieces = self.read_pieces(request).await?;
+        Ok(match pieces.len() {
+            1 => pieces.remove(0),
+            _ => pieces.concat().into(),
+        })
+    }
+
+    pub(crate) async fn read_pieces(&self, request: ReadBlocks) -> Result<Vec<Bytes>> {
+        let length_bytes = u64::from(request.block_count) * BLOCK_BYTES;
+        if length_bytes > MAX_READ_BYTES {
+            return Err(Error::InvalidRequest {
+                reason: format!("a read of {length_bytes} bytes exceeds {MAX_READ_BYTES} bytes"),
+            });
+        }
+        let range = self.check_block_range(request.first_block, length_bytes)?;
+        let is_cacheable = request.class == IoClass::Read;
+        self.read_range(request.location, range, request.class, is_cacheable)
+            .await
+    }
+
+    async fn read_range(
+        &self,
+        location: ColumnLocation,
+        range: Range<u64>,
+        class: IoClass,
+        is_cacheable: bool,
+    ) -> Result<Vec<Bytes>> {
+        let zone = location.zone;
+        let (generation, reads) = {
+            let mut state = self.lock_state(location.drive)?;
+            let generation = state.zones.check_binding(location)?.generation;
+            state.check_queue_length(class, state.queues[class as usize].len())?;
+            let content = ContentId {
+                owner: self.cache_owner,
+                zone,
+                generation,
+            };
+            // The blocks of an open zone beyond its durable ones are still to be written.
+            let is_immutable = state.open_zones.get(&zone).is_none_or(|open_zone| {
+                range.end <= get_block_offset(open_zone.progress.borrow().durable_block_count)
+            });
+            let piece_bytes = self.shared.max_transfer_bytes;
+            let starts = range.clone().step_by(piece_bytes as usize);
+            let reads = starts.map(|start| {
+                let piece = start..range.end.min(start + piece_bytes);
+                let mut start_read =
+                    || self.queue_data_read(&mut state, zone, piece.clone(), class);
+                if is_cacheable && is_immutable {
+                    self.cache.get_or_read(content, piece.clone(), start_read)
+                } else {
+                    start_read()
+                }
+            });
+            (generation, reads.collect::<Vec<_>>())
+        };
+        let mut pieces = Vec::with_capacity(reads.len());
+        for read in reads {
+            pieces.push(read.await?);
+        }
+        if self.shared.state.lock().zones.get_entry(zone).generation != generation {
+            return Err(create_mismatch_error(location));
+        }
+        Ok(pieces)
+    }
+
+    /// Returns a reply channel for a job, and wakes the worker. The caller holds the state's lock.
+    fn create_reply<T>(&self) -> (Reply<T>, impl Future<Output = Result<T>> + use<T>) {
+        let (reply, receiver) = oneshot::channel();
+        let drive = self.id();
+        self.shared.job_queued.notify_one();
+        let result = receiver.map(move |result| {
+            result.unwrap_or_else(|_| {
+                let reason = "it failed while the request was queued".to_owned();
+                Err(Error::DriveFailed { drive, reason })
+            })
+        });
+        (reply, result)
+    }
+
+    /// The future yields `None` for a medium error.
+    fn queue_read(
+        &self,
+        state: &mut DriveState,
+        zone: ZoneId,
+        range: Range<u64>,
+        class: IoClass,
+    ) -> impl Future<Output = Result<Option<Bytes>>> + use<> {
+        let (reply, result) = self.create_reply();
+        state.queues[class as usize].push_back(Job::Read(ReadJob { zone, range, reply }));
+        result
+    }
+
+    fn queue_data_read(
+        &self,
+        state: &mut DriveState,
+        zone: ZoneId,
+        range: Range<u64>,
+        class: IoClass,
+    ) -> PendingRead {
+        let (drive, read) = (
+            self.id(),
+            self.queue_read(state, zone, range.clone(), class),
+        );
+        Box::pin(async move {
+            read.await?.ok_or_else(|| Error::ZoneFailed {
+                drive,
+                zone,
+                reason: format!("medium error in bytes {range:?}"),
+            })
+        })
+    }
+
+    /// Returns the zone's header, which costs a seek the first time after a restart.
+    ///
+    /// `None` means that the zone is empty, or that its header is corrupt or unreadable. In the
+    /// latter case its other blocks may still be live.
+    pub async fn load_header(&self, zone: ZoneId) -> Result<Option<ZoneHeader>> {
+        self.load_header_as(zone, IoClass::Scrub).await
+    }
+
+    async fn load_header_as(&self, zone: ZoneId, class: IoClass) -> Result<Option<ZoneHeader>> {
+        loop {
+            let (generation, read) = {
+                let mut state = self.lock_state(self.id())?;
+                let entry = state.zones.find_entry(zone)?;
+                if entry.is_header_loaded {
+                    return Ok(entry.header);
+                }
+                state.check_queue_length(class, state.queues[class as usize].len())?;
+                let read = self.queue_read(&mut state, zone, 0..BLOCK_BYTES, class);
+                (entry.generation, read)
+            };
+            let header = match read.await? {
+                Some(block) => ZoneHeader::decode_block(self.shared.label, zone, &block)?,
+                None => None,
+            };
+            let mut state = self.shared.state.lock();
+            let entry = state.zones.get_entry_mut(zone);
+            if entry.generation == generation && !entry.is_header_loaded {
+                (entry.header, entry.is_header_loaded) = (header, true);
+            }
+        }
+    }
+
+    /// Closes the zone and queues a finish or a reset.
+    fn queue_zone_command(
+        &self,
+        state: &mut DriveState,
+        zone: ZoneId,
+        create_mutation: fn(Reply<()>) -> Mutation,
+    ) -> Result<impl Future<Output = Result<()>> + use<>> {
+        let class = IoClass::Write;
+        state.check_queue_length(class, state.queues[class as usize].len())?;
+        state.close_zone(zone, None);
+        let (reply, result) = self.create_reply();
+        state.queue_mutation(class, zone, create_mutation(reply));
+        Ok(result)
+    }
+
+    /// Appends that are not durable yet fail. Does nothing if the zone is bound otherwise.
+    pub async fn finish_zone(&self, request: FinishZone) -> Result<()> {
+        let location = request.location;
+        let result = {
+            let mut state = self.lock_state(location.drive)?;
+            let entry = state.zones.find_entry(location.zone)?;
+            if !entry.is_bound_to(location.allocation) || !state.zones.has_slot(location.zone) {
+                return Ok(());
+            }
+            self.queue_zone_command(&mut state, location.zone, Mutation::Finish)?
+        };
+        result.await
+    }
+
+    pub async fn reset_zone(&self, request: ResetZone) -> Result<()> {
+        let location = request.location;
+        self.reset_zone_if(location.drive, location.zone, |header| {
+            header.is_some_and(|header| header.allocation == location.allocation)
+        })
+        .await
+    }
+
+    /// Empties a written zone that has no valid header, and does nothing to any other zone.
+    ///
+    /// The caller must know that no segment refers to the zone.
+    pub async fn reset_headerless_zone(&self, zone: ZoneId) -> Result<()> {
+        self.reset_zone_if(self.id(), zone, |header| header.is_none())
+            .await
+    }
+
+    async fn reset_zone_if(
+        &self,
+        drive: DriveId,
+        zone: ZoneId,
+        is_expected_header: impl Fn(Option<ZoneHeader>) -> bool,
+    ) -> Result<()> {
+        let result = loop {
+            {
+                let mut state = self.lock_state(drive)?;
+                let entry = state.zones.find_entry(zone)?;
+                if matches!(entry.state, ZoneState::Empty | ZoneState::Offline)
+                    || (entry.is_header_loaded && !is_expected_header(entry.header))
+                {
+                    return Ok(());
+                }
+                if entry.is_header_loaded {
+                    break self.queue_zone_command(&mut state, zone, Mutation::Reset)?;
+                }
+            }
+            self.load_header_as(zone, IoClass::Clean).await?;
+        };
+        result.await
+    }
+}

@@ -1,0 +1,26 @@
+//! The drive service: it owns a data drive's empty zones, its open-zone budget and its queue.
+//!
+//! Invariants:
+//! - The allocation id, the epoch and the offset of an append are checked before the device sees
+//!   it, so no retried, late or misdirected request becomes a non-sequential write (I7, P4).
+//! - An append is acknowledged only after a flush.
+//! - A zone is reset only on request, and only if it is bound to the request's allocation (I8).
+//! - A restart or a drive failure finishes every partly written zone, so none is resumed (I6).
+//! - The queues and the read cache are bounded (I12).
+
+mod append;
+mod cache;
+mod drive;
+mod header;
+mod load;
+mod scheduler;
+mod service;
+mod state;
+mod worker;
+mod zones;
+
+pub use cache::ReadCache;
+pub use drive::{DriveConfig, DriveService};
+pub use header::ZoneHeader;
+pub use service::StorageService;
+pub use zones::{ZoneState, ZoneSummary};

@@ -1,0 +1,178 @@
+//! Chooses the I/O class that the drive serves next, by measured drive time.
+//!
+//! Two levels of start-time fair queuing: writes against all other classes, then those classes
+//! against each other. The drive idles only if nothing but repair is queued and repair is at its cap.
+
+use std::time::Duration;
+
+use shinglefs_protocol::drive::IoClass;
+use tokio::time::Instant;
+
+pub(crate) const CLASS_COUNT: usize = 6;
+/// In the order of [`IoClass`], which breaks ties.
+const CLASSES: [IoClass; CLASS_COUNT] = [
+    IoClass::Write,
+    IoClass::Read,
+    IoClass::UrgentRepair,
+    IoClass::Repair,
+    IoClass::Clean,
+    IoClass::Scrub,
+];
+/// Writes, and all other classes together.
+const GROUP_WEIGHTS: [f64; 2] = [3.0, 1.0];
+/// `CLASSES[1..]`. Repair takes 8% of the time from saturating readers.
+const CLASS_WEIGHTS: [f64; CLASS_COUNT - 1] = [64.0, 128.0, 5.5, 24.0, 1.0];
+/// A longer batch was a stall of the drive, which is not the fault of its class.
+const MAX_CHARGE: Duration = Duration::from_secs(1);
+/// Repair is paced at this fraction of its cap. The rest absorbs the batch that crosses the end
+/// of a 10 s window, and the credit.
+const REPAIR_PACING_FACTOR: f64 = 0.9;
+/// How far repair may fall behind its pace and still catch up.
+const MAX_REPAIR_CREDIT: Duration = Duration::from_millis(200);
+
+/// Divides time among `N` queues by weight. An idle queue saves no credit.
+struct FairShare<const N: usize> {
+    weights: [f64; N],
+    start_tags: [f64; N],
+    virtual_time: f64,
+}
+
+impl<const N: usize> FairShare<N> {
+    fn new(weights: [f64; N]) -> Self {
+        Self {
+            weights,
+            start_tags: [0.0; N],
+            virtual_time: 0.0,
+        }
+    }
+
+    fn choose_queue(&mut self, is_ready: impl Fn(usize) -> bool) -> Option<usize> {
+        let get_tag = |index: usize| self.start_tags[index].max(self.virtual_time);
+        let index = (0..N)
+            .filter(|&index| is_ready(index))
+            .min_by(|&left, &right| get_tag(left).total_cmp(&get_tag(right)))?;
+        self.virtual_time = get_tag(index);
+        Some(index)
+    }
+
+    /// Charges the queue that was chosen last.
+    fn charge_queue(&mut self, index: usize, drive_time: Duration) {
+        // The minimum makes the queues take turns on a drive whose commands take no time.
+        let seconds = drive_time.as_secs_f64().max(1e-6);
+        self.start_tags[index] = self.virtual_time + seconds / self.weights[index];
+    }
+}
+
+#[derive(Debug, PartialEq)]
+pub(crate) enum Decision {
+    Serve(IoClass),
+    /// Wait for a new request, at most until the given time.
+    Idle(Option<Instant>),
+}
+
+pub(crate) struct Scheduler {
+    groups: FairShare<2>,
+    classes: FairShare<{ CLASS_COUNT - 1 }>,
+    repair_rate: f64,
+    /// When the repair time that was used is paid off.
+    repair_ready_time: Instant,
+}
+
+impl Scheduler {
+    pub fn new(max_repair_share: f64, now: Instant) -> Self {
+        Self {
+            groups: FairShare::new(GROUP_WEIGHTS),
+            classes: FairShare::new(CLASS_WEIGHTS),
+            repair_rate: max_repair_share * REPAIR_PACING_FACTOR,
+            repair_ready_time: now,
+        }
+    }
+
+    pub fn choose_class(&mut self, is_queued: impl Fn(IoClass) -> bool, now: Instant) -> Decision {
+        let is_repair_allowed = self.repair_ready_time <= now + MAX_REPAIR_CREDIT;
+        let is_ready = |class| is_queued(class) && (class != IoClass::Repair || is_repair_allowed);
+        let groups = [&CLASSES[..1], &CLASSES[1..]];
+        let group = self
+            .groups
+            .choose_queue(|group| groups[group].iter().any(|&class| is_ready(class)));
+        match group {
+            Some(0) => Decision::Serve(IoClass::Write),
+            Some(_) => {
+                let index = self
+                    .classes
+                    .choose_queue(|index| is_ready(groups[1][index]));
+                Decision::Serve(groups[1][index.expect("the group has a ready class")])
+            }
+            None => Decision::Idle(
+                is_queued(IoClass::Repair).then(|| self.repair_ready_time - MAX_REPAIR_CREDIT),
+            ),
+        }
+    }
+
+    /// Accounts for a batch of the class that was chosen last.
+    pub fn charge_class(&mut self, class: IoClass, start: Instant, drive_time: Duration) {
+        let drive_time = drive_time.min(MAX_CHARGE);
+        if class == IoClass::Write {
+            self.groups.charge_queue(0, drive_time);
+        } else {
+            self.groups.charge_queue(1, drive_time);
+            self.classes.charge_queue(class as usize - 1, drive_time);
+        }
+        if class == IoClass::Repair {
+            self.repair_ready_time =
+                self.repair_ready_time.max(start) + drive_time.div_f64(self.repair_rate);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the fraction of 100 s that each class gets, given the time of each of its batches.
+    fn measure_shares(batch_times_ms: &[(IoClass, u64)]) -> [f64; CLASS_COUNT] {
+        let start = Instant::now();
+        let (mut now, mut scheduler) = (start, Scheduler::new(0.3, start));
+        let find_batch = |class| batch_times_ms.iter().find(|batch| batch.0 == class);
+        let mut shares = [0.0; CLASS_COUNT];
+        while now - start < Duration::from_secs(100) {
+            match scheduler.choose_class(|class| find_batch(class).is_some(), now) {
+                Decision::Serve(class) => {
+                    let drive_time = Duration::from_millis(find_batch(class).unwrap().1);
+                    scheduler.charge_class(class, now, drive_time);
+                    shares[class as usize] += drive_time.as_secs_f64() / 100.0;
+                    now += drive_time;
+                }
+                Decision::Idle(deadline) => now = deadline.unwrap(),
+            }
+        }
+        shares
+    }
+
+    #[test]
+    fn classes_are_in_declaration_order() {
+        assert!((0..CLASS_COUNT).all(|index| CLASSES[index] as usize == index));
+    }
+
+    #[test]
+    fn writes_get_three_quarters_and_no_class_starves() {
+        let shares = measure_shares(&CLASSES.map(|class| (class, 12 + 15 * class as u64)));
+        assert!((shares[0] - 0.75).abs() < 0.01, "{shares:?}");
+        assert!(shares.iter().all(|&share| share > 0.0), "{shares:?}");
+    }
+
+    #[test]
+    fn saturating_readers_keep_ninety_percent_beside_repair() {
+        let shares = measure_shares(&[(IoClass::Read, 12), (IoClass::Repair, 100)]);
+        assert!(shares[1] > 0.9 && shares[3] > 0.07, "{shares:?}");
+    }
+
+    #[test]
+    fn only_repair_is_capped_on_idle_drive() {
+        for class in CLASSES {
+            let share = measure_shares(&[(class, 50)])[class as usize];
+            let expected = if class == IoClass::Repair { 0.27 } else { 1.0 };
+            assert!((share - expected).abs() < 0.01, "{class:?} got {share}");
+        }
+    }
+}

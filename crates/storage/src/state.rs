@@ -1,0 +1,197 @@
+//! The state that a drive's request handlers share with its worker. Nothing here does I/O.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use shinglefs_protocol::drive::{ColumnLocation, DriveReport, IoClass};
+use shinglefs_protocol::{BLOCK_SIZE_BYTES, DriveId, Error, LeaseEpoch, Result, ZoneId};
+use shinglefs_zone::{DeviceGeometry, DriveLabel};
+use tokio::sync::{Notify, oneshot, watch};
+use tokio::time::Instant;
+
+use crate::ZoneState;
+use crate::append::{OpenZone, create_refusal};
+use crate::load::{Direction, LoadMeter};
+use crate::scheduler::CLASS_COUNT;
+use crate::zones::ZoneTable;
+
+pub(crate) const BLOCK_BYTES: u64 = BLOCK_SIZE_BYTES as u64;
+/// Limit on the jobs of one class, and on the queued pieces of one zone.
+pub(crate) const MAX_QUEUE_LENGTH: usize = 8192;
+
+pub(crate) type Reply<T> = oneshot::Sender<Result<T>>;
+
+pub(crate) struct ReadJob {
+    pub zone: ZoneId,
+    /// In bytes from the start of the zone.
+    pub range: Range<u64>,
+    /// `Ok(None)` reports a medium error.
+    pub reply: Reply<Option<Bytes>>,
+}
+
+pub(crate) enum Mutation {
+    /// Writes the zone's next pieces. An open zone has one such job if it has queued pieces.
+    Append,
+    Finish(Reply<()>),
+    Reset(Reply<()>),
+}
+
+pub(crate) struct MutationJob {
+    pub zone: ZoneId,
+    pub generation: u32,
+    pub mutation: Mutation,
+}
+
+/// Dropping a job fails its caller with the drive's failure.
+pub(crate) enum Job {
+    Read(ReadJob),
+    Mutation(MutationJob),
+}
+
+pub(crate) struct DriveState {
+    drive: DriveId,
+    pub zones: ZoneTable,
+    pub open_zones: BTreeMap<ZoneId, OpenZone>,
+    /// Indexed by [`IoClass`].
+    pub queues: [VecDeque<Job>; CLASS_COUNT],
+    pub load: LoadMeter,
+    pub failure_reason: Option<String>,
+    /// Signalled when the empty-zone count or the failure state changes.
+    pub changed: watch::Sender<()>,
+}
+
+pub(crate) struct SharedDrive {
+    pub label: DriveLabel,
+    pub geometry: DeviceGeometry,
+    /// The largest device transfer: 16 MiB, or 84 ms, with zones of 256 MiB.
+    pub max_transfer_bytes: u64,
+    pub state: Mutex<DriveState>,
+    pub job_queued: Notify,
+}
+
+impl SharedDrive {
+    pub fn new(label: DriveLabel, geometry: DeviceGeometry) -> Self {
+        let max_transfer_bytes = (geometry.zone_size_bytes / 16)
+            .next_multiple_of(BLOCK_BYTES)
+            .clamp(64 << 10, 16 << 20);
+        let state = DriveState {
+            drive: label.drive,
+            zones: ZoneTable::new(
+                label.drive,
+                geometry.zone_count,
+                geometry.max_open_zone_count,
+            ),
+            open_zones: BTreeMap::new(),
+            queues: Default::default(),
+            load: LoadMeter::new(max_transfer_bytes / 4, Instant::now()),
+            failure_reason: None,
+            changed: watch::Sender::default(),
+        };
+        Self {
+            label,
+            geometry,
+            max_transfer_bytes,
+            state: Mutex::new(state),
+            job_queued: Notify::new(),
+        }
+    }
+}
+
+impl DriveState {
+    pub fn check_alive(&self) -> Result<()> {
+        match &self.failure_reason {
+            Some(reason) => Err(Error::DriveFailed {
+                drive: self.drive,
+                reason: reason.clone(),
+            }),
+            None => Ok(()),
+        }
+    }
+
+    pub fn check_queue_length(&self, class: IoClass, queue_length: usize) -> Result<()> {
+        if queue_length < MAX_QUEUE_LENGTH {
+            return Ok(());
+        }
+        Err(Error::Unavailable {
+            reason: format!(
+                "{} has {queue_length} queued {class:?} requests",
+                self.drive
+            ),
+        })
+    }
+
+    pub fn get_open_zone(
+        &mut self,
+        location: ColumnLocation,
+        epoch: LeaseEpoch,
+    ) -> Result<&mut OpenZone> {
+        self.zones.check_binding(location)?;
+        self.open_zones
+            .get_mut(&location.zone)
+            .ok_or_else(|| create_refusal(location, epoch, "the zone is finished"))
+    }
+
+    pub fn queue_mutation(&mut self, class: IoClass, zone: ZoneId, mutation: Mutation) {
+        self.queues[class as usize].push_back(Job::Mutation(MutationJob {
+            zone,
+            generation: self.zones.get_entry(zone).generation,
+            mutation,
+        }));
+    }
+
+    /// Stops the appends to `zone`, if it is open. They fail with `error`, or else are refused.
+    pub fn close_zone(&mut self, zone: ZoneId, error: Option<Error>) {
+        let Some(open_zone) = self.open_zones.remove(&zone) else {
+            return;
+        };
+        let error = error.unwrap_or_else(|| {
+            create_refusal(open_zone.location, open_zone.epoch, "the zone is finished")
+        });
+        open_zone.close(error);
+        let entry = self.zones.get_entry_mut(zone);
+        entry.state = ZoneState::Finished;
+        if !entry.is_written {
+            self.zones.release_slot(zone);
+        }
+    }
+
+    /// Fails every queued request and closes every zone, whose write pointers are now unknown.
+    pub fn fail_drive(&mut self, reason: String) -> Error {
+        tracing::error!(drive = %self.drive, reason, "drive failed");
+        self.failure_reason = Some(reason.clone());
+        let drive = self.drive;
+        let error = Error::DriveFailed { drive, reason };
+        while let Some(&zone) = self.open_zones.keys().next() {
+            self.close_zone(zone, Some(error.clone()));
+        }
+        self.queues = Default::default();
+        self.changed.send_replace(());
+        error
+    }
+
+    /// Returns a report without the device's counters.
+    pub fn create_report(&self) -> DriveReport {
+        let mut queued_bytes = [0; 2];
+        for zone in self.open_zones.values() {
+            let block_count = zone.accepted_block_count - zone.dispatched_block_count;
+            queued_bytes[Direction::Write as usize] += u64::from(block_count) * BLOCK_BYTES;
+        }
+        for job in self.queues.iter().flatten() {
+            if let Job::Read(read) = job {
+                queued_bytes[Direction::Read as usize] += read.range.end - read.range.start;
+            }
+        }
+        let mut report = self.zones.create_report();
+        report.is_failed = self.failure_reason.is_some();
+        self.load
+            .fill_report(&mut report, queued_bytes, Instant::now());
+        report
+    }
+}
+
+/// Returns the offset of a column's block, which follows the zone header.
+pub(crate) fn get_block_offset(block: u32) -> u64 {
+    (u64::from(block) + 1) * BLOCK_BYTES
+}

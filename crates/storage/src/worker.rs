@@ -1,0 +1,381 @@
+//! The task that issues all of a drive's commands, one batch at a time.
+//!
+//! A batch is one merged read, or the queued mutations of one class followed by one flush.
+//! When the drive fails or hangs, the worker probes it and then recovers as after a restart.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use shinglefs_protocol::drive::IoClass;
+use shinglefs_protocol::{Error, Result, ZoneId};
+use shinglefs_zone::{ZoneError, ZonedDevice};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use crate::load::Direction;
+use crate::scheduler::{Decision, Scheduler};
+use crate::state::{Job, Mutation, MutationJob, ReadJob, Reply, SharedDrive, get_block_offset};
+use crate::{DriveConfig, ZoneState};
+
+/// A batch starts no further mutation after this time, so a read never waits long for one batch.
+const MAX_BATCH_TIME: Duration = Duration::from_millis(80);
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// An idle drive is flushed this often, so that its failure is noticed without a request.
+const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(5);
+/// Reads are merged across a gap of up to this fraction of the largest transfer: 1 MiB, which
+/// takes less than half the time of a seek.
+const MERGED_GAP_DIVISOR: u64 = 16;
+
+/// What becomes true with the flush at the end of a batch.
+enum Completion {
+    Appended { block_count: u32 },
+    Reset(Reply<()>),
+}
+
+pub(crate) struct Worker {
+    device: Arc<dyn ZonedDevice>,
+    shared: Arc<SharedDrive>,
+    scheduler: Scheduler,
+    hang_timeout: Duration,
+}
+
+impl Worker {
+    pub fn new(
+        device: Arc<dyn ZonedDevice>,
+        shared: Arc<SharedDrive>,
+        config: &DriveConfig,
+    ) -> Self {
+        Self {
+            device,
+            shared,
+            scheduler: Scheduler::new(config.max_repair_share, Instant::now()),
+            hang_timeout: config.hang_timeout,
+        }
+    }
+
+    /// Finishes every partly written zone and loads the zone table from the device.
+    pub async fn recover_drive(&self) -> Result<(), ZoneError> {
+        for (zone, report) in (0..).map(ZoneId).zip(self.device.report_zones().await?) {
+            let result = match (report.condition.is_active(), report.write_pointer_bytes) {
+                (false, _) => continue,
+                (true, 0) => self.device.close_zone(zone).await,
+                (true, _) => self.device.finish_zone(zone).await,
+            };
+            if !matches!(result, Err(ZoneError::ZoneFailed { .. })) {
+                result?;
+            }
+        }
+        self.device.flush().await?;
+        let reports = self.device.report_zones().await?;
+        let mut state = self.shared.state.lock();
+        state.zones.load_reports(&reports);
+        state.failure_reason = None;
+        state.changed.send_replace(());
+        Ok(())
+    }
+
+    pub async fn run(mut self) {
+        loop {
+            if self.is_failed() {
+                sleep(PROBE_INTERVAL).await;
+                if self.recover_drive().await.is_ok() {
+                    tracing::info!(drive = %self.shared.label.drive, "drive recovered");
+                }
+                continue;
+            }
+            let start = Instant::now();
+            let decision = {
+                let queues = &self.shared.state.lock().queues;
+                let is_queued = |class| !queues[class as usize].is_empty();
+                self.scheduler.choose_class(is_queued, start)
+            };
+            let job_queued = self.shared.job_queued.notified();
+            match decision {
+                Decision::Idle(None) => {
+                    if timeout(IDLE_PROBE_INTERVAL, job_queued).await.is_err() {
+                        self.flush_drive().await;
+                    }
+                }
+                Decision::Idle(Some(deadline)) => drop(timeout_at(deadline, job_queued).await),
+                Decision::Serve(class) => {
+                    let direction = self.execute_batch(class, start).await;
+                    let now = Instant::now();
+                    self.scheduler.charge_class(class, start, now - start);
+                    let load = &mut self.shared.state.lock().load;
+                    load.record_batch(class, direction, now - start, now);
+                }
+            }
+        }
+    }
+
+    fn is_failed(&self) -> bool {
+        self.shared.state.lock().failure_reason.is_some()
+    }
+
+    async fn execute_batch(&self, class: IoClass, start: Instant) -> Direction {
+        let (range, reads) = self.take_reads(class);
+        if reads.is_empty() {
+            self.execute_mutations(class, start).await;
+            Direction::Write
+        } else {
+            self.execute_reads(class, range, reads).await;
+            Direction::Read
+        }
+    }
+
+    /// Awaits a device command, and fails the drive if the command hangs.
+    async fn await_command<T>(
+        &self,
+        command: impl Future<Output = Result<T, ZoneError>>,
+    ) -> Result<T, ZoneError> {
+        // A dropped command could still execute, but before any command of the recovery.
+        timeout(self.hang_timeout, command)
+            .await
+            .unwrap_or_else(|_| {
+                let reason = format!("a command took longer than {:?}", self.hang_timeout);
+                Err(ZoneError::DriveFailed { reason })
+            })
+    }
+
+    /// Returns whether the flush succeeded. If not, the drive has failed.
+    async fn flush_drive(&self) -> bool {
+        let result = self.await_command(self.device.flush()).await;
+        if let Err(error) = &result {
+            self.shared.state.lock().fail_drive(error.to_string());
+        }
+        result.is_ok()
+    }
+
+    /// Applies the consequences of a device error and returns the error for the caller.
+    fn handle_error(&self, zone: ZoneId, error: ZoneError) -> Error {
+        let mut state = self.shared.state.lock();
+        if let ZoneError::DriveFailed { reason } = error {
+            return state.fail_drive(reason);
+        }
+        let drive = self.shared.label.drive;
+        tracing::warn!(%drive, %zone, %error, "device command failed");
+        let reason = error.to_string();
+        let zone_error = Error::ZoneFailed {
+            drive,
+            zone,
+            reason,
+        };
+        if matches!(error, ZoneError::ZoneFailed { .. }) {
+            state.close_zone(zone, Some(zone_error.clone()));
+            state.zones.retire_zone(zone);
+            state.changed.send_replace(());
+            if state.zones.has_lost_slots() {
+                return state.fail_drive("over a quarter of the open zones failed".to_owned());
+            }
+        }
+        zone_error
+    }
+
+    fn record_transfer(&self, class: IoClass, length_bytes: u64, start: Instant) {
+        let load = &mut self.shared.state.lock().load;
+        load.record_transfer(class, length_bytes, start.elapsed());
+    }
+
+    /// If the oldest job is a read, takes it and the reads near it, and returns their range.
+    fn take_reads(&self, class: IoClass) -> (Range<u64>, Vec<ReadJob>) {
+        let queue = &mut self.shared.state.lock().queues[class as usize];
+        let Some(Job::Read(first)) = queue.front() else {
+            return (0..0, Vec::new());
+        };
+        let (zone, mut range) = (first.zone, first.range.clone());
+        let max_bytes = self.shared.max_transfer_bytes;
+        let max_gap_bytes = max_bytes / MERGED_GAP_DIVISOR;
+        let join = |range: &Range<u64>, other: &Range<u64>| {
+            range.start.min(other.start)..range.end.max(other.end)
+        };
+        let is_mergeable = |range: &Range<u64>, job: &Job| match job {
+            Job::Read(read) if read.zone == zone => {
+                let joined = join(range, &read.range);
+                read.range.start <= range.end + max_gap_bytes
+                    && range.start <= read.range.end + max_gap_bytes
+                    && joined.end - joined.start <= max_bytes
+            }
+            _ => false,
+        };
+        let mut reads = Vec::new();
+        while let Some(index) = queue.iter().position(|job| is_mergeable(&range, job))
+            && let Some(Job::Read(read)) = queue.remove(index)
+        {
+            range = join(&range, &read.range);
+            reads.push(read);
+        }
+        (range, reads)
+    }
+
+    /// Returns `None` for a medium error.
+    async fn read_range(
+        &self,
+        class: IoClass,
+        zone: ZoneId,
+        range: &Range<u64>,
+    ) -> Result<Option<Bytes>> {
+        self.shared.state.lock().check_alive()?;
+        let (start, length_bytes) = (Instant::now(), range.end - range.start);
+        let command = self.device.read(zone, range.start, length_bytes as usize);
+        match self.await_command(command).await {
+            Ok(data) => {
+                self.record_transfer(class, length_bytes, start);
+                Ok(Some(data))
+            }
+            Err(ZoneError::Unreadable { .. }) => Ok(None),
+            Err(error) => Err(self.handle_error(zone, error)),
+        }
+    }
+
+    async fn execute_reads(&self, class: IoClass, range: Range<u64>, reads: Vec<ReadJob>) {
+        let result = self.read_range(class, reads[0].zone, &range).await;
+        for read in reads {
+            let own_result = match &result {
+                _ if read.range == range => result.clone(),
+                // A copy, because a slice would keep the whole buffer in the cache.
+                Ok(Some(data)) => {
+                    let start = (read.range.start - range.start) as usize;
+                    let end = (read.range.end - range.start) as usize;
+                    Ok(Some(Bytes::copy_from_slice(&data[start..end])))
+                }
+                // The bad block may belong to another read.
+                Ok(None) => self.read_range(class, read.zone, &read.range).await,
+                Err(error) => Err(error.clone()),
+            };
+            let _ = read.reply.send(own_result);
+        }
+    }
+
+    /// Takes the oldest mutation among the first `*job_count` jobs, and reduces that count.
+    fn take_mutation(&self, class: IoClass, job_count: &mut usize) -> Option<MutationJob> {
+        let queue = &mut self.shared.state.lock().queues[class as usize];
+        let mut jobs = queue.iter().take(*job_count);
+        let index = jobs.position(|job| matches!(job, Job::Mutation(_)))?;
+        *job_count -= 1;
+        match queue.remove(index)? {
+            Job::Mutation(job) => Some(job),
+            Job::Read(_) => None,
+        }
+    }
+
+    async fn execute_mutations(&self, class: IoClass, start: Instant) {
+        // Jobs that arrive during the batch wait for the next one, or they would delay the flush.
+        let mut job_count = self.shared.state.lock().queues[class as usize].len();
+        let mut completions = Vec::new();
+        while start.elapsed() < MAX_BATCH_TIME
+            && let Some(job) = self.take_mutation(class, &mut job_count)
+        {
+            let (zone, generation) = (job.zone, job.generation);
+            let completion = self.execute_mutation(class, job).await;
+            completions.extend(completion.map(|completion| (zone, generation, completion)));
+        }
+        if completions.is_empty() || self.is_failed() || !self.flush_drive().await {
+            return;
+        }
+        let mut state = self.shared.state.lock();
+        for (zone, generation, completion) in completions {
+            match completion {
+                Completion::Appended { block_count } => {
+                    if let Some(open_zone) = state.open_zones.get(&zone) {
+                        let progress = &open_zone.progress;
+                        progress.send_modify(|progress| progress.durable_block_count = block_count);
+                    }
+                }
+                Completion::Reset(reply) => {
+                    let entry = state.zones.get_entry(zone);
+                    if entry.generation == generation && entry.state == ZoneState::Finished {
+                        state.zones.release_zone(zone);
+                        state.changed.send_replace(());
+                    }
+                    let _ = reply.send(Ok(()));
+                }
+            }
+        }
+    }
+
+    async fn execute_mutation(&self, class: IoClass, job: MutationJob) -> Option<Completion> {
+        let zone = job.zone;
+        let (entry, has_slot) = {
+            let zones = &self.shared.state.lock().zones;
+            (zones.get_entry(zone), zones.has_slot(zone))
+        };
+        let is_current = entry.generation == job.generation;
+        let (reply, result) = match job.mutation {
+            Mutation::Append if is_current => return self.write_pieces(class, zone).await,
+            Mutation::Append => return None,
+            // It needs no flush, since recovery repeats it.
+            Mutation::Finish(reply) if is_current && has_slot => {
+                let result = self
+                    .deactivate_zone(zone, self.device.finish_zone(zone))
+                    .await;
+                (reply, result)
+            }
+            Mutation::Reset(reply) if is_current && !entry.is_written => {
+                return Some(Completion::Reset(reply));
+            }
+            Mutation::Reset(reply) if is_current => {
+                match self
+                    .deactivate_zone(zone, self.device.reset_zone(zone))
+                    .await
+                {
+                    Ok(()) => return Some(Completion::Reset(reply)),
+                    Err(error) => (reply, Err(error)),
+                }
+            }
+            Mutation::Finish(reply) | Mutation::Reset(reply) => (reply, Ok(())),
+        };
+        let _ = reply.send(result);
+        None
+    }
+
+    /// Runs a finish or reset and releases the zone's slot. A failed zone needs neither.
+    async fn deactivate_zone(
+        &self,
+        zone: ZoneId,
+        command: impl Future<Output = Result<(), ZoneError>>,
+    ) -> Result<()> {
+        match self.await_command(command).await {
+            Ok(()) => self.shared.state.lock().zones.release_slot(zone),
+            Err(error @ ZoneError::ZoneFailed { .. }) => drop(self.handle_error(zone, error)),
+            Err(error) => return Err(self.handle_error(zone, error)),
+        }
+        Ok(())
+    }
+
+    /// Writes the next pieces of `zone`, after its header if they are the first.
+    async fn write_pieces(&self, class: IoClass, zone: ZoneId) -> Option<Completion> {
+        let (offset_bytes, buffers, block_count) = {
+            let mut state = self.shared.state.lock();
+            let open_zone = state.open_zones.get_mut(&zone)?;
+            let mut offset_bytes = get_block_offset(open_zone.dispatched_block_count);
+            let mut buffers = open_zone.dispatch_pieces(self.shared.max_transfer_bytes as usize);
+            let block_count = open_zone.dispatched_block_count;
+            if open_zone.count_queued_pieces() > 0 {
+                state.queue_mutation(class, zone, Mutation::Append);
+            }
+            let entry = state.zones.get_entry_mut(zone);
+            if !std::mem::replace(&mut entry.is_written, true) {
+                let header = entry.header.expect("an open zone has a header");
+                buffers.insert(0, header.encode_block(self.shared.label, zone));
+                offset_bytes = 0;
+            }
+            (offset_bytes, buffers, block_count)
+        };
+        let start = Instant::now();
+        let command = self.device.write(zone, offset_bytes, buffers);
+        if let Err(error) = self.await_command(command).await {
+            // The write pointer is unknown now, so the zone takes no further append.
+            let error = self.handle_error(zone, error);
+            let mut state = self.shared.state.lock();
+            if state.open_zones.contains_key(&zone) {
+                state.close_zone(zone, Some(error));
+                state.queue_mutation(class, zone, Mutation::Finish(oneshot::channel().0));
+            }
+            return None;
+        }
+        self.record_transfer(class, get_block_offset(block_count) - offset_bytes, start);
+        Some(Completion::Appended { block_count })
+    }
+}

@@ -1,0 +1,275 @@
+//! The zone table of a drive: bindings, empty zones, open-zone slots and their reserves.
+//!
+//! Invariants:
+//! - A zone holds a slot from its bind until the device has finished or reset it, so the device's
+//!   open-zone limit is never reached by a write.
+//! - A zone's generation changes whenever its contents may be replaced. Whatever was queued or
+//!   cached under another generation is void.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use serde::{Deserialize, Serialize};
+use shinglefs_protocol::drive::{AllocationClass, BindZone, ColumnLocation, DriveReport};
+use shinglefs_protocol::{AllocationId, DriveId, Error, Result, ZoneId};
+use shinglefs_zone::{LABEL_ZONE, ZoneCondition, ZoneReport};
+
+use crate::ZoneHeader;
+
+const RESERVED_ZONE_FRACTION: f64 = 0.015;
+/// Repair and the cleaner each have one in this many open-zone slots reserved.
+const RESERVED_SLOT_DIVISOR: u32 = 16;
+/// A retried bind is recognized until this many other binds have passed.
+const REMEMBERED_BIND_COUNT: usize = 1024;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ZoneState {
+    Empty,
+    Open,
+    Finished,
+    /// Offline or read-only. It is never bound again.
+    Offline,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ZoneSummary {
+    pub zone: ZoneId,
+    pub state: ZoneState,
+    /// `None` unless a valid header is in memory.
+    pub header: Option<ZoneHeader>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct ZoneEntry {
+    pub state: ZoneState,
+    pub header: Option<ZoneHeader>,
+    /// Whether `header` is known. If not, it has to be read from the zone.
+    pub is_header_loaded: bool,
+    /// Whether the zone may hold data on the device.
+    pub is_written: bool,
+    pub generation: u32,
+}
+
+impl ZoneEntry {
+    fn new(state: ZoneState, generation: u32) -> Self {
+        Self {
+            state,
+            header: None,
+            is_header_loaded: state == ZoneState::Empty,
+            is_written: state != ZoneState::Empty,
+            generation,
+        }
+    }
+
+    pub fn is_bound_to(&self, allocation: AllocationId) -> bool {
+        self.header
+            .is_some_and(|header| header.allocation == allocation)
+    }
+}
+
+pub(crate) struct ZoneTable {
+    drive: DriveId,
+    /// Indexed by zone. The entry of the label zone is unused.
+    entries: Vec<ZoneEntry>,
+    /// Oldest first, which delays the reuse of a zone that stale readers may still ask for.
+    empty_zones: VecDeque<ZoneId>,
+    slot_holders: BTreeSet<ZoneId>,
+    slot_count: u32,
+    usable_zone_count: u32,
+    recent_binds: VecDeque<(ZoneHeader, ZoneId)>,
+    refused_bind_count: u64,
+}
+
+impl ZoneTable {
+    pub fn new(drive: DriveId, zone_count: u32, slot_count: u32) -> Self {
+        Self {
+            drive,
+            entries: vec![ZoneEntry::new(ZoneState::Offline, 0); zone_count as usize],
+            empty_zones: VecDeque::new(),
+            slot_holders: BTreeSet::new(),
+            slot_count,
+            usable_zone_count: 0,
+            recent_binds: VecDeque::new(),
+            refused_bind_count: 0,
+        }
+    }
+
+    /// Replaces the table with the state of a device that has no partly written zone.
+    pub fn load_reports(&mut self, reports: &[ZoneReport]) {
+        self.empty_zones.clear();
+        self.slot_holders.clear();
+        self.recent_binds.clear();
+        self.usable_zone_count = 0;
+        for (zone, report) in (0..).map(ZoneId).zip(reports).skip(1) {
+            let state = match report.condition {
+                ZoneCondition::Empty => ZoneState::Empty,
+                ZoneCondition::ReadOnly | ZoneCondition::Offline => ZoneState::Offline,
+                _ => ZoneState::Finished,
+            };
+            self.usable_zone_count += u32::from(state != ZoneState::Offline);
+            self.replace_entry(zone, state);
+        }
+    }
+
+    fn replace_entry(&mut self, zone: ZoneId, state: ZoneState) {
+        let entry = self.get_entry_mut(zone);
+        *entry = ZoneEntry::new(state, entry.generation.wrapping_add(1));
+        if state == ZoneState::Empty {
+            self.empty_zones.push_back(zone);
+        }
+    }
+
+    /// Returns the entry of a zone that a request names.
+    pub fn find_entry(&self, zone: ZoneId) -> Result<ZoneEntry> {
+        let entry = self.entries.get(zone.0 as usize);
+        entry
+            .filter(|_| zone != LABEL_ZONE)
+            .copied()
+            .ok_or_else(|| Error::InvalidRequest {
+                reason: format!(
+                    "{zone} is no data zone of {}, whose zone_count is {}",
+                    self.drive,
+                    self.entries.len()
+                ),
+            })
+    }
+
+    /// Fails if the zone is known not to be bound to `location.allocation`.
+    pub fn check_binding(&self, location: ColumnLocation) -> Result<ZoneEntry> {
+        let entry = self.find_entry(location.zone)?;
+        let is_bound_elsewhere = entry.header.is_some() && !entry.is_bound_to(location.allocation);
+        if entry.state == ZoneState::Empty || is_bound_elsewhere {
+            return Err(create_mismatch_error(location));
+        }
+        Ok(entry)
+    }
+
+    pub fn get_entry(&self, zone: ZoneId) -> ZoneEntry {
+        self.entries[zone.0 as usize]
+    }
+
+    pub fn get_entry_mut(&mut self, zone: ZoneId) -> &mut ZoneEntry {
+        &mut self.entries[zone.0 as usize]
+    }
+
+    fn get_reserved_zone_count(&self, class: AllocationClass) -> u32 {
+        let reserve = ((f64::from(self.usable_zone_count) * RESERVED_ZONE_FRACTION) as u32).max(2);
+        match class {
+            AllocationClass::Foreground => reserve,
+            AllocationClass::Repair => (reserve / 3).max(1),
+            AllocationClass::Clean => 0,
+        }
+    }
+
+    fn get_slot_limit(&self, class: AllocationClass) -> u32 {
+        let share = (self.slot_count / RESERVED_SLOT_DIVISOR).max(1);
+        let reserve = match class {
+            AllocationClass::Foreground => 2 * share,
+            AllocationClass::Repair => share,
+            AllocationClass::Clean => 0,
+        };
+        self.slot_count.saturating_sub(reserve).max(1)
+    }
+
+    /// Returns the zone, and whether this call bound it.
+    pub fn bind_zone(&mut self, request: &BindZone) -> Result<(ZoneId, bool)> {
+        let drive = self.drive;
+        let header = ZoneHeader {
+            segment: request.segment,
+            column: request.column,
+            allocation: request.allocation,
+        };
+        let holders = self.slot_holders.iter();
+        let earlier_bind = holders
+            .filter_map(|&zone| Some((self.get_entry(zone).header?, zone)))
+            .chain(self.recent_binds.iter().copied())
+            .find(|(earlier, _)| earlier.allocation == header.allocation);
+        match earlier_bind {
+            Some((earlier, zone)) if earlier == header => return Ok((zone, false)),
+            Some((earlier, zone)) => {
+                return Err(Error::InvalidRequest {
+                    reason: format!("cannot bind {header:?}: {zone} of {drive} has {earlier:?}"),
+                });
+            }
+            None => {}
+        }
+        if self.empty_zones.len() as u32 <= self.get_reserved_zone_count(request.class) {
+            return Err(Error::NoEmptyZone { drive });
+        }
+        if self.slot_holders.len() as u32 >= self.get_slot_limit(request.class) {
+            self.refused_bind_count += 1;
+            return Err(Error::NoOpenZoneSlot { drive });
+        }
+        let zone = self.empty_zones.pop_front().expect("checked above");
+        let entry = self.get_entry_mut(zone);
+        entry.state = ZoneState::Open;
+        entry.header = Some(header);
+        self.slot_holders.insert(zone);
+        if self.recent_binds.len() == REMEMBERED_BIND_COUNT {
+            self.recent_binds.pop_front();
+        }
+        self.recent_binds.push_back((header, zone));
+        Ok((zone, true))
+    }
+
+    pub fn has_slot(&self, zone: ZoneId) -> bool {
+        self.slot_holders.contains(&zone)
+    }
+
+    pub fn release_slot(&mut self, zone: ZoneId) {
+        self.slot_holders.remove(&zone);
+    }
+
+    /// Makes a zone available whose reset is durable.
+    pub fn release_zone(&mut self, zone: ZoneId) {
+        self.replace_entry(zone, ZoneState::Empty);
+    }
+
+    /// Takes a failed zone out of use. It keeps its slot, since the device may still count it.
+    pub fn retire_zone(&mut self, zone: ZoneId) {
+        let entry = self.get_entry_mut(zone);
+        if std::mem::replace(&mut entry.state, ZoneState::Offline) != ZoneState::Offline {
+            self.usable_zone_count -= 1;
+            self.empty_zones.retain(|&empty_zone| empty_zone != zone);
+        }
+    }
+
+    /// Whether failed zones hold so many slots that the table has to be reloaded from the device.
+    pub fn has_lost_slots(&self) -> bool {
+        let holders = self.slot_holders.iter();
+        let retired = holders.filter(|&&zone| self.get_entry(zone).state == ZoneState::Offline);
+        retired.count() as u32 > (self.slot_count / 4).max(1)
+    }
+
+    pub fn list_zones(&self) -> Vec<ZoneSummary> {
+        let entries = (0..).map(ZoneId).zip(&self.entries).skip(1);
+        entries
+            .map(|(zone, entry)| ZoneSummary {
+                zone,
+                state: entry.state,
+                header: entry.header,
+            })
+            .collect()
+    }
+
+    /// Returns a report in which only the zone counts are set.
+    pub fn create_report(&self) -> DriveReport {
+        DriveReport {
+            drive: self.drive,
+            zone_count: self.usable_zone_count,
+            empty_zone_count: self.empty_zones.len() as u32,
+            reserved_zone_count: self.get_reserved_zone_count(AllocationClass::Foreground),
+            open_zone_count: self.slot_holders.len() as u32,
+            foreground_open_zone_limit: self.get_slot_limit(AllocationClass::Foreground),
+            refused_bind_count: self.refused_bind_count,
+            ..DriveReport::default()
+        }
+    }
+}
+
+pub(crate) fn create_mismatch_error(location: ColumnLocation) -> Error {
+    Error::AllocationMismatch {
+        drive: location.drive,
+        zone: location.zone,
+        allocation: location.allocation,
+    }
+}

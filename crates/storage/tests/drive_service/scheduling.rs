@@ -1,0 +1,183 @@
+//! Batching, caching and the division of drive time. Times are those of the model, on paused time.
+
+use std::time::Duration;
+
+use futures::future::{join_all, try_join_all};
+use shinglefs_storage::ReadCache;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::*;
+
+const CELL_BLOCK_COUNT: u32 = 32;
+
+async fn start_with_cache(capacity_bytes: usize) -> Fixture {
+    let config = DriveConfig {
+        read_cache: ReadCache::new(capacity_bytes as u64),
+        ..DriveConfig::default()
+    };
+    Fixture::start_with(0, config).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn queued_appends_share_one_write_per_zone_and_one_flush() {
+    let fixture = Fixture::start().await;
+    let locations = [1, 2, 3].map(|allocation| fixture.bind_column(allocation));
+    let before = fixture.device.get_statistics();
+    let appends =
+        (0..12).map(|index| fixture.append_blocks(locations[index % 3], index as u32 / 3, 1));
+    try_join_all(appends).await.unwrap();
+    let after = fixture.device.get_statistics();
+    assert_eq!(after.write_count - before.write_count, 3);
+    assert_eq!(after.flush_count - before.flush_count, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn nearby_reads_are_merged() {
+    let fixture = Fixture::start().await;
+    let location = fixture.write_column(1, 100).await;
+    let before = fixture.drive.get_report().read_count;
+    let reads =
+        [8, 90, 0, 4, 14].map(|block| fixture.verify_blocks(location, block, 4, IoClass::Clean));
+    try_join_all(reads).await.unwrap();
+    assert_eq!(fixture.drive.get_report().read_count - before, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn cache_serves_repeated_reads_within_its_capacity() {
+    let fixture = start_with_cache(40 * BLOCK).await;
+    let location = fixture.write_column(1, 200).await;
+    let before = fixture.drive.get_report().read_count;
+    let count_reads = || fixture.drive.get_report().read_count - before;
+    try_join_all((0..1500).map(|index| {
+        let fixture = &fixture;
+        async move {
+            sleep(Duration::from_millis(index / 10)).await;
+            fixture.verify_blocks(location, 0, 32, IoClass::Read).await
+        }
+    }))
+    .await
+    .unwrap();
+    fixture
+        .verify_blocks(location, 5, 7, IoClass::Read)
+        .await
+        .unwrap();
+    assert_eq!(count_reads(), 1);
+    fixture
+        .verify_blocks(location, 0, 32, IoClass::Scrub)
+        .await
+        .unwrap();
+    assert_eq!(count_reads(), 2);
+    fixture
+        .verify_blocks(location, 100, 32, IoClass::Read)
+        .await
+        .unwrap();
+    fixture
+        .verify_blocks(location, 0, 32, IoClass::Read)
+        .await
+        .unwrap();
+    assert_eq!(count_reads(), 4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn cache_keeps_no_unwritten_block() {
+    let fixture = Fixture::start().await;
+    let location = fixture.write_column(1, 1).await;
+    let request = ReadBlocks {
+        location,
+        first_block: 0,
+        block_count: 2,
+        class: IoClass::Read,
+    };
+    fixture.drive.read_blocks(request).await.unwrap();
+    fixture.append_blocks(location, 1, 1).await.unwrap();
+    fixture
+        .verify_blocks(location, 0, 2, IoClass::Read)
+        .await
+        .unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn full_queue_refuses_reads_as_unavailable() {
+    let fixture = Fixture::start().await;
+    let location = fixture.write_column(1, 1).await;
+    let reads = (0..9000).map(|_| fixture.verify_blocks(location, 0, 1, IoClass::Scrub));
+    let results = tokio::task::unconstrained(join_all(reads)).await;
+    assert!(
+        results
+            .iter()
+            .filter_map(|result| result.as_ref().err())
+            .all(|error| error.is_transient())
+    );
+    assert!(results.iter().any(Result::is_err));
+}
+
+/// Reads cells for ever, from a column of its own.
+async fn read_cells(
+    fixture: &Fixture,
+    location: ColumnLocation,
+    class: IoClass,
+    latencies: &mut Vec<Duration>,
+) {
+    for index in 0.. {
+        let (start, first_block) = (Instant::now(), index % 2 * 3 * CELL_BLOCK_COUNT);
+        fixture
+            .verify_blocks(location, first_block, CELL_BLOCK_COUNT, class)
+            .await
+            .unwrap();
+        latencies.push(start.elapsed());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_burst_takes_three_quarters_of_drive_and_delays_reads_little() {
+    let fixture = start_with_cache(0).await;
+    let sources = join_all([1, 2].map(|allocation| fixture.write_column(allocation, 128))).await;
+    let write_burst = async |first_allocation: u64| {
+        let start = Instant::now();
+        let locations = [0, 1, 2, 3].map(|index| fixture.bind_column(first_allocation + index));
+        let appends = (0..120).map(|index| {
+            let first_block = index as u32 / 4 * CELL_BLOCK_COUNT;
+            fixture.append_blocks(locations[index % 4], first_block, CELL_BLOCK_COUNT)
+        });
+        try_join_all(appends).await.unwrap();
+        start.elapsed()
+    };
+    let idle_time = write_burst(10).await;
+    let (mut latencies, mut other_latencies) = (Vec::new(), Vec::new());
+    let contended_time = tokio::select! {
+        time = write_burst(20) => time,
+        () = read_cells(&fixture, sources[0], IoClass::Read, &mut latencies) => unreachable!(),
+        () = read_cells(&fixture, sources[1], IoClass::Read, &mut other_latencies) => unreachable!(),
+    };
+    let write_share = idle_time.div_duration_f64(contended_time);
+    let max_latency = latencies.into_iter().chain(other_latencies).max().unwrap();
+    println!("{idle_time:?} idle, {contended_time:?} contended, slowest read {max_latency:?}");
+    assert!((0.73..0.77).contains(&write_share), "{write_share}");
+    assert!(max_latency < Duration::from_millis(600));
+    let report = fixture.drive.get_report();
+    assert!((0.65..0.85).contains(&report.write_load), "{report:?}");
+    assert!(
+        (3.2e-7..4.2e-7).contains(&report.seconds_per_byte),
+        "{report:?}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn repair_stays_within_budget_in_every_window() {
+    let fixture = Fixture::start().await;
+    let location = fixture.write_column(1, 128).await;
+    let (mut samples, mut latencies) = (Vec::new(), Vec::new());
+    let sample_repair_time = async {
+        loop {
+            samples.push(fixture.drive.get_report().repair_busy_seconds);
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    let repair = read_cells(&fixture, location, IoClass::Repair, &mut latencies);
+    let both = async { tokio::join!(sample_repair_time, repair) };
+    assert!(timeout(Duration::from_secs(30), both).await.is_err());
+    for window in samples.windows(101) {
+        let seconds = window[100] - window[0];
+        assert!((2.5..=3.0).contains(&seconds), "{seconds}");
+    }
+}

@@ -1,0 +1,117 @@
+//! Creation of a group. Nothing else starts one, so blank nodes never form a new group.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::future::{join_all, try_join_all};
+use shinglefs_protocol::{Address, Error, GroupId, NodeId, Result};
+use shinglefs_rpc::RpcClient;
+use tokio::time::{Instant, sleep};
+
+use crate::messages::{CreateReplica, InitializeGroup};
+use crate::recovery::poll_replica;
+use crate::types::{Member, NULL_REPLICA, VOTER_COUNT};
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+const INITIALIZATION_TIMEOUT: Duration = Duration::from_secs(20);
+const POLL_INTERVAL: Duration = Duration::from_millis(25);
+
+pub(crate) async fn create_replica(
+    rpc: &RpcClient,
+    group: GroupId,
+    node: NodeId,
+    address: &Address,
+) -> Result<Member> {
+    let replica = rpc
+        .call(address, &CreateReplica { group, node }, CALL_TIMEOUT)
+        .await?;
+    Ok(Member {
+        replica,
+        node,
+        address: address.clone(),
+    })
+}
+
+fn check_nodes(group: GroupId, nodes: Vec<NodeId>) -> Result<()> {
+    if (1..=VOTER_COUNT).contains(&nodes.len()) && BTreeSet::from_iter(&nodes).len() == nodes.len()
+    {
+        return Ok(());
+    }
+    Err(Error::InvalidRequest {
+        reason: format!("the {group} needs 1 to {VOTER_COUNT} distinct nodes, but got {nodes:?}"),
+    })
+}
+
+/// Creates a replica of `group` on each of the first five `nodes`, or returns the existing one.
+pub async fn create_replicas(
+    rpc: &RpcClient,
+    group: GroupId,
+    nodes: &[(NodeId, Address)],
+) -> Result<Vec<Member>> {
+    let nodes = &nodes[..nodes.len().min(VOTER_COUNT)];
+    check_nodes(group, nodes.iter().map(|(node, _)| *node).collect())?;
+    try_join_all(
+        nodes
+            .iter()
+            .map(|(node, address)| create_replica(rpc, group, *node, address)),
+    )
+    .await
+}
+
+/// Starts `group` with `members` as its voters and the first of them as its first candidate, unless
+/// one of them already has a log. Returns once a majority has a log. Idempotent.
+pub async fn initialize_group(rpc: &RpcClient, group: GroupId, members: &[Member]) -> Result<()> {
+    check_nodes(group, members.iter().map(|member| member.node).collect())?;
+    let deadline = Instant::now() + INITIALIZATION_TIMEOUT;
+    loop {
+        let Err(error) = try_initialize(rpc, group, members).await else {
+            return Ok(());
+        };
+        if !error.is_transient() || Instant::now() >= deadline {
+            return Err(error);
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+async fn try_initialize(rpc: &RpcClient, group: GroupId, members: &[Member]) -> Result<()> {
+    let polls = members
+        .iter()
+        .map(|member| poll_replica(rpc, &member.address, group, NULL_REPLICA, CALL_TIMEOUT));
+    let results = join_all(polls).await;
+    let log_count = results
+        .iter()
+        .flatten()
+        .flatten()
+        .filter(|report| report.last_log_id.is_some())
+        .count();
+    if log_count > members.len() / 2 {
+        return Ok(());
+    }
+    if log_count == 0 {
+        // A member that did not answer may hold the log of an existing group.
+        for (member, result) in members.iter().zip(results) {
+            if result?.is_none_or(|report| report.replica != member.replica) {
+                return Err(Error::InvalidRequest {
+                    reason: format!(
+                        "{} has no replica {:016x} of the {group}",
+                        member.node, member.replica
+                    ),
+                });
+            }
+        }
+        let request = InitializeGroup {
+            group,
+            target: members[0].replica,
+            members: members.to_vec(),
+        };
+        rpc.call(&members[0].address, &request, CALL_TIMEOUT)
+            .await?;
+    }
+    Err(Error::Unavailable {
+        reason: format!(
+            "{log_count} of the {} members of the {group} have a log",
+            members.len()
+        ),
+    })
+}

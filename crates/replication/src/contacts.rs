@@ -1,0 +1,98 @@
+//! When a replica last heard from its leader, its peers and a quorum.
+//!
+//! Invariant: once a candidate or leader has gone for the term timeout without a quorum, it counts
+//! no further response in that term, even if its process was paused. So a vote or acknowledgement
+//! that its sender has since lost cannot complete a quorum later. The lost-state rule relies on it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use shinglefs_protocol::{Error, Result};
+use tokio::time::Instant;
+
+use crate::types::ReplicaId;
+
+pub(crate) struct Contacts {
+    /// The last message from a leader, or the start of the replica.
+    pub leader_contact_time: Instant,
+    term_timeout: Duration,
+    /// The last term in which this replica campaigned.
+    term: u64,
+    term_start_time: Instant,
+    term_deadline: Instant,
+    /// The last response of each peer in `term`, and whether its node had the replica.
+    responses: BTreeMap<ReplicaId, (Instant, bool)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum PeerHealth {
+    /// The time since the last response, or since the start of the term.
+    SilentFor(Duration),
+    /// The peer's node has responded that it does not have the replica.
+    Lost,
+}
+
+impl PeerHealth {
+    pub fn is_responsive(self, timeout: Duration) -> bool {
+        matches!(self, Self::SilentFor(duration) if duration < timeout)
+    }
+}
+
+impl Contacts {
+    pub fn new(term_timeout: Duration) -> Self {
+        let now = Instant::now();
+        Self {
+            leader_contact_time: now,
+            term_timeout,
+            term: 0,
+            term_start_time: now,
+            term_deadline: now,
+            responses: BTreeMap::new(),
+        }
+    }
+
+    /// Fails if `term` has timed out. The first call for a term starts its timeout.
+    pub fn check_term(&mut self, term: u64) -> Result<()> {
+        let now = Instant::now();
+        if term > self.term {
+            (self.term, self.term_start_time, self.term_deadline) =
+                (term, now, now + self.term_timeout);
+            self.responses.clear();
+        }
+        if term == self.term && now < self.term_deadline {
+            return Ok(());
+        }
+        Err(Error::Unavailable {
+            reason: format!("term {term} has had no quorum for {:?}", self.term_timeout),
+        })
+    }
+
+    /// Restarts the timeout of `term` at the time of a quorum's acknowledgement, unless it has expired.
+    pub fn extend_term(&mut self, term: u64, acknowledgement_age: Duration) -> Result<()> {
+        self.check_term(term)?;
+        let deadline = Instant::now() + self.term_timeout.saturating_sub(acknowledgement_age);
+        self.term_deadline = self.term_deadline.max(deadline);
+        Ok(())
+    }
+
+    /// Starts a new timeout for `term`, expired or not. Only for the sole voter of a group.
+    pub fn renew_term(&mut self, term: u64) {
+        (self.term, self.term_deadline) = (term, Instant::now() + self.term_timeout);
+    }
+
+    pub fn record_response(&mut self, peer: ReplicaId, has_replica: bool) {
+        self.responses.insert(peer, (Instant::now(), has_replica));
+    }
+
+    pub fn has_responded(&self, peer: ReplicaId) -> bool {
+        self.responses.contains_key(&peer)
+    }
+
+    pub fn get_health(&self, peer: ReplicaId) -> PeerHealth {
+        match self.responses.get(&peer) {
+            Some((_, false)) => PeerHealth::Lost,
+            Some((time, true)) => PeerHealth::SilentFor(time.elapsed()),
+            None => PeerHealth::SilentFor(self.term_start_time.elapsed()),
+        }
+    }
+}

@@ -1,0 +1,352 @@
+//! The typed handles through which a service uses its groups.
+
+use std::any::Any;
+use std::collections::BTreeMap;
+use std::marker::PhantomData;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use openraft::LinearizerOption;
+use openraft::async_runtime::WatchReceiver;
+use parking_lot::RwLock;
+use serde::{Deserialize, Serialize};
+use shinglefs_protocol::{Error, GroupId, NodeId, Result, codec};
+use shinglefs_rpc::MAX_BODY_BYTES;
+use tokio::sync::watch;
+
+use crate::replica::{Replica, convert_raft_error};
+use crate::state_machine::{ErasedState, RaftAdapter, StateMachine};
+use crate::types::{EncodedCommand, Member, Raft};
+
+/// Charged to each proposal in addition to its command, which bounds the number of proposals in flight.
+const PROPOSAL_OVERHEAD_BYTES: u64 = 256;
+
+/// One replica's view of its group.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct GroupStatus {
+    pub group: GroupId,
+    pub term: u64,
+    pub leader: Option<NodeId>,
+    pub voters: Vec<NodeId>,
+    /// Voters that respond to the leader, itself included. Zero on a replica that does not lead.
+    pub healthy_voter_count: usize,
+    pub learners: Vec<NodeId>,
+    pub applied_index: Option<u64>,
+    /// Bytes of the entries that are not purged.
+    pub log_bytes: u64,
+    pub snapshot_bytes: u64,
+    /// Whether the replica has restarted and not yet caught up.
+    pub is_recovering: bool,
+    /// Whether the last snapshot did not fit on the metadata drive.
+    pub is_out_of_space: bool,
+}
+
+impl Replica {
+    pub(crate) fn get_status(&self) -> GroupStatus {
+        let stored = self.context.store.read_log(self.member.replica, |log| {
+            let header = log.get_header();
+            let snapshot_bytes = header
+                .snapshot
+                .as_ref()
+                .map_or(0, |(_, layout)| layout.get_size_bytes());
+            (
+                header.vote.map_or(0, |vote| vote.leader_id.term),
+                log.get_membership(),
+                log.size_bytes,
+                snapshot_bytes,
+            )
+        });
+        let (term, stored_membership, log_bytes, snapshot_bytes) = stored.unwrap_or_default();
+        let membership = stored_membership.membership();
+        let list_nodes = |replicas: Vec<_>| {
+            let nodes = replicas
+                .iter()
+                .filter_map(|replica| Some(membership.get_node(replica)?.node));
+            Vec::from_iter(std::collections::BTreeSet::from_iter(nodes))
+        };
+        let raft = self.get_raft().ok();
+        let is_leader = self.leadership.borrow().is_some();
+        let is_healthy = |&voter: &_| {
+            let contacts = self.contacts.lock();
+            voter == self.member.replica
+                || contacts.has_responded(voter)
+                    && contacts
+                        .get_health(voter)
+                        .is_responsive(self.context.config.get_term_timeout())
+        };
+        GroupStatus {
+            group: self.group,
+            term,
+            leader: self.get_leader().map(|leader| leader.node),
+            voters: list_nodes(membership.voter_ids().collect()),
+            healthy_voter_count: membership
+                .voter_ids()
+                .filter(|voter| is_leader && is_healthy(voter))
+                .count(),
+            learners: list_nodes(membership.non_write_voter_ids().collect()),
+            applied_index: raft
+                .as_ref()
+                .and_then(|raft| Some(raft.metrics().borrow_watched().last_applied?.index)),
+            log_bytes,
+            snapshot_bytes,
+            is_recovering: raft.is_none() || self.floor.lock().is_some(),
+            is_out_of_space: self.is_out_of_space.load(Ordering::Relaxed),
+        }
+    }
+
+    fn get_leader(&self) -> Option<Member> {
+        let metrics = self.get_raft().ok()?.server_metrics();
+        let metrics = metrics.borrow_watched();
+        metrics
+            .membership_config
+            .get_node(&metrics.current_leader?)
+            .cloned()
+    }
+}
+
+/// This node's replica of one group.
+pub struct Group<S> {
+    replica: Arc<Replica>,
+    raft: Raft,
+    adapter: RaftAdapter,
+    state_type: PhantomData<S>,
+}
+
+impl<S: StateMachine> Group<S> {
+    pub fn id(&self) -> GroupId {
+        self.replica.group
+    }
+
+    fn create_not_leader_error(&self) -> Error {
+        let leader = self
+            .replica
+            .get_leader()
+            .filter(|leader| *leader != self.replica.member);
+        Error::NotLeader {
+            group: self.replica.group,
+            leader: leader.map(|leader| leader.address),
+        }
+    }
+
+    /// Runs `operation` with the current term. Fails when this replica does not lead or stops leading.
+    async fn run_as_leader<T, F: Future<Output = Result<T>>>(
+        &self,
+        operation: impl FnOnce(u64) -> F,
+    ) -> Result<T> {
+        let leadership = *self.replica.leadership.borrow();
+        let term = leadership.ok_or_else(|| self.create_not_leader_error())?;
+        let wait_for_term_end = async {
+            drop(
+                self.watch_leadership()
+                    .wait_for(|current| *current != Some(term))
+                    .await,
+            );
+        };
+        tokio::select! {
+            biased;
+            result = operation(term) => result,
+            () = wait_for_term_end => Err(self.create_not_leader_error()),
+        }
+    }
+
+    /// Returns once `command` is durable on a majority and applied here.
+    ///
+    /// After `NotLeader` the command may still be committed, but only by a leader of a later term.
+    /// After any other error it was not appended. `Unavailable` means that the log is waiting for a
+    /// snapshot, and `NoSpace` that the snapshot does not fit on the metadata drive.
+    pub async fn propose(&self, command: S::Command) -> Result<S::Response> {
+        let command = codec::encode(&command);
+        let context = &self.replica.context;
+        let size_bytes = command.len() as u64 + PROPOSAL_OVERHEAD_BYTES;
+        let limit_bytes = context
+            .store
+            .in_flight_limit_bytes
+            .min(MAX_BODY_BYTES as u64)
+            / 2;
+        if size_bytes > limit_bytes {
+            return Err(Error::InvalidRequest {
+                reason: format!(
+                    "a command of {size_bytes} bytes exceeds the limit of {limit_bytes} bytes"
+                ),
+            });
+        }
+        let written = self.run_as_leader(|_| async {
+            let _permit = context
+                .proposal_bytes
+                .acquire_many(size_bytes as u32)
+                .await
+                .map_err(convert_raft_error)?;
+            self.replica.check_log_space(size_bytes)?;
+            let result = self.raft.client_write(EncodedCommand(command.into())).await;
+            result.map_err(|_| self.create_not_leader_error())
+        });
+        let response = written
+            .await?
+            .data
+            .value
+            .into_inner()
+            .and_then(|response| response.downcast().ok());
+        Ok(*response.expect("a command yields the response type of its state machine"))
+    }
+
+    /// Returns the term once [`Self::read`] reflects every command that completed before this call.
+    /// Uses the leader's lease if that is valid, and otherwise a round of heartbeats.
+    pub async fn confirm_leadership(&self) -> Result<u64> {
+        self.run_as_leader(|term| async move {
+            let option =
+                LinearizerOption::new(Some(self.replica.context.config.get_read_lease()), true);
+            if let Ok(linearizer) = self.raft.get_local_read_linearizer(option).await
+                && linearizer.read_log_id().committed_leader_id().term == term
+                && linearizer.await_ready(&self.raft).await.is_ok()
+            {
+                return Ok(term);
+            }
+            Err(self.create_not_leader_error())
+        })
+        .await
+    }
+
+    /// Reads the locally applied state. No entry is applied meanwhile, so `read` must be short and
+    /// must not call this method again.
+    pub fn read<T>(&self, read: impl FnOnce(&S) -> T) -> T {
+        let applied = self.adapter.applied.read();
+        let state: &dyn Any = &*applied.state;
+        read(
+            state
+                .downcast_ref()
+                .expect("the group was created with this state type"),
+        )
+    }
+
+    /// `Some(term)` while this replica leads and has applied an entry of that term. A term never recurs.
+    pub fn watch_leadership(&self) -> watch::Receiver<Option<u64>> {
+        self.replica.leadership.subscribe()
+    }
+
+    /// Waits until the applied index exceeds `index`, and returns it. Fails once the replica stops.
+    pub async fn wait_for_apply(&self, index: Option<u64>) -> Result<u64> {
+        let mut progress = self.raft.data_metrics();
+        loop {
+            let applied_index = progress
+                .borrow_watched()
+                .last_applied
+                .map(|log_id| log_id.index);
+            match applied_index {
+                Some(applied_index) if Some(applied_index) > index => return Ok(applied_index),
+                _ => progress.changed().await.map_err(convert_raft_error)?,
+            }
+        }
+    }
+
+    pub fn get_status(&self) -> GroupStatus {
+        self.replica.get_status()
+    }
+
+    /// Hands leadership to the voter on `node`, and returns once this replica has stopped leading.
+    pub async fn transfer_leadership(&self, node: NodeId) -> Result<()> {
+        let replica = &self.replica;
+        if replica.leadership.borrow().is_none() {
+            return Err(self.create_not_leader_error());
+        }
+        if node == replica.member.node {
+            return Ok(());
+        }
+        let config = &replica.context.config;
+        let membership = self
+            .raft
+            .server_metrics()
+            .borrow_watched()
+            .membership_config
+            .clone();
+        let target = membership.voter_ids().find(|voter| {
+            membership
+                .get_node(voter)
+                .is_some_and(|member| member.node == node)
+                && replica
+                    .contacts
+                    .lock()
+                    .get_health(*voter)
+                    .is_responsive(config.leader_lease)
+        });
+        let target = target.ok_or_else(|| Error::Unavailable {
+            reason: format!("{node} has no responsive voter of the {}", replica.group),
+        })?;
+        let mut leadership = self.watch_leadership();
+        self.raft
+            .trigger()
+            .transfer_leader(target)
+            .await
+            .map_err(convert_raft_error)?;
+        let result = tokio::time::timeout(config.get_term_timeout(), leadership.changed()).await;
+        result.map(drop).map_err(|_| Error::Unavailable {
+            reason: format!("{node} did not take over the {}", replica.group),
+        })
+    }
+}
+
+/// The running replicas of one state machine type on this node.
+pub struct GroupSet<S> {
+    groups: RwLock<BTreeMap<GroupId, Arc<Group<S>>>>,
+    changes: watch::Sender<()>,
+}
+
+impl<S: StateMachine> GroupSet<S> {
+    pub(crate) fn new() -> Self {
+        Self {
+            groups: RwLock::default(),
+            changes: watch::Sender::default(),
+        }
+    }
+
+    /// Fails with `NotLeader` if this node has no running replica of `group`.
+    pub fn get(&self, group: GroupId) -> Result<Arc<Group<S>>> {
+        self.groups
+            .read()
+            .get(&group)
+            .cloned()
+            .ok_or(Error::NotLeader {
+                group,
+                leader: None,
+            })
+    }
+
+    pub fn list(&self) -> Vec<Arc<Group<S>>> {
+        self.groups.read().values().cloned().collect()
+    }
+
+    /// Signals each start and stop of a replica.
+    pub fn subscribe(&self) -> watch::Receiver<()> {
+        self.changes.subscribe()
+    }
+}
+
+/// The object-safe side of a [`GroupSet`].
+pub(crate) trait GroupRegistry: Send + Sync {
+    fn create_state(&self, group: GroupId) -> Box<dyn ErasedState>;
+    fn add_group(&self, replica: Arc<Replica>, raft: Raft, adapter: RaftAdapter);
+    fn remove_group(&self, replica: &Replica);
+}
+
+impl<S: StateMachine> GroupRegistry for GroupSet<S> {
+    fn create_state(&self, group: GroupId) -> Box<dyn ErasedState> {
+        Box::new(S::new(group))
+    }
+
+    fn add_group(&self, replica: Arc<Replica>, raft: Raft, adapter: RaftAdapter) {
+        let group = Arc::new(Group {
+            replica,
+            raft,
+            adapter,
+            state_type: PhantomData,
+        });
+        self.groups.write().insert(group.id(), group);
+        self.changes.send_replace(());
+    }
+
+    fn remove_group(&self, replica: &Replica) {
+        let removed = self.groups.write().remove(&replica.group);
+        if removed.is_some() {
+            self.changes.send_replace(());
+        }
+    }
+}

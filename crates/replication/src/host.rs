@@ -1,0 +1,339 @@
+//! The replicas of one node, and the routing of RPCs to them.
+//!
+//! Invariants:
+//! - A node has at most one replica of a group, and only `CreateReplica` creates one.
+//! - A message for any other replica id is answered with "no such replica", and so is every message
+//!   after the metadata drive has failed.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+
+use bytes::Bytes;
+use parking_lot::{Mutex, RwLock};
+use shinglefs_environment::Environment;
+use shinglefs_protocol::{Address, Error, GroupId, NodeId, Request, Result};
+use shinglefs_rpc::{Router, RpcClient};
+use shinglefs_zone::ZonedDevice;
+use tokio::sync::{Semaphore, watch};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::config::ReplicationConfig;
+use crate::group::{GroupRegistry, GroupSet, GroupStatus};
+use crate::messages::{CreateReplica, Envelope, InitializeGroup, PollReplica, SnapshotStep};
+use crate::replacement::Candidate;
+use crate::replica::Replica;
+use crate::state_machine::StateMachine;
+use crate::store::{Store, StoreError};
+use crate::supervisor::run_replica;
+use crate::types::{NULL_REPLICA, ReplicaId};
+
+/// What all replicas of a node share.
+pub(crate) struct HostContext {
+    pub node: NodeId,
+    pub address: Address,
+    pub rpc: RpcClient,
+    pub environment: Environment,
+    pub config: ReplicationConfig,
+    pub store: Arc<Store>,
+    pub candidates: Mutex<Arc<BTreeMap<NodeId, Candidate>>>,
+    pub proposal_bytes: Semaphore,
+}
+
+impl HostContext {
+    pub fn choose_candidate_address(&self) -> Option<Address> {
+        let candidates = self.candidates.lock();
+        let index = self
+            .environment
+            .generate_u64()
+            .checked_rem(candidates.len() as u64)?;
+        candidates
+            .values()
+            .nth(index as usize)
+            .map(|candidate| candidate.address.clone())
+    }
+
+    /// Stops all replicas if `error` comes from the drive. Returns `error`.
+    pub fn stop_on_drive_failure(&self, error: StoreError) -> StoreError {
+        if matches!(error, StoreError::Device(_)) {
+            self.store.stop(error.clone());
+        }
+        error
+    }
+}
+
+type SupervisedReplica = (Arc<Replica>, AbortOnDropHandle<()>);
+type Service = (fn(GroupId) -> bool, Arc<dyn GroupRegistry>);
+
+/// Dropping the host stops its replicas and all I/O on its drive.
+pub struct ReplicaHost {
+    context: Arc<HostContext>,
+    replicas: RwLock<BTreeMap<GroupId, SupervisedReplica>>,
+    services: watch::Sender<Vec<Service>>,
+    /// Serializes the creation and deletion of replicas.
+    life_cycle_lock: tokio::sync::Mutex<()>,
+    _writer: AbortOnDropHandle<()>,
+}
+
+impl ReplicaHost {
+    /// Replays the log on `device`, a labelled metadata drive.
+    ///
+    /// Fails for an invalid `config`, a drive that is too small and an unknown format. A drive whose
+    /// I/O fails yields a host without replicas; see [`Self::get_drive_failure`].
+    pub async fn open(
+        device: Arc<dyn ZonedDevice>,
+        node: NodeId,
+        address: Address,
+        rpc: RpcClient,
+        environment: Environment,
+        config: ReplicationConfig,
+    ) -> Result<Arc<Self>> {
+        config.validate()?;
+        let (store, writer) = Store::open(device).await?;
+        let proposal_bytes = Semaphore::new(store.in_flight_limit_bytes as usize);
+        let context = HostContext {
+            node,
+            address,
+            rpc,
+            environment,
+            config,
+            store,
+            candidates: Mutex::default(),
+            proposal_bytes,
+        };
+        let host = Arc::new(Self {
+            context: Arc::new(context),
+            replicas: RwLock::default(),
+            services: watch::Sender::default(),
+            life_cycle_lock: tokio::sync::Mutex::default(),
+            _writer: writer,
+        });
+        for (group, replica) in host.context.store.list_replicas() {
+            host.start_replica(group, replica, true);
+        }
+        Ok(host)
+    }
+
+    /// Runs the stored and later created replicas of the groups that match `filter` with state `S`.
+    /// Call it once per state machine type.
+    pub fn serve_groups<S: StateMachine>(&self, filter: fn(GroupId) -> bool) -> Arc<GroupSet<S>> {
+        let groups = Arc::new(GroupSet::new());
+        self.services
+            .send_modify(|services| services.push((filter, groups.clone())));
+        groups
+    }
+
+    /// Sets the nodes from which the leaders on this node choose replacement voters.
+    pub fn set_candidates(&self, candidates: Vec<Candidate>) {
+        let candidates = candidates
+            .into_iter()
+            .map(|candidate| (candidate.node, candidate));
+        *self.context.candidates.lock() = Arc::new(candidates.collect());
+    }
+
+    /// Includes the replicas that are still recovering.
+    pub fn list_statuses(&self) -> Vec<GroupStatus> {
+        let replicas: Vec<_> = self.replicas.read().keys().copied().collect();
+        replicas
+            .into_iter()
+            .filter_map(|group| Some(self.find_replica(group)?.get_status()))
+            .collect()
+    }
+
+    /// Returns the reason if the metadata drive has failed, which stops every replica until a restart.
+    pub fn get_drive_failure(&self) -> Option<String> {
+        self.context
+            .store
+            .check_failure()
+            .err()
+            .map(|error| error.to_string())
+    }
+
+    /// Stops all replicas and all I/O on the drive, even if other handles to the host remain.
+    pub fn shutdown(&self) {
+        self.context.store.stop(StoreError::Stopped);
+    }
+
+    fn start_replica(self: &Arc<Self>, group: GroupId, id: ReplicaId, is_restarted: bool) {
+        let replica = Replica::new(self.context.clone(), group, id, is_restarted);
+        let task = tokio::spawn(supervise_replica(
+            Arc::downgrade(self),
+            replica.clone(),
+            self.services.subscribe(),
+        ));
+        self.replicas
+            .write()
+            .insert(group, (replica, AbortOnDropHandle::new(task)));
+    }
+
+    fn find_replica(&self, group: GroupId) -> Option<Arc<Replica>> {
+        self.context.store.check_failure().ok()?;
+        self.replicas
+            .read()
+            .get(&group)
+            .map(|(replica, _)| replica.clone())
+    }
+
+    fn find_target<B>(&self, envelope: &Envelope<B>) -> Result<Option<Arc<Replica>>> {
+        self.check_running()?;
+        let replica = self
+            .find_replica(envelope.group)
+            .filter(|replica| replica.member.replica == envelope.target);
+        Ok(
+            replica
+                .inspect(|replica| replica.suggest_peers(std::slice::from_ref(&envelope.sender))),
+        )
+    }
+
+    /// A host that was shut down still has its replicas, so it must not report them as lost.
+    fn check_running(&self) -> Result<()> {
+        match self.context.store.check_failure() {
+            Err(error @ StoreError::Stopped) => Err(error.into()),
+            _ => Ok(()),
+        }
+    }
+
+    async fn create_replica(
+        self: Arc<Self>,
+        CreateReplica { group, node }: CreateReplica,
+    ) -> Result<ReplicaId> {
+        let context = &self.context;
+        if node != context.node {
+            return Err(Error::InvalidRequest {
+                reason: format!("{} is {}, expected {node}", context.address, context.node),
+            });
+        }
+        let _guard = self.life_cycle_lock.lock().await;
+        if let Some(replica) = self.find_replica(group) {
+            // A leader is about to add this replica, so it must not delete itself now.
+            replica.record_leader_contact();
+            return Ok(replica.member.replica);
+        }
+        context.store.check_failure()?;
+        context.store.check_space(0)?;
+        let id = context.environment.generate_u64().max(NULL_REPLICA + 1);
+        context.store.create_replica(group, id).await?;
+        self.start_replica(group, id, false);
+        Ok(id)
+    }
+
+    async fn delete_replica(&self, replica: &Replica) {
+        let _guard = self.life_cycle_lock.lock().await;
+        if self
+            .context
+            .store
+            .delete_replica(replica.member.replica)
+            .await
+            .is_ok()
+        {
+            self.replicas.write().remove(&replica.group);
+        }
+    }
+
+    fn add_replica_route<B, T, F>(
+        self: &Arc<Self>,
+        router: &mut Router,
+        handle: fn(Arc<Replica>, B) -> F,
+    ) where
+        Envelope<B>: Request<Response = Option<T>>,
+        B: Send + 'static,
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        let host = self.clone();
+        router.add(move |envelope: Envelope<B>| {
+            let replica = host.find_target(&envelope);
+            async move {
+                let Some(replica) = replica? else {
+                    return Ok(None);
+                };
+                handle(replica, envelope.body).await.map(Some)
+            }
+        });
+    }
+
+    pub fn register_routes(self: &Arc<Self>, router: &mut Router) {
+        self.add_replica_route(router, |replica, body| async move {
+            replica.handle_append(body).await
+        });
+        self.add_replica_route(router, |replica, body| async move {
+            replica.handle_vote(body).await
+        });
+        self.add_replica_route(router, |replica, body| async move {
+            replica.handle_transfer(body).await
+        });
+
+        let host = self.clone();
+        router.add_with_payload(move |envelope: Envelope<SnapshotStep>, chunk: Bytes| {
+            let replica = host.find_target(&envelope);
+            async move {
+                let Some(replica) = replica? else {
+                    return Ok((None, Vec::new()));
+                };
+                Ok((
+                    Some(replica.handle_snapshot_step(envelope.body, &chunk).await?),
+                    Vec::new(),
+                ))
+            }
+        });
+        let host = self.clone();
+        router.add(move |request: CreateReplica| host.clone().create_replica(request));
+        let host = self.clone();
+        router.add(
+            move |InitializeGroup {
+                      group,
+                      target,
+                      members,
+                  }| {
+                let replica = host
+                    .find_replica(group)
+                    .filter(|replica| replica.member.replica == target);
+                async move {
+                    let replica = replica.ok_or_else(|| Error::Unavailable {
+                        reason: format!("replica {target:016x} of the {group} does not exist"),
+                    })?;
+                    replica.handle_initialize(&members).await
+                }
+            },
+        );
+        let host = self.clone();
+        router.add(move |PollReplica { group, sender }| {
+            let replica = host.check_running().map(|()| host.find_replica(group));
+            async move {
+                let Some(replica) = replica? else {
+                    return Ok(None);
+                };
+                replica.handle_poll(sender).await.map(Some)
+            }
+        });
+    }
+}
+
+impl Drop for ReplicaHost {
+    fn drop(&mut self) {
+        self.shutdown();
+    }
+}
+
+async fn supervise_replica(
+    host: Weak<ReplicaHost>,
+    replica: Arc<Replica>,
+    mut services: watch::Receiver<Vec<Service>>,
+) {
+    let registry = loop {
+        let service = services
+            .borrow_and_update()
+            .iter()
+            .find(|(filter, _)| filter(replica.group))
+            .cloned();
+        if let Some((_, registry)) = service {
+            break registry;
+        }
+        if services.changed().await.is_err() {
+            return;
+        }
+    };
+    if run_replica(&replica, &*registry).await
+        && let Some(host) = host.upgrade()
+    {
+        host.delete_replica(&replica).await;
+    }
+}

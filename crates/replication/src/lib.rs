@@ -1,0 +1,30 @@
+//! Raft groups of five voters whose log, votes and snapshots are appended to zones.
+//!
+//! A [`ReplicaHost`] owns a node's metadata drive and all replicas on it. A service implements
+//! [`StateMachine`] and uses its replicas through [`Group`]. docs/replication.md describes the rules
+//! and the on-drive format.
+
+mod bootstrap;
+mod config;
+mod contacts;
+mod group;
+mod host;
+mod lost_state;
+mod messages;
+mod network;
+mod recovery;
+mod replacement;
+mod replica;
+mod snapshots;
+mod state_machine;
+mod store;
+mod supervisor;
+mod types;
+
+pub use bootstrap::{create_replicas, initialize_group};
+pub use config::ReplicationConfig;
+pub use group::{Group, GroupSet, GroupStatus};
+pub use host::ReplicaHost;
+pub use replacement::Candidate;
+pub use state_machine::StateMachine;
+pub use types::{Member, ReplicaId, VOTER_COUNT};

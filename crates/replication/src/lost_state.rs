@@ -1,0 +1,88 @@
+//! The lost-state rule (I10), without I/O.
+//!
+//! A restarted replica cannot know whether its drive is an old copy. It polls its peers, and this
+//! module decides when their answers cover every vote and entry that it may have lost.
+//! docs/replication.md gives the reasoning.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::types::{LogId, ReplicaId};
+
+/// A peer's result in one round of polling.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Answer {
+    Known {
+        term: u64,
+        last_log_id: Option<LogId>,
+        is_confirmed_leader: bool,
+        is_leader_silent: bool,
+    },
+    /// The node answered in this round and in the previous one that it does not have the replica,
+    /// so every other answer of this round is newer than the loss.
+    Lost,
+    /// No answer from before the recovery timeout until now.
+    TimedOut,
+    Pending,
+}
+
+/// The least term and log that the replica must assume it had.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Floor {
+    /// The replica adopts this term and casts no new vote in it.
+    pub term: u64,
+    pub last_log_id: Option<(u64, u64)>,
+}
+
+impl Floor {
+    /// Whether a candidate with this log may receive the replica's vote, its own included.
+    pub fn permits_candidate(&self, last_log_id: Option<LogId>) -> bool {
+        convert_log_id(last_log_id) >= self.last_log_id
+    }
+}
+
+fn convert_log_id(log_id: Option<LogId>) -> Option<(u64, u64)> {
+    log_id.map(|log_id| (log_id.leader_id.term, log_id.index))
+}
+
+/// Returns the floor, or `None` if the replica must poll again.
+///
+/// `voter_sets` has two sets during a membership change. `answers` has every voter but `replica`.
+/// `has_term_timeout_elapsed` tells whether the round began at least a term timeout after the restart.
+pub(crate) fn compute_floor(
+    replica: ReplicaId,
+    voter_sets: &[BTreeSet<ReplicaId>],
+    answers: &BTreeMap<ReplicaId, Answer>,
+    has_term_timeout_elapsed: bool,
+) -> Option<Floor> {
+    let mut floor = Floor::default();
+    let (mut has_confirmed_leader, mut are_leaders_silent) = (false, true);
+    for answer in answers.values() {
+        if let Answer::Known {
+            term,
+            last_log_id,
+            is_confirmed_leader,
+            is_leader_silent,
+        } = *answer
+        {
+            floor.term = floor.term.max(term);
+            floor.last_log_id = floor.last_log_id.max(convert_log_id(last_log_id));
+            has_confirmed_leader |= is_confirmed_leader;
+            are_leaders_silent &= is_leader_silent;
+        }
+    }
+    let has_answer = |expected| answers.values().any(|answer| *answer == expected);
+    let has_majority = !voter_sets.is_empty()
+        && voter_sets.iter().all(|voters| {
+            let is_known = |voter: &&ReplicaId| {
+                **voter == replica || matches!(answers.get(voter), Some(Answer::Known { .. }))
+            };
+            voters.iter().filter(is_known).count() > voters.len() / 2
+        });
+    // A peer that timed out may be a leader that still counts a lost acknowledgement.
+    let is_poll_complete = has_majority
+        && !has_answer(Answer::Pending)
+        && (are_leaders_silent || !has_answer(Answer::TimedOut));
+    // A silent peer may be a candidate that counts a lost vote until its term times out.
+    let is_leader_sufficient = has_confirmed_leader && has_term_timeout_elapsed;
+    (is_poll_complete || is_leader_sufficient).then_some(floor)
+}

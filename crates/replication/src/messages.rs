@@ -1,0 +1,121 @@
+//! The RPCs of replication.
+
+use openraft::raft::{
+    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
+};
+use serde::{Deserialize, Serialize};
+use shinglefs_protocol::{GroupId, define_requests};
+
+use crate::types::{LogId, Member, RaftTypes, ReplicaId, SnapshotMeta, StoredMembership, Vote};
+
+/// A message to one replica. The response is `None` if the node does not have that replica.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Envelope<T> {
+    pub group: GroupId,
+    pub target: ReplicaId,
+    pub sender: Member,
+    pub body: T,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Append {
+    pub request: AppendEntriesRequest<RaftTypes>,
+    /// Whether the request continues another one, which it may have overtaken.
+    pub is_pipelined: bool,
+}
+
+/// The serializable form of [`AppendResult`].
+#[derive(Serialize, Deserialize)]
+pub(crate) enum AppendResponse {
+    Matched(Option<LogId>),
+    Conflict(LogId, Option<Vec<LogId>>),
+    HigherVote(Vote),
+}
+
+impl From<AppendResult<RaftTypes>> for AppendResponse {
+    fn from(result: AppendResult<RaftTypes>) -> Self {
+        match result {
+            Ok(log_id) => Self::Matched(log_id),
+            Err(AppendError::Conflict { log_id, hint }) => {
+                Self::Conflict(log_id, hint.map(|hint| hint.log_ids))
+            }
+            Err(AppendError::HigherVote(vote)) => Self::HigherVote(vote),
+        }
+    }
+}
+
+impl From<AppendResponse> for AppendResult<RaftTypes> {
+    fn from(response: AppendResponse) -> Self {
+        match response {
+            AppendResponse::Matched(log_id) => Ok(log_id),
+            AppendResponse::Conflict(log_id, hint) => Err(AppendError::Conflict {
+                log_id,
+                hint: hint.map(ConflictHint::new),
+            }),
+            AppendResponse::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RequestVote {
+    pub request: VoteRequest<RaftTypes>,
+    pub is_pre_vote: bool,
+}
+
+/// One step of a snapshot transfer. The RPC's payload is a chunk, except in the last step.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SnapshotStep {
+    pub vote: Vote,
+    pub transfer_id: u64,
+    pub index: u64,
+    /// Set in the last step, which installs the snapshot.
+    pub meta: Option<SnapshotMeta>,
+}
+
+/// Asks a node for the state of its replica of `group`, whichever id that has.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PollReplica {
+    pub group: GroupId,
+    pub sender: ReplicaId,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct ReplicaReport {
+    pub replica: ReplicaId,
+    pub term: u64,
+    pub last_log_id: Option<LogId>,
+    /// The newest membership in the log.
+    pub membership: StoredMembership,
+    /// Whether a quorum acknowledged this replica as its leader after the poll arrived.
+    pub is_confirmed_leader: bool,
+    /// Whether no leader has reached this replica for longer than the term timeout.
+    pub is_leader_silent: bool,
+    /// Set by a confirmed leader if the sender is in neither its committed nor its newest membership.
+    pub is_sender_removed: bool,
+}
+
+/// Returns the node's replica of `group`, after creating it if there is none.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CreateReplica {
+    pub group: GroupId,
+    pub node: shinglefs_protocol::NodeId,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct InitializeGroup {
+    pub group: GroupId,
+    pub target: ReplicaId,
+    pub members: Vec<Member>,
+}
+
+define_requests! {
+    100: CreateReplica => ReplicaId, Admin, Control;
+    101: InitializeGroup => (), Admin, Control;
+    102: PollReplica => Option<ReplicaReport>, Admin, Control;
+    103: Envelope<Append> => Option<AppendResponse>, Node, Control;
+    104: Envelope<RequestVote> => Option<VoteResponse<RaftTypes>>, Node, Control;
+    105: Envelope<TransferLeaderRequest<RaftTypes>> => Option<TransferLeaderResponse<RaftTypes>>, Node, Control;
+    106: Envelope<SnapshotStep> => Option<Vote>, Node, Bulk;
+}

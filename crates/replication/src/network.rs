@@ -1,0 +1,246 @@
+//! Sends a replica's Raft messages, and records which peers respond.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::stream::BoxStream;
+use futures::{Stream, StreamExt};
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::RPCOption;
+use openraft::raft::{
+    AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
+};
+use openraft::{LogIdOptionExt, RaftNetworkFactory, RaftNetworkV2};
+use shinglefs_protocol::{Error, Request, Result};
+
+use crate::messages::{Append, Envelope, RequestVote, SnapshotStep};
+use crate::replica::Replica;
+use crate::state_machine::{Snapshot, SnapshotData};
+use crate::types::{Member, RaftTypes, ReplicaId, Vote};
+
+/// Unacknowledged append requests per follower. Entries accumulate into larger requests behind it.
+const PIPELINE_DEPTH: usize = 4;
+const APPEND_TIMEOUT: Duration = Duration::from_secs(5);
+pub(crate) const SNAPSHOT_STEP_TIMEOUT: Duration = Duration::from_secs(20);
+
+type RaftResult<T> = std::result::Result<T, RPCError<RaftTypes>>;
+
+pub(crate) struct ConnectionFactory(pub Arc<Replica>);
+
+impl RaftNetworkFactory<RaftTypes> for ConnectionFactory {
+    type Network = PeerConnection;
+
+    async fn new_client(&mut self, _: ReplicaId, target: &Member) -> PeerConnection {
+        PeerConnection {
+            replica: self.0.clone(),
+            target: target.clone(),
+        }
+    }
+}
+
+pub(crate) struct PeerConnection {
+    replica: Arc<Replica>,
+    target: Member,
+}
+
+fn convert_error(error: Error) -> RPCError<RaftTypes> {
+    Unreachable::new(&error).into()
+}
+
+impl PeerConnection {
+    async fn call<B, T>(&self, body: B, payload: Vec<Bytes>, timeout: Duration) -> Result<T>
+    where
+        Envelope<B>: Request<Response = Option<T>>,
+    {
+        let Self { replica, target } = self;
+        replica.context.store.check_failure()?;
+        let envelope = Envelope {
+            group: replica.group,
+            target: target.replica,
+            sender: replica.member.clone(),
+            body,
+        };
+        let (response, _) = replica
+            .context
+            .rpc
+            .call_with_payload(&target.address, &envelope, payload, timeout)
+            .await?;
+        replica
+            .contacts
+            .lock()
+            .record_response(target.replica, response.is_some());
+        response.ok_or_else(|| Error::Unavailable {
+            reason: format!(
+                "{} has no replica {:016x} of the {}",
+                target.node, target.replica, replica.group
+            ),
+        })
+    }
+
+    /// Like [`Self::call`], but fails if the term of `vote` has timed out before the response arrives.
+    async fn call_in_term<B, T>(
+        &self,
+        vote: Vote,
+        body: B,
+        payload: Vec<Bytes>,
+        timeout: Duration,
+    ) -> Result<T>
+    where
+        Envelope<B>: Request<Response = Option<T>>,
+    {
+        let check_term = || self.replica.contacts.lock().check_term(vote.leader_id.term);
+        check_term()?;
+        let response = self.call(body, payload, timeout).await?;
+        check_term().map(|()| response)
+    }
+
+    async fn send_append(
+        &self,
+        request: AppendEntriesRequest<RaftTypes>,
+        is_pipelined: bool,
+    ) -> RaftResult<AppendResult<RaftTypes>> {
+        // The next heartbeat is sent only after this one has returned.
+        let is_heartbeat = request.entries.is_empty() && !is_pipelined;
+        let timeout = if is_heartbeat {
+            self.replica.context.config.leader_lease
+        } else {
+            APPEND_TIMEOUT
+        };
+        let first_index = request.prev_log_id.next_index();
+        let mut min_index = self.replica.min_replicated_index.subscribe();
+        let response = tokio::select! {
+            biased;
+            _ = min_index.wait_for(|&min_index| first_index < min_index), if !is_heartbeat => {
+                Err(Error::Unavailable { reason: format!("entry {first_index} is about to be purged") })
+            }
+            response = self.call_in_term(request.vote, Append { request, is_pipelined }, Vec::new(), timeout) => response,
+        };
+        Ok(response.map_err(convert_error)?.into())
+    }
+
+    /// Returns the target's vote. Reads the next chunk while it sends the current one.
+    async fn send_snapshot(&self, vote: Vote, snapshot: Snapshot) -> Result<Vote> {
+        let transfer_id = self.replica.context.environment.generate_u64();
+        let mut reader = snapshot.snapshot.file.create_reader();
+        let mut next_chunk = reader.read_chunk().await;
+        let mut index = 0;
+        loop {
+            // The state in memory is intact, so an unreadable snapshot is written again.
+            let chunk = next_chunk.inspect_err(|_| self.replica.snapshot_request.notify_one())?;
+            let is_last = chunk.is_none();
+            let step = SnapshotStep {
+                vote,
+                transfer_id,
+                index,
+                meta: is_last.then(|| snapshot.meta.clone()),
+            };
+            let payload = chunk.map(Bytes::from).into_iter().collect();
+            let response;
+            (response, next_chunk) = futures::join!(
+                self.call_in_term(vote, step, payload, SNAPSHOT_STEP_TIMEOUT),
+                reader.read_chunk()
+            );
+            let target_vote = response?;
+            if is_last {
+                return Ok(target_vote);
+            }
+            index += 1;
+        }
+    }
+}
+
+impl RaftNetworkV2<RaftTypes> for PeerConnection {
+    type SnapshotData = SnapshotData;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<RaftTypes>,
+        _: RPCOption,
+    ) -> RaftResult<AppendResult<RaftTypes>> {
+        self.send_append(request, false).await
+    }
+
+    fn stream_append<'s, S>(
+        &'s mut self,
+        requests: S,
+        _: RPCOption,
+    ) -> BoxFuture<'s, RaftResult<BoxStream<'s, RaftResult<AppendResult<RaftTypes>>>>>
+    where
+        S: Stream<Item = AppendEntriesRequest<RaftTypes>> + Send + Unpin + 'static,
+    {
+        let connection = &*self;
+        let calls = requests
+            .enumerate()
+            .map(move |(index, request)| connection.send_append(request, index > 0));
+        Box::pin(std::future::ready(Ok(calls
+            .buffered(PIPELINE_DEPTH)
+            .boxed())))
+    }
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<RaftTypes>,
+        _: RPCOption,
+    ) -> RaftResult<VoteResponse<RaftTypes>> {
+        let timeout = self.replica.context.config.get_term_timeout();
+        let response = self.call_in_term(
+            request.vote,
+            RequestVote {
+                request,
+                is_pre_vote: false,
+            },
+            Vec::new(),
+            timeout,
+        );
+        response.await.map_err(convert_error)
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<RaftTypes>,
+        _: RPCOption,
+    ) -> RaftResult<VoteResponse<RaftTypes>> {
+        let timeout = self.replica.context.config.leader_lease;
+        self.call(
+            RequestVote {
+                request,
+                is_pre_vote: true,
+            },
+            Vec::new(),
+            timeout,
+        )
+        .await
+        .map_err(convert_error)
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: Snapshot,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> std::result::Result<SnapshotResponse<RaftTypes>, StreamingError<RaftTypes>> {
+        tokio::select! {
+            biased;
+            closed = cancel => Err(closed.into()),
+            result = self.send_snapshot(vote, snapshot) => match result {
+                Ok(vote) => Ok(SnapshotResponse::new(vote)),
+                Err(error) => Err(Unreachable::new(&error).into()),
+            },
+        }
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<RaftTypes>,
+        _: RPCOption,
+    ) -> RaftResult<TransferLeaderResponse<RaftTypes>> {
+        let timeout = self.replica.context.config.get_term_timeout();
+        self.call(request, Vec::new(), timeout)
+            .await
+            .map_err(convert_error)
+    }
+}

@@ -1,0 +1,256 @@
+//! The leader's replacement of lost, unreachable and draining voters.
+//!
+//! A new replica joins as a learner and becomes a voter only after it has caught up. Each step starts
+//! from the committed membership, so a new leader continues after an interrupted one.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use openraft::ChangeMembers;
+use openraft::async_runtime::WatchReceiver;
+use shinglefs_protocol::{Address, Error, NodeId, Result};
+use tokio::time::{Instant, sleep};
+
+use crate::bootstrap::create_replica;
+use crate::contacts::PeerHealth;
+use crate::replica::{Replica, convert_raft_error};
+use crate::types::{Member, Membership, Raft, ReplicaId, VOTER_COUNT};
+
+/// A node that may host a replica.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Candidate {
+    pub node: NodeId,
+    pub address: Address,
+    /// Up and not draining.
+    pub is_available: bool,
+    /// The node's voters stay in their groups however long it is down.
+    pub is_in_maintenance: bool,
+    pub replica_count: usize,
+}
+
+struct Replacer<'a> {
+    replica: &'a Replica,
+    raft: &'a Raft,
+    /// Since when each voter has been responsive on a node that is not available.
+    draining_times: BTreeMap<ReplicaId, Instant>,
+}
+
+/// Runs until Raft stops.
+pub(crate) async fn replace_voters(replica: &Replica, raft: &Raft) -> Result<()> {
+    let mut leadership = replica.leadership.subscribe();
+    loop {
+        let term = *leadership
+            .wait_for(Option::is_some)
+            .await
+            .map_err(convert_raft_error)?;
+        let mut replacer = Replacer {
+            replica,
+            raft,
+            draining_times: BTreeMap::new(),
+        };
+        let run_steps = async {
+            loop {
+                sleep(replica.context.config.leader_lease).await;
+                if let Err(error) = replacer.run_step().await {
+                    tracing::warn!(group = %replica.group, %error, "cannot change the voters");
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            _ = leadership.wait_for(|current| *current != term) => {}
+            () = run_steps => {}
+        }
+    }
+}
+
+impl Replacer<'_> {
+    async fn change_membership(&self, change: ChangeMembers<ReplicaId, Member>) -> Result<()> {
+        self.raft
+            .change_membership(change, false)
+            .await
+            .map_err(convert_raft_error)?;
+        Ok(())
+    }
+
+    async fn run_step(&mut self) -> Result<()> {
+        let stored = self
+            .raft
+            .metrics()
+            .borrow_watched()
+            .membership_config
+            .clone();
+        let membership = stored.membership();
+        if let [_, voters] = membership.get_joint_config().as_slice() {
+            return self
+                .change_membership(ChangeMembers::ReplaceAllVoters(voters.clone()))
+                .await;
+        }
+        let learners: BTreeSet<_> = membership.non_write_voter_ids().collect();
+        if !learners.is_empty() {
+            return self
+                .change_membership(ChangeMembers::RemoveNodes(learners))
+                .await;
+        }
+        let candidates = self.replica.context.candidates.lock().clone();
+        let moved_members: BTreeMap<_, _> = membership
+            .nodes()
+            .filter_map(|(&id, member)| {
+                let candidate = candidates
+                    .get(&member.node)
+                    .filter(|candidate| candidate.address != member.address)?;
+                Some((
+                    id,
+                    Member {
+                        address: candidate.address.clone(),
+                        ..member.clone()
+                    },
+                ))
+            })
+            .collect();
+        if !moved_members.is_empty() {
+            return self
+                .change_membership(ChangeMembers::SetNodes(moved_members))
+                .await;
+        }
+
+        let mut spare_nodes: Vec<_> = candidates
+            .values()
+            .filter(|candidate| {
+                candidate.is_available
+                    && !candidate.is_in_maintenance
+                    && membership
+                        .nodes()
+                        .all(|(_, member)| member.node != candidate.node)
+            })
+            .collect();
+        spare_nodes.sort_by_key(|candidate| candidate.replica_count);
+        let spare_nodes: Vec<_> = spare_nodes
+            .into_iter()
+            .map(|candidate| (candidate.node, candidate.address.clone()))
+            .collect();
+        let mut voters: BTreeSet<_> = membership.voter_ids().collect();
+        for (voter, is_lost) in self.select_voters_to_replace(membership, &candidates) {
+            let mut nodes = spare_nodes.clone();
+            if is_lost {
+                let is_preferred = candidates
+                    .get(&voter.node)
+                    .is_none_or(|candidate| candidate.is_available);
+                nodes.insert(
+                    if is_preferred { 0 } else { nodes.len() },
+                    (voter.node, voter.address.clone()),
+                );
+            }
+            if let Some(member) = self.create_member(&nodes, &voters).await {
+                tracing::info!(group = %self.replica.group, from = %voter.node, to = %member.node, is_lost, "replacing a voter");
+                voters.remove(&voter.replica);
+                return self.add_voter(member, voters).await;
+            }
+        }
+        if voters.len() < VOTER_COUNT
+            && let Some(member) = self.create_member(&spare_nodes, &voters).await
+        {
+            return self.add_voter(member, voters).await;
+        }
+        Ok(())
+    }
+
+    /// Returns the voters to replace, most urgent first, and whether each has lost its state.
+    fn select_voters_to_replace(
+        &mut self,
+        membership: &Membership,
+        candidates: &BTreeMap<NodeId, Candidate>,
+    ) -> Vec<(Member, bool)> {
+        let config = &self.replica.context.config;
+        let previous_draining_times = std::mem::take(&mut self.draining_times);
+        let (mut lost, mut unreachable, mut draining) = (Vec::new(), Vec::new(), Vec::new());
+        for (&id, member) in membership.nodes() {
+            let health = if id == self.replica.member.replica {
+                PeerHealth::SilentFor(Duration::ZERO)
+            } else {
+                self.replica.contacts.lock().get_health(id)
+            };
+            let candidate = candidates.get(&member.node);
+            if health == PeerHealth::Lost {
+                lost.push((member.clone(), true));
+            } else if candidate.is_some_and(|candidate| candidate.is_in_maintenance) {
+                continue;
+            } else if !health.is_responsive(config.replacement_grace.max(config.leader_lease)) {
+                unreachable.push((member.clone(), false));
+            } else if health.is_responsive(config.leader_lease)
+                && candidate.is_some_and(|candidate| !candidate.is_available)
+            {
+                // A node that has just restarted responds shortly before it is reported as available.
+                let start_time = previous_draining_times
+                    .get(&id)
+                    .copied()
+                    .unwrap_or_else(Instant::now);
+                self.draining_times.insert(id, start_time);
+                if start_time.elapsed() >= config.recovery_timeout {
+                    draining.push((member.clone(), false));
+                }
+            }
+        }
+        [lost, unreachable, draining].concat()
+    }
+
+    /// Creates a replica on the first of `nodes` that accepts it.
+    async fn create_member(
+        &self,
+        nodes: &[(NodeId, Address)],
+        voters: &BTreeSet<ReplicaId>,
+    ) -> Option<Member> {
+        for (node, address) in nodes {
+            match create_replica(
+                &self.replica.context.rpc,
+                self.replica.group,
+                *node,
+                address,
+            )
+            .await
+            {
+                // A voter's id is returned if its drive failed and works again after a restart.
+                Ok(member) => {
+                    return Some(member).filter(|member| !voters.contains(&member.replica));
+                }
+                Err(error) => {
+                    tracing::debug!(group = %self.replica.group, %node, %error, "cannot create a replica")
+                }
+            }
+        }
+        None
+    }
+
+    /// Makes `member` and `voters` the group's voters, once `member` has caught up.
+    async fn add_voter(&self, member: Member, mut voters: BTreeSet<ReplicaId>) -> Result<()> {
+        let config = &self.replica.context.config;
+        let (id, node) = (member.replica, member.node);
+        let added = self
+            .raft
+            .add_learner(id, member, false)
+            .await
+            .map_err(convert_raft_error)?;
+        self.replica.contacts.lock().record_response(id, true);
+        loop {
+            let replication = self.raft.metrics().borrow_watched().replication.clone();
+            if replication.and_then(|progress| *progress.get(&id)?) >= Some(added.log_id) {
+                break;
+            }
+            if !self
+                .replica
+                .contacts
+                .lock()
+                .get_health(id)
+                .is_responsive(config.recovery_timeout)
+            {
+                return Err(Error::Unavailable {
+                    reason: format!("the learner on {node} stopped responding"),
+                });
+            }
+            sleep(config.get_heartbeat_interval()).await;
+        }
+        voters.insert(id);
+        self.change_membership(ChangeMembers::ReplaceAllVoters(voters))
+            .await
+    }
+}

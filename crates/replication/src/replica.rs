@@ -1,0 +1,247 @@
+//! One replica on this node, and the handlers of the messages that it receives.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use openraft::async_runtime::WatchReceiver;
+use openraft::errors::{InitializeError, RaftError};
+use openraft::raft::{TransferLeaderRequest, TransferLeaderResponse, VoteResponse};
+use openraft::{EntryPayload, LinearizerOption};
+use parking_lot::{Mutex, RwLock};
+use shinglefs_protocol::{Error, GroupId, Result};
+use tokio::sync::{Notify, watch};
+use tokio::time::{Duration, Instant, timeout};
+
+use crate::contacts::Contacts;
+use crate::host::HostContext;
+use crate::lost_state::Floor;
+use crate::messages::{Append, AppendResponse, ReplicaReport, RequestVote};
+use crate::snapshots::IncomingSnapshot;
+use crate::state_machine::RaftAdapter;
+use crate::store::RaftLog;
+use crate::types::{
+    LogId, Member, Membership, Raft, RaftTypes, ReplicaId, create_membership, get_entry_size_bytes,
+};
+
+pub(crate) struct Replica {
+    pub context: Arc<HostContext>,
+    pub group: GroupId,
+    pub member: Member,
+    pub log: RaftLog,
+    /// Whether the replica was read from the drive, and so may have lost state.
+    pub is_restarted: bool,
+    /// `Some` while Raft runs. Raft references this replica, so the supervisor clears it on exit.
+    pub running: RwLock<Option<(Raft, RaftAdapter)>>,
+    /// `Some` until a restarted replica has caught up.
+    pub floor: Mutex<Option<Floor>>,
+    /// The peers to poll while the log is empty, learned from incoming messages.
+    pub membership_hint: watch::Sender<Membership>,
+    pub contacts: Mutex<Contacts>,
+    pub leadership: watch::Sender<Option<u64>>,
+    pub incoming_snapshot: tokio::sync::Mutex<Option<IncomingSnapshot>>,
+    pub snapshot_request: Notify,
+    /// Requests with entries below this index fail, because openraft purges no entry that is in flight.
+    pub min_replicated_index: watch::Sender<u64>,
+    /// Whether the last snapshot did not fit on the drive.
+    pub is_out_of_space: AtomicBool,
+}
+
+pub(crate) fn convert_raft_error(error: impl std::fmt::Display) -> Error {
+    Error::Unavailable {
+        reason: error.to_string(),
+    }
+}
+
+impl Replica {
+    pub fn new(
+        context: Arc<HostContext>,
+        group: GroupId,
+        replica: ReplicaId,
+        is_restarted: bool,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            group,
+            member: Member {
+                replica,
+                node: context.node,
+                address: context.address.clone(),
+            },
+            log: RaftLog::new(context.store.clone(), replica),
+            is_restarted,
+            running: RwLock::default(),
+            floor: Mutex::default(),
+            membership_hint: watch::Sender::default(),
+            contacts: Mutex::new(Contacts::new(context.config.get_term_timeout())),
+            leadership: watch::Sender::default(),
+            incoming_snapshot: tokio::sync::Mutex::default(),
+            snapshot_request: Notify::new(),
+            min_replicated_index: watch::Sender::default(),
+            is_out_of_space: AtomicBool::new(false),
+            context,
+        })
+    }
+
+    pub fn read_running<T>(&self, read: impl FnOnce(&Raft, &RaftAdapter) -> T) -> Result<T> {
+        let running = self.running.read();
+        let (raft, adapter) = running.as_ref().ok_or_else(|| Error::Unavailable {
+            reason: format!(
+                "the replica of the {} on {} is not running",
+                self.group, self.member.node
+            ),
+        })?;
+        Ok(read(raft, adapter))
+    }
+
+    pub fn get_raft(&self) -> Result<Raft> {
+        self.read_running(|raft, _| raft.clone())
+    }
+
+    pub fn permits_candidate(&self, last_log_id: Option<LogId>) -> bool {
+        self.floor
+            .lock()
+            .is_none_or(|floor| floor.permits_candidate(last_log_id))
+    }
+
+    fn check_candidate(&self, last_log_id: Option<LogId>) -> Result<()> {
+        if self.permits_candidate(last_log_id) {
+            return Ok(());
+        }
+        Err(Error::Unavailable {
+            reason: format!(
+                "{} may have lost entries of the {} beyond {last_log_id:?}",
+                self.member.node, self.group
+            ),
+        })
+    }
+
+    pub fn record_leader_contact(&self) {
+        self.contacts.lock().leader_contact_time = Instant::now();
+    }
+
+    pub fn is_leader_silent(&self) -> bool {
+        self.contacts.lock().leader_contact_time.elapsed()
+            >= self.context.config.get_leader_silence_timeout()
+    }
+
+    pub fn suggest_peers(&self, members: &[Member]) {
+        if self.running.read().is_none() {
+            self.membership_hint
+                .send_replace(create_membership(members));
+        }
+    }
+
+    pub async fn handle_append(
+        &self,
+        Append {
+            request,
+            is_pipelined,
+        }: Append,
+    ) -> Result<AppendResponse> {
+        let raft = self.get_raft()?;
+        self.record_leader_contact();
+        let commands = request
+            .entries
+            .iter()
+            .filter(|entry| matches!(entry.payload, EntryPayload::Normal(_)));
+        let command_bytes = commands.map(get_entry_size_bytes).sum();
+        if command_bytes > 0 {
+            self.context.store.check_space(command_bytes)?;
+        }
+        if is_pipelined {
+            // RPC handlers run concurrently, so the preceding request may not have been appended yet.
+            let preceding = self.log.wait_for_log_id(request.prev_log_id);
+            timeout(self.context.config.leader_lease, preceding)
+                .await
+                .map_err(convert_raft_error)??;
+        }
+        Ok(raft
+            .append_entries(request)
+            .await
+            .map_err(convert_raft_error)?
+            .into())
+    }
+
+    pub async fn handle_vote(
+        &self,
+        RequestVote {
+            request,
+            is_pre_vote,
+        }: RequestVote,
+    ) -> Result<VoteResponse<RaftTypes>> {
+        let raft = self.get_raft()?;
+        self.check_candidate(request.last_log_id)?;
+        let response = if is_pre_vote {
+            raft.pre_vote(request).await
+        } else {
+            raft.vote(request).await
+        };
+        response.map_err(convert_raft_error)
+    }
+
+    pub async fn handle_transfer(
+        &self,
+        request: TransferLeaderRequest<RaftTypes>,
+    ) -> Result<TransferLeaderResponse<RaftTypes>> {
+        let raft = self.get_raft()?;
+        self.check_candidate(self.log.get_last_log_id()?)?;
+        raft.handle_transfer_leader(request)
+            .await
+            .map_err(convert_raft_error)
+    }
+
+    pub async fn handle_initialize(&self, members: &[Member]) -> Result<()> {
+        self.suggest_peers(members);
+        let raft = self.get_raft()?;
+        self.check_candidate(None)?;
+        match raft.initialize(create_membership(members)).await {
+            Ok(()) | Err(RaftError::APIError(InitializeError::NotAllowed(_))) => Ok(()),
+            Err(RaftError::APIError(error)) => Err(Error::InvalidRequest {
+                reason: error.to_string(),
+            }),
+            Err(error) => Err(convert_raft_error(error)),
+        }
+    }
+
+    /// Answers from the log store, so it works before Raft runs and before a snapshot is loaded.
+    pub async fn handle_poll(&self, sender: ReplicaId) -> Result<ReplicaReport> {
+        let mut confirmed_term = None;
+        let mut is_sender_member = true;
+        if let Ok(raft) = self.get_raft()
+            && raft.is_leader()
+        {
+            let confirmation =
+                raft.ensure_linearizable(LinearizerOption::new(Some(Duration::ZERO), true));
+            if let Ok(Ok(read_log_id)) =
+                timeout(self.context.config.leader_lease / 2, confirmation).await
+            {
+                confirmed_term = Some(read_log_id.committed_leader_id().term);
+                let metrics = raft.metrics();
+                let metrics = metrics.borrow_watched();
+                let memberships = [
+                    &metrics.membership_config,
+                    &metrics.committed_membership_config,
+                ];
+                is_sender_member = memberships
+                    .iter()
+                    .any(|membership| membership.get_node(&sender).is_some());
+            }
+        }
+        let last_log_id = self.log.get_last_log_id()?;
+        let (vote, membership) = self.context.store.read_log(self.member.replica, |log| {
+            (log.get_header().vote, log.get_membership())
+        })?;
+        let term = vote.map_or(0, |vote| vote.leader_id.term);
+        let is_confirmed_leader = confirmed_term == Some(term);
+        Ok(ReplicaReport {
+            replica: self.member.replica,
+            term,
+            last_log_id,
+            is_confirmed_leader,
+            is_leader_silent: self.is_leader_silent(),
+            is_sender_removed: is_confirmed_leader
+                && !is_sender_member
+                && membership.get_node(&sender).is_none(),
+            membership,
+        })
+    }
+}

@@ -1,0 +1,230 @@
+//! When a replica writes a snapshot and purges its log, and how it receives a snapshot.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use openraft::LogIdOptionExt;
+use openraft::async_runtime::WatchReceiver;
+use shinglefs_protocol::{Error, FileError, Result};
+use tokio::time::{Instant, sleep};
+
+use crate::messages::SnapshotStep;
+use crate::network::SNAPSHOT_STEP_TIMEOUT;
+use crate::replica::{Replica, convert_raft_error};
+use crate::state_machine::{ErasedState, RaftAdapter, Snapshot, SnapshotData};
+use crate::store::{ReplicaLog, SnapshotWriter, StoreError};
+use crate::types::{Raft, Vote, get_entry_size_bytes};
+
+const RETRY_INTERVAL: Duration = Duration::from_secs(5);
+/// Entries that one purge drops. Bounds the time that the store is locked.
+const PURGE_STEP_COUNT: u64 = 16 << 10;
+const PURGE_STEP_INTERVAL: Duration = Duration::from_millis(5);
+/// A leader refuses commands while its log exceeds this multiple of the snapshot threshold.
+const MAX_LOG_FACTOR: u64 = 4;
+
+pub(crate) struct IncomingSnapshot {
+    transfer_id: u64,
+    next_index: u64,
+    step_time: Instant,
+    writer: SnapshotWriter,
+    state: Box<dyn ErasedState>,
+}
+
+impl Replica {
+    fn get_base_threshold_bytes(&self) -> u64 {
+        self.context
+            .config
+            .snapshot_log_bytes
+            .min(self.context.store.capacity_bytes / 64)
+    }
+
+    /// Grows with the state, so that snapshots write at most 4 bytes per log byte.
+    fn get_threshold_bytes(&self, log: &ReplicaLog) -> u64 {
+        let snapshot = log.get_header().snapshot.as_ref();
+        self.get_base_threshold_bytes()
+            .max(snapshot.map_or(0, |(_, layout)| layout.get_size_bytes() / 4))
+    }
+
+    /// Fails if the leader's log or drive has no room for a command of `size_bytes`.
+    pub fn check_log_space(&self, size_bytes: u64) -> Result<()> {
+        let store = &self.context.store;
+        let (log_bytes, limit_bytes) = store.read_log(self.member.replica, |log| {
+            (
+                log.size_bytes,
+                MAX_LOG_FACTOR * self.get_threshold_bytes(log),
+            )
+        })?;
+        let result = store.check_space(size_bytes).map_err(Error::from).and_then(|()| {
+            if log_bytes <= limit_bytes {
+                return Ok(());
+            }
+            let group = self.group;
+            Err(Error::Unavailable { reason: format!("the log of the {group} has {log_bytes} bytes, above its limit of {limit_bytes}, until a snapshot completes") })
+        });
+        result.map_err(|error| {
+            if self.is_out_of_space.load(Ordering::Relaxed) {
+                FileError::NoSpace.into()
+            } else {
+                error
+            }
+        })
+    }
+
+    /// Writes snapshots and purges the log until Raft stops or the drive fails.
+    pub async fn compact_log(&self, raft: &Raft, adapter: &RaftAdapter) -> Result<()> {
+        let store = &self.context.store;
+        let mut progress = raft.data_metrics();
+        // The previous process may have stopped between a snapshot and its purge.
+        self.purge_log(raft).await?;
+        loop {
+            let threshold_bytes =
+                store.read_log(self.member.replica, |log| self.get_threshold_bytes(log))?;
+            if adapter.applied.read().log_bytes < threshold_bytes {
+                tokio::select! {
+                    biased;
+                    () = self.snapshot_request.notified() => {}
+                    result = progress.changed() => {
+                        result.map_err(convert_raft_error)?;
+                        continue;
+                    }
+                }
+            }
+            let result = adapter.write_snapshot().await;
+            self.is_out_of_space.store(
+                matches!(result, Err(StoreError::Full { .. })),
+                Ordering::Relaxed,
+            );
+            match result {
+                Ok(()) => self.purge_log(raft).await?,
+                Err(error @ StoreError::Full { .. }) => {
+                    tracing::error!(group = %self.group, %error, "cannot write a snapshot");
+                    sleep(RETRY_INTERVAL).await;
+                }
+                Err(error) => return Err(self.context.stop_on_drive_failure(error).into()),
+            }
+        }
+    }
+
+    /// Purges the entries in the stored snapshot, except a suffix for followers that lag a little.
+    async fn purge_log(&self, raft: &Raft) -> Result<()> {
+        let store = &self.context.store;
+        let Some((meta, _)) = store.get_snapshot(self.member.replica)? else {
+            return Ok(());
+        };
+        let mut progress = raft.data_metrics();
+        // openraft ignores a trigger while it handles the previous one.
+        while progress.borrow_watched().snapshot < meta.last_log_id {
+            raft.trigger()
+                .snapshot()
+                .await
+                .map_err(convert_raft_error)?;
+            progress.changed().await.map_err(convert_raft_error)?;
+        }
+        let (mut index, last_index, is_purge_overdue) =
+            store.read_log(self.member.replica, |log| {
+                let mut retained_bytes = 0;
+                let last_purged = log
+                    .entries
+                    .range(..meta.last_log_id.next_index())
+                    .rev()
+                    .find(|(_, stored)| {
+                        retained_bytes += get_entry_size_bytes(&stored.entry);
+                        retained_bytes > self.get_base_threshold_bytes() / 2
+                    });
+                (
+                    log.get_header().last_purged.next_index(),
+                    last_purged.map(|(&index, _)| index),
+                    log.size_bytes > MAX_LOG_FACTOR / 2 * self.get_threshold_bytes(log),
+                )
+            })?;
+        if let Some(last_index) = last_index
+            && is_purge_overdue
+        {
+            // A slow or silent follower must not fill the log. It receives the snapshot instead.
+            self.min_replicated_index.send_replace(last_index + 1);
+        }
+        while let Some(last_index) = last_index.filter(|&last_index| index <= last_index) {
+            index = (index + PURGE_STEP_COUNT).min(last_index + 1);
+            raft.trigger()
+                .purge_log(index - 1)
+                .await
+                .map_err(convert_raft_error)?;
+            sleep(PURGE_STEP_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    /// Stores and decodes one chunk, or installs the complete snapshot. Returns this replica's vote.
+    pub async fn handle_snapshot_step(&self, step: SnapshotStep, chunk: &[u8]) -> Result<Vote> {
+        let (raft, adapter) = self.read_running(|raft, adapter| (raft.clone(), adapter.clone()))?;
+        let vote = raft.server_metrics().borrow_watched().vote;
+        let mut slot = self.incoming_snapshot.lock().await;
+        let is_expected = |incoming: &mut IncomingSnapshot| {
+            (incoming.transfer_id, incoming.next_index) == (step.transfer_id, step.index)
+        };
+        let mut incoming = match slot.take_if(is_expected) {
+            Some(incoming) => incoming,
+            None if step.index == 0 && step.vote.leader_id.term >= vote.leader_id.term => {
+                *slot = None;
+                IncomingSnapshot {
+                    transfer_id: step.transfer_id,
+                    next_index: 0,
+                    step_time: Instant::now(),
+                    writer: self
+                        .context
+                        .store
+                        .begin_received_snapshot(self.context.environment.generate_u64())?,
+                    state: adapter.create_initial_state(),
+                }
+            }
+            None => {
+                let SnapshotStep {
+                    index, transfer_id, ..
+                } = step;
+                return Err(Error::Unavailable {
+                    reason: format!(
+                        "step {index} of snapshot transfer {transfer_id:016x} is stale or out of order"
+                    ),
+                });
+            }
+        };
+        let check_drive = |error| self.context.stop_on_drive_failure(error);
+        let Some(meta) = step.meta else {
+            let decode = async {
+                tokio::task::yield_now().await;
+                incoming.state.decode_chunk(chunk)
+            };
+            futures::try_join!(incoming.writer.write_chunk(chunk), decode).map_err(check_drive)?;
+            *slot = Some(IncomingSnapshot {
+                next_index: step.index + 1,
+                step_time: Instant::now(),
+                ..incoming
+            });
+            return Ok(vote);
+        };
+        let file = incoming
+            .writer
+            .finish_snapshot()
+            .await
+            .map_err(check_drive)?;
+        let snapshot = Snapshot {
+            meta,
+            snapshot: SnapshotData {
+                file,
+                state: Some(incoming.state),
+            },
+        };
+        Ok(raft
+            .install_full_snapshot(step.vote, snapshot)
+            .await
+            .map_err(convert_raft_error)?
+            .vote)
+    }
+
+    /// Frees the zones and memory of a transfer whose sender has stopped.
+    pub fn discard_stalled_snapshot(&self) {
+        if let Ok(mut slot) = self.incoming_snapshot.try_lock() {
+            slot.take_if(|incoming| incoming.step_time.elapsed() > SNAPSHOT_STEP_TIMEOUT);
+        }
+    }
+}

@@ -1,0 +1,283 @@
+//! The trait that a replicated state implements, and its adapter to openraft.
+//!
+//! State is in memory. After a restart it is the last snapshot, until a leader commits the log again.
+
+use std::any::Any;
+use std::io;
+use std::sync::Arc;
+
+use futures::{Stream, TryStreamExt};
+use openraft::storage::{EntryResponder, RaftStateMachine};
+use openraft::{EntryPayload, RaftSnapshotBuilder};
+use parking_lot::{Mutex, RwLock};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use shinglefs_environment::Environment;
+use shinglefs_protocol::{GroupId, Result, codec};
+
+use crate::store::{RaftLog, SnapshotFile, StoreError};
+use crate::types::{
+    Entry, ErasedResponse, LogId, RaftTypes, SnapshotMeta, StoredMembership, get_entry_size_bytes,
+};
+
+/// Replicated state. `apply` must be deterministic, and `clone` must take constant time.
+pub trait StateMachine: Clone + Send + Sync + 'static {
+    type Command: Serialize + DeserializeOwned + Send + Sync;
+    /// Stays in the leader's process.
+    type Response: Send + 'static;
+
+    fn new(group: GroupId) -> Self;
+
+    /// `term` is the term of the log entry.
+    fn apply(&mut self, term: u64, command: Self::Command) -> Self::Response;
+
+    /// Returns chunks of about 1 MiB or less.
+    fn encode_snapshot(self) -> impl Iterator<Item = Vec<u8>> + Send;
+
+    /// Called for each chunk in order, starting on [`Self::new`].
+    fn restore_chunk(&mut self, chunk: &[u8]) -> Result<()>;
+}
+
+/// The object-safe form of [`StateMachine`].
+pub(crate) trait ErasedState: Any + Send + Sync {
+    fn apply_encoded(&mut self, term: u64, command: &[u8]) -> Result<Box<dyn Any + Send>>;
+    fn clone_state(&self) -> Box<dyn ErasedState>;
+    fn encode_chunks(self: Box<Self>) -> Box<dyn Iterator<Item = Vec<u8>> + Send>;
+    fn decode_chunk(&mut self, chunk: &[u8]) -> Result<(), StoreError>;
+}
+
+impl<S: StateMachine> ErasedState for S {
+    fn apply_encoded(&mut self, term: u64, command: &[u8]) -> Result<Box<dyn Any + Send>> {
+        Ok(Box::new(self.apply(term, codec::decode(command)?)))
+    }
+
+    fn clone_state(&self) -> Box<dyn ErasedState> {
+        Box::new(self.clone())
+    }
+
+    fn encode_chunks(self: Box<Self>) -> Box<dyn Iterator<Item = Vec<u8>> + Send> {
+        Box::new(self.encode_snapshot())
+    }
+
+    fn decode_chunk(&mut self, chunk: &[u8]) -> Result<(), StoreError> {
+        self.restore_chunk(chunk).map_err(StoreError::RejectedChunk)
+    }
+}
+
+pub(crate) struct SnapshotData {
+    pub file: Arc<SnapshotFile>,
+    /// The content of `file`, if it was decoded while it was received.
+    pub state: Option<Box<dyn ErasedState>>,
+}
+
+pub(crate) type Snapshot = openraft::type_config::alias::SnapshotOf<RaftTypes, SnapshotData>;
+
+pub(crate) struct AppliedState {
+    pub state: Box<dyn ErasedState>,
+    meta: SnapshotMeta,
+    /// Entry bytes applied since the last snapshot.
+    pub log_bytes: u64,
+}
+
+#[derive(Clone)]
+pub(crate) struct RaftAdapter {
+    pub applied: Arc<RwLock<AppliedState>>,
+    initial_state: Arc<dyn ErasedState>,
+    log: RaftLog,
+    environment: Environment,
+}
+
+impl RaftAdapter {
+    pub fn new(
+        initial_state: Box<dyn ErasedState>,
+        log: RaftLog,
+        environment: Environment,
+    ) -> Self {
+        let applied = AppliedState {
+            state: initial_state.clone_state(),
+            meta: SnapshotMeta::default(),
+            log_bytes: 0,
+        };
+        Self {
+            applied: Arc::new(RwLock::new(applied)),
+            initial_state: initial_state.into(),
+            log,
+            environment,
+        }
+    }
+
+    pub fn create_initial_state(&self) -> Box<dyn ErasedState> {
+        self.initial_state.clone_state()
+    }
+
+    /// Sets the state to the stored snapshot, if there is one.
+    pub async fn load_stored_snapshot(&self) -> Result<(), StoreError> {
+        if let Some((meta, file)) = self.log.store.get_snapshot(self.log.replica)? {
+            self.replace_state(self.decode_snapshot(&file).await?, meta);
+        }
+        Ok(())
+    }
+
+    async fn decode_snapshot(
+        &self,
+        file: &Arc<SnapshotFile>,
+    ) -> Result<Box<dyn ErasedState>, StoreError> {
+        let mut state = self.create_initial_state();
+        let mut reader = file.create_reader();
+        let mut next_chunk = reader.read_chunk().await?;
+        while let Some(chunk) = next_chunk {
+            let decode = async {
+                tokio::task::yield_now().await;
+                state.decode_chunk(&chunk)
+            };
+            (next_chunk, ()) = futures::try_join!(reader.read_chunk(), decode)?;
+        }
+        Ok(state)
+    }
+
+    fn replace_state(&self, state: Box<dyn ErasedState>, meta: SnapshotMeta) {
+        let previous = std::mem::replace(
+            &mut *self.applied.write(),
+            AppliedState {
+                state,
+                meta,
+                log_bytes: 0,
+            },
+        );
+        drop(previous);
+    }
+
+    /// Stores a snapshot of a clone of the state, while entries continue to be applied.
+    pub async fn write_snapshot(&self) -> Result<(), StoreError> {
+        let store = &self.log.store;
+        let mut writer = store
+            .begin_built_snapshot(self.environment.generate_u64())
+            .await;
+        let (state, meta, log_bytes) = {
+            let applied = self.applied.read();
+            (
+                applied.state.clone_state(),
+                applied.meta.clone(),
+                applied.log_bytes,
+            )
+        };
+        for chunk in state.encode_chunks() {
+            writer.write_chunk(&chunk).await?;
+        }
+        store
+            .publish_snapshot(self.log.replica, meta, writer.finish_snapshot().await?)
+            .await?;
+        let mut applied = self.applied.write();
+        applied.log_bytes = applied.log_bytes.saturating_sub(log_bytes);
+        Ok(())
+    }
+
+    fn apply_entry(&self, entry: Entry) -> Result<ErasedResponse> {
+        let mut applied = self.applied.write();
+        applied.log_bytes += get_entry_size_bytes(&entry);
+        let mut response = None;
+        match entry.payload {
+            EntryPayload::Blank => {}
+            EntryPayload::Normal(command) => {
+                response = Some(
+                    applied
+                        .state
+                        .apply_encoded(entry.log_id.leader_id.term, &command.0)?,
+                );
+            }
+            EntryPayload::Membership(membership) => {
+                applied.meta.last_membership =
+                    StoredMembership::new(Some(entry.log_id), membership);
+            }
+        }
+        applied.meta.last_log_id = Some(entry.log_id);
+        Ok(ErasedResponse {
+            value: Mutex::new(response),
+        })
+    }
+}
+
+impl RaftStateMachine<RaftTypes> for RaftAdapter {
+    type SnapshotData = SnapshotData;
+    type SnapshotBuilder = SnapshotBuilder;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembership)> {
+        let meta = &self.applied.read().meta;
+        Ok((meta.last_log_id, meta.last_membership.clone()))
+    }
+
+    async fn apply<E>(&mut self, mut entries: E) -> io::Result<()>
+    where
+        E: Stream<Item = io::Result<EntryResponder<RaftTypes>>> + Unpin + Send,
+    {
+        while let Some((entry, responder)) = entries.try_next().await? {
+            let response = self.apply_entry(entry).map_err(io::Error::other)?;
+            if let Some(responder) = responder {
+                responder.send(response);
+            }
+            tokio::task::coop::consume_budget().await;
+        }
+        Ok(())
+    }
+
+    // openraft treats a failed build as fatal, but a full drive is not. So an optional snapshot is
+    // written before it is triggered, and its builder only reports it.
+    async fn try_create_snapshot_builder(&mut self, force: bool) -> Option<SnapshotBuilder> {
+        Some(SnapshotBuilder {
+            adapter: self.clone(),
+            is_written: !force,
+        })
+    }
+
+    async fn get_snapshot_builder(&mut self) -> SnapshotBuilder {
+        SnapshotBuilder {
+            adapter: self.clone(),
+            is_written: false,
+        }
+    }
+
+    async fn install_snapshot(
+        &mut self,
+        meta: &SnapshotMeta,
+        data: SnapshotData,
+    ) -> io::Result<()> {
+        let state = match data.state {
+            Some(state) => state,
+            None => self.decode_snapshot(&data.file).await?,
+        };
+        self.log
+            .store
+            .publish_snapshot(self.log.replica, meta.clone(), data.file)
+            .await?;
+        self.replace_state(state, meta.clone());
+        Ok(())
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
+        let snapshot = self.log.store.get_snapshot(self.log.replica)?;
+        Ok(snapshot.map(|(meta, file)| Snapshot {
+            meta,
+            snapshot: SnapshotData { file, state: None },
+        }))
+    }
+}
+
+pub(crate) struct SnapshotBuilder {
+    adapter: RaftAdapter,
+    is_written: bool,
+}
+
+impl RaftSnapshotBuilder<RaftTypes> for SnapshotBuilder {
+    type SnapshotData = SnapshotData;
+
+    async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
+        if !self.is_written {
+            self.adapter.write_snapshot().await?;
+        }
+        Ok(self
+            .adapter
+            .get_current_snapshot()
+            .await?
+            .expect("a snapshot was published"))
+    }
+}

@@ -1,0 +1,398 @@
+//! The metadata drive: one group-committed log for all replicas, and their snapshots (I1).
+//!
+//! Invariants:
+//! - The in-memory state includes every queued record, and records become durable in queue order.
+//! - After the first failed log write, flush or reset, the store refuses every operation.
+//! - Commands and snapshots leave a reserve of free zones, so votes and reclamation still succeed
+//!   on a full drive.
+
+mod frame;
+mod raft_log;
+mod record;
+mod replay;
+mod snapshot;
+mod writer;
+mod zones;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use shinglefs_protocol::{Error, FORMAT_VERSION, GroupId, ZoneId};
+use shinglefs_zone::{ZoneError, ZonedDevice};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio_util::task::AbortOnDropHandle;
+
+pub use raft_log::RaftLog;
+pub use record::ReplicaLog;
+use record::{Record, ReplicaHeader, ReplicaLogs, apply_record, encode_record};
+use snapshot::SnapshotLayout;
+pub use snapshot::{SnapshotFile, SnapshotWriter};
+use zones::ZonePool;
+
+use crate::types::{ReplicaId, SnapshotMeta, Vote};
+
+const MIN_ZONE_COUNT: u32 = 16;
+const MIN_ZONE_SIZE_BYTES: u64 = 16 << 10;
+/// The log, one snapshot that is being built and one that is being received.
+const OPEN_ZONE_COUNT: u32 = 3;
+const MAX_IN_FLIGHT_BYTES: u64 = 32 << 20;
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum StoreError {
+    #[error("the metadata drive failed: {0}")]
+    Device(Arc<ZoneError>),
+    #[error(
+        "the metadata drive is full: {free_bytes} bytes are free, but {required_bytes} are required"
+    )]
+    Full {
+        free_bytes: u64,
+        required_bytes: u64,
+    },
+    #[error(
+        "the metadata drive has {zone_count} zones of {zone_size_bytes} bytes and allows {max_open_zone_count} open \
+         zones, but at least {MIN_ZONE_COUNT}, {MIN_ZONE_SIZE_BYTES} and {OPEN_ZONE_COUNT} are required"
+    )]
+    UnsupportedGeometry {
+        zone_count: u32,
+        zone_size_bytes: u64,
+        max_open_zone_count: u32,
+    },
+    #[error("{zone} of the metadata drive has format version {version}, expected {FORMAT_VERSION}")]
+    UnsupportedVersion { zone: ZoneId, version: u16 },
+    #[error(
+        "the Raft log has a record with a valid checksum that this version cannot read: {reason}"
+    )]
+    UndecodableRecord { reason: String },
+    #[error("frame {sequence} of snapshot {id:016x} is corrupt")]
+    CorruptSnapshot { id: u64, sequence: u64 },
+    #[error("the state machine rejected a snapshot chunk: {0}")]
+    RejectedChunk(Error),
+    #[error("replica {0:016x} was deleted")]
+    DeletedReplica(ReplicaId),
+    #[error("another snapshot is being received")]
+    SnapshotInProgress,
+    #[error("the replica host has stopped")]
+    Stopped,
+}
+
+impl From<ZoneError> for StoreError {
+    fn from(error: ZoneError) -> Self {
+        Self::Device(Arc::new(error))
+    }
+}
+
+impl From<StoreError> for io::Error {
+    fn from(error: StoreError) -> Self {
+        Self::other(error)
+    }
+}
+
+impl From<StoreError> for Error {
+    fn from(error: StoreError) -> Self {
+        let reason = error.to_string();
+        match error {
+            StoreError::UnsupportedGeometry { .. }
+            | StoreError::UnsupportedVersion { .. }
+            | StoreError::UndecodableRecord { .. } => Self::InvalidRequest { reason },
+            _ => Self::Unavailable { reason },
+        }
+    }
+}
+
+/// Called once the records that were queued before it are durable, or cannot become durable.
+type Completion = Box<dyn FnOnce(Result<(), StoreError>) + Send>;
+
+#[derive(Default)]
+struct StoreState {
+    logs: ReplicaLogs,
+    snapshots: BTreeMap<ReplicaId, Arc<SnapshotFile>>,
+    /// Number of the batch that `queue` will become.
+    batch: u64,
+    queue: Vec<u8>,
+    completions: Vec<Completion>,
+    failure: Option<StoreError>,
+}
+
+impl StoreState {
+    fn queue_record(&mut self, replica: ReplicaId, record: Record) {
+        encode_record(&mut self.queue, replica, &record);
+        apply_record(&mut self.logs, replica, record, self.batch);
+    }
+
+    fn get_log(&self, replica: ReplicaId) -> Result<&ReplicaLog, StoreError> {
+        self.check_failure()?;
+        self.logs
+            .get(&replica)
+            .ok_or(StoreError::DeletedReplica(replica))
+    }
+
+    fn check_failure(&self) -> Result<(), StoreError> {
+        self.failure.clone().map_or(Ok(()), Err)
+    }
+
+    fn update_header(
+        &mut self,
+        replica: ReplicaId,
+        update: impl FnOnce(&mut ReplicaHeader),
+    ) -> Result<(), StoreError> {
+        let mut header = Box::new(self.get_log(replica)?.get_header().clone());
+        update(&mut header);
+        self.queue_record(replica, Record::Replica(header));
+        Ok(())
+    }
+
+    /// Drops `snapshot`, and so frees its zones, once the queued records are durable.
+    fn retire_snapshot(&mut self, snapshot: Option<Arc<SnapshotFile>>) {
+        self.completions.push(Box::new(move |_| drop(snapshot)));
+    }
+}
+
+pub struct Store {
+    pool: Arc<ZonePool>,
+    state: Mutex<StoreState>,
+    queue_signal: Notify,
+    build_permit: Arc<Semaphore>,
+    receive_permit: Arc<Semaphore>,
+    pub capacity_bytes: u64,
+    /// Limit of the proposed bytes that are not yet applied, over all groups.
+    pub in_flight_limit_bytes: u64,
+}
+
+impl Store {
+    /// Replays the log, and starts the task that writes it. A drive that fails yields a stopped store.
+    pub async fn open(
+        device: Arc<dyn ZonedDevice>,
+    ) -> Result<(Arc<Self>, AbortOnDropHandle<()>), StoreError> {
+        let shinglefs_zone::DeviceGeometry {
+            zone_count,
+            zone_size_bytes,
+            max_open_zone_count,
+        } = device.geometry();
+        if zone_count < MIN_ZONE_COUNT
+            || zone_size_bytes < MIN_ZONE_SIZE_BYTES
+            || max_open_zone_count < OPEN_ZONE_COUNT
+        {
+            return Err(StoreError::UnsupportedGeometry {
+                zone_count,
+                zone_size_bytes,
+                max_open_zone_count,
+            });
+        }
+        let capacity_bytes = u64::from(zone_count) * zone_size_bytes;
+        let store = Arc::new(Self {
+            pool: Arc::new(ZonePool::new(device)),
+            state: Mutex::default(),
+            queue_signal: Notify::new(),
+            build_permit: Arc::new(Semaphore::new(1)),
+            receive_permit: Arc::new(Semaphore::new(1)),
+            capacity_bytes,
+            in_flight_limit_bytes: MAX_IN_FLIGHT_BYTES.min(capacity_bytes / 16),
+        });
+        let writer = match replay::replay_log(&store).await {
+            Err(
+                error @ (StoreError::UnsupportedVersion { .. }
+                | StoreError::UndecodableRecord { .. }),
+            ) => return Err(error),
+            result => result.inspect_err(|error| store.stop(error.clone())).ok(),
+        };
+        let task = tokio::spawn(store.clone().run_writer(writer));
+        Ok((store, AbortOnDropHandle::new(task)))
+    }
+
+    async fn run_writer(self: Arc<Self>, writer: Option<writer::LogWriter>) {
+        let Some(mut writer) = writer else { return };
+        let result = tokio::select! {
+            biased;
+            () = self.wait_until_stopped() => Ok(()),
+            result = writer.write_batches(&self) => result,
+            result = self.pool.reset_released_zones() => result,
+        };
+        if let Err(error) = result {
+            self.stop(error);
+        }
+    }
+
+    /// Fails every pending and later operation with `error`.
+    pub fn stop(&self, error: StoreError) {
+        let completions = {
+            let mut state = self.state.lock();
+            if state.failure.is_some() {
+                return;
+            }
+            state.failure = Some(error.clone());
+            std::mem::take(&mut state.completions)
+        };
+        if !matches!(error, StoreError::Stopped) {
+            tracing::error!(%error, "stopping all replicas of this node");
+        }
+        self.pool.stop.cancel();
+        for completion in completions {
+            completion(Err(error.clone()));
+        }
+    }
+
+    pub async fn wait_until_stopped(&self) {
+        self.pool.stop.cancelled().await;
+    }
+
+    pub fn check_failure(&self) -> Result<(), StoreError> {
+        self.state.lock().check_failure()
+    }
+
+    /// Free bytes below which commands are refused: the proposals in flight and one relocated zone fit.
+    fn get_log_reserve_bytes(&self) -> u64 {
+        self.in_flight_limit_bytes + 2 * self.pool.zone_size_bytes
+    }
+
+    /// Fails if `size_bytes` of commands would use the reserve.
+    pub fn check_space(&self, size_bytes: u64) -> Result<(), StoreError> {
+        let required_bytes =
+            self.get_log_reserve_bytes() + self.state.lock().queue.len() as u64 + size_bytes;
+        let free_bytes = self.pool.get_free_bytes();
+        if free_bytes < required_bytes {
+            return Err(StoreError::Full {
+                free_bytes,
+                required_bytes,
+            });
+        }
+        Ok(())
+    }
+
+    pub fn list_replicas(&self) -> Vec<(GroupId, ReplicaId)> {
+        let state = self.state.lock();
+        let logs = state.logs.iter().filter(|_| state.failure.is_none());
+        logs.map(|(&replica, log)| (log.get_header().group, replica))
+            .collect()
+    }
+
+    pub fn read_log<T>(
+        &self,
+        replica: ReplicaId,
+        read: impl FnOnce(&ReplicaLog) -> T,
+    ) -> Result<T, StoreError> {
+        self.state.lock().get_log(replica).map(read)
+    }
+
+    pub fn get_snapshot(
+        &self,
+        replica: ReplicaId,
+    ) -> Result<Option<(SnapshotMeta, Arc<SnapshotFile>)>, StoreError> {
+        let state = self.state.lock();
+        let snapshot = state.get_log(replica)?.get_header().snapshot.as_ref();
+        Ok(snapshot.map(|(meta, _)| (meta.clone(), state.snapshots[&replica].clone())))
+    }
+
+    /// Runs `update`, which queues records, and wakes the writer.
+    fn submit(
+        &self,
+        update: impl FnOnce(&mut StoreState) -> Result<(), StoreError>,
+    ) -> Result<(), StoreError> {
+        let mut state = self.state.lock();
+        state.check_failure()?;
+        update(&mut state)?;
+        drop(state);
+        self.queue_signal.notify_one();
+        Ok(())
+    }
+
+    /// Runs `update`, which queues at least one record, and waits until that is durable.
+    async fn commit(
+        &self,
+        update: impl FnOnce(&mut StoreState) -> Result<(), StoreError>,
+    ) -> Result<(), StoreError> {
+        let (sender, receiver) = oneshot::channel();
+        self.submit(|state| {
+            update(state)?;
+            state
+                .completions
+                .push(Box::new(move |result| drop(sender.send(result))));
+            Ok(())
+        })?;
+        receiver.await.unwrap_or(Err(StoreError::Stopped))
+    }
+
+    pub async fn create_replica(
+        &self,
+        group: GroupId,
+        replica: ReplicaId,
+    ) -> Result<(), StoreError> {
+        let header = ReplicaHeader {
+            group,
+            vote: None,
+            last_purged: None,
+            snapshot: None,
+        };
+        self.commit(|state| {
+            state.queue_record(replica, Record::Replica(Box::new(header)));
+            Ok(())
+        })
+        .await
+    }
+
+    pub async fn delete_replica(&self, replica: ReplicaId) -> Result<(), StoreError> {
+        self.commit(|state| {
+            state.queue_record(replica, Record::Delete);
+            let snapshot = state.snapshots.remove(&replica);
+            state.retire_snapshot(snapshot);
+            Ok(())
+        })
+        .await
+    }
+
+    pub async fn save_vote(&self, replica: ReplicaId, vote: Vote) -> Result<(), StoreError> {
+        self.commit(|state| state.update_header(replica, |header| header.vote = Some(vote)))
+            .await
+    }
+
+    /// Waits until no other replica builds a snapshot.
+    pub async fn begin_built_snapshot(&self, id: u64) -> SnapshotWriter {
+        let permit = self.build_permit.clone().acquire_owned().await;
+        self.create_snapshot_writer(id, permit.expect("the semaphore is never closed"))
+    }
+
+    pub fn begin_received_snapshot(&self, id: u64) -> Result<SnapshotWriter, StoreError> {
+        let permit = self.receive_permit.clone().try_acquire_owned();
+        Ok(self.create_snapshot_writer(id, permit.map_err(|_| StoreError::SnapshotInProgress)?))
+    }
+
+    fn create_snapshot_writer(&self, id: u64, permit: OwnedSemaphorePermit) -> SnapshotWriter {
+        let layout = SnapshotLayout {
+            id,
+            ..Default::default()
+        };
+        let file = SnapshotFile::new(self.pool.clone(), layout, Some(permit));
+        SnapshotWriter::new(
+            file,
+            self.get_log_reserve_bytes() + self.pool.zone_size_bytes,
+        )
+    }
+
+    /// Makes `file` the replica's snapshot, unless the replica has a newer one.
+    pub async fn publish_snapshot(
+        &self,
+        replica: ReplicaId,
+        meta: SnapshotMeta,
+        file: Arc<SnapshotFile>,
+    ) -> Result<(), StoreError> {
+        self.commit(|state| {
+            let mut is_published = false;
+            state.update_header(replica, |header| {
+                is_published = header
+                    .snapshot
+                    .as_ref()
+                    .is_none_or(|(current, _)| current.last_log_id <= meta.last_log_id);
+                if is_published {
+                    header.snapshot = Some((meta, file.get_layout()));
+                }
+            })?;
+            if is_published {
+                let previous = state.snapshots.insert(replica, file);
+                state.retire_snapshot(previous);
+            }
+            Ok(())
+        })
+        .await
+    }
+}

@@ -1,0 +1,146 @@
+//! One replica's part of the store, behind openraft's log traits.
+
+use std::fmt::Debug;
+use std::io;
+use std::ops::RangeBounds;
+use std::sync::Arc;
+
+use openraft::storage::{IOFlushed, RaftLogStorage};
+use openraft::{LogIdOptionExt, LogState, RaftLogReader};
+use tokio::sync::Notify;
+
+use super::record::Record;
+use super::{Store, StoreError};
+use crate::types::{Entry, LogId, RaftTypes, ReplicaId, Vote, get_entry_size_bytes};
+
+/// Entry bytes in one replication request, which shares its connection with heartbeats.
+const MAX_REQUEST_BYTES: u64 = 512 << 10;
+
+#[derive(Clone)]
+pub struct RaftLog {
+    pub store: Arc<Store>,
+    pub replica: ReplicaId,
+    append_signal: Arc<Notify>,
+}
+
+impl RaftLog {
+    pub fn new(store: Arc<Store>, replica: ReplicaId) -> Self {
+        Self {
+            store,
+            replica,
+            append_signal: Arc::default(),
+        }
+    }
+
+    /// Returns the id of the last entry that is in the log or in the snapshot, durable or not.
+    pub fn get_last_log_id(&self) -> Result<Option<LogId>, StoreError> {
+        self.store.read_log(self.replica, |log| {
+            let snapshot = log.get_header().snapshot.as_ref();
+            log.get_last_log_id()
+                .max(snapshot.and_then(|(meta, _)| meta.last_log_id))
+        })
+    }
+
+    /// Waits until the log reaches `log_id`.
+    pub async fn wait_for_log_id(&self, log_id: Option<LogId>) -> Result<(), StoreError> {
+        loop {
+            let appended = self.append_signal.notified();
+            if self.get_last_log_id()? >= log_id {
+                return Ok(());
+            }
+            appended.await;
+        }
+    }
+}
+
+impl RaftLogReader<RaftTypes> for RaftLog {
+    async fn try_get_log_entries<R: RangeBounds<u64> + Clone + Debug + Send>(
+        &mut self,
+        range: R,
+    ) -> io::Result<Vec<Entry>> {
+        Ok(self.store.read_log(self.replica, |log| {
+            let entries = log
+                .entries
+                .range((range.start_bound(), std::ops::Bound::Unbounded));
+            entries
+                .take_while(|(index, _)| range.contains(index))
+                .map(|(_, stored)| stored.entry.clone())
+                .collect()
+        })?)
+    }
+
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+        let limit_bytes = MAX_REQUEST_BYTES.min(self.store.in_flight_limit_bytes / 4);
+        Ok(self.store.read_log(self.replica, |log| {
+            let mut size_bytes = 0;
+            let entries = log
+                .entries
+                .range(start..end.max(start))
+                .map(|(_, stored)| &stored.entry);
+            let entries = entries.take_while(|entry| {
+                let has_room = size_bytes < limit_bytes;
+                size_bytes += get_entry_size_bytes(entry);
+                has_room
+            });
+            entries.cloned().collect()
+        })?)
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        Ok(self
+            .store
+            .read_log(self.replica, |log| log.get_header().vote)?)
+    }
+}
+
+impl RaftLogStorage<RaftTypes> for RaftLog {
+    type LogReader = Self;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<RaftTypes>> {
+        Ok(self.store.read_log(self.replica, |log| LogState {
+            last_purged_log_id: log.get_header().last_purged,
+            last_log_id: log.get_last_log_id(),
+        })?)
+    }
+
+    async fn get_log_reader(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        Ok(self.store.save_vote(self.replica, *vote).await?)
+    }
+
+    async fn append<I>(&mut self, entries: I, callback: IOFlushed<RaftTypes>) -> io::Result<()>
+    where
+        I: IntoIterator<Item = Entry> + Send,
+        I::IntoIter: Send,
+    {
+        let record = Record::Entries(entries.into_iter().collect());
+        self.store.submit(|state| {
+            state.get_log(self.replica)?;
+            state.queue_record(self.replica, record);
+            state.completions.push(Box::new(move |result| {
+                callback.io_completed(result.map_err(Into::into))
+            }));
+            Ok(())
+        })?;
+        self.append_signal.notify_waiters();
+        Ok(())
+    }
+
+    // Truncation and purging need not wait: whatever depends on them is queued behind them.
+    async fn truncate_after(&mut self, last_log_id: Option<LogId>) -> io::Result<()> {
+        Ok(self.store.submit(|state| {
+            state.get_log(self.replica)?;
+            state.queue_record(self.replica, Record::Truncate(last_log_id.next_index()));
+            Ok(())
+        })?)
+    }
+
+    async fn purge(&mut self, log_id: LogId) -> io::Result<()> {
+        Ok(self.store.submit(|state| {
+            state.update_header(self.replica, |header| header.last_purged = Some(log_id))
+        })?)
+    }
+}

@@ -1,0 +1,157 @@
+//! The records of the log and the in-memory state that they produce.
+//!
+//! Invariant: replaying any suffix of the log that contains the latest copy of each live entry and
+//! each replica's latest [`Record::Replica`] yields the same state. Relocation relies on it.
+
+use std::collections::BTreeMap;
+
+use bytes::Buf;
+use openraft::{EntryPayload, LogIdOptionExt};
+use serde::{Deserialize, Serialize};
+use shinglefs_protocol::{GroupId, codec};
+
+use super::StoreError;
+use super::snapshot::SnapshotLayout;
+use crate::types::{
+    Entry, LogId, ReplicaId, SnapshotMeta, StoredMembership, Vote, get_entry_size_bytes,
+};
+
+/// Everything that is stored about a replica, except its entries.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReplicaHeader {
+    pub group: GroupId,
+    pub vote: Option<Vote>,
+    pub last_purged: Option<LogId>,
+    pub snapshot: Option<(SnapshotMeta, SnapshotLayout)>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Record {
+    /// Creates the replica or replaces its header, and drops the purged entries.
+    Replica(Box<ReplicaHeader>),
+    /// Stores each entry at its index.
+    Entries(Vec<Entry>),
+    /// Drops the entries from this index on.
+    Truncate(u64),
+    Delete,
+}
+
+/// Appends `record` to `batch`, prefixed with its length.
+pub fn encode_record(batch: &mut Vec<u8>, replica: ReplicaId, record: &Record) {
+    let start = batch.len();
+    batch.extend([0; 4]);
+    codec::encode_into(batch, &(replica, record));
+    let length_bytes =
+        u32::try_from(batch.len() - start - 4).expect("admission bounds a record's size");
+    batch[start..start + 4].copy_from_slice(&length_bytes.to_le_bytes());
+}
+
+/// Removes the first record from `batch`.
+pub fn decode_record(batch: &mut &[u8]) -> Result<(ReplicaId, Record), StoreError> {
+    let length_bytes = batch
+        .try_get_u32_le()
+        .map_or(usize::MAX, |length| length as usize);
+    let bytes = batch.split_off(..length_bytes).unwrap_or_default();
+    codec::decode(bytes).map_err(|error| StoreError::UndecodableRecord {
+        reason: error.to_string(),
+    })
+}
+
+pub struct StoredEntry {
+    pub entry: Entry,
+    /// Number of the batch that holds the latest copy.
+    pub batch: u64,
+}
+
+#[derive(Default)]
+pub struct ReplicaLog {
+    /// `None` only during replay, because a header can follow the entries of its replica.
+    pub header: Option<ReplicaHeader>,
+    pub entries: BTreeMap<u64, StoredEntry>,
+    pub size_bytes: u64,
+    /// No entry below this index has its latest copy in the zone that is being reclaimed.
+    pub relocation_index: u64,
+    memberships: BTreeMap<u64, StoredMembership>,
+}
+
+impl ReplicaLog {
+    pub fn get_header(&self) -> &ReplicaHeader {
+        self.header
+            .as_ref()
+            .expect("recovery drops replicas that have no header")
+    }
+
+    /// Returns the id of the last entry, purged or not.
+    pub fn get_last_log_id(&self) -> Option<LogId> {
+        let last_entry = self
+            .entries
+            .last_key_value()
+            .map(|(_, stored)| stored.entry.log_id);
+        last_entry.or(self.get_header().last_purged)
+    }
+
+    /// Returns the newest membership in the log or the snapshot, committed or not.
+    pub fn get_membership(&self) -> StoredMembership {
+        let in_snapshot = self
+            .get_header()
+            .snapshot
+            .iter()
+            .map(|(meta, _)| &meta.last_membership);
+        let memberships = in_snapshot.chain(self.memberships.values().next_back());
+        memberships
+            .max_by_key(|membership| *membership.log_id())
+            .cloned()
+            .unwrap_or_default()
+    }
+
+    /// Whether the replica has a header, and its entries follow the purged ones without a gap.
+    pub fn is_complete(&self) -> bool {
+        self.header.as_ref().is_some_and(|header| {
+            let first_index = header.last_purged.next_index();
+            self.entries
+                .keys()
+                .copied()
+                .eq(first_index..first_index + self.entries.len() as u64)
+        })
+    }
+
+    fn insert_entry(&mut self, entry: Entry, batch: u64) {
+        let index = entry.log_id.index;
+        if let EntryPayload::Membership(membership) = &entry.payload {
+            self.memberships.insert(
+                index,
+                StoredMembership::new(Some(entry.log_id), membership.clone()),
+            );
+        }
+        self.size_bytes += get_entry_size_bytes(&entry);
+        if let Some(replaced) = self.entries.insert(index, StoredEntry { entry, batch }) {
+            self.size_bytes -= get_entry_size_bytes(&replaced.entry);
+        }
+    }
+
+    fn remove_entries(&mut self, indexes: std::ops::Range<u64>) {
+        self.memberships.retain(|index, _| !indexes.contains(index));
+        for (_, stored) in self.entries.extract_if(indexes, |_, _| true) {
+            self.size_bytes -= get_entry_size_bytes(&stored.entry);
+        }
+    }
+}
+
+pub type ReplicaLogs = BTreeMap<ReplicaId, ReplicaLog>;
+
+pub fn apply_record(logs: &mut ReplicaLogs, replica: ReplicaId, record: Record, batch: u64) {
+    let log = logs.entry(replica).or_default();
+    match record {
+        Record::Replica(header) => {
+            log.remove_entries(0..header.last_purged.next_index());
+            log.header = Some(*header);
+        }
+        Record::Entries(entries) => {
+            for entry in entries {
+                log.insert_entry(entry, batch);
+            }
+        }
+        Record::Truncate(index) => log.remove_entries(index..u64::MAX),
+        Record::Delete => drop(logs.remove(&replica)),
+    }
+}

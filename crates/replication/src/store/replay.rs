@@ -1,0 +1,224 @@
+//! Rebuilds the store from the drive.
+//!
+//! The log is the last run of frames with consecutive sequence numbers. A torn frame leaves no gap,
+//! because its number is used again. If the run does not reach back to the frame that its last tag
+//! requires, acknowledged records are missing, and every replica on the drive is dropped.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use shinglefs_protocol::{BLOCK_SIZE_BYTES, ZoneId};
+use shinglefs_zone::{ZoneCondition, ZoneReport, ZonedDevice};
+
+use super::frame::{FrameHeader, FrameKind, FrameReader, Position, decode_header, read_blocks};
+use super::record::{Record, ReplicaLogs, apply_record, decode_record};
+use super::snapshot::SnapshotFile;
+use super::writer::{LogWriter, LogZone};
+use super::{Store, StoreError};
+
+#[derive(Default)]
+struct Replay {
+    logs: ReplicaLogs,
+    zones: VecDeque<LogZone>,
+    /// Sequence of the first frame of the current run.
+    first_sequence: u64,
+    last_header: Option<FrameHeader>,
+    max_sequence: u64,
+    /// The frames of an incomplete batch.
+    pending: Option<Vec<u8>>,
+    /// Number of the last batch that was started.
+    batch: u64,
+}
+
+impl Replay {
+    fn add_frame(
+        &mut self,
+        zone: ZoneId,
+        header: FrameHeader,
+        payload: &[u8],
+    ) -> Result<(), StoreError> {
+        if self
+            .last_header
+            .is_none_or(|last| last.sequence + 1 != header.sequence)
+        {
+            *self = Self {
+                first_sequence: header.sequence,
+                max_sequence: self.max_sequence,
+                ..Self::default()
+            };
+        }
+        self.last_header = Some(header);
+        self.max_sequence = self.max_sequence.max(header.sequence);
+        if header.is_first {
+            self.pending = Some(Vec::new());
+            self.batch += 1;
+        }
+        match self.zones.back_mut() {
+            Some(last) if last.zone == zone => last.last_batch = self.batch,
+            _ => self.zones.push_back(LogZone {
+                zone,
+                first_sequence: header.sequence,
+                last_batch: self.batch,
+            }),
+        }
+        if let Some(pending) = &mut self.pending {
+            pending.extend_from_slice(payload);
+        }
+        if let Some(batch) = self.pending.take_if(|_| header.is_last) {
+            let mut records = batch.as_slice();
+            while !records.is_empty() {
+                let (replica, record) = decode_record(&mut records)?;
+                apply_record(&mut self.logs, replica, record, self.batch);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns the sequence of the zone's first valid frame if that is a log frame.
+async fn find_first_log_sequence(
+    device: &dyn ZonedDevice,
+    zone: ZoneId,
+    end_bytes: u64,
+) -> Result<Option<u64>, StoreError> {
+    let block = read_blocks(device, zone, 0, BLOCK_SIZE_BYTES).await?;
+    let decoded = decode_header(
+        Position {
+            zone,
+            offset_bytes: 0,
+        },
+        &block,
+    )?;
+    if decoded.is_some_and(|decoded| decoded.header.kind == FrameKind::Snapshot) {
+        return Ok(None);
+    }
+    let frame = FrameReader::new(zone, end_bytes).read_frame(device).await?;
+    Ok(frame
+        .filter(|(header, _)| header.kind == FrameKind::Log)
+        .map(|(header, _)| header.sequence))
+}
+
+/// Fills `store`, resets the zones that nothing references and returns the writer of the log.
+pub async fn replay_log(store: &Store) -> Result<LogWriter, StoreError> {
+    let device = store.pool.get_device()?;
+    // Frames of the previous process may be readable but not yet durable.
+    device.flush().await?;
+    let reports = (0..).map(ZoneId).zip(device.report_zones().await?).skip(1);
+    let mut zones: BTreeMap<ZoneId, ZoneReport> = reports
+        .filter(|(_, report)| report.condition != ZoneCondition::Offline)
+        .collect();
+
+    let mut log_zones = Vec::new();
+    for (&zone, report) in &zones {
+        if report.write_pointer_bytes > 0
+            && let Some(sequence) =
+                find_first_log_sequence(device, zone, report.write_pointer_bytes).await?
+        {
+            log_zones.push((sequence, zone));
+        }
+    }
+    log_zones.sort_unstable();
+
+    let mut replay = Replay::default();
+    let mut log_reports = BTreeMap::new();
+    for (_, zone) in log_zones {
+        let report = zones.remove(&zone).expect("the zone was reported");
+        let mut reader = FrameReader::new(zone, report.write_pointer_bytes);
+        while let Some((header, payload)) = reader.read_frame(device).await? {
+            if header.kind == FrameKind::Log {
+                replay.add_frame(zone, header, &payload)?;
+            }
+        }
+        log_reports.insert(zone, report);
+    }
+    let mut next_sequence = replay.max_sequence + 1;
+    if let Some(last) = replay.last_header
+        && (replay.first_sequence > last.tag || last.sequence != replay.max_sequence)
+    {
+        tracing::error!(
+            required_sequence = last.tag,
+            first_valid_sequence = replay.first_sequence,
+            "the Raft log is corrupt; all replicas on this drive are dropped and rejoin under new ids"
+        );
+        replay = Replay::default();
+        // The gap separates the new log from the corrupt one until that is reset.
+        next_sequence += 1;
+    }
+
+    let head = replay.zones.back().and_then(|last| {
+        let report = &log_reports[&last.zone];
+        report.condition.is_active().then_some(Position {
+            zone: last.zone,
+            offset_bytes: report.write_pointer_bytes,
+        })
+    });
+    for log_zone in &replay.zones {
+        log_reports.remove(&log_zone.zone);
+    }
+    adopt_replicas(store, replay.logs, replay.batch + 1, &mut zones);
+    free_zones(store, zones).await?;
+    let mut writer = LogWriter {
+        zones: replay.zones,
+        head,
+        next_sequence,
+    };
+    // A new log is durable before the zones of a corrupt one are reset. Otherwise a crash could
+    // leave a prefix of the corrupt log that looks valid.
+    writer.write_batch(store).await?;
+    free_zones(store, log_reports).await?;
+    Ok(writer)
+}
+
+/// Moves `logs` into `store`, and removes the zones of their snapshots from `zones`.
+fn adopt_replicas(
+    store: &Store,
+    logs: ReplicaLogs,
+    batch: u64,
+    zones: &mut BTreeMap<ZoneId, ZoneReport>,
+) {
+    let mut state = store.state.lock();
+    state.batch = batch;
+    for (replica, log) in logs {
+        let layout = log
+            .header
+            .as_ref()
+            .and_then(|header| header.snapshot.as_ref())
+            .map(|(_, layout)| layout);
+        let mut snapshot_zones = layout.iter().flat_map(|layout| &layout.zones);
+        let has_snapshot_zones = snapshot_zones.all(|(zone, length_bytes)| {
+            zones
+                .get(zone)
+                .is_some_and(|report| report.write_pointer_bytes >= *length_bytes)
+        });
+        if !log.is_complete() || !has_snapshot_zones {
+            tracing::error!(
+                replica,
+                "entries or snapshot zones are missing; the replica is dropped"
+            );
+            state.queue_record(replica, Record::Delete);
+            continue;
+        }
+        if let Some(layout) = layout {
+            for (zone, _) in &layout.zones {
+                zones.remove(zone);
+            }
+            state.snapshots.insert(
+                replica,
+                SnapshotFile::new(store.pool.clone(), layout.clone(), None),
+            );
+        }
+        state.logs.insert(replica, log);
+    }
+}
+
+async fn free_zones(store: &Store, zones: BTreeMap<ZoneId, ZoneReport>) -> Result<(), StoreError> {
+    for (zone, report) in zones {
+        match report.condition {
+            ZoneCondition::Empty => store.pool.add_empty_zone(zone),
+            ZoneCondition::ReadOnly | ZoneCondition::Offline => {}
+            ZoneCondition::Open | ZoneCondition::Closed | ZoneCondition::Full => {
+                store.pool.reset_zone(zone).await?
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,202 @@
+//! Writes the queued records of all groups as one batch, and reclaims the log's oldest zone.
+//!
+//! Invariants:
+//! - Each frame is flushed before the next is written, so a crash can tear only the last frame.
+//! - A zone is reset only after its live entries and all replica headers are durable in later
+//!   zones, together with a frame whose tag excludes it.
+
+use std::collections::VecDeque;
+use std::mem;
+
+use shinglefs_protocol::ZoneId;
+
+use super::frame::{FrameHeader, FrameKind, Position, encode_frame};
+use super::record::Record;
+use super::{Store, StoreError, StoreState};
+use crate::types::get_entry_size_bytes;
+
+/// Relocated bytes per batch, beyond the batch's own size. Bounds the latency that reclamation adds.
+const RELOCATION_STEP_BYTES: u64 = 128 << 10;
+/// Entries that one batch examines for relocation. Bounds the time that the store is locked.
+const RELOCATION_SCAN_COUNT: usize = 32 << 10;
+
+pub struct LogZone {
+    pub zone: ZoneId,
+    pub first_sequence: u64,
+    /// No later batch starts in this zone.
+    pub last_batch: u64,
+}
+
+pub struct LogWriter {
+    /// Oldest first.
+    pub zones: VecDeque<LogZone>,
+    /// The write pointer of the newest zone, if that zone is writable.
+    pub head: Option<Position>,
+    pub next_sequence: u64,
+}
+
+impl LogWriter {
+    /// Runs until the drive fails or is full.
+    pub async fn write_batches(&mut self, store: &Store) -> Result<(), StoreError> {
+        loop {
+            let is_idle = {
+                let state = store.state.lock();
+                state.queue.is_empty() && !self.should_reclaim(store, &state)
+            };
+            if is_idle {
+                store.queue_signal.notified().await;
+            } else {
+                self.write_batch(store).await?;
+                // An in-memory drive never blocks, and records accumulate only while this task waits.
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+
+    /// Reclaiming only while half of the log is dead bounds the write amplification to 2.
+    fn should_reclaim(&self, store: &Store, state: &StoreState) -> bool {
+        const HEADER_ALLOWANCE_BYTES: u64 = 1024;
+        let live_bytes: u64 = state
+            .logs
+            .values()
+            .map(|log| {
+                let snapshot_zone_count = log
+                    .get_header()
+                    .snapshot
+                    .as_ref()
+                    .map_or(0, |(_, layout)| layout.zones.len());
+                log.size_bytes + HEADER_ALLOWANCE_BYTES + 16 * snapshot_zone_count as u64
+            })
+            .sum();
+        self.zones.len().saturating_sub(1) as u64 * store.pool.zone_size_bytes > 2 * live_bytes
+    }
+
+    pub async fn write_batch(&mut self, store: &Store) -> Result<(), StoreError> {
+        let (batch, number, completions, is_oldest_zone_dead) = {
+            let mut state = store.state.lock();
+            let is_dead = self.should_reclaim(store, &state)
+                && relocate_records(&mut state, self.zones[0].last_batch);
+            if state.queue.is_empty() && self.head.is_some() && !is_dead {
+                return Ok(());
+            }
+            state.batch += 1;
+            (
+                mem::take(&mut state.queue),
+                state.batch - 1,
+                mem::take(&mut state.completions),
+                is_dead,
+            )
+        };
+        let result = self
+            .write_frames(store, &batch, number, is_oldest_zone_dead)
+            .await;
+        for completion in completions {
+            completion(result.clone());
+        }
+        result?;
+        if is_oldest_zone_dead {
+            let oldest = self.zones.pop_front().expect("the log has two zones");
+            store.pool.reset_zone(oldest.zone).await?;
+        }
+        Ok(())
+    }
+
+    async fn write_frames(
+        &mut self,
+        store: &Store,
+        mut batch: &[u8],
+        number: u64,
+        is_oldest_zone_dead: bool,
+    ) -> Result<(), StoreError> {
+        let pool = &store.pool;
+        let mut is_first = true;
+        while is_first || !batch.is_empty() {
+            let writable = self
+                .head
+                .and_then(|head| Some((head, head.get_payload_capacity(pool.zone_size_bytes)?)));
+            let Some((position, capacity)) = writable else {
+                let zone = pool.allocate_zone(0)?;
+                self.zones.push_back(LogZone {
+                    zone,
+                    first_sequence: self.next_sequence,
+                    last_batch: number,
+                });
+                self.head = Some(Position {
+                    zone,
+                    offset_bytes: 0,
+                });
+                continue;
+            };
+            let payload;
+            (payload, batch) = batch.split_at(capacity.min(batch.len()));
+            let is_last = batch.is_empty();
+            let header = FrameHeader {
+                kind: FrameKind::Log,
+                is_first,
+                is_last,
+                sequence: self.next_sequence,
+                tag: self.zones[usize::from(is_last && is_oldest_zone_dead)].first_sequence,
+            };
+            let frame = encode_frame(position, header, payload);
+            self.head = Some(Position {
+                offset_bytes: position.offset_bytes + frame.len() as u64,
+                ..position
+            });
+            self.zones
+                .back_mut()
+                .expect("the head is a log zone")
+                .last_batch = number;
+            self.next_sequence += 1;
+            is_first = false;
+            pool.get_device()?
+                .write(position.zone, position.offset_bytes, vec![frame])
+                .await?;
+            pool.get_device()?.flush().await?;
+        }
+        Ok(())
+    }
+}
+
+/// Queues copies of some of the entries in batches up to `last_batch`. When none remains, it also
+/// queues every replica header and returns true.
+fn relocate_records(state: &mut StoreState, last_batch: u64) -> bool {
+    let mut remaining_bytes = RELOCATION_STEP_BYTES + 2 * state.queue.len() as u64;
+    let replicas: Vec<_> = state.logs.keys().copied().collect();
+    let mut is_complete = true;
+    for &replica in &replicas {
+        let log = state
+            .logs
+            .get_mut(&replica)
+            .expect("the replica was just listed");
+        let mut entries = Vec::new();
+        for (scanned_count, (&index, stored)) in
+            log.entries.range(log.relocation_index..).enumerate()
+        {
+            if remaining_bytes == 0 || scanned_count == RELOCATION_SCAN_COUNT {
+                is_complete = false;
+                break;
+            }
+            log.relocation_index = index + 1;
+            if stored.batch <= last_batch {
+                remaining_bytes =
+                    remaining_bytes.saturating_sub(get_entry_size_bytes(&stored.entry));
+                entries.push(stored.entry.clone());
+            }
+        }
+        if !entries.is_empty() {
+            state.queue_record(replica, Record::Entries(entries));
+        }
+    }
+    if is_complete {
+        for replica in replicas {
+            let log = state
+                .logs
+                .get_mut(&replica)
+                .expect("the replica was just listed");
+            log.relocation_index = 0;
+            let header = Box::new(log.get_header().clone());
+            state.queue_record(replica, Record::Replica(header));
+        }
+    }
+    is_complete
+}

@@ -1,0 +1,96 @@
+//! Allocation and resetting of the metadata drive's zones.
+//!
+//! Invariant: a released zone is allocated again only after it has been reset.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use shinglefs_protocol::ZoneId;
+use shinglefs_zone::{ZoneError, ZonedDevice};
+use tokio::sync::{Notify, OwnedSemaphorePermit};
+use tokio_util::sync::CancellationToken;
+
+use super::StoreError;
+
+pub struct ZonePool {
+    device: Arc<dyn ZonedDevice>,
+    pub zone_size_bytes: u64,
+    /// Cancelled when the store stops. No write or reset is issued afterwards.
+    pub stop: CancellationToken,
+    empty_zones: Mutex<VecDeque<ZoneId>>,
+    /// A permit is held until its zones are reset, because one of them may still be open.
+    released_zones: Mutex<VecDeque<(Vec<ZoneId>, Option<OwnedSemaphorePermit>)>>,
+    release_signal: Notify,
+}
+
+impl ZonePool {
+    pub fn new(device: Arc<dyn ZonedDevice>) -> Self {
+        Self {
+            zone_size_bytes: device.geometry().zone_size_bytes,
+            device,
+            stop: CancellationToken::new(),
+            empty_zones: Mutex::default(),
+            released_zones: Mutex::default(),
+            release_signal: Notify::new(),
+        }
+    }
+
+    /// Fails once the store has stopped.
+    pub fn get_device(&self) -> Result<&dyn ZonedDevice, StoreError> {
+        if self.stop.is_cancelled() {
+            return Err(StoreError::Stopped);
+        }
+        Ok(&*self.device)
+    }
+
+    pub fn get_free_bytes(&self) -> u64 {
+        self.empty_zones.lock().len() as u64 * self.zone_size_bytes
+    }
+
+    /// Takes an empty zone if at least `reserve_bytes` remain free afterwards.
+    pub fn allocate_zone(&self, reserve_bytes: u64) -> Result<ZoneId, StoreError> {
+        let mut empty_zones = self.empty_zones.lock();
+        let free_bytes = empty_zones.len() as u64 * self.zone_size_bytes;
+        let required_bytes = reserve_bytes + self.zone_size_bytes;
+        let zone = empty_zones.pop_front_if(|_| free_bytes >= required_bytes);
+        zone.ok_or(StoreError::Full {
+            free_bytes,
+            required_bytes,
+        })
+    }
+
+    pub fn add_empty_zone(&self, zone: ZoneId) {
+        self.empty_zones.lock().push_back(zone);
+    }
+
+    pub async fn reset_zone(&self, zone: ZoneId) -> Result<(), StoreError> {
+        match self.get_device()?.reset_zone(zone).await {
+            Err(error @ ZoneError::ZoneFailed { .. }) => {
+                tracing::warn!(%error, "retiring a metadata zone")
+            }
+            result => result.map(|()| self.add_empty_zone(zone))?,
+        }
+        Ok(())
+    }
+
+    /// Queues `zones` for [`Self::reset_released_zones`].
+    pub fn release_zones(&self, zones: Vec<ZoneId>, permit: Option<OwnedSemaphorePermit>) {
+        self.released_zones.lock().push_back((zones, permit));
+        self.release_signal.notify_one();
+    }
+
+    /// Runs until the drive fails.
+    pub async fn reset_released_zones(&self) -> Result<(), StoreError> {
+        loop {
+            let released = self.released_zones.lock().pop_front();
+            let Some((zones, _permit)) = released else {
+                self.release_signal.notified().await;
+                continue;
+            };
+            for zone in zones {
+                self.reset_zone(zone).await?;
+            }
+        }
+    }
+}

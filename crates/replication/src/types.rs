@@ -1,0 +1,96 @@
+//! The types that parameterize openraft.
+//!
+//! Commands are opaque bytes and responses are type-erased, so that all groups share one log and
+//! one set of RPCs whatever their state machines are.
+
+use std::any::Any;
+use std::fmt;
+
+use bytes::Bytes;
+use openraft::EntryPayload;
+use openraft::impls::{OneshotResponder, TokioRuntime, leader_id_std};
+use openraft::type_config::alias;
+use openraft_rt::deterministic_rng::DeterministicRng;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use shinglefs_protocol::{Address, NodeId};
+
+use crate::state_machine::RaftAdapter;
+
+/// Number of voters in a group, if the cluster has that many nodes.
+pub const VOTER_COUNT: usize = 5;
+
+/// A replica's Raft id. Generated at random when the replica is created, so a replica that lost its
+/// state never returns under its previous id.
+pub type ReplicaId = u64;
+
+/// The id of no replica. A vote for it consumes a term without electing a leader.
+pub(crate) const NULL_REPLICA: ReplicaId = 0;
+
+/// One replica of a group.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub replica: ReplicaId,
+    pub node: NodeId,
+    pub address: Address,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct EncodedCommand(pub Bytes);
+
+impl fmt::Display for EncodedCommand {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "command of {} bytes", self.0.len())
+    }
+}
+
+/// A state machine's response. openraft requires `Sync` and serde, but never serializes it.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct ErasedResponse {
+    #[serde(skip)]
+    pub value: Mutex<Option<Box<dyn Any + Send>>>,
+}
+
+/// Draws election timeouts from a task-local seed.
+pub(crate) type SeededRuntime = DeterministicRng<TokioRuntime>;
+
+openraft::declare_raft_types!(
+    pub(crate) RaftTypes:
+        D = EncodedCommand,
+        R = ErasedResponse,
+        NodeId = ReplicaId,
+        Node = Member,
+        LeaderId = leader_id_std::LeaderId<u64, ReplicaId>,
+        Responder<T> = OneshotResponder<Self, T>,
+        AsyncRuntime = SeededRuntime,
+);
+
+pub(crate) type Raft = openraft::Raft<RaftTypes, RaftAdapter>;
+pub(crate) type Entry = alias::EntryOf<RaftTypes>;
+pub(crate) type LogId = alias::LogIdOf<RaftTypes>;
+pub(crate) type Membership = alias::MembershipOf<RaftTypes>;
+pub(crate) type Metrics = openraft::RaftMetrics<RaftTypes>;
+pub(crate) type SnapshotMeta = alias::SnapshotMetaOf<RaftTypes>;
+pub(crate) type StoredMembership = alias::StoredMembershipOf<RaftTypes>;
+pub(crate) type Vote = alias::VoteOf<RaftTypes>;
+
+pub(crate) fn create_log_id(term: u64, index: u64) -> LogId {
+    LogId::new(term.into(), index)
+}
+
+/// Returns the membership in which each of `members` is a voter.
+pub(crate) fn create_membership(members: &[Member]) -> Membership {
+    let members = members
+        .iter()
+        .map(|member| (member.replica, member.clone()));
+    members.collect::<std::collections::BTreeMap<_, _>>().into()
+}
+
+/// Returns an upper bound of the encoded size of a command entry. Other entries are rare and small.
+pub(crate) fn get_entry_size_bytes(entry: &Entry) -> u64 {
+    const OVERHEAD_BYTES: u64 = 40;
+    match &entry.payload {
+        EntryPayload::Normal(command) => OVERHEAD_BYTES + command.0.len() as u64,
+        EntryPayload::Blank | EntryPayload::Membership(_) => OVERHEAD_BYTES,
+    }
+}

@@ -1,0 +1,8 @@
+//! Groups under faults, through the public API.
+
+mod consensus;
+mod fixture;
+mod lost_state;
+mod random_faults;
+mod replacement;
+mod storage;

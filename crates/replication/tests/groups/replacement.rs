@@ -1,0 +1,91 @@
+//! Automatic replacement of voters.
+
+use std::time::Duration;
+
+use shinglefs_zone::Fault;
+use tokio::time::sleep;
+
+use crate::fixture::*;
+
+async fn wait_for_deletion(cluster: &Cluster, node: usize) {
+    wait_until("the removed replica is deleted", || {
+        cluster.get_status(node, GROUP).is_none().then_some(())
+    })
+    .await;
+    assert!(cluster.processes[&node].groups.list().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn blank_voter_is_replaced_on_its_own_node() {
+    let mut cluster = Cluster::start(1, 6).await;
+    cluster.write_keys(GROUP, 0..1000).await;
+    cluster.crash_node(3).await;
+    cluster.drives[3] = cluster.create_drive();
+    cluster.start_node(3).await;
+    sleep(Duration::from_secs(4)).await;
+    assert!(cluster.get_status(3, GROUP).unwrap().snapshot_bytes > 0);
+    cluster.verify_voters(GROUP, &[0, 1, 2, 3, 4]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn unreachable_voter_is_replaced_after_grace_unless_in_maintenance() {
+    let mut cluster = Cluster::start(2, 7).await;
+    cluster.write_keys(GROUP, 0..100).await;
+    cluster.candidates[2].is_in_maintenance = true;
+    cluster.candidates[5].replica_count = 1;
+    cluster.publish_candidates();
+    cluster.crash_node(2).await;
+    cluster.crash_node(3).await;
+    sleep(Duration::from_secs(25)).await;
+    assert_eq!(cluster.list_followers().await, [1, 2, 3, 4]);
+    sleep(Duration::from_secs(60)).await;
+    assert_eq!(cluster.list_followers().await, [1, 2, 4, 6]);
+
+    cluster.start_node(2).await;
+    cluster.start_node(3).await;
+    cluster.verify_voters(GROUP, &[0, 1, 2, 4, 6]).await;
+    wait_for_deletion(&cluster, 3).await;
+    cluster.crash_node(3).await;
+    cluster.start_node(3).await;
+    assert_eq!(cluster.get_status(3, GROUP), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn draining_leader_and_follower_are_moved_off() {
+    let mut cluster = Cluster::start(3, 7).await;
+    cluster.write_keys(GROUP, 0..100).await;
+    cluster.candidates[0].is_available = false;
+    cluster.candidates[1].is_available = false;
+    cluster.publish_candidates();
+    cluster.verify_voters(GROUP, &[2, 3, 4, 5, 6]).await;
+    wait_for_deletion(&cluster, 0).await;
+    wait_for_deletion(&cluster, 1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn failed_drive_stops_replica_which_is_replaced_on_another_node() {
+    let mut cluster = Cluster::start(4, 6).await;
+    cluster.write_keys(GROUP, 0..10).await;
+    cluster.drives[0].inject_fault(Fault::DeadDrive).unwrap();
+    cluster.write_keys(GROUP, 0..100).await;
+    cluster.verify_voters(GROUP, &[1, 2, 3, 4, 5]).await;
+    let process = &cluster.processes[&0];
+    assert!(
+        process
+            .host
+            .get_drive_failure()
+            .unwrap()
+            .contains("metadata drive failed")
+    );
+    assert!(process.groups.list().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_group_grows_to_five_voters() {
+    let mut cluster = Cluster::start(5, 6).await;
+    let candidates = cluster.candidates.split_off(1);
+    cluster.create_group(OTHER_GROUP).await.unwrap();
+    cluster.candidates.extend(candidates);
+    cluster.write_keys(OTHER_GROUP, 0..100).await;
+    cluster.verify_voters(OTHER_GROUP, &[0, 1, 2, 3, 4]).await;
+}

@@ -1,0 +1,159 @@
+//! Zone reclamation, snapshots, corruption and full drives.
+
+use std::time::Duration;
+
+use shinglefs_protocol::{FileError, ZoneId};
+use shinglefs_zone::{DeviceGeometry, Fault, ZoneCondition, ZonedDevice};
+use tokio::time::sleep;
+
+use crate::fixture::*;
+
+#[tokio::test(start_paused = true)]
+async fn zones_are_reclaimed_while_another_group_is_idle() {
+    let mut cluster = Cluster::start(1, 5).await;
+    cluster.create_group(OTHER_GROUP).await.unwrap();
+    cluster.write_keys(OTHER_GROUP, 0..50).await;
+    for _ in 0..40 {
+        cluster.write_keys(GROUP, 0..300).await;
+    }
+    let capacity_bytes = u64::from(TINY_DRIVE.zone_count) * TINY_DRIVE.zone_size_bytes;
+    assert!(cluster.drives[0].get_statistics().written_bytes > 2 * capacity_bytes);
+    assert_eq!(
+        cluster.get_status(0, OTHER_GROUP).unwrap().snapshot_bytes,
+        0
+    );
+
+    cluster.crash_all_nodes().await;
+    for node in 0..5 {
+        cluster.start_node(node).await;
+    }
+    cluster.verify_voters(GROUP, &[0, 1, 2, 3, 4]).await;
+    cluster.verify_voters(OTHER_GROUP, &[0, 1, 2, 3, 4]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn lagging_replica_receives_snapshot_and_keeps_it_across_restart() {
+    let mut cluster = Cluster::start(2, 5).await;
+    cluster.crash_node(4).await;
+    cluster.write_keys(GROUP, 0..1500).await;
+    wait_until("the log is purged", || {
+        (cluster.get_status(0, GROUP)?.log_bytes < 1500 * 200 / 2).then_some(())
+    })
+    .await;
+    for _ in 0..2 {
+        cluster.start_node(4).await;
+        cluster.verify_voters(GROUP, &[0, 1, 2, 3, 4]).await;
+        assert!(cluster.get_status(4, GROUP).unwrap().snapshot_bytes > TINY_DRIVE.zone_size_bytes);
+        cluster.crash_node(4).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn group_restarts_on_zones_of_256_mib() {
+    let geometry = DeviceGeometry {
+        zone_count: 16,
+        zone_size_bytes: 256 << 20,
+        max_open_zone_count: 128,
+    };
+    let mut cluster = Cluster::start_with_geometry(3, 1, geometry).await;
+    let (_, leader) = cluster.wait_for_leader(GROUP).await;
+    for key in 0..4 {
+        let value = create_value(key, 6 << 20);
+        leader.propose((key, value.clone())).await.unwrap();
+        cluster.expected.get_mut(&GROUP).unwrap().insert(key, value);
+    }
+    wait_until("a snapshot", || {
+        (leader.get_status().snapshot_bytes > 0).then_some(())
+    })
+    .await;
+    cluster.crash_node(0).await;
+    cluster.start_node(0).await;
+    cluster.verify_leader(GROUP).await;
+}
+
+/// Flips a bit in the first block of each zone that starts with `magic`.
+async fn corrupt_zones(cluster: &Cluster, node: usize, magic: &[u8]) {
+    let drive = &cluster.drives[node];
+    for (zone, report) in (0..).map(ZoneId).zip(drive.report_zones().await.unwrap()) {
+        if report.condition != ZoneCondition::Empty
+            && drive.read(zone, 0, 4096).await.unwrap().starts_with(magic)
+        {
+            drive
+                .inject_fault(Fault::BitFlip {
+                    zone,
+                    block: 0,
+                    bit: 400,
+                })
+                .unwrap();
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn replica_with_corrupt_log_or_snapshot_rejoins() {
+    let mut cluster = Cluster::start(4, 5).await;
+    cluster.write_keys(GROUP, 0..1000).await;
+    sleep(Duration::from_secs(1)).await;
+    for (node, magic) in [(1, b"SFRL"), (2, b"SFRS")] {
+        cluster.crash_node(node).await;
+        corrupt_zones(&cluster, node, magic).await;
+        cluster.start_node(node).await;
+        wait_until("the replica is dropped", || {
+            cluster.get_status(node, GROUP).is_none().then_some(())
+        })
+        .await;
+        cluster.verify_voters(GROUP, &[0, 1, 2, 3, 4]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn leader_rewrites_corrupt_snapshot_for_lagging_replica() {
+    let mut cluster = Cluster::start(5, 5).await;
+    cluster.crash_node(4).await;
+    cluster.write_keys(GROUP, 0..1000).await;
+    sleep(Duration::from_secs(1)).await;
+    corrupt_zones(&cluster, 0, b"SFRS").await;
+    cluster.start_node(4).await;
+    cluster.verify_voters(GROUP, &[0, 1, 2, 3, 4]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn full_drive_refuses_commands_and_loses_nothing() {
+    let mut cluster = Cluster::start(6, 5).await;
+    let (_, leader) = cluster.wait_for_leader(GROUP).await;
+    for key in 0.. {
+        assert!(key < 2000, "the drive accepted more than its capacity");
+        let value = create_value(key, 8000);
+        match leader.propose((key, value.clone())).await {
+            Ok(_) => drop(cluster.expected.get_mut(&GROUP).unwrap().insert(key, value)),
+            Err(error) if error.is_transient() => sleep(Duration::from_millis(100)).await,
+            Err(error) => {
+                assert_eq!(error, FileError::NoSpace.into());
+                break;
+            }
+        }
+    }
+    assert!(leader.get_status().is_out_of_space);
+    cluster.crash_all_nodes().await;
+    for node in 0..5 {
+        cluster.start_node(node).await;
+    }
+    cluster.verify_leader(GROUP).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn silent_follower_does_not_fill_log() {
+    let mut cluster = Cluster::start(7, 5).await;
+    cluster.write_keys(GROUP, 0..10).await;
+    cluster.network.isolate_host(&get_name(4));
+    let (_, leader) = cluster.wait_for_leader(GROUP).await;
+    for index in 0..200 {
+        leader
+            .propose((99, create_value(index, 4000)))
+            .await
+            .unwrap();
+        sleep(Duration::from_millis(10)).await;
+    }
+    cluster.network.heal_partitions();
+    cluster.verify_voters(GROUP, &[0, 1, 2, 3, 4]).await;
+}

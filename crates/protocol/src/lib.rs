@@ -12,6 +12,7 @@ pub mod maintenance;
 mod request;
 pub mod segment;
 pub mod session;
+pub mod worker;
 
 pub use error::{Error, FileError, Result};
 pub use ids::*;

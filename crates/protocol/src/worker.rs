@@ -1,0 +1,91 @@
+//! Requests to the maintenance worker of a node. A reply means that the task is complete.
+
+use serde::{Deserialize, Serialize};
+
+use crate::drive::{ColumnLocation, IoClass};
+use crate::segment::{Segment, SegmentLayout};
+use crate::{DriveId, InodeId, SegmentId, define_requests};
+
+/// Copies the live extents of a sealed segment to `Stream::Survivor(generation)`, which frees it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CleanSegment {
+    pub layout: SegmentLayout,
+    pub generation: u8,
+    pub class: IoClass,
+}
+
+/// Rewrites a file's runs of short extents as long ones.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DefragmentFile {
+    pub inode: InodeId,
+}
+
+/// Copies or reconstructs a column into a bound zone on this node, and finishes that zone.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RebuildColumn {
+    pub layout: SegmentLayout,
+    pub column: u8,
+    pub block_count: u32,
+    pub destination: ColumnLocation,
+    pub class: IoClass,
+}
+
+/// What a shard expects to find in one zone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ColumnReference {
+    pub segment: SegmentId,
+    pub column: u8,
+    pub data_column_count: u8,
+    pub committed_block_count: u32,
+    pub location: ColumnLocation,
+}
+
+impl Segment {
+    pub fn list_columns(&self) -> impl Iterator<Item = ColumnReference> {
+        (0..)
+            .zip(&self.layout.columns)
+            .map(|(column, &location)| ColumnReference {
+                segment: self.layout.id,
+                column,
+                data_column_count: self.layout.data_column_count(),
+                committed_block_count: self.committed_block_count,
+                location,
+            })
+    }
+
+    pub fn is_column_damaged(&self, column: u8) -> bool {
+        self.damaged_columns >> column & 1 == 1
+    }
+}
+
+/// Returns, for each column, whether its zone header and its last committed block are valid.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct InspectColumns {
+    pub drive: DriveId,
+    pub columns: Vec<ColumnReference>,
+}
+
+/// Starts an unpaced scrub of all drives of the node. It returns at once.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StartScrub;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetScrubStatus;
+
+/// Counters restart with the node.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScrubStatus {
+    /// Drives that have not finished the pass that the latest [`StartScrub`] asked for.
+    pub pending_drive_count: u32,
+    pub verified_bytes: u64,
+    pub damaged_column_count: u64,
+}
+
+define_requests! {
+    640: CleanSegment => (), Node, Control;
+    641: DefragmentFile => (), Node, Control;
+    642: RebuildColumn => (), Node, Control;
+    643: InspectColumns => Vec<bool>, Admin, Control;
+    644: StartScrub => (), Admin, Control;
+    645: GetScrubStatus => ScrubStatus, Admin, Control;
+}

@@ -1,0 +1,274 @@
+//! Reads a column from its drive, or decodes it from the segment's other columns.
+
+use std::borrow::Cow;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
+use shinglefs_cluster::ClusterClient;
+use shinglefs_erasure::{BlockAddress, extract_payload, reconstruct_column, verify_block};
+use shinglefs_protocol::cluster::DriveHealth;
+use shinglefs_protocol::drive::{IoClass, ReadBlocks};
+use shinglefs_protocol::segment::{Extent, GetSegment, SegmentLayout};
+use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, BLOCK_SIZE_BYTES, Error, Result};
+use tokio::time::{Instant, sleep};
+
+use crate::drive_caller::DriveCaller;
+use crate::hedge_budget::HedgeBudget;
+
+/// How long a read waits for one column before it also asks others.
+const HEDGE_DELAY: Duration = Duration::from_millis(500);
+/// A decode costs k reads, so more hedges than this share reduce the cluster's throughput.
+const HEDGES_PER_READ: f64 = 0.02;
+const MAX_HEDGE_BURST: f64 = 8.0;
+/// How long a read waits for unreachable nodes to return before it fails. Time in which the shard
+/// is unavailable too does not count, so a read outlasts a restart of the whole cluster.
+const UNAVAILABLE_TIMEOUT: Duration = Duration::from_secs(15);
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(Clone)]
+pub struct SegmentReader {
+    drives: Arc<DriveCaller>,
+    hedge_budget: Arc<HedgeBudget>,
+}
+
+/// Consecutive blocks of one column.
+#[derive(Clone)]
+struct ColumnRange {
+    column: u8,
+    blocks: Range<u32>,
+    class: IoClass,
+}
+
+struct DecodeFailure {
+    error: Error,
+    /// A column did not answer, and its drive is not known to be lost.
+    is_retryable: bool,
+    /// A drive could not read some block, so shorter ranges may be readable.
+    has_media_error: bool,
+}
+
+impl SegmentReader {
+    pub fn new(cluster: ClusterClient) -> Self {
+        Self {
+            drives: Arc::new(DriveCaller::new(cluster)),
+            hedge_budget: Arc::new(HedgeBudget::new(HEDGES_PER_READ, MAX_HEDGE_BURST)),
+        }
+    }
+
+    /// Returns the extent's bytes, in one buffer for each cell that it touches.
+    ///
+    /// `Error::UnknownSegment` means that the extent was moved or deleted.
+    pub async fn read_extent(&self, extent: &Extent, layout: &SegmentLayout, class: IoClass) -> Result<Vec<Bytes>> {
+        try_join_all(split_into_cells(extent).map(|(column, cell_range)| async move {
+            let first_block = extent.stripe.first_block + (cell_range.start / BLOCK_PAYLOAD_BYTES) as u32;
+            let end_block = extent.stripe.first_block + cell_range.end.div_ceil(BLOCK_PAYLOAD_BYTES) as u32;
+            let first = BlockAddress { segment: layout.id, column, block: first_block };
+            let extract = |blocks: &Bytes| {
+                let mut payload = Vec::with_capacity(cell_range.len());
+                let skip_bytes = cell_range.start % BLOCK_PAYLOAD_BYTES;
+                extract_payload(first, blocks, skip_bytes, cell_range.len(), &mut payload).ok()?;
+                Some(Bytes::from(payload))
+            };
+            self.read_verified(layout, ColumnRange { column, blocks: first_block..end_block, class }, extract).await
+        }))
+        .await
+    }
+
+    /// Returns whole, verified blocks of a data or parity column.
+    pub async fn read_column(
+        &self,
+        layout: &SegmentLayout,
+        column: u8,
+        first_block: u32,
+        block_count: u32,
+        class: IoClass,
+    ) -> Result<Bytes> {
+        let verify = |blocks: &Bytes| {
+            let is_valid = |(block, bytes)| {
+                verify_block(BlockAddress { segment: layout.id, column, block }, layout.data_column_count(), bytes)
+            };
+            let is_complete = blocks.len() == block_count as usize * BLOCK_SIZE_BYTES;
+            (is_complete && (first_block..).zip(blocks.chunks(BLOCK_SIZE_BYTES)).all(is_valid)).then(|| blocks.clone())
+        };
+        let range = ColumnRange { column, blocks: first_block..first_block + block_count, class };
+        self.read_verified(layout, range, verify).await
+    }
+
+    /// Retries with the shard's current layout until `verify` accepts the blocks.
+    async fn read_verified(
+        &self,
+        layout: &SegmentLayout,
+        range: ColumnRange,
+        verify: impl Fn(&Bytes) -> Option<Bytes>,
+    ) -> Result<Bytes> {
+        let mut layout = Cow::Borrowed(layout);
+        let mut waited = Duration::ZERO;
+        loop {
+            let start_time = Instant::now();
+            let failure = match self.read_or_decode(&layout, &range, &verify).await {
+                Ok(bytes) => return Ok(bytes),
+                Err(failure) => failure,
+            };
+            waited += start_time.elapsed().min(UNAVAILABLE_TIMEOUT / 3) + RETRY_INTERVAL;
+            let current = self.drives.cluster.call_shard(&GetSegment { segment: layout.id }).await?.layout;
+            if current != *layout {
+                layout = Cow::Owned(current);
+            } else if failure.is_retryable && waited < UNAVAILABLE_TIMEOUT {
+                sleep(RETRY_INTERVAL).await;
+            } else {
+                tracing::error!(error = %failure.error, "read failed");
+                return Err(failure.error);
+            }
+        }
+    }
+
+    async fn read_or_decode(
+        &self,
+        layout: &SegmentLayout,
+        range: &ColumnRange,
+        verify: &impl Fn(&Bytes) -> Option<Bytes>,
+    ) -> Result<Bytes, DecodeFailure> {
+        // Boxed, so that the common path's future stays small.
+        let decode = || {
+            Box::pin(async {
+                let blocks = self.decode_range(layout, range).await?;
+                Ok(verify(&blocks).expect("decoded blocks are verified"))
+            })
+        };
+        if self.drives.is_available(layout.columns[usize::from(range.column)].drive) {
+            self.hedge_budget.record_request();
+            let hedge = async {
+                sleep(HEDGE_DELAY).await;
+                while range.class != IoClass::Read || !self.hedge_budget.try_take_token() {
+                    sleep(HEDGE_DELAY).await;
+                }
+                decode().await
+            };
+            tokio::select! {
+                biased;
+                result = self.fetch_blocks(layout, range.column, range) => {
+                    if let Some(bytes) = result.ok().as_ref().and_then(verify) {
+                        return Ok(bytes);
+                    }
+                }
+                Ok(bytes) = hedge => return Ok(bytes),
+            }
+        }
+        decode().await
+    }
+
+    /// Bisects `range` after a media error, since a bad block erases only its own codeword.
+    async fn decode_range(&self, layout: &SegmentLayout, range: &ColumnRange) -> Result<Bytes, DecodeFailure> {
+        let mut remaining = vec![range.blocks.clone()];
+        let mut parts = Vec::new();
+        while let Some(blocks) = remaining.pop() {
+            match self.decode_blocks(layout, &ColumnRange { blocks: blocks.clone(), ..*range }).await {
+                Ok(part) if blocks == range.blocks => return Ok(part),
+                Ok(part) => parts.push(part),
+                Err(failure) if failure.has_media_error && blocks.len() > 1 => {
+                    let middle = blocks.start.midpoint(blocks.end);
+                    remaining.extend([middle..blocks.end, blocks.start..middle]);
+                }
+                Err(failure) => return Err(failure),
+            }
+        }
+        Ok(parts.concat().into())
+    }
+
+    /// Fetches k columns, and one more after each failure or delay, until the decode succeeds.
+    async fn decode_blocks(&self, layout: &SegmentLayout, range: &ColumnRange) -> Result<Bytes, DecodeFailure> {
+        let data_column_count = layout.data_column_count();
+        let mut columns = vec![None; layout.columns.len()];
+        let reconstruct = |columns: &[Option<Bytes>]| {
+            let block_count = range.blocks.len() as u32;
+            reconstruct_column(layout.id, range.blocks.start, block_count, data_column_count, columns, range.column)
+        };
+        let fetch = |column| async move { (column, self.fetch_blocks(layout, column, range).await) };
+        let mut sources = self.rank_sources(layout, range.column).into_iter();
+        let mut fetches: FuturesUnordered<_> = sources.by_ref().take(data_column_count.into()).map(fetch).collect();
+        let (mut is_retryable, mut has_media_error) = (false, false);
+        loop {
+            let next = tokio::select! {
+                biased;
+                next = fetches.next() => next,
+                () = sleep(2 * HEDGE_DELAY), if sources.len() > 0 && fetches.len() == 1 => {
+                    fetches.extend(sources.next().map(fetch));
+                    continue;
+                }
+            };
+            match next {
+                Some((column, Ok(blocks))) => {
+                    columns[usize::from(column)] = Some(blocks);
+                    if columns.iter().flatten().count() < data_column_count.into() {
+                        continue;
+                    }
+                    if let Ok(blocks) = reconstruct(&columns) {
+                        return Ok(blocks);
+                    }
+                }
+                Some((column, Err(error))) => {
+                    let drive = layout.columns[usize::from(column)].drive;
+                    let health = self.drives.cluster.get_map().get_drive_health(drive);
+                    is_retryable |= error.is_transient() && health != DriveHealth::Lost;
+                    has_media_error |= matches!(error, Error::ZoneFailed { .. });
+                }
+                None => return reconstruct(&columns).map_err(|error| DecodeFailure { error, is_retryable, has_media_error }),
+            }
+            fetches.extend(sources.next().map(fetch));
+        }
+    }
+
+    /// Orders the columns: available ones first, rotated at random to spread the load of a rebuild.
+    /// `target_column` is last, because its valid blocks help only if the others do not suffice.
+    fn rank_sources(&self, layout: &SegmentLayout, target_column: u8) -> Vec<u8> {
+        let mut columns: Vec<u8> = (0..layout.columns.len() as u8).filter(|column| *column != target_column).collect();
+        let rotation = self.drives.cluster.environment().generate_u64() as usize % columns.len();
+        columns.rotate_left(rotation);
+        columns.push(target_column);
+        columns.sort_by_cached_key(|column| !self.drives.is_available(layout.columns[usize::from(*column)].drive));
+        columns
+    }
+
+    async fn fetch_blocks(&self, layout: &SegmentLayout, column: u8, range: &ColumnRange) -> Result<Bytes> {
+        let location = layout.columns[usize::from(column)];
+        let request = ReadBlocks {
+            location,
+            first_block: range.blocks.start,
+            block_count: range.blocks.len() as u32,
+            class: range.class,
+        };
+        self.drives.call(location.drive, &request, Vec::new()).await
+    }
+}
+
+/// Returns each data column that `extent` touches, with the byte range in that cell's payload.
+fn split_into_cells(extent: &Extent) -> impl Iterator<Item = (u8, Range<usize>)> + use<> {
+    let cell_bytes = extent.stripe.cell_payload_bytes() as usize;
+    let start = extent.stripe_offset as usize;
+    let end = start + extent.length_bytes as usize;
+    (start / cell_bytes..end.div_ceil(cell_bytes)).map(move |column| {
+        let cell_start = column * cell_bytes;
+        (column as u8, start.saturating_sub(cell_start)..(end - cell_start).min(cell_bytes))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use shinglefs_protocol::SegmentId;
+    use shinglefs_protocol::segment::StripeAddress;
+
+    use super::*;
+
+    #[test]
+    fn split_into_cells_covers_extent_exactly() {
+        let stripe = StripeAddress { segment: SegmentId(1), first_block: 3, cell_block_count: 2 };
+        let extent = Extent { file_offset: 0, length_bytes: 8200, stripe, stripe_offset: 16_300 };
+        let cells: Vec<_> = split_into_cells(&extent).collect();
+        assert_eq!(cells, [(1, 8140..8160), (2, 0..8160), (3, 0..20)]);
+    }
+}

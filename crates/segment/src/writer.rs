@@ -1,0 +1,212 @@
+//! Makes bytes durable: cuts them into stripes, and rewrites a stripe that fails or is late.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::{BoxFuture, join_all, try_join};
+use parking_lot::Mutex;
+use shinglefs_protocol::cluster::ClusterParameters;
+use shinglefs_protocol::drive::IoClass;
+use shinglefs_protocol::segment::Stream;
+use shinglefs_protocol::{Result, SegmentId, ShardId};
+use shinglefs_session::Sessions;
+use tokio::sync::{Semaphore, oneshot};
+use tokio::task::JoinHandle;
+use tokio::time::sleep;
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use crate::WrittenPiece;
+use crate::drive_caller::DriveCaller;
+use crate::hedge_budget::HedgeBudget;
+use crate::open_segment::{StripeGuard, append_stripe};
+use crate::stream_writer::StreamWriter;
+
+const MAX_OPEN_SEGMENT_COUNT: usize = 256;
+const HEDGES_PER_STRIPE: f64 = 0.1;
+/// Enough for all pending stripes of a burst when one node goes silent.
+const MAX_HEDGE_BURST: f64 = 16.0;
+const RETRY_BACKOFF_STEP: Duration = Duration::from_millis(20);
+const MAX_RETRY_BACKOFF: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug)]
+pub struct WriterConfig {
+    /// The most segments to which one `Stream::Bulk` of one shard writes at once.
+    pub bulk_segment_count: usize,
+    /// An unused segment returns to its shard's pool after this long.
+    pub idle_timeout: Duration,
+}
+
+impl Default for WriterConfig {
+    fn default() -> Self {
+        Self { bulk_segment_count: 3, idle_timeout: Duration::from_secs(1) }
+    }
+}
+
+/// What all streams of one writer share.
+pub(crate) struct WriterContext {
+    pub(crate) sessions: Sessions,
+    pub(crate) drives: Arc<DriveCaller>,
+    pub(crate) parameters: ClusterParameters,
+    pub(crate) config: WriterConfig,
+    pub(crate) segment_permits: Semaphore,
+    hedge_budget: HedgeBudget,
+    shutdown: CancellationToken,
+}
+
+impl WriterContext {
+    /// Runs `future` until it completes or the writer is dropped.
+    pub(crate) fn spawn<T: Send + 'static>(&self, future: impl Future<Output = T> + Send + 'static) -> JoinHandle<Option<T>> {
+        tokio::spawn(self.shutdown.clone().run_until_cancelled_owned(future))
+    }
+}
+
+#[derive(Clone)]
+pub struct SegmentWriter(Arc<Inner>);
+
+struct Inner {
+    context: Arc<WriterContext>,
+    streams: Mutex<BTreeMap<(ShardId, Stream), Arc<StreamWriter>>>,
+    _shutdown_guard: DropGuard,
+}
+
+impl SegmentWriter {
+    pub fn new(sessions: Sessions, config: WriterConfig) -> Self {
+        let shutdown = CancellationToken::new();
+        let context = Arc::new(WriterContext {
+            drives: Arc::new(DriveCaller::new(sessions.cluster().clone())),
+            parameters: sessions.cluster().get_map().parameters,
+            sessions,
+            config,
+            segment_permits: Semaphore::new(MAX_OPEN_SEGMENT_COUNT),
+            hedge_budget: HedgeBudget::new(HEDGES_PER_STRIPE, MAX_HEDGE_BURST),
+            shutdown: shutdown.clone(),
+        });
+        Self(Arc::new(Inner { context, streams: Mutex::default(), _shutdown_guard: shutdown.drop_guard() }))
+    }
+
+    /// Writes `pieces` back to back and returns where each one is. Fails only with `NoSpace`.
+    pub async fn write_pieces(&self, shard: ShardId, stream: Stream, class: IoClass, pieces: Vec<Bytes>) -> Result<Vec<WrittenPiece>> {
+        let context = &self.0.context;
+        let create_stream = || Arc::new(StreamWriter::new(context.clone(), shard, stream));
+        let stream = self.0.streams.lock().entry((shard, stream)).or_insert_with(create_stream).clone();
+        let written = Write { context, stream: &stream, class }.write_buffers(pieces.clone(), 0).await?;
+        let mut offset = 0;
+        let slice_next = |piece: &Bytes| {
+            let start = offset;
+            offset += piece.len() as u64;
+            written.slice(start..offset)
+        };
+        Ok(pieces.iter().map(slice_next).collect())
+    }
+
+    /// Stops writing to the segments that an `Error::LeaseLost` names.
+    pub fn discard_leases(&self, lost_segments: &[SegmentId]) {
+        self.list_streams().iter().for_each(|stream| stream.discard_leases(lost_segments));
+    }
+
+    /// Returns every segment to its shard's pool. It waits for all [`WrittenPiece`]s to be dropped.
+    pub async fn release_segments(&self) {
+        join_all(self.list_streams().iter().map(|stream| stream.release_segments())).await;
+    }
+
+    fn list_streams(&self) -> Vec<Arc<StreamWriter>> {
+        self.0.streams.lock().values().cloned().collect()
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Write<'a> {
+    context: &'a WriterContext,
+    stream: &'a Arc<StreamWriter>,
+    class: IoClass,
+}
+
+impl<'a> Write<'a> {
+    fn write_buffers(self, mut buffers: Vec<Bytes>, failure_count: u32) -> BoxFuture<'a, Result<WrittenPiece>> {
+        Box::pin(async move {
+            let length_bytes = count_bytes(&buffers);
+            if length_bytes == 0 {
+                return Ok(WrittenPiece::default());
+            }
+            let stripe = self.stream.reserve_stripe(length_bytes).await?;
+            let remainder = split_off_buffers(&mut buffers, stripe.capacity_bytes());
+            let (head, tail) =
+                try_join(self.write_stripe(stripe, buffers, failure_count), self.write_buffers(remainder, failure_count)).await?;
+            Ok(head.concatenate(tail))
+        })
+    }
+
+    /// Starts the append before it returns, so that no cancellation leaves a gap in the segment.
+    fn write_stripe(self, stripe: StripeGuard, buffers: Vec<Bytes>, failure_count: u32) -> impl Future<Output = Result<WrittenPiece>> {
+        let length_bytes = count_bytes(&buffers);
+        let (late_sender, late) = oneshot::channel();
+        let task = self.context.spawn(append_stripe(self.context.drives.clone(), stripe, buffers.clone(), self.class, late_sender));
+        self.context.hedge_budget.record_request();
+        async move {
+            let append = async {
+                let stripe = task.await.expect("the append does not panic").flatten();
+                stripe.map(|stripe| WrittenPiece::from_stripe(stripe, length_bytes))
+            };
+            tokio::pin!(append);
+            let is_hedge_due = async { late.await.is_ok() && self.class == IoClass::Write && self.context.hedge_budget.try_take_token() };
+            tokio::select! {
+                biased;
+                result = &mut append => match result {
+                    Some(written) => Ok(written),
+                    None => {
+                        sleep(MAX_RETRY_BACKOFF.min(RETRY_BACKOFF_STEP * failure_count)).await;
+                        self.write_buffers(buffers, failure_count + 1).await
+                    }
+                },
+                true = is_hedge_due => {
+                    let mut hedge = self.write_buffers(buffers, failure_count);
+                    tokio::select! {
+                        biased;
+                        result = &mut append => match result {
+                            Some(written) => Ok(written),
+                            None => hedge.await,
+                        },
+                        result = &mut hedge => match result {
+                            Ok(written) => Ok(written),
+                            Err(error) => append.await.ok_or(error),
+                        },
+                    }
+                }
+            }
+        }
+    }
+}
+
+fn count_bytes(buffers: &[Bytes]) -> usize {
+    buffers.iter().map(Bytes::len).sum()
+}
+
+/// Truncates `buffers` to `length_bytes` in total and returns the rest.
+fn split_off_buffers(buffers: &mut Vec<Bytes>, mut length_bytes: usize) -> Vec<Bytes> {
+    for index in 0..buffers.len() {
+        if length_bytes < buffers[index].len() {
+            let mut remainder = vec![buffers[index].split_off(length_bytes)];
+            remainder.extend(buffers.drain(index + 1..));
+            return remainder;
+        }
+        length_bytes -= buffers[index].len();
+    }
+    Vec::new()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn split_off_buffers_preserves_bytes_at_every_length() {
+        for length_bytes in 0..=7 {
+            let mut head = vec![Bytes::from("abc"), Bytes::new(), Bytes::from("def")];
+            let tail = split_off_buffers(&mut head, length_bytes);
+            assert_eq!(count_bytes(&head), length_bytes.min(6));
+            assert_eq!([head.concat(), tail.concat()].concat(), b"abcdef");
+        }
+    }
+}

@@ -1,0 +1,53 @@
+//! The location of bytes that are durable and not yet committed.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use shinglefs_protocol::SessionId;
+use shinglefs_protocol::segment::{Extent, SegmentLease};
+
+use crate::open_segment::StripeGuard;
+
+/// Durable bytes. Their segments stay leased until this is dropped, after the caller's commit.
+#[derive(Default)]
+pub struct WrittenPiece {
+    /// Each extent's `file_offset` is relative to the start of the piece.
+    fragments: Vec<(Extent, Arc<StripeGuard>)>,
+}
+
+impl WrittenPiece {
+    pub(crate) fn from_stripe(stripe: StripeGuard, length_bytes: usize) -> Self {
+        let extent = Extent { file_offset: 0, length_bytes: length_bytes as u32, stripe: stripe.address, stripe_offset: 0 };
+        Self { fragments: vec![(extent, Arc::new(stripe))] }
+    }
+
+    pub(crate) fn concatenate(mut self, next: Self) -> Self {
+        let length_bytes = self.fragments.last().map_or(0, |(extent, _)| extent.end_offset());
+        for (extent, stripe) in next.fragments {
+            self.fragments.push((Extent { file_offset: length_bytes + extent.file_offset, ..extent }, stripe));
+        }
+        self
+    }
+
+    pub(crate) fn slice(&self, range: Range<u64>) -> Self {
+        let clip = |(extent, stripe): &(Extent, Arc<StripeGuard>)| {
+            let extent = extent.clip(range.clone())?;
+            Some((Extent { file_offset: extent.file_offset - range.start, ..extent }, stripe.clone()))
+        };
+        Self { fragments: self.fragments.iter().filter_map(clip).collect() }
+    }
+
+    /// Returns the extents that map the piece at `file_offset`.
+    pub fn to_extents(&self, file_offset: u64) -> Vec<Extent> {
+        self.fragments.iter().map(|(extent, _)| Extent { file_offset: file_offset + extent.file_offset, ..*extent }).collect()
+    }
+
+    pub fn leases(&self) -> impl Iterator<Item = SegmentLease> {
+        self.fragments.iter().map(|(_, stripe)| stripe.segment.lease)
+    }
+
+    /// Whether all leases belong to `session`, so that only `session` can commit the piece.
+    pub fn is_leased_to(&self, session: SessionId) -> bool {
+        self.fragments.iter().all(|(_, stripe)| stripe.segment.session == session)
+    }
+}

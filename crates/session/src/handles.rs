@@ -1,0 +1,109 @@
+//! The set of inodes that this process has open on one shard.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use shinglefs_protocol::InodeId;
+use tokio::sync::Notify;
+
+#[derive(Default)]
+pub(crate) struct HandleSet {
+    state: Mutex<State>,
+    /// Notified when an inode's last handle closes or a creation ends.
+    pub(crate) changed: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    last_sequence: u64,
+    handle_counts: FxHashMap<InodeId, u32>,
+    /// Sequence numbers of the creations whose inode id is not known yet.
+    creations: BTreeSet<u64>,
+}
+
+/// Keeps an inode usable after it is unlinked, until this is dropped.
+pub struct OpenHandle {
+    set: Arc<HandleSet>,
+    inode: InodeId,
+}
+
+pub(crate) struct Creation {
+    set: Arc<HandleSet>,
+    sequence: u64,
+}
+
+impl HandleSet {
+    /// Returns the handle and its sequence number.
+    pub(crate) fn open(self: &Arc<Self>, inode: InodeId) -> (OpenHandle, u64) {
+        let mut state = self.state.lock();
+        state.last_sequence += 1;
+        *state.handle_counts.entry(inode).or_default() += 1;
+        (OpenHandle { set: self.clone(), inode }, state.last_sequence)
+    }
+
+    pub(crate) fn begin_creation(self: &Arc<Self>) -> Creation {
+        let mut state = self.state.lock();
+        state.last_sequence += 1;
+        let sequence = state.last_sequence;
+        state.creations.insert(sequence);
+        Creation { set: self.clone(), sequence }
+    }
+
+    pub(crate) fn get_last_sequence(&self) -> u64 {
+        self.state.lock().last_sequence
+    }
+
+    /// Returns the open inodes, and the sequence number up to which that list is complete.
+    pub(crate) fn list_inodes(&self) -> (Vec<InodeId>, u64) {
+        let state = self.state.lock();
+        let sequence = state.creations.first().map_or(state.last_sequence, |oldest| oldest - 1);
+        (state.handle_counts.keys().copied().collect(), sequence)
+    }
+}
+
+impl Creation {
+    pub(crate) fn sequence(&self) -> u64 {
+        self.sequence
+    }
+
+    pub(crate) fn finish(self, inode: InodeId) -> OpenHandle {
+        self.set.open(inode).0
+    }
+}
+
+impl Drop for Creation {
+    fn drop(&mut self) {
+        self.set.state.lock().creations.remove(&self.sequence);
+        self.set.changed.notify_one();
+    }
+}
+
+impl Drop for OpenHandle {
+    fn drop(&mut self) {
+        let mut state = self.set.state.lock();
+        let handle_count = state.handle_counts.get_mut(&self.inode).expect("the handle is counted");
+        *handle_count -= 1;
+        if *handle_count == 0 {
+            state.handle_counts.remove(&self.inode);
+            self.set.changed.notify_one();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn list_is_complete_only_below_pending_creation() {
+        let set = Arc::new(HandleSet::default());
+        let creation = set.begin_creation();
+        let (handle, _) = set.open(InodeId(7));
+        assert_eq!(set.list_inodes(), (vec![InodeId(7)], 0));
+        let _created = creation.finish(InodeId(8));
+        drop(handle);
+        assert_eq!(set.list_inodes(), (vec![InodeId(8)], 3));
+    }
+}

@@ -1,0 +1,138 @@
+//! The client side of shard sessions, used by mounts and by maintenance workers.
+//!
+//! Invariants:
+//! - A mutation whose outcome is in doubt is never resent under another session (I11).
+//! - An inode is in the handle set before the request that opens it is sent, so every keep-alive
+//!   that is built after a leader granted a handle lists it.
+
+mod handles;
+mod shard_link;
+mod window;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use shinglefs_cluster::ClusterClient;
+use shinglefs_protocol::file::{CreateInode, CreatedEntry, ExtentPage, OpenFile};
+use shinglefs_protocol::session::{CloseSession, Mutation, SessionRequest};
+use shinglefs_protocol::{Error, InodeId, Result, SessionId, ShardId};
+use tokio::task::JoinSet;
+
+pub use handles::OpenHandle;
+use shard_link::{Session, ShardLink};
+
+/// One process's sessions, opened on the first use of each shard and reopened after expiry.
+#[derive(Clone)]
+pub struct Sessions(Arc<Inner>);
+
+struct Inner {
+    cluster: ClusterClient,
+    mount_id: u64,
+    links: Mutex<BTreeMap<ShardId, Arc<ShardLink>>>,
+    tasks: Mutex<JoinSet<()>>,
+}
+
+impl Sessions {
+    pub fn new(cluster: ClusterClient) -> Self {
+        let mount_id = cluster.environment().generate_u64();
+        Self(Arc::new(Inner { cluster, mount_id, links: Mutex::default(), tasks: Mutex::default() }))
+    }
+
+    pub fn cluster(&self) -> &ClusterClient {
+        &self.0.cluster
+    }
+
+    /// Waits until there is a session with `shard`.
+    pub async fn get_session(&self, shard: ShardId) -> Result<SessionId> {
+        Ok(self.get_link(shard).wait_for_session().await.id)
+    }
+
+    /// Whether `session` is certain not to have expired.
+    pub fn is_current(&self, shard: ShardId, session: SessionId) -> bool {
+        self.get_link(shard).is_current(session)
+    }
+
+    /// Executes `mutation` at most once. `Error::SessionExpired` means that the outcome is unknown.
+    pub async fn mutate<M: Mutation>(&self, mut mutation: M) -> Result<M::Response> {
+        let link = self.get_link(mutation.shard());
+        loop {
+            let session = link.wait_for_session().await;
+            match self.send_mutation(&link, &session, mutation).await {
+                Ok(result) => return result,
+                Err(unexecuted_mutation) => mutation = unexecuted_mutation,
+            }
+        }
+    }
+
+    /// Like [`Self::mutate`], but fails with `Error::SessionExpired` if `session` has ended.
+    pub async fn mutate_in<M: Mutation>(&self, session: SessionId, mutation: M) -> Result<M::Response> {
+        let link = self.get_link(mutation.shard());
+        let expired = Err(Error::SessionExpired { session });
+        match link.find_session(session) {
+            Some(session) => self.send_mutation(&link, &session, mutation).await.unwrap_or(expired),
+            None => expired,
+        }
+    }
+
+    pub async fn open_file(&self, inode: InodeId) -> Result<(OpenHandle, ExtentPage)> {
+        let link = self.get_link(inode.shard());
+        let (handle, handle_sequence) = link.handles.open(inode);
+        loop {
+            let session = link.wait_for_session().await.id;
+            match self.0.cluster.call_shard(&OpenFile { session, handle_sequence, inode }).await {
+                Err(Error::SessionExpired { .. }) => link.discard_session(session),
+                result => return Ok((handle, result?)),
+            }
+        }
+    }
+
+    pub async fn create_file(&self, mut request: CreateInode) -> Result<(OpenHandle, CreatedEntry)> {
+        let creation = self.get_link(request.parent.shard()).handles.begin_creation();
+        request.handle_sequence = Some(creation.sequence());
+        let entry = self.mutate(request).await?;
+        Ok((creation.finish(entry.attributes.inode), entry))
+    }
+
+    /// Ends every session, which releases its locks and seals the segments that it still leases.
+    pub async fn close(&self) {
+        self.0.tasks.lock().abort_all();
+        let links = std::mem::take(&mut *self.0.links.lock());
+        for (shard, link) in links {
+            if let Some(session) = link.get_session()
+                && let Err(error) = self.0.cluster.call_shard(&CloseSession { shard, session: session.id }).await
+            {
+                tracing::debug!(%shard, %error, "cannot close session");
+            }
+        }
+    }
+
+    fn get_link(&self, shard: ShardId) -> Arc<ShardLink> {
+        let mut links = self.0.links.lock();
+        let link = links.entry(shard).or_insert_with(|| {
+            let link = Arc::new(ShardLink::new(shard));
+            self.0.tasks.lock().spawn(link.clone().maintain(self.0.cluster.clone(), self.0.mount_id));
+            link
+        });
+        link.clone()
+    }
+
+    /// Hands `mutation` back if `session` had expired before any attempt could be executed.
+    async fn send_mutation<M: Mutation>(
+        &self,
+        link: &ShardLink,
+        session: &Session,
+        mutation: M,
+    ) -> Result<Result<M::Response>, M> {
+        let slot = session.window.acquire_slot().await;
+        let request = SessionRequest { id: slot.create_request_id(session.id), mutation };
+        let (result, is_repeated) = self.0.cluster.call_shard_tracked(&request).await;
+        if matches!(result, Err(Error::SessionExpired { .. })) {
+            link.discard_session(session.id);
+            if !is_repeated {
+                return Err(request.mutation);
+            }
+        }
+        Ok(result)
+    }
+}

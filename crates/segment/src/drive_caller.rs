@@ -24,11 +24,18 @@ pub(crate) struct DriveCaller {
 
 impl DriveCaller {
     pub(crate) fn new(cluster: ClusterClient) -> Self {
-        Self { cluster, suspected_nodes: Mutex::default() }
+        Self {
+            cluster,
+            suspected_nodes: Mutex::default(),
+        }
     }
 
     pub(crate) fn find_node(&self, drive: DriveId) -> Option<NodeId> {
-        self.cluster.get_map().drives.get(&drive).map(|drive| drive.node)
+        self.cluster
+            .get_map()
+            .drives
+            .get(&drive)
+            .map(|drive| drive.node)
     }
 
     /// A drive that the cached map lacks is newer than the map, and counts as available.
@@ -36,7 +43,11 @@ impl DriveCaller {
         let map = self.cluster.get_map();
         map.drives.get(&drive).is_none_or(|info| {
             map.get_drive_health(drive).is_readable()
-                && self.suspected_nodes.lock().get(&info.node).is_none_or(|end| *end <= Instant::now())
+                && self
+                    .suspected_nodes
+                    .lock()
+                    .get(&info.node)
+                    .is_none_or(|end| *end <= Instant::now())
         })
     }
 
@@ -47,7 +58,12 @@ impl DriveCaller {
     }
 
     /// Makes one attempt, which ends early when the cluster map declares `drive` unreadable.
-    pub(crate) async fn call<R: Request>(&self, drive: DriveId, request: &R, payload: Vec<Bytes>) -> Result<Bytes> {
+    pub(crate) async fn call<R: Request>(
+        &self,
+        drive: DriveId,
+        request: &R,
+        payload: Vec<Bytes>,
+    ) -> Result<Bytes> {
         let start_time = Instant::now();
         let result = if self.is_available(drive) {
             tokio::select! {
@@ -56,22 +72,32 @@ impl DriveCaller {
                 error = self.wait_until_unreadable(drive) => Err(error),
             }
         } else {
-            self.cluster.call_drive(drive, request, payload, PROBE_TIMEOUT).await
+            self.cluster
+                .call_drive(drive, request, payload, PROBE_TIMEOUT)
+                .await
         };
-        if matches!(result, Err(Error::Unreachable { .. } | Error::Timeout { .. }))
-            && let Some(node) = self.find_node(drive)
+        if matches!(
+            result,
+            Err(Error::Unreachable { .. } | Error::Timeout { .. })
+        ) && let Some(node) = self.find_node(drive)
         {
             // A longer wait earns a longer suspicion, which bounds the share of time spent waiting.
             let duration = MIN_SUSPICION_DURATION + 2 * start_time.elapsed().min(REQUEST_TIMEOUT);
-            self.suspected_nodes.lock().insert(node, Instant::now() + duration);
+            self.suspected_nodes
+                .lock()
+                .insert(node, Instant::now() + duration);
         }
         result.map(|(_, payload)| payload)
     }
 
     async fn wait_until_unreadable(&self, drive: DriveId) -> Error {
         let mut receiver = self.cluster.watch_map();
-        let wait = receiver.wait_for(|map| map.drives.contains_key(&drive) && !map.get_drive_health(drive).is_readable());
+        let wait = receiver.wait_for(|map| {
+            map.drives.contains_key(&drive) && !map.get_drive_health(drive).is_readable()
+        });
         wait.await.expect("the cluster client holds the sender");
-        Error::Unavailable { reason: format!("the cluster map lists {drive} as unreadable") }
+        Error::Unavailable {
+            reason: format!("the cluster map lists {drive} as unreadable"),
+        }
     }
 }

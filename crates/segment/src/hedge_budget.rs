@@ -11,12 +11,18 @@ pub(crate) struct HedgeBudget {
 
 impl HedgeBudget {
     pub(crate) fn new(hedges_per_request: f64, max_token_count: f64) -> Self {
-        Self { hedges_per_request, max_token_count, token_count: Mutex::new(max_token_count) }
+        Self {
+            hedges_per_request,
+            max_token_count,
+            token_count: Mutex::new(max_token_count),
+        }
     }
 
     pub(crate) fn record_request(&self) {
         let mut token_count = self.token_count.lock();
-        *token_count = self.max_token_count.min(*token_count + self.hedges_per_request);
+        *token_count = self
+            .max_token_count
+            .min(*token_count + self.hedges_per_request);
     }
 
     pub(crate) fn try_take_token(&self) -> bool {

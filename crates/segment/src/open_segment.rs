@@ -53,9 +53,17 @@ pub(crate) struct StripeGuard {
 }
 
 impl OpenSegment {
-    pub(crate) fn new(acquired: AcquiredSegment, session: SessionId, end_block: u32, stream_changed: Arc<Notify>) -> Self {
+    pub(crate) fn new(
+        acquired: AcquiredSegment,
+        session: SessionId,
+        end_block: u32,
+        stream_changed: Arc<Notify>,
+    ) -> Self {
         Self {
-            lease: SegmentLease { segment: acquired.layout.id, epoch: acquired.epoch },
+            lease: SegmentLease {
+                segment: acquired.layout.id,
+                epoch: acquired.epoch,
+            },
             layout: acquired.layout,
             session,
             end_block,
@@ -76,19 +84,32 @@ impl OpenSegment {
     /// Returns the number of pending stripes, or `None` if the segment takes no stripe now.
     pub(crate) fn get_backlog(&self) -> Option<usize> {
         let state = self.state.lock();
-        self.is_writable(&state).then_some(state.pending_stripe_count)
+        self.is_writable(&state)
+            .then_some(state.pending_stripe_count)
     }
 
     pub(crate) fn list_lagging_drives(&self) -> Vec<DriveId> {
-        self.state.lock().lagging_drives.iter().map(|(_, drive)| *drive).collect()
+        self.state
+            .lock()
+            .lagging_drives
+            .iter()
+            .map(|(_, drive)| *drive)
+            .collect()
     }
 
     fn is_writable(&self, state: &State) -> bool {
-        !state.is_closed && !self.failure.is_cancelled() && state.next_block < self.end_block && state.lagging_drives.is_empty()
+        !state.is_closed
+            && !self.failure.is_cancelled()
+            && state.next_block < self.end_block
+            && state.lagging_drives.is_empty()
     }
 
     /// Reserves a stripe for up to `length_bytes`. The caller must pass it to [`append_stripe`].
-    pub(crate) fn reserve_stripe(self: &Arc<Self>, length_bytes: usize, max_cell_block_count: u32) -> Option<StripeGuard> {
+    pub(crate) fn reserve_stripe(
+        self: &Arc<Self>,
+        length_bytes: usize,
+        max_cell_block_count: u32,
+    ) -> Option<StripeGuard> {
         let mut state = self.state.lock();
         if !self.is_writable(&state) {
             return None;
@@ -103,7 +124,10 @@ impl OpenSegment {
         state.next_block = address.end_block();
         state.pending_stripe_count += 1;
         state.guard_count += 1;
-        Some(StripeGuard { segment: self.clone(), address })
+        Some(StripeGuard {
+            segment: self.clone(),
+            address,
+        })
     }
 
     /// Aborts the pending appends and refuses further stripes. The segment will be sealed.
@@ -146,7 +170,8 @@ impl OpenSegment {
 
 impl StripeGuard {
     pub(crate) fn capacity_bytes(&self) -> usize {
-        self.address.cell_payload_bytes() as usize * usize::from(self.segment.layout.data_column_count())
+        self.address.cell_payload_bytes() as usize
+            * usize::from(self.segment.layout.data_column_count())
     }
 }
 
@@ -174,15 +199,33 @@ pub(crate) async fn append_stripe(
 ) -> Option<StripeGuard> {
     let StripeGuard { segment, address } = &stripe;
     let layout = &segment.layout;
-    let cells = encode_stripe(layout.id, address.first_block, address.cell_block_count, layout.data_column_count(), &buffers);
+    let cells = encode_stripe(
+        layout.id,
+        address.first_block,
+        address.cell_block_count,
+        layout.data_column_count(),
+        &buffers,
+    );
     drop(buffers);
     let start_time = Instant::now();
-    let mut outstanding: BTreeSet<DriveId> = layout.columns.iter().map(|location| location.drive).collect();
+    let mut outstanding: BTreeSet<DriveId> = layout
+        .columns
+        .iter()
+        .map(|location| location.drive)
+        .collect();
     let drives = &drives;
     let mut appends: FuturesUnordered<_> = std::iter::zip(&layout.columns, cells)
         .map(|(&location, cell)| async move {
-            let request = AppendBlocks { location, epoch: segment.lease.epoch, first_block: address.first_block, class };
-            (location.drive, drives.call(location.drive, &request, vec![cell]).await)
+            let request = AppendBlocks {
+                location,
+                epoch: segment.lease.epoch,
+                first_block: address.first_block,
+                class,
+            };
+            (
+                location.drive,
+                drives.call(location.drive, &request, vec![cell]).await,
+            )
         })
         .collect();
     let mut late = Some(late);
@@ -218,7 +261,9 @@ pub(crate) async fn append_stripe(
     {
         let mut state = segment.state.lock();
         state.pending_stripe_count -= 1;
-        state.lagging_drives.retain(|(first_block, _)| *first_block != address.first_block);
+        state
+            .lagging_drives
+            .retain(|(first_block, _)| *first_block != address.first_block);
     }
     segment.stream_changed.notify_waiters();
     is_durable.then_some(stripe)

@@ -63,19 +63,42 @@ impl SegmentReader {
     /// Returns the extent's bytes, in one buffer for each cell that it touches.
     ///
     /// `Error::UnknownSegment` means that the extent was moved or deleted.
-    pub async fn read_extent(&self, extent: &Extent, layout: &SegmentLayout, class: IoClass) -> Result<Vec<Bytes>> {
-        try_join_all(split_into_cells(extent).map(|(column, cell_range)| async move {
-            let first_block = extent.stripe.first_block + (cell_range.start / BLOCK_PAYLOAD_BYTES) as u32;
-            let end_block = extent.stripe.first_block + cell_range.end.div_ceil(BLOCK_PAYLOAD_BYTES) as u32;
-            let first = BlockAddress { segment: layout.id, column, block: first_block };
-            let extract = |blocks: &Bytes| {
-                let mut payload = Vec::with_capacity(cell_range.len());
-                let skip_bytes = cell_range.start % BLOCK_PAYLOAD_BYTES;
-                extract_payload(first, blocks, skip_bytes, cell_range.len(), &mut payload).ok()?;
-                Some(Bytes::from(payload))
-            };
-            self.read_verified(layout, ColumnRange { column, blocks: first_block..end_block, class }, extract).await
-        }))
+    pub async fn read_extent(
+        &self,
+        extent: &Extent,
+        layout: &SegmentLayout,
+        class: IoClass,
+    ) -> Result<Vec<Bytes>> {
+        try_join_all(
+            split_into_cells(extent).map(|(column, cell_range)| async move {
+                let first_block =
+                    extent.stripe.first_block + (cell_range.start / BLOCK_PAYLOAD_BYTES) as u32;
+                let end_block =
+                    extent.stripe.first_block + cell_range.end.div_ceil(BLOCK_PAYLOAD_BYTES) as u32;
+                let first = BlockAddress {
+                    segment: layout.id,
+                    column,
+                    block: first_block,
+                };
+                let extract = |blocks: &Bytes| {
+                    let mut payload = Vec::with_capacity(cell_range.len());
+                    let skip_bytes = cell_range.start % BLOCK_PAYLOAD_BYTES;
+                    extract_payload(first, blocks, skip_bytes, cell_range.len(), &mut payload)
+                        .ok()?;
+                    Some(Bytes::from(payload))
+                };
+                self.read_verified(
+                    layout,
+                    ColumnRange {
+                        column,
+                        blocks: first_block..end_block,
+                        class,
+                    },
+                    extract,
+                )
+                .await
+            }),
+        )
         .await
     }
 
@@ -90,12 +113,28 @@ impl SegmentReader {
     ) -> Result<Bytes> {
         let verify = |blocks: &Bytes| {
             let is_valid = |(block, bytes)| {
-                verify_block(BlockAddress { segment: layout.id, column, block }, layout.data_column_count(), bytes)
+                verify_block(
+                    BlockAddress {
+                        segment: layout.id,
+                        column,
+                        block,
+                    },
+                    layout.data_column_count(),
+                    bytes,
+                )
             };
             let is_complete = blocks.len() == block_count as usize * BLOCK_SIZE_BYTES;
-            (is_complete && (first_block..).zip(blocks.chunks(BLOCK_SIZE_BYTES)).all(is_valid)).then(|| blocks.clone())
+            (is_complete
+                && (first_block..)
+                    .zip(blocks.chunks(BLOCK_SIZE_BYTES))
+                    .all(is_valid))
+            .then(|| blocks.clone())
         };
-        let range = ColumnRange { column, blocks: first_block..first_block + block_count, class };
+        let range = ColumnRange {
+            column,
+            blocks: first_block..first_block + block_count,
+            class,
+        };
         self.read_verified(layout, range, verify).await
     }
 
@@ -115,7 +154,12 @@ impl SegmentReader {
                 Err(failure) => failure,
             };
             waited += start_time.elapsed().min(UNAVAILABLE_TIMEOUT / 3) + RETRY_INTERVAL;
-            let current = self.drives.cluster.call_shard(&GetSegment { segment: layout.id }).await?.layout;
+            let current = self
+                .drives
+                .cluster
+                .call_shard(&GetSegment { segment: layout.id })
+                .await?
+                .layout;
             if current != *layout {
                 layout = Cow::Owned(current);
             } else if failure.is_retryable && waited < UNAVAILABLE_TIMEOUT {
@@ -140,7 +184,10 @@ impl SegmentReader {
                 Ok(verify(&blocks).expect("decoded blocks are verified"))
             })
         };
-        if self.drives.is_available(layout.columns[usize::from(range.column)].drive) {
+        if self
+            .drives
+            .is_available(layout.columns[usize::from(range.column)].drive)
+        {
             self.hedge_budget.record_request();
             let hedge = async {
                 sleep(HEDGE_DELAY).await;
@@ -163,11 +210,24 @@ impl SegmentReader {
     }
 
     /// Bisects `range` after a media error, since a bad block erases only its own codeword.
-    async fn decode_range(&self, layout: &SegmentLayout, range: &ColumnRange) -> Result<Bytes, DecodeFailure> {
+    async fn decode_range(
+        &self,
+        layout: &SegmentLayout,
+        range: &ColumnRange,
+    ) -> Result<Bytes, DecodeFailure> {
         let mut remaining = vec![range.blocks.clone()];
         let mut parts = Vec::new();
         while let Some(blocks) = remaining.pop() {
-            match self.decode_blocks(layout, &ColumnRange { blocks: blocks.clone(), ..*range }).await {
+            match self
+                .decode_blocks(
+                    layout,
+                    &ColumnRange {
+                        blocks: blocks.clone(),
+                        ..*range
+                    },
+                )
+                .await
+            {
                 Ok(part) if blocks == range.blocks => return Ok(part),
                 Ok(part) => parts.push(part),
                 Err(failure) if failure.has_media_error && blocks.len() > 1 => {
@@ -181,16 +241,32 @@ impl SegmentReader {
     }
 
     /// Fetches k columns, and one more after each failure or delay, until the decode succeeds.
-    async fn decode_blocks(&self, layout: &SegmentLayout, range: &ColumnRange) -> Result<Bytes, DecodeFailure> {
+    async fn decode_blocks(
+        &self,
+        layout: &SegmentLayout,
+        range: &ColumnRange,
+    ) -> Result<Bytes, DecodeFailure> {
         let data_column_count = layout.data_column_count();
         let mut columns = vec![None; layout.columns.len()];
         let reconstruct = |columns: &[Option<Bytes>]| {
             let block_count = range.blocks.len() as u32;
-            reconstruct_column(layout.id, range.blocks.start, block_count, data_column_count, columns, range.column)
+            reconstruct_column(
+                layout.id,
+                range.blocks.start,
+                block_count,
+                data_column_count,
+                columns,
+                range.column,
+            )
         };
-        let fetch = |column| async move { (column, self.fetch_blocks(layout, column, range).await) };
+        let fetch =
+            |column| async move { (column, self.fetch_blocks(layout, column, range).await) };
         let mut sources = self.rank_sources(layout, range.column).into_iter();
-        let mut fetches: FuturesUnordered<_> = sources.by_ref().take(data_column_count.into()).map(fetch).collect();
+        let mut fetches: FuturesUnordered<_> = sources
+            .by_ref()
+            .take(data_column_count.into())
+            .map(fetch)
+            .collect();
         let (mut is_retryable, mut has_media_error) = (false, false);
         loop {
             let next = tokio::select! {
@@ -217,7 +293,13 @@ impl SegmentReader {
                     is_retryable |= error.is_transient() && health != DriveHealth::Lost;
                     has_media_error |= matches!(error, Error::ZoneFailed { .. });
                 }
-                None => return reconstruct(&columns).map_err(|error| DecodeFailure { error, is_retryable, has_media_error }),
+                None => {
+                    return reconstruct(&columns).map_err(|error| DecodeFailure {
+                        error,
+                        is_retryable,
+                        has_media_error,
+                    });
+                }
             }
             fetches.extend(sources.next().map(fetch));
         }
@@ -226,15 +308,26 @@ impl SegmentReader {
     /// Orders the columns: available ones first, rotated at random to spread the load of a rebuild.
     /// `target_column` is last, because its valid blocks help only if the others do not suffice.
     fn rank_sources(&self, layout: &SegmentLayout, target_column: u8) -> Vec<u8> {
-        let mut columns: Vec<u8> = (0..layout.columns.len() as u8).filter(|column| *column != target_column).collect();
+        let mut columns: Vec<u8> = (0..layout.columns.len() as u8)
+            .filter(|column| *column != target_column)
+            .collect();
         let rotation = self.drives.cluster.environment().generate_u64() as usize % columns.len();
         columns.rotate_left(rotation);
         columns.push(target_column);
-        columns.sort_by_cached_key(|column| !self.drives.is_available(layout.columns[usize::from(*column)].drive));
+        columns.sort_by_cached_key(|column| {
+            !self
+                .drives
+                .is_available(layout.columns[usize::from(*column)].drive)
+        });
         columns
     }
 
-    async fn fetch_blocks(&self, layout: &SegmentLayout, column: u8, range: &ColumnRange) -> Result<Bytes> {
+    async fn fetch_blocks(
+        &self,
+        layout: &SegmentLayout,
+        column: u8,
+        range: &ColumnRange,
+    ) -> Result<Bytes> {
         let location = layout.columns[usize::from(column)];
         let request = ReadBlocks {
             location,
@@ -253,7 +346,10 @@ fn split_into_cells(extent: &Extent) -> impl Iterator<Item = (u8, Range<usize>)>
     let end = start + extent.length_bytes as usize;
     (start / cell_bytes..end.div_ceil(cell_bytes)).map(move |column| {
         let cell_start = column * cell_bytes;
-        (column as u8, start.saturating_sub(cell_start)..(end - cell_start).min(cell_bytes))
+        (
+            column as u8,
+            start.saturating_sub(cell_start)..(end - cell_start).min(cell_bytes),
+        )
     })
 }
 
@@ -266,8 +362,17 @@ mod tests {
 
     #[test]
     fn split_into_cells_covers_extent_exactly() {
-        let stripe = StripeAddress { segment: SegmentId(1), first_block: 3, cell_block_count: 2 };
-        let extent = Extent { file_offset: 0, length_bytes: 8200, stripe, stripe_offset: 16_300 };
+        let stripe = StripeAddress {
+            segment: SegmentId(1),
+            first_block: 3,
+            cell_block_count: 2,
+        };
+        let extent = Extent {
+            file_offset: 0,
+            length_bytes: 8200,
+            stripe,
+            stripe_offset: 16_300,
+        };
         let cells: Vec<_> = split_into_cells(&extent).collect();
         assert_eq!(cells, [(1, 8140..8160), (2, 0..8160), (3, 0..20)]);
     }

@@ -37,11 +37,21 @@ struct State {
 
 impl StreamWriter {
     pub(crate) fn new(context: Arc<WriterContext>, shard: ShardId, stream: Stream) -> Self {
-        Self { context, shard, stream, state: Mutex::default(), queue: tokio::sync::Mutex::new(()), changed: Arc::default() }
+        Self {
+            context,
+            shard,
+            stream,
+            state: Mutex::default(),
+            queue: tokio::sync::Mutex::new(()),
+            changed: Arc::default(),
+        }
     }
 
     /// Reserves a stripe for up to `length_bytes` on the segment with the smallest backlog.
-    pub(crate) async fn reserve_stripe(self: &Arc<Self>, length_bytes: usize) -> Result<StripeGuard> {
+    pub(crate) async fn reserve_stripe(
+        self: &Arc<Self>,
+        length_bytes: usize,
+    ) -> Result<StripeGuard> {
         let start_time = Instant::now();
         let _turn = self.queue.lock().await;
         loop {
@@ -53,11 +63,22 @@ impl StreamWriter {
         }
     }
 
-    fn try_reserve_stripe(self: &Arc<Self>, length_bytes: usize, start_time: Instant) -> Option<Result<StripeGuard>> {
+    fn try_reserve_stripe(
+        self: &Arc<Self>,
+        length_bytes: usize,
+        start_time: Instant,
+    ) -> Option<Result<StripeGuard>> {
         let mut state = self.state.lock();
-        let backlogs: Vec<_> = state.segments.iter().filter_map(|segment| Some((segment.get_backlog()?, segment))).collect();
+        let backlogs: Vec<_> = state
+            .segments
+            .iter()
+            .filter_map(|segment| Some((segment.get_backlog()?, segment)))
+            .collect();
         let writable_count = backlogs.len();
-        let best = backlogs.into_iter().min_by_key(|(backlog, _)| *backlog).map(|(backlog, segment)| (backlog, segment.clone()));
+        let best = backlogs
+            .into_iter()
+            .min_by_key(|(backlog, _)| *backlog)
+            .map(|(backlog, segment)| (backlog, segment.clone()));
         if best.is_none() && state.no_space_time.is_some_and(|time| time > start_time) {
             return Some(Err(FileError::NoSpace.into()));
         }
@@ -75,9 +96,14 @@ impl StreamWriter {
             state.acquisition_count += 1;
             self.context.spawn(self.clone().lease_segment());
         }
-        let max_backlog = if state.acquisition_count > 0 { MAX_BACKLOG / 2 } else { MAX_BACKLOG };
+        let max_backlog = if state.acquisition_count > 0 {
+            MAX_BACKLOG / 2
+        } else {
+            MAX_BACKLOG
+        };
         let (_, segment) = best.filter(|(backlog, _)| *backlog < max_backlog)?;
-        let stripe = segment.reserve_stripe(length_bytes, self.context.parameters.max_cell_block_count());
+        let stripe =
+            segment.reserve_stripe(length_bytes, self.context.parameters.max_cell_block_count());
         if stripe.is_none() {
             // The segment stopped being writable after the selection, so select again.
             self.changed.notify_waiters();
@@ -88,7 +114,11 @@ impl StreamWriter {
     pub(crate) fn discard_leases(&self, lost_segments: &[SegmentId]) {
         let state = self.state.lock();
         let is_lost = |segment: &&Arc<OpenSegment>| lost_segments.contains(&segment.layout.id);
-        state.segments.iter().filter(is_lost).for_each(|segment| segment.mark_failed());
+        state
+            .segments
+            .iter()
+            .filter(is_lost)
+            .for_each(|segment| segment.mark_failed());
     }
 
     /// Releases every segment as soon as it is unused, and waits for that.
@@ -108,12 +138,24 @@ impl StreamWriter {
 
     /// Acquires one segment, holds it while it is in use, and releases it.
     async fn lease_segment(self: Arc<Self>) {
-        let _permit = self.context.segment_permits.acquire().await.expect("the semaphore is never closed");
+        let _permit = self
+            .context
+            .segment_permits
+            .acquire()
+            .await
+            .expect("the semaphore is never closed");
         let result = self.acquire_segment().await;
         let is_no_space = matches!(result, Err(Error::File(FileError::NoSpace)));
         if let Err(error) = &result {
             tracing::debug!(shard = %self.shard, stream = ?self.stream, %error, "cannot acquire a segment");
-            sleep(self.context.sessions.cluster().environment().add_jitter(ACQUIRE_RETRY_INTERVAL)).await;
+            sleep(
+                self.context
+                    .sessions
+                    .cluster()
+                    .environment()
+                    .add_jitter(ACQUIRE_RETRY_INTERVAL),
+            )
+            .await;
         }
         {
             let mut state = self.state.lock();
@@ -124,28 +166,64 @@ impl StreamWriter {
         self.changed.notify_waiters();
         let Ok(segment) = result else { return };
 
-        let flushed_block_count = segment.wait_until_releasable(self.context.config.idle_timeout).await;
-        let request = ReleaseSegment { lease: segment.lease, flushed_block_count };
-        if let Err(error) = self.context.sessions.mutate_in(segment.session, request).await {
+        let flushed_block_count = segment
+            .wait_until_releasable(self.context.config.idle_timeout)
+            .await;
+        let request = ReleaseSegment {
+            lease: segment.lease,
+            flushed_block_count,
+        };
+        if let Err(error) = self
+            .context
+            .sessions
+            .mutate_in(segment.session, request)
+            .await
+        {
             tracing::debug!(segment = %segment.layout.id, %error, "cannot release the segment");
         }
-        self.state.lock().segments.retain(|other| !Arc::ptr_eq(other, &segment));
+        self.state
+            .lock()
+            .segments
+            .retain(|other| !Arc::ptr_eq(other, &segment));
         self.changed.notify_waiters();
     }
 
     async fn acquire_segment(&self) -> Result<Arc<OpenSegment>> {
-        let WriterContext { sessions, drives, parameters, .. } = &*self.context;
+        let WriterContext {
+            sessions,
+            drives,
+            parameters,
+            ..
+        } = &*self.context;
         let mut avoided_nodes = drives.list_suspected_nodes();
-        let lagging_drives: Vec<_> = self.state.lock().segments.iter().flat_map(|segment| segment.list_lagging_drives()).collect();
+        let lagging_drives: Vec<_> = self
+            .state
+            .lock()
+            .segments
+            .iter()
+            .flat_map(|segment| segment.list_lagging_drives())
+            .collect();
         // Many lagging nodes mean overload, which a narrower segment would make worse.
-        for node in lagging_drives.into_iter().filter_map(|drive| drives.find_node(drive)) {
+        for node in lagging_drives
+            .into_iter()
+            .filter_map(|drive| drives.find_node(drive))
+        {
             if avoided_nodes.len() < PARITY_COLUMN_COUNT && !avoided_nodes.contains(&node) {
                 avoided_nodes.push(node);
             }
         }
         let session = sessions.get_session(self.shard).await?;
-        let request = AcquireSegment { shard: self.shard, stream: self.stream, avoided_nodes };
+        let request = AcquireSegment {
+            shard: self.shard,
+            stream: self.stream,
+            avoided_nodes,
+        };
         let acquired = sessions.mutate_in(session, request).await?;
-        Ok(Arc::new(OpenSegment::new(acquired, session, parameters.column_block_count(), self.changed.clone())))
+        Ok(Arc::new(OpenSegment::new(
+            acquired,
+            session,
+            parameters.column_block_count(),
+            self.changed.clone(),
+        )))
     }
 }

@@ -40,7 +40,10 @@ pub struct WriterConfig {
 
 impl Default for WriterConfig {
     fn default() -> Self {
-        Self { bulk_segment_count: 3, idle_timeout: Duration::from_secs(1) }
+        Self {
+            bulk_segment_count: 3,
+            idle_timeout: Duration::from_secs(1),
+        }
     }
 }
 
@@ -57,7 +60,10 @@ pub(crate) struct WriterContext {
 
 impl WriterContext {
     /// Runs `future` until it completes or the writer is dropped.
-    pub(crate) fn spawn<T: Send + 'static>(&self, future: impl Future<Output = T> + Send + 'static) -> JoinHandle<Option<T>> {
+    pub(crate) fn spawn<T: Send + 'static>(
+        &self,
+        future: impl Future<Output = T> + Send + 'static,
+    ) -> JoinHandle<Option<T>> {
         tokio::spawn(self.shutdown.clone().run_until_cancelled_owned(future))
     }
 }
@@ -83,15 +89,37 @@ impl SegmentWriter {
             hedge_budget: HedgeBudget::new(HEDGES_PER_STRIPE, MAX_HEDGE_BURST),
             shutdown: shutdown.clone(),
         });
-        Self(Arc::new(Inner { context, streams: Mutex::default(), _shutdown_guard: shutdown.drop_guard() }))
+        Self(Arc::new(Inner {
+            context,
+            streams: Mutex::default(),
+            _shutdown_guard: shutdown.drop_guard(),
+        }))
     }
 
     /// Writes `pieces` back to back and returns where each one is. Fails only with `NoSpace`.
-    pub async fn write_pieces(&self, shard: ShardId, stream: Stream, class: IoClass, pieces: Vec<Bytes>) -> Result<Vec<WrittenPiece>> {
+    pub async fn write_pieces(
+        &self,
+        shard: ShardId,
+        stream: Stream,
+        class: IoClass,
+        pieces: Vec<Bytes>,
+    ) -> Result<Vec<WrittenPiece>> {
         let context = &self.0.context;
         let create_stream = || Arc::new(StreamWriter::new(context.clone(), shard, stream));
-        let stream = self.0.streams.lock().entry((shard, stream)).or_insert_with(create_stream).clone();
-        let written = Write { context, stream: &stream, class }.write_buffers(pieces.clone(), 0).await?;
+        let stream = self
+            .0
+            .streams
+            .lock()
+            .entry((shard, stream))
+            .or_insert_with(create_stream)
+            .clone();
+        let written = Write {
+            context,
+            stream: &stream,
+            class,
+        }
+        .write_buffers(pieces.clone(), 0)
+        .await?;
         let mut offset = 0;
         let slice_next = |piece: &Bytes| {
             let start = offset;
@@ -103,12 +131,19 @@ impl SegmentWriter {
 
     /// Stops writing to the segments that an `Error::LeaseLost` names.
     pub fn discard_leases(&self, lost_segments: &[SegmentId]) {
-        self.list_streams().iter().for_each(|stream| stream.discard_leases(lost_segments));
+        self.list_streams()
+            .iter()
+            .for_each(|stream| stream.discard_leases(lost_segments));
     }
 
     /// Returns every segment to its shard's pool. It waits for all [`WrittenPiece`]s to be dropped.
     pub async fn release_segments(&self) {
-        join_all(self.list_streams().iter().map(|stream| stream.release_segments())).await;
+        join_all(
+            self.list_streams()
+                .iter()
+                .map(|stream| stream.release_segments()),
+        )
+        .await;
     }
 
     fn list_streams(&self) -> Vec<Arc<StreamWriter>> {
@@ -124,7 +159,11 @@ struct Write<'a> {
 }
 
 impl<'a> Write<'a> {
-    fn write_buffers(self, mut buffers: Vec<Bytes>, failure_count: u32) -> BoxFuture<'a, Result<WrittenPiece>> {
+    fn write_buffers(
+        self,
+        mut buffers: Vec<Bytes>,
+        failure_count: u32,
+    ) -> BoxFuture<'a, Result<WrittenPiece>> {
         Box::pin(async move {
             let length_bytes = count_bytes(&buffers);
             if length_bytes == 0 {
@@ -132,17 +171,31 @@ impl<'a> Write<'a> {
             }
             let stripe = self.stream.reserve_stripe(length_bytes).await?;
             let remainder = split_off_buffers(&mut buffers, stripe.capacity_bytes());
-            let (head, tail) =
-                try_join(self.write_stripe(stripe, buffers, failure_count), self.write_buffers(remainder, failure_count)).await?;
+            let (head, tail) = try_join(
+                self.write_stripe(stripe, buffers, failure_count),
+                self.write_buffers(remainder, failure_count),
+            )
+            .await?;
             Ok(head.concatenate(tail))
         })
     }
 
     /// Starts the append before it returns, so that no cancellation leaves a gap in the segment.
-    fn write_stripe(self, stripe: StripeGuard, buffers: Vec<Bytes>, failure_count: u32) -> impl Future<Output = Result<WrittenPiece>> {
+    fn write_stripe(
+        self,
+        stripe: StripeGuard,
+        buffers: Vec<Bytes>,
+        failure_count: u32,
+    ) -> impl Future<Output = Result<WrittenPiece>> {
         let length_bytes = count_bytes(&buffers);
         let (late_sender, late) = oneshot::channel();
-        let task = self.context.spawn(append_stripe(self.context.drives.clone(), stripe, buffers.clone(), self.class, late_sender));
+        let task = self.context.spawn(append_stripe(
+            self.context.drives.clone(),
+            stripe,
+            buffers.clone(),
+            self.class,
+            late_sender,
+        ));
         self.context.hedge_budget.record_request();
         async move {
             let append = async {
@@ -150,7 +203,11 @@ impl<'a> Write<'a> {
                 stripe.map(|stripe| WrittenPiece::from_stripe(stripe, length_bytes))
             };
             tokio::pin!(append);
-            let is_hedge_due = async { late.await.is_ok() && self.class == IoClass::Write && self.context.hedge_budget.try_take_token() };
+            let is_hedge_due = async {
+                late.await.is_ok()
+                    && self.class == IoClass::Write
+                    && self.context.hedge_budget.try_take_token()
+            };
             tokio::select! {
                 biased;
                 result = &mut append => match result {

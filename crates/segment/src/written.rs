@@ -17,14 +17,30 @@ pub struct WrittenPiece {
 
 impl WrittenPiece {
     pub(crate) fn from_stripe(stripe: StripeGuard, length_bytes: usize) -> Self {
-        let extent = Extent { file_offset: 0, length_bytes: length_bytes as u32, stripe: stripe.address, stripe_offset: 0 };
-        Self { fragments: vec![(extent, Arc::new(stripe))] }
+        let extent = Extent {
+            file_offset: 0,
+            length_bytes: length_bytes as u32,
+            stripe: stripe.address,
+            stripe_offset: 0,
+        };
+        Self {
+            fragments: vec![(extent, Arc::new(stripe))],
+        }
     }
 
     pub(crate) fn concatenate(mut self, next: Self) -> Self {
-        let length_bytes = self.fragments.last().map_or(0, |(extent, _)| extent.end_offset());
+        let length_bytes = self
+            .fragments
+            .last()
+            .map_or(0, |(extent, _)| extent.end_offset());
         for (extent, stripe) in next.fragments {
-            self.fragments.push((Extent { file_offset: length_bytes + extent.file_offset, ..extent }, stripe));
+            self.fragments.push((
+                Extent {
+                    file_offset: length_bytes + extent.file_offset,
+                    ..extent
+                },
+                stripe,
+            ));
         }
         self
     }
@@ -32,22 +48,40 @@ impl WrittenPiece {
     pub(crate) fn slice(&self, range: Range<u64>) -> Self {
         let clip = |(extent, stripe): &(Extent, Arc<StripeGuard>)| {
             let extent = extent.clip(range.clone())?;
-            Some((Extent { file_offset: extent.file_offset - range.start, ..extent }, stripe.clone()))
+            Some((
+                Extent {
+                    file_offset: extent.file_offset - range.start,
+                    ..extent
+                },
+                stripe.clone(),
+            ))
         };
-        Self { fragments: self.fragments.iter().filter_map(clip).collect() }
+        Self {
+            fragments: self.fragments.iter().filter_map(clip).collect(),
+        }
     }
 
     /// Returns the extents that map the piece at `file_offset`.
     pub fn to_extents(&self, file_offset: u64) -> Vec<Extent> {
-        self.fragments.iter().map(|(extent, _)| Extent { file_offset: file_offset + extent.file_offset, ..*extent }).collect()
+        self.fragments
+            .iter()
+            .map(|(extent, _)| Extent {
+                file_offset: file_offset + extent.file_offset,
+                ..*extent
+            })
+            .collect()
     }
 
     pub fn leases(&self) -> impl Iterator<Item = SegmentLease> {
-        self.fragments.iter().map(|(_, stripe)| stripe.segment.lease)
+        self.fragments
+            .iter()
+            .map(|(_, stripe)| stripe.segment.lease)
     }
 
     /// Whether all leases belong to `session`, so that only `session` can commit the piece.
     pub fn is_leased_to(&self, session: SessionId) -> bool {
-        self.fragments.iter().all(|(_, stripe)| stripe.segment.session == session)
+        self.fragments
+            .iter()
+            .all(|(_, stripe)| stripe.segment.session == session)
     }
 }

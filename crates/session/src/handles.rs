@@ -40,7 +40,13 @@ impl HandleSet {
         let mut state = self.state.lock();
         state.last_sequence += 1;
         *state.handle_counts.entry(inode).or_default() += 1;
-        (OpenHandle { set: self.clone(), inode }, state.last_sequence)
+        (
+            OpenHandle {
+                set: self.clone(),
+                inode,
+            },
+            state.last_sequence,
+        )
     }
 
     pub(crate) fn begin_creation(self: &Arc<Self>) -> Creation {
@@ -48,7 +54,10 @@ impl HandleSet {
         state.last_sequence += 1;
         let sequence = state.last_sequence;
         state.creations.insert(sequence);
-        Creation { set: self.clone(), sequence }
+        Creation {
+            set: self.clone(),
+            sequence,
+        }
     }
 
     pub(crate) fn get_last_sequence(&self) -> u64 {
@@ -58,7 +67,10 @@ impl HandleSet {
     /// Returns the open inodes, and the sequence number up to which that list is complete.
     pub(crate) fn list_inodes(&self) -> (Vec<InodeId>, u64) {
         let state = self.state.lock();
-        let sequence = state.creations.first().map_or(state.last_sequence, |oldest| oldest - 1);
+        let sequence = state
+            .creations
+            .first()
+            .map_or(state.last_sequence, |oldest| oldest - 1);
         (state.handle_counts.keys().copied().collect(), sequence)
     }
 }
@@ -83,7 +95,10 @@ impl Drop for Creation {
 impl Drop for OpenHandle {
     fn drop(&mut self) {
         let mut state = self.set.state.lock();
-        let handle_count = state.handle_counts.get_mut(&self.inode).expect("the handle is counted");
+        let handle_count = state
+            .handle_counts
+            .get_mut(&self.inode)
+            .expect("the handle is counted");
         *handle_count -= 1;
         if *handle_count == 0 {
             state.handle_counts.remove(&self.inode);

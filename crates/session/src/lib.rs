@@ -36,7 +36,12 @@ struct Inner {
 impl Sessions {
     pub fn new(cluster: ClusterClient) -> Self {
         let mount_id = cluster.environment().generate_u64();
-        Self(Arc::new(Inner { cluster, mount_id, links: Mutex::default(), tasks: Mutex::default() }))
+        Self(Arc::new(Inner {
+            cluster,
+            mount_id,
+            links: Mutex::default(),
+            tasks: Mutex::default(),
+        }))
     }
 
     pub fn cluster(&self) -> &ClusterClient {
@@ -66,11 +71,18 @@ impl Sessions {
     }
 
     /// Like [`Self::mutate`], but fails with `Error::SessionExpired` if `session` has ended.
-    pub async fn mutate_in<M: Mutation>(&self, session: SessionId, mutation: M) -> Result<M::Response> {
+    pub async fn mutate_in<M: Mutation>(
+        &self,
+        session: SessionId,
+        mutation: M,
+    ) -> Result<M::Response> {
         let link = self.get_link(mutation.shard());
         let expired = Err(Error::SessionExpired { session });
         match link.find_session(session) {
-            Some(session) => self.send_mutation(&link, &session, mutation).await.unwrap_or(expired),
+            Some(session) => self
+                .send_mutation(&link, &session, mutation)
+                .await
+                .unwrap_or(expired),
             None => expired,
         }
     }
@@ -80,15 +92,30 @@ impl Sessions {
         let (handle, handle_sequence) = link.handles.open(inode);
         loop {
             let session = link.wait_for_session().await.id;
-            match self.0.cluster.call_shard(&OpenFile { session, handle_sequence, inode }).await {
+            match self
+                .0
+                .cluster
+                .call_shard(&OpenFile {
+                    session,
+                    handle_sequence,
+                    inode,
+                })
+                .await
+            {
                 Err(Error::SessionExpired { .. }) => link.discard_session(session),
                 result => return Ok((handle, result?)),
             }
         }
     }
 
-    pub async fn create_file(&self, mut request: CreateInode) -> Result<(OpenHandle, CreatedEntry)> {
-        let creation = self.get_link(request.parent.shard()).handles.begin_creation();
+    pub async fn create_file(
+        &self,
+        mut request: CreateInode,
+    ) -> Result<(OpenHandle, CreatedEntry)> {
+        let creation = self
+            .get_link(request.parent.shard())
+            .handles
+            .begin_creation();
         request.handle_sequence = Some(creation.sequence());
         let entry = self.mutate(request).await?;
         Ok((creation.finish(entry.attributes.inode), entry))
@@ -100,7 +127,14 @@ impl Sessions {
         let links = std::mem::take(&mut *self.0.links.lock());
         for (shard, link) in links {
             if let Some(session) = link.get_session()
-                && let Err(error) = self.0.cluster.call_shard(&CloseSession { shard, session: session.id }).await
+                && let Err(error) = self
+                    .0
+                    .cluster
+                    .call_shard(&CloseSession {
+                        shard,
+                        session: session.id,
+                    })
+                    .await
             {
                 tracing::debug!(%shard, %error, "cannot close session");
             }
@@ -111,7 +145,10 @@ impl Sessions {
         let mut links = self.0.links.lock();
         let link = links.entry(shard).or_insert_with(|| {
             let link = Arc::new(ShardLink::new(shard));
-            self.0.tasks.lock().spawn(link.clone().maintain(self.0.cluster.clone(), self.0.mount_id));
+            self.0.tasks.lock().spawn(
+                link.clone()
+                    .maintain(self.0.cluster.clone(), self.0.mount_id),
+            );
             link
         });
         link.clone()
@@ -125,7 +162,10 @@ impl Sessions {
         mutation: M,
     ) -> Result<Result<M::Response>, M> {
         let slot = session.window.acquire_slot().await;
-        let request = SessionRequest { id: slot.create_request_id(session.id), mutation };
+        let request = SessionRequest {
+            id: slot.create_request_id(session.id),
+            mutation,
+        };
         let (result, is_repeated) = self.0.cluster.call_shard_tracked(&request).await;
         if matches!(result, Err(Error::SessionExpired { .. })) {
             link.discard_session(session.id);

@@ -33,7 +33,11 @@ pub(crate) struct ShardLink {
 
 impl ShardLink {
     pub(crate) fn new(shard: ShardId) -> Self {
-        Self { shard, session: watch::Sender::new(None), handles: Arc::default() }
+        Self {
+            shard,
+            session: watch::Sender::new(None),
+            handles: Arc::default(),
+        }
     }
 
     pub(crate) fn get_session(&self) -> Option<Arc<Session>> {
@@ -46,23 +50,34 @@ impl ShardLink {
 
     pub(crate) async fn wait_for_session(&self) -> Arc<Session> {
         let mut receiver = self.session.subscribe();
-        let session = receiver.wait_for(Option::is_some).await.expect("self holds the sender");
+        let session = receiver
+            .wait_for(Option::is_some)
+            .await
+            .expect("self holds the sender");
         session.clone().expect("the session is present")
     }
 
     pub(crate) fn is_current(&self, id: SessionId) -> bool {
-        self.find_session(id).is_some_and(|session| session.renewal_time.lock().elapsed() < SESSION_TIMEOUT)
+        self.find_session(id)
+            .is_some_and(|session| session.renewal_time.lock().elapsed() < SESSION_TIMEOUT)
     }
 
     pub(crate) fn discard_session(&self, id: SessionId) {
-        self.session.send_if_modified(|session| session.take_if(|session| session.id == id).is_some());
+        self.session
+            .send_if_modified(|session| session.take_if(|session| session.id == id).is_some());
     }
 
     pub(crate) async fn maintain(self: Arc<Self>, cluster: ClusterClient, mount_id: u64) {
         let mut receiver = self.session.subscribe();
         loop {
             let renewal_time = Mutex::new(Instant::now());
-            let id = match cluster.call_shard(&OpenSession { shard: self.shard, mount_id }).await {
+            let id = match cluster
+                .call_shard(&OpenSession {
+                    shard: self.shard,
+                    mount_id,
+                })
+                .await
+            {
                 Ok(id) => id,
                 Err(error) => {
                     tracing::warn!(shard = %self.shard, %error, "cannot open a session");
@@ -70,7 +85,11 @@ impl ShardLink {
                     continue;
                 }
             };
-            let session = Arc::new(Session { id, window: Window::default(), renewal_time });
+            let session = Arc::new(Session {
+                id,
+                window: Window::default(),
+                renewal_time,
+            });
             self.session.send_replace(Some(session.clone()));
             tokio::select! {
                 biased;
@@ -91,7 +110,13 @@ impl ShardLink {
             if handle_sequence >= inherited_sequence {
                 asserted_term = leader_term;
             }
-            let request = KeepAlive { shard: self.shard, session: session.id, handle_sequence, open_inodes, asserted_term };
+            let request = KeepAlive {
+                shard: self.shard,
+                session: session.id,
+                handle_sequence,
+                open_inodes,
+                asserted_term,
+            };
             let send_time = Instant::now();
             match cluster.call_shard(&request).await {
                 Ok(term) => {

@@ -45,14 +45,22 @@ impl Window {
         (sequence - completed_below < MAX_PENDING_MUTATION_COUNT).then(|| {
             state.last_sequence = sequence;
             state.pending.insert(sequence);
-            Slot { window: self, sequence, completed_below }
+            Slot {
+                window: self,
+                sequence,
+                completed_below,
+            }
         })
     }
 }
 
 impl Slot<'_> {
     pub(crate) fn create_request_id(&self, session: SessionId) -> RequestId {
-        RequestId { session, sequence: self.sequence, completed_below: self.completed_below }
+        RequestId {
+            session,
+            sequence: self.sequence,
+            completed_below: self.completed_below,
+        }
     }
 }
 
@@ -72,7 +80,10 @@ mod tests {
         let window = Window::default();
         let oldest = window.try_acquire_slot().unwrap();
         for _ in 1..MAX_PENDING_MUTATION_COUNT {
-            assert_eq!(window.try_acquire_slot().unwrap().completed_below, oldest.sequence);
+            assert_eq!(
+                window.try_acquire_slot().unwrap().completed_below,
+                oldest.sequence
+            );
         }
         assert!(window.try_acquire_slot().is_none());
         drop(oldest);

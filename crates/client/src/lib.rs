@@ -1,0 +1,3 @@
+//! The filesystem client.
+
+pub mod write;

@@ -1,0 +1,138 @@
+//! Decides which queued chunks form the next stripe, and in which stream.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use shinglefs_protocol::InodeId;
+use shinglefs_protocol::cluster::ClusterParameters;
+use shinglefs_protocol::segment::Stream;
+use tokio::time::Instant;
+
+use super::file_state::FileState;
+
+/// Queued bytes are written after this long even if nobody flushes them.
+pub(super) const MAX_QUEUE_TIME: Duration = Duration::from_secs(2);
+/// A file that takes this many cells between two flushes is bulk data.
+const BULK_CELL_COUNT: usize = 2;
+/// Further flushes wait for one of these stripes and then share the next one.
+const MAX_PARTIAL_STRIPE_COUNT: usize = 2;
+/// Keeps each of a burst's segments busy until its last flush.
+const MAX_PARTIAL_BULK_STRIPE_COUNT: usize = 8;
+
+/// The chunks of one stripe.
+pub(super) struct Batch {
+    /// The stream of the files. A small batch is written to `Stream::Staging` instead.
+    pub(super) queue: Stream,
+    pub(super) stream: Stream,
+    pub(super) is_partial: bool,
+    pub(super) chunks: Vec<(InodeId, u64)>,
+    pub(super) pieces: Vec<Bytes>,
+}
+
+/// Batches in flight, by `Batch::queue` and `Batch::is_partial`.
+pub(super) type BatchCounts = BTreeMap<(Stream, bool), usize>;
+
+pub(super) fn select_queue(file: &FileState, parameters: &ClusterParameters) -> Stream {
+    if file.burst_bytes >= BULK_CELL_COUNT * parameters.max_cell_payload_bytes() {
+        Stream::Bulk(file.lifetime)
+    } else {
+        Stream::Packed(file.lifetime)
+    }
+}
+
+/// Dequeues every batch that is due. `is_stalled` says that writes wait for buffer space.
+pub(super) fn take_batches(
+    files: &mut BTreeMap<InodeId, FileState>,
+    dirty_inodes: impl Iterator<Item = InodeId>,
+    batch_counts: &mut BatchCounts,
+    is_stalled: bool,
+    parameters: &ClusterParameters,
+) -> Vec<Batch> {
+    let now = Instant::now();
+    // With a batch in flight, a commit will free buffer space without a short stripe.
+    let is_starved = is_stalled && batch_counts.values().all(|count| *count == 0);
+    let is_due = |file: &FileState| {
+        file.has_queued_flush()
+            || file
+                .queued_since
+                .is_some_and(|time| is_starved || now - time >= MAX_QUEUE_TIME)
+    };
+    let mut queues: BTreeMap<Stream, Vec<InodeId>> = BTreeMap::new();
+    for inode in dirty_inodes {
+        let file = &files[&inode];
+        let queue = select_queue(file, parameters);
+        // A small file that is still being written may yet become bulk data, or be completed.
+        if file.queued_bytes > 0 && (matches!(queue, Stream::Bulk(_)) || is_due(file)) {
+            queues.entry(queue).or_default().push(inode);
+        }
+    }
+
+    let stripe_bytes = parameters.max_stripe_payload_bytes();
+    let mut batches = Vec::new();
+    for (queue, mut inodes) in queues {
+        // Long runs of one file make fewer extents and larger reads.
+        inodes.sort_by_cached_key(|inode| {
+            (!is_due(&files[inode]), Reverse(files[inode].queued_bytes))
+        });
+        let is_bulk = matches!(queue, Stream::Bulk(_));
+        let max_partial_count = if is_bulk {
+            MAX_PARTIAL_BULK_STRIPE_COUNT
+        } else {
+            MAX_PARTIAL_STRIPE_COUNT
+        };
+        loop {
+            let queued_bytes: usize = inodes.iter().map(|inode| files[inode].queued_bytes).sum();
+            let is_partial = queued_bytes < stripe_bytes;
+            let batch_count = batch_counts.entry((queue, is_partial)).or_default();
+            if is_partial
+                && (*batch_count >= max_partial_count
+                    || !inodes.iter().any(|inode| is_due(&files[inode])))
+            {
+                break;
+            }
+            *batch_count += 1;
+            let is_staged = !is_bulk && queued_bytes < parameters.max_cell_payload_bytes();
+            let stream = if is_staged { Stream::Staging } else { queue };
+            let mut batch = Batch {
+                queue,
+                stream,
+                is_partial,
+                chunks: Vec::new(),
+                pieces: Vec::new(),
+            };
+            batch.fill(files, &inodes, stripe_bytes);
+            batches.push(batch);
+        }
+    }
+    batches
+}
+
+impl Batch {
+    /// Takes chunks up to `stripe_bytes`, and at least one.
+    fn fill(
+        &mut self,
+        files: &mut BTreeMap<InodeId, FileState>,
+        inodes: &[InodeId],
+        stripe_bytes: usize,
+    ) {
+        let mut length_bytes = 0;
+        for &inode in inodes {
+            let file = files.get_mut(&inode).expect("a dirty file has a state");
+            loop {
+                let max_bytes = if length_bytes == 0 {
+                    usize::MAX
+                } else {
+                    stripe_bytes.saturating_sub(length_bytes)
+                };
+                let Some((sequence, data)) = file.take_queued_chunk(max_bytes) else {
+                    break;
+                };
+                length_bytes += data.len();
+                self.chunks.push((inode, sequence));
+                self.pieces.push(data);
+            }
+        }
+    }
+}

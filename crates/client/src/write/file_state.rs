@@ -1,0 +1,439 @@
+//! One file's uncommitted writes, as a queue of chunks in issue order. It does no I/O.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use shinglefs_protocol::file::{FileUpdate, Timestamp};
+use shinglefs_protocol::segment::{Lifetime, SegmentLease};
+use shinglefs_protocol::{Error, InodeId, Result, SegmentId, SessionId};
+use shinglefs_segment::WrittenPiece;
+use tokio::sync::{Notify, OwnedSemaphorePermit};
+use tokio::time::Instant;
+
+use super::{PendingWrites, WritePosition};
+
+/// Returns the size up to which consecutive writes are copied into one chunk.
+pub(super) fn get_coalescing_limit(chunk_bytes: usize) -> usize {
+    chunk_bytes.min(64 * 1024)
+}
+
+/// Consecutive bytes that commit together, so an appended record is never split.
+struct Chunk<Data = Bytes> {
+    position: WritePosition,
+    data: Data,
+    time: Timestamp,
+    permit: OwnedSemaphorePermit,
+    written: Option<WrittenPiece>,
+}
+
+#[derive(Default)]
+pub(super) struct FileState {
+    /// Open buffers, chunks in batches, and commits that refer to this file.
+    pub(super) reference_count: usize,
+    pub(super) lifetime: Lifetime,
+    pub(super) required_session: Option<SessionId>,
+    pub(super) commit_count: u64,
+    pub(super) error: Option<Error>,
+    /// Notified after each commit or failure.
+    pub(super) progressed: Arc<Notify>,
+    chunks: VecDeque<Chunk>,
+    /// The sequence number of `chunks[0]`. All lower ones are committed.
+    first_sequence: u64,
+    /// The newest chunk, while small writes can still extend it.
+    tail: Option<Chunk<Vec<u8>>>,
+    /// The chunks that are neither written nor being written.
+    queued_sequences: BTreeSet<u64>,
+    /// The size of those chunks and of `tail`.
+    pub(super) queued_bytes: usize,
+    /// When `queued_bytes` last became non-zero.
+    pub(super) queued_since: Option<Instant>,
+    /// Bytes written since the last completed flush.
+    pub(super) burst_bytes: usize,
+    /// A flush waits for every chunk below this sequence number.
+    flush_sequence: u64,
+    /// The number of leading chunks whose commit is in flight.
+    committing_count: usize,
+    end_offset: u64,
+    appended_bytes: u64,
+}
+
+impl FileState {
+    pub(super) fn push_small_write(
+        &mut self,
+        position: WritePosition,
+        data: &[u8],
+        time: Timestamp,
+        permit: OwnedSemaphorePermit,
+        chunk_bytes: usize,
+    ) {
+        self.record_write(position, data.len());
+        match &mut self.tail {
+            Some(tail)
+                if advance_position(tail.position, tail.data.len()) == position
+                    && tail.data.len() + data.len() <= get_coalescing_limit(chunk_bytes) =>
+            {
+                tail.data.extend_from_slice(data);
+                tail.time = time;
+                tail.permit.merge(permit);
+            }
+            _ => {
+                self.close_tail();
+                self.tail = Some(Chunk {
+                    position,
+                    data: data.to_vec(),
+                    time,
+                    permit,
+                    written: None,
+                });
+            }
+        }
+    }
+
+    pub(super) fn push_large_write(
+        &mut self,
+        mut position: WritePosition,
+        mut data: Bytes,
+        time: Timestamp,
+        mut permit: OwnedSemaphorePermit,
+        chunk_bytes: usize,
+    ) {
+        self.record_write(position, data.len());
+        self.close_tail();
+        while position != WritePosition::Append && data.len() > chunk_bytes {
+            let permit = permit
+                .split(chunk_bytes.min(permit.num_permits()))
+                .expect("the count is bounded");
+            self.push_chunk(Chunk {
+                position,
+                data: data.split_to(chunk_bytes),
+                time,
+                permit,
+                written: None,
+            });
+            position = advance_position(position, chunk_bytes);
+        }
+        self.push_chunk(Chunk {
+            position,
+            data,
+            time,
+            permit,
+            written: None,
+        });
+    }
+
+    fn record_write(&mut self, position: WritePosition, length_bytes: usize) {
+        match position {
+            WritePosition::At(offset) => {
+                self.end_offset = self.end_offset.max(offset + length_bytes as u64)
+            }
+            WritePosition::Append => self.appended_bytes += length_bytes as u64,
+        }
+        self.queued_bytes += length_bytes;
+        self.queued_since.get_or_insert_with(Instant::now);
+        self.burst_bytes += length_bytes;
+    }
+
+    fn close_tail(&mut self) {
+        if let Some(Chunk {
+            position,
+            data,
+            time,
+            permit,
+            written,
+        }) = self.tail.take()
+        {
+            self.push_chunk(Chunk {
+                position,
+                data: data.into(),
+                time,
+                permit,
+                written,
+            });
+        }
+    }
+
+    fn push_chunk(&mut self, chunk: Chunk) {
+        self.queued_sequences
+            .insert(self.first_sequence + self.chunks.len() as u64);
+        self.chunks.push_back(chunk);
+    }
+
+    pub(super) fn is_clean(&self) -> bool {
+        self.chunks.is_empty() && self.tail.is_none()
+    }
+
+    pub(super) fn get_pending(&self) -> Option<PendingWrites> {
+        let modification_time = self
+            .tail
+            .as_ref()
+            .map(|tail| tail.time)
+            .or(self.chunks.back().map(|chunk| chunk.time))?;
+        Some(PendingWrites {
+            end_offset: self.end_offset,
+            appended_bytes: self.appended_bytes,
+            modification_time,
+        })
+    }
+
+    pub(super) fn read_pending(&self, range: Range<u64>) -> Option<Vec<(u64, Bytes)>> {
+        let find_overlap = |position, length_bytes: usize| {
+            let WritePosition::At(offset) = position else {
+                return None;
+            };
+            let (start, end) = (
+                offset.max(range.start),
+                (offset + length_bytes as u64).min(range.end),
+            );
+            (start < end).then(|| (start, (start - offset) as usize..(end - offset) as usize))
+        };
+        let chunks = self.chunks.iter().filter_map(|chunk| {
+            find_overlap(chunk.position, chunk.data.len())
+                .map(|(offset, overlap)| (offset, chunk.data.slice(overlap)))
+        });
+        let tail = self.tail.iter().filter_map(|tail| {
+            find_overlap(tail.position, tail.data.len())
+                .map(|(offset, overlap)| (offset, Bytes::copy_from_slice(&tail.data[overlap])))
+        });
+        (self.appended_bytes == 0).then(|| chunks.chain(tail).collect())
+    }
+
+    /// Returns the sequence number to pass to [`Self::poll_flush`].
+    pub(super) fn begin_flush(&mut self) -> u64 {
+        self.close_tail();
+        self.flush_sequence = self.first_sequence + self.chunks.len() as u64;
+        self.flush_sequence
+    }
+
+    pub(super) fn poll_flush(&mut self, sequence: u64) -> Option<Result<()>> {
+        if let Some(error) = &self.error {
+            return Some(Err(error.clone()));
+        }
+        (self.first_sequence >= sequence).then(|| {
+            self.burst_bytes = self.queued_bytes;
+            Ok(())
+        })
+    }
+
+    /// Whether a flush waits for a chunk that is still queued.
+    pub(super) fn has_queued_flush(&self) -> bool {
+        self.queued_sequences
+            .first()
+            .is_some_and(|sequence| *sequence < self.flush_sequence)
+    }
+
+    /// Dequeues the oldest queued chunk if it has at most `max_bytes`.
+    pub(super) fn take_queued_chunk(&mut self, max_bytes: usize) -> Option<(u64, Bytes)> {
+        if self.queued_sequences.is_empty() {
+            self.close_tail();
+        }
+        let sequence = *self.queued_sequences.first()?;
+        let data = &self.chunks[(sequence - self.first_sequence) as usize].data;
+        (data.len() <= max_bytes).then(|| {
+            self.queued_sequences.pop_first();
+            self.queued_bytes -= data.len();
+            self.queued_since.take_if(|_| self.queued_bytes == 0);
+            (sequence, data.clone())
+        })
+    }
+
+    pub(super) fn mark_written(&mut self, sequence: u64, written: WrittenPiece) {
+        self.chunks[(sequence - self.first_sequence) as usize].written = Some(written);
+    }
+
+    /// Adds the leading durable chunks to a commit, up to about `*extent_allowance` extents.
+    /// Returns whether it added any; the caller then calls `finish_commit`, `retry_commit` or `fail`.
+    pub(super) fn begin_commit(
+        &mut self,
+        inode: InodeId,
+        updates: &mut Vec<FileUpdate>,
+        leases: &mut BTreeSet<SegmentLease>,
+        extent_allowance: &mut usize,
+    ) -> bool {
+        if self.committing_count > 0 {
+            return false;
+        }
+        if let Some(session) = self.required_session
+            && self
+                .list_durable_chunks()
+                .any(|(_, written)| !written.is_leased_to(session))
+        {
+            self.fail(Error::SessionExpired { session });
+        }
+        let mut chunk_count = 0;
+        for (chunk, written) in self.list_durable_chunks() {
+            if *extent_allowance == 0 {
+                break;
+            }
+            let is_append = chunk.position == WritePosition::Append;
+            if updates
+                .last()
+                .is_none_or(|update| (update.inode, update.is_append) != (inode, is_append))
+            {
+                updates.push(FileUpdate {
+                    inode,
+                    extents: Vec::new(),
+                    is_append,
+                    modification_time: chunk.time,
+                });
+            }
+            let update = updates.last_mut().expect("an update was pushed");
+            update.modification_time = chunk.time;
+            let offset = match chunk.position {
+                WritePosition::At(offset) => offset,
+                WritePosition::Append => update
+                    .extents
+                    .last()
+                    .map_or(0, |extent| extent.end_offset()),
+            };
+            for extent in written.to_extents(offset) {
+                if let Some(last) = update.extents.last_mut()
+                    && let Some(merged) = last.merge(&extent)
+                {
+                    *last = merged;
+                } else {
+                    update.extents.push(extent);
+                    *extent_allowance = extent_allowance.saturating_sub(1);
+                }
+            }
+            leases.extend(written.leases());
+            chunk_count += 1;
+        }
+        self.committing_count = chunk_count;
+        chunk_count > 0
+    }
+
+    fn list_durable_chunks(&self) -> impl Iterator<Item = (&Chunk, &WrittenPiece)> {
+        self.chunks
+            .iter()
+            .map_while(|chunk| Some((chunk, chunk.written.as_ref()?)))
+    }
+
+    pub(super) fn finish_commit(&mut self) {
+        for chunk in self.chunks.drain(..self.committing_count) {
+            if chunk.position == WritePosition::Append {
+                self.appended_bytes -= chunk.data.len() as u64;
+            }
+        }
+        self.first_sequence += std::mem::take(&mut self.committing_count) as u64;
+        self.commit_count += 1;
+        if self.is_clean() {
+            self.end_offset = 0;
+        }
+        self.progressed.notify_waiters();
+    }
+
+    /// Queues the chunks in `lost_segments` for another write.
+    pub(super) fn retry_commit(&mut self, lost_segments: &[SegmentId]) {
+        self.committing_count = 0;
+        for (sequence, chunk) in (self.first_sequence..).zip(&mut self.chunks) {
+            let is_lost = |written: &mut WrittenPiece| {
+                written
+                    .leases()
+                    .any(|lease| lost_segments.contains(&lease.segment))
+            };
+            if chunk.written.take_if(is_lost).is_some() {
+                self.queued_sequences.insert(sequence);
+                self.queued_bytes += chunk.data.len();
+                self.queued_since.get_or_insert_with(Instant::now);
+                // Later chunks cannot commit before this one, so it must not wait for a full stripe.
+                self.flush_sequence = self.flush_sequence.max(sequence + 1);
+            }
+        }
+    }
+
+    /// Drops every buffered byte and sets the sticky error.
+    pub(super) fn fail(&mut self, error: Error) {
+        self.progressed.notify_waiters();
+        *self = Self {
+            reference_count: self.reference_count,
+            commit_count: self.commit_count + 1,
+            error: self.error.take().or(Some(error)),
+            ..Self::default()
+        };
+    }
+}
+
+fn advance_position(position: WritePosition, length_bytes: usize) -> WritePosition {
+    match position {
+        WritePosition::At(offset) => WritePosition::At(offset + length_bytes as u64),
+        WritePosition::Append => WritePosition::Append,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shinglefs_protocol::FileError;
+    use tokio::sync::Semaphore;
+
+    use super::*;
+
+    const CHUNK_BYTES: usize = 4;
+
+    fn write_bytes(
+        file: &mut FileState,
+        budget: &Arc<Semaphore>,
+        position: WritePosition,
+        data: &'static [u8],
+    ) {
+        let permit = budget
+            .clone()
+            .try_acquire_many_owned(data.len() as u32)
+            .unwrap();
+        if data.len() < CHUNK_BYTES {
+            file.push_small_write(position, data, Timestamp::default(), permit, CHUNK_BYTES);
+        } else {
+            file.push_large_write(
+                position,
+                data.into(),
+                Timestamp::default(),
+                permit,
+                CHUNK_BYTES,
+            );
+        }
+    }
+
+    fn take_chunks(file: &mut FileState) -> Vec<Bytes> {
+        std::iter::from_fn(|| file.take_queued_chunk(usize::MAX))
+            .map(|(_, data)| data)
+            .collect()
+    }
+
+    #[test]
+    fn writes_are_coalesced_and_split_but_appends_stay_whole() {
+        let (mut file, budget) = (FileState::default(), Arc::new(Semaphore::new(100)));
+        write_bytes(&mut file, &budget, WritePosition::At(0), b"a");
+        write_bytes(&mut file, &budget, WritePosition::At(1), b"b");
+        write_bytes(&mut file, &budget, WritePosition::At(2), b"cdefgh");
+        write_bytes(&mut file, &budget, WritePosition::Append, b"record");
+        assert_eq!(take_chunks(&mut file), ["ab", "cdef", "gh", "record"]);
+        assert_eq!((file.queued_bytes, file.queued_since), (0, None));
+    }
+
+    #[test]
+    fn read_pending_returns_overlaps_in_issue_order() {
+        let (mut file, budget) = (FileState::default(), Arc::new(Semaphore::new(100)));
+        write_bytes(&mut file, &budget, WritePosition::At(0), b"abcd");
+        write_bytes(&mut file, &budget, WritePosition::At(1), b"XY");
+        assert_eq!(
+            file.read_pending(2..9),
+            Some(vec![(2, "cd".into()), (2, "Y".into())])
+        );
+        write_bytes(&mut file, &budget, WritePosition::Append, b"e");
+        assert_eq!(file.read_pending(0..9), None);
+    }
+
+    #[test]
+    fn failure_releases_budget_and_fails_later_flushes() {
+        let (mut file, budget) = (FileState::default(), Arc::new(Semaphore::new(100)));
+        write_bytes(&mut file, &budget, WritePosition::At(0), b"abcdefghi");
+        file.fail(FileError::NoSpace.into());
+        assert_eq!(budget.available_permits(), 100);
+        let sequence = file.begin_flush();
+        assert_eq!(
+            file.poll_flush(sequence),
+            Some(Err(FileError::NoSpace.into()))
+        );
+    }
+}

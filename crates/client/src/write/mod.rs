@@ -1,0 +1,239 @@
+//! Buffers writes, packs them into stripes, and commits them.
+//!
+//! Invariants (I4):
+//! - Bytes stay buffered until their commit is acknowledged, and are written again if it is refused.
+//! - A file's writes commit in issue order, so a size never precedes its bytes.
+//! - Dropping buffered bytes sets a sticky error that fails the file's later writes and flushes.
+
+mod dispatch;
+mod file_state;
+mod shard_buffer;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use shinglefs_protocol::cluster::ClusterParameters;
+use shinglefs_protocol::file::Timestamp;
+use shinglefs_protocol::segment::Lifetime;
+use shinglefs_protocol::{InodeId, Result, SessionId, ShardId};
+use shinglefs_segment::SegmentWriter;
+use shinglefs_session::Sessions;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+use tokio_util::task::AbortOnDropHandle;
+
+use shard_buffer::ShardBuffer;
+
+/// Charged to the budget for each write, to bound the bookkeeping of tiny writes.
+const WRITE_OVERHEAD_BYTES: usize = 128;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WritePosition {
+    At(u64),
+    /// At the end of the file when the write commits.
+    Append,
+}
+
+/// The effect of a file's uncommitted writes on its attributes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PendingWrites {
+    /// The highest end of the writes at an explicit offset.
+    pub end_offset: u64,
+    pub appended_bytes: u64,
+    pub modification_time: Timestamp,
+}
+
+/// What the buffers of all shards share.
+struct Context {
+    writer: SegmentWriter,
+    sessions: Sessions,
+    parameters: ClusterParameters,
+    budget: Arc<Semaphore>,
+    budget_bytes: usize,
+    /// The number of writes that wait for `budget`.
+    stalled_write_count: watch::Sender<usize>,
+}
+
+type ShardEntry = (Arc<ShardBuffer>, AbortOnDropHandle<()>);
+
+pub struct WritePipeline {
+    context: Arc<Context>,
+    shards: Mutex<BTreeMap<ShardId, ShardEntry>>,
+    runtime: tokio::runtime::Handle,
+}
+
+impl WritePipeline {
+    pub fn new(writer: SegmentWriter, sessions: Sessions, buffer_bytes: usize) -> Self {
+        let context = Context {
+            writer,
+            parameters: sessions.cluster().get_map().parameters,
+            sessions,
+            budget: Arc::new(Semaphore::new(buffer_bytes)),
+            budget_bytes: buffer_bytes,
+            stalled_write_count: watch::Sender::new(0),
+        };
+        Self {
+            context: Arc::new(context),
+            shards: Mutex::default(),
+            runtime: tokio::runtime::Handle::current(),
+        }
+    }
+
+    /// All buffers of one inode share their state.
+    pub fn open_buffer(&self, inode: InodeId, lifetime: Lifetime) -> FileBuffer {
+        let start_shard = || {
+            let shard = Arc::new(ShardBuffer::new(self.context.clone(), inode.shard()));
+            (
+                shard.clone(),
+                AbortOnDropHandle::new(self.runtime.spawn(shard.run())),
+            )
+        };
+        let shard = self
+            .shards
+            .lock()
+            .entry(inode.shard())
+            .or_insert_with(start_shard)
+            .0
+            .clone();
+        shard.open_file(inode, lifetime);
+        FileBuffer(Arc::new(Registration { shard, inode }))
+    }
+
+    /// Returns every leased segment to its shard's pool. Call it after the last flush.
+    pub async fn release_segments(&self) {
+        self.context.writer.release_segments().await;
+    }
+}
+
+/// The uncommitted writes of one file.
+#[derive(Clone)]
+pub struct FileBuffer(Arc<Registration>);
+
+struct Registration {
+    shard: Arc<ShardBuffer>,
+    inode: InodeId,
+}
+
+impl Drop for Registration {
+    fn drop(&mut self) {
+        self.shard.close_file(self.inode);
+    }
+}
+
+/// Counts one write in `Context::stalled_write_count`.
+struct Stall<'a>(&'a watch::Sender<usize>);
+
+impl Drop for Stall<'_> {
+    fn drop(&mut self) {
+        self.0.send_modify(|count| *count -= 1);
+    }
+}
+
+impl FileBuffer {
+    /// Buffers `data`. It waits while the mount's budget is used up.
+    pub async fn write(&self, position: WritePosition, data: &[u8]) -> Result<()> {
+        if let Some(result) = self.try_write(position, data) {
+            return result;
+        }
+        self.write_owned(position, Bytes::copy_from_slice(data))
+            .await
+    }
+
+    /// Like [`Self::write`], without a copy.
+    pub async fn write_owned(&self, position: WritePosition, data: Bytes) -> Result<()> {
+        let context = &self.0.shard.context;
+        context.stalled_write_count.send_modify(|count| *count += 1);
+        let stall = Stall(&context.stalled_write_count);
+        let acquire = context
+            .budget
+            .clone()
+            .acquire_many_owned(self.calculate_charge(&data));
+        let permit = acquire.await.expect("the semaphore is never closed");
+        drop(stall);
+        self.push_write(position, &data, || data.clone(), permit)
+    }
+
+    /// Returns `None`, and does nothing, if the write would have to wait.
+    pub fn try_write(&self, position: WritePosition, data: &[u8]) -> Option<Result<()>> {
+        let permit = self
+            .0
+            .shard
+            .context
+            .budget
+            .clone()
+            .try_acquire_many_owned(self.calculate_charge(data))
+            .ok()?;
+        Some(self.push_write(position, data, || Bytes::copy_from_slice(data), permit))
+    }
+
+    /// Waits until every earlier write is durable and committed.
+    pub async fn flush(&self) -> Result<()> {
+        self.0.shard.flush_file(self.0.inode).await
+    }
+
+    /// Returns `None` if every write is committed.
+    pub fn get_pending(&self) -> Option<PendingWrites> {
+        self.0
+            .shard
+            .access_file(self.0.inode, |file| file.get_pending())
+    }
+
+    /// Returns the uncommitted bytes in `range`, in issue order, or `None` if appends are pending.
+    pub fn read_pending(&self, range: Range<u64>) -> Option<Vec<(u64, Bytes)>> {
+        self.0
+            .shard
+            .access_file(self.0.inode, |file| file.read_pending(range))
+    }
+
+    /// Rises with each commit, at the moment when its bytes leave the buffer.
+    pub fn get_commit_count(&self) -> u64 {
+        self.0
+            .shard
+            .access_file(self.0.inode, |file| file.commit_count)
+    }
+
+    /// While a lock is held under `session`, fails the writes that another session would commit,
+    /// because another mount may hold the lock by then.
+    pub fn require_session(&self, session: Option<SessionId>) {
+        self.0
+            .shard
+            .access_file(self.0.inode, |file| file.required_session = session);
+    }
+
+    fn calculate_charge(&self, data: &[u8]) -> u32 {
+        (data.len() + WRITE_OVERHEAD_BYTES).min(self.0.shard.context.budget_bytes) as u32
+    }
+
+    /// Copies a large write, through `to_bytes`, before it takes the shard's lock.
+    fn push_write(
+        &self,
+        position: WritePosition,
+        data: &[u8],
+        to_bytes: impl FnOnce() -> Bytes,
+        permit: OwnedSemaphorePermit,
+    ) -> Result<()> {
+        let Registration { shard, inode } = &*self.0;
+        let time = shard
+            .context
+            .sessions
+            .cluster()
+            .environment()
+            .get_wall_time()
+            .into();
+        let chunk_bytes = shard.context.parameters.max_cell_payload_bytes();
+        if data.is_empty() {
+            Ok(())
+        } else if data.len() < file_state::get_coalescing_limit(chunk_bytes) {
+            shard.write_file(*inode, |file| {
+                file.push_small_write(position, data, time, permit, chunk_bytes)
+            })
+        } else {
+            let data = to_bytes();
+            shard.write_file(*inode, |file| {
+                file.push_large_write(position, data, time, permit, chunk_bytes)
+            })
+        }
+    }
+}

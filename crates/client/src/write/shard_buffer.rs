@@ -1,0 +1,272 @@
+//! The files of one shard, and the task that writes and commits their chunks.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use shinglefs_protocol::drive::IoClass;
+use shinglefs_protocol::file::{CommitWrites, MAX_EXTENT_COUNT};
+use shinglefs_protocol::segment::{Lifetime, Stream};
+use shinglefs_protocol::{Error, InodeId, Result, ShardId};
+use tokio::sync::Notify;
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+use super::Context;
+use super::dispatch::{self, Batch, BatchCounts, MAX_QUEUE_TIME};
+use super::file_state::FileState;
+
+/// Commits of different files that may be in flight at once.
+const MAX_COMMIT_COUNT: usize = 4;
+
+pub(super) struct ShardBuffer {
+    pub(super) context: Arc<Context>,
+    shard: ShardId,
+    state: Mutex<State>,
+    /// Wakes [`Self::run`].
+    changed: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    /// A file stays here while it is open, dirty, or part of a batch or commit in flight.
+    files: BTreeMap<InodeId, FileState>,
+    dirty_inodes: BTreeSet<InodeId>,
+    batch_counts: BatchCounts,
+    commit_count: usize,
+    /// Bulk bytes that are queued, counted at the last dispatch and with each write since.
+    bulk_bytes: usize,
+}
+
+impl State {
+    fn get_file(&mut self, inode: InodeId) -> &mut FileState {
+        self.files
+            .get_mut(&inode)
+            .expect("a referenced file has a state")
+    }
+
+    /// Drops one reference: a buffer's, a batched chunk's or a commit's.
+    fn release_file(&mut self, inode: InodeId) {
+        let file = self.get_file(inode);
+        file.reference_count -= 1;
+        let is_unreferenced = file.reference_count == 0;
+        if file.is_clean() {
+            self.dirty_inodes.remove(&inode);
+            if is_unreferenced {
+                self.files.remove(&inode);
+            }
+        }
+    }
+}
+
+impl ShardBuffer {
+    pub(super) fn new(context: Arc<Context>, shard: ShardId) -> Self {
+        Self {
+            context,
+            shard,
+            state: Mutex::default(),
+            changed: Notify::new(),
+        }
+    }
+
+    pub(super) fn open_file(&self, inode: InodeId, lifetime: Lifetime) {
+        let mut state = self.state.lock();
+        let file = state.files.entry(inode).or_default();
+        file.reference_count += 1;
+        file.lifetime = lifetime;
+    }
+
+    pub(super) fn close_file(&self, inode: InodeId) {
+        self.state.lock().release_file(inode);
+    }
+
+    pub(super) fn access_file<T>(
+        &self,
+        inode: InodeId,
+        access: impl FnOnce(&mut FileState) -> T,
+    ) -> T {
+        access(self.state.lock().get_file(inode))
+    }
+
+    /// Runs `push` unless the file has a sticky error. Wakes the task only if it may have work.
+    pub(super) fn write_file(
+        &self,
+        inode: InodeId,
+        push: impl FnOnce(&mut FileState),
+    ) -> Result<()> {
+        let parameters = &self.context.parameters;
+        let count_bulk_bytes = |file: &FileState| match dispatch::select_queue(file, parameters) {
+            Stream::Bulk(_) => file.queued_bytes,
+            _ => 0,
+        };
+        let mut state = self.state.lock();
+        let file = state.get_file(inode);
+        if let Some(error) = &file.error {
+            return Err(error.clone());
+        }
+        let previous_bytes = count_bulk_bytes(file);
+        push(file);
+        state.bulk_bytes += count_bulk_bytes(file) - previous_bytes;
+        let was_clean = state.dirty_inodes.is_empty();
+        state.dirty_inodes.insert(inode);
+        if was_clean
+            || state.bulk_bytes >= parameters.max_stripe_payload_bytes()
+            || *self.context.stalled_write_count.borrow() > 0
+        {
+            self.changed.notify_one();
+        }
+        Ok(())
+    }
+
+    pub(super) async fn flush_file(&self, inode: InodeId) -> Result<()> {
+        let (sequence, progressed) =
+            self.access_file(inode, |file| (file.begin_flush(), file.progressed.clone()));
+        loop {
+            let notified = progressed.notified();
+            if let Some(result) = self.access_file(inode, |file| file.poll_flush(sequence)) {
+                return result;
+            }
+            self.changed.notify_one();
+            notified.await;
+        }
+    }
+
+    pub(super) async fn run(self: Arc<Self>) {
+        let mut tasks = JoinSet::new();
+        let mut stalled_write_count = self.context.stalled_write_count.subscribe();
+        loop {
+            let is_stalled = *stalled_write_count.borrow_and_update() > 0;
+            let is_dirty = {
+                let mut state = self.state.lock();
+                for batch in self.take_batches(&mut state, is_stalled) {
+                    tasks.spawn(self.clone().write_batch(batch));
+                }
+                while let Some((inodes, request)) = self.take_commit(&mut state) {
+                    tasks.spawn(self.clone().send_commit(inodes, request));
+                }
+                !state.dirty_inodes.is_empty()
+            };
+            tokio::select! {
+                biased;
+                Some(result) = tasks.join_next() => result.expect("a write or commit does not panic"),
+                () = self.changed.notified() => {}
+                _ = stalled_write_count.changed(), if is_dirty && !is_stalled => {}
+                () = sleep(MAX_QUEUE_TIME / 4), if is_dirty => {}
+            }
+        }
+    }
+
+    fn take_batches(&self, state: &mut State, is_stalled: bool) -> Vec<Batch> {
+        let parameters = &self.context.parameters;
+        let State {
+            files,
+            dirty_inodes,
+            batch_counts,
+            commit_count,
+            ..
+        } = state;
+        let is_stalled = is_stalled && *commit_count == 0;
+        let batches = dispatch::take_batches(
+            files,
+            dirty_inodes.iter().copied(),
+            batch_counts,
+            is_stalled,
+            parameters,
+        );
+        let is_bulk =
+            |file: &&FileState| matches!(dispatch::select_queue(file, parameters), Stream::Bulk(_));
+        state.bulk_bytes = dirty_inodes
+            .iter()
+            .map(|inode| &files[inode])
+            .filter(is_bulk)
+            .map(|file| file.queued_bytes)
+            .sum();
+        for (inode, _) in batches.iter().flat_map(|batch| &batch.chunks) {
+            state.get_file(*inode).reference_count += 1;
+        }
+        batches
+    }
+
+    async fn write_batch(self: Arc<Self>, batch: Batch) {
+        let result = self
+            .context
+            .writer
+            .write_pieces(self.shard, batch.stream, IoClass::Write, batch.pieces)
+            .await;
+        let mut result = result.map(Vec::into_iter);
+        let mut state = self.state.lock();
+        *state
+            .batch_counts
+            .entry((batch.queue, batch.is_partial))
+            .or_default() -= 1;
+        for (inode, sequence) in batch.chunks {
+            let file = state.get_file(inode);
+            match result
+                .as_mut()
+                .map(|pieces| pieces.next().expect("each chunk has a piece"))
+            {
+                Ok(_) if file.error.is_some() => {}
+                Ok(written) => file.mark_written(sequence, written),
+                Err(error) => file.fail(error.clone()),
+            }
+            state.release_file(inode);
+        }
+    }
+
+    fn take_commit(&self, state: &mut State) -> Option<(Vec<InodeId>, CommitWrites)> {
+        if state.commit_count == MAX_COMMIT_COUNT {
+            return None;
+        }
+        let (mut updates, mut leases) = (Vec::new(), BTreeSet::new());
+        // The other half is slack for the extents of the last chunk.
+        let mut extent_allowance = MAX_EXTENT_COUNT / 2;
+        let mut inodes = Vec::new();
+        for inode in state.dirty_inodes.iter().copied().collect::<Vec<_>>() {
+            let file = state.get_file(inode);
+            file.reference_count += 1;
+            if file.begin_commit(inode, &mut updates, &mut leases, &mut extent_allowance) {
+                inodes.push(inode);
+            } else {
+                state.release_file(inode);
+            }
+        }
+        (!inodes.is_empty()).then(|| {
+            state.commit_count += 1;
+            (
+                inodes,
+                CommitWrites {
+                    shard: self.shard,
+                    leases: leases.into_iter().collect(),
+                    updates,
+                },
+            )
+        })
+    }
+
+    async fn send_commit(self: Arc<Self>, inodes: Vec<InodeId>, request: CommitWrites) {
+        let updated_inodes: Vec<_> = request.updates.iter().map(|update| update.inode).collect();
+        let result = self.context.sessions.mutate(request).await;
+        if let Err(Error::LeaseLost { segments }) = &result {
+            self.context.writer.discard_leases(segments);
+        }
+        let mut state = self.state.lock();
+        state.commit_count -= 1;
+        for (inode, update_result) in updated_inodes.into_iter().zip(result.iter().flatten()) {
+            if let Err(error) = update_result {
+                state.get_file(inode).fail((*error).into());
+            }
+        }
+        for inode in inodes {
+            let file = state.get_file(inode);
+            match &result {
+                Ok(_) => file.finish_commit(),
+                Err(Error::LeaseLost { segments }) => file.retry_commit(segments),
+                Err(error) => {
+                    tracing::error!(%inode, %error, "dropping buffered writes after a failed commit");
+                    file.fail(error.clone());
+                }
+            }
+            state.release_file(inode);
+        }
+    }
+}

@@ -1,3 +1,124 @@
-//! The filesystem client.
+//! The filesystem API of one mount, on inode ids and without errno values or FUSE types.
+//!
+//! The caller checks permissions. Every operation retries transient failures without limit, and is
+//! cancelled by dropping its future; a cancelled mutation may still take effect.
 
+mod attributes;
+mod change_clock;
+mod directory;
+mod directory_cache;
+mod file;
+mod locks;
+mod namespace;
+mod open_inodes;
+mod read;
+mod shard_selector;
+mod space;
 pub mod write;
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use shinglefs_cluster::ClusterClient;
+use shinglefs_protocol::Result;
+use shinglefs_protocol::file::Timestamp;
+use shinglefs_segment::{SegmentReader, SegmentWriter, WriterConfig};
+use shinglefs_session::Sessions;
+
+pub use attributes::LeasedAttributes;
+pub use directory::Directory;
+pub use file::{Access, File};
+pub use namespace::{Entry, NewInode};
+pub use read::SeekTarget;
+pub use space::SpaceStatistics;
+pub use write::WritePosition;
+
+use directory_cache::DirectoryCache;
+use open_inodes::OpenInodeTable;
+use read::PrefetchCache;
+use shard_selector::ShardSelector;
+use write::WritePipeline;
+
+/// The memory budgets of a mount.
+#[derive(Clone, Copy, Debug)]
+pub struct ClientConfig {
+    /// Written bytes that are not committed yet. Writes stall above it.
+    pub write_buffer_bytes: usize,
+    /// Prefetched bytes that are not read yet. Prefetching pauses above it.
+    pub read_buffer_bytes: usize,
+}
+
+impl Default for ClientConfig {
+    fn default() -> Self {
+        Self {
+            write_buffer_bytes: 512 << 20,
+            read_buffer_bytes: 384 << 20,
+        }
+    }
+}
+
+/// One mount's view of the filesystem. Its methods must be called inside a tokio runtime.
+#[derive(Clone)]
+pub struct Client {
+    state: Arc<ClientState>,
+}
+
+struct ClientState {
+    cluster: ClusterClient,
+    sessions: Sessions,
+    pipeline: WritePipeline,
+    reader: SegmentReader,
+    prefetch_cache: Mutex<PrefetchCache>,
+    directory_cache: DirectoryCache,
+    open_inodes: Mutex<OpenInodeTable>,
+    shard_selector: Mutex<ShardSelector>,
+}
+
+impl Client {
+    pub fn new(cluster: ClusterClient, config: ClientConfig) -> Self {
+        let sessions = Sessions::new(cluster.clone());
+        let writer = SegmentWriter::new(sessions.clone(), WriterConfig::default());
+        let cell_bytes = cluster.get_map().parameters.max_cell_payload_bytes();
+        let state = ClientState {
+            pipeline: WritePipeline::new(writer, sessions.clone(), config.write_buffer_bytes),
+            reader: SegmentReader::new(cluster.clone()),
+            prefetch_cache: Mutex::new(PrefetchCache::new(
+                config.read_buffer_bytes as u64,
+                cell_bytes as u64,
+            )),
+            directory_cache: DirectoryCache::default(),
+            open_inodes: Mutex::default(),
+            shard_selector: Mutex::default(),
+            sessions,
+            cluster,
+        };
+        Self {
+            state: Arc::new(state),
+        }
+    }
+
+    pub fn cluster(&self) -> &ClusterClient {
+        &self.state.cluster
+    }
+
+    /// Returns the wall time that this mount gives to modifications.
+    pub fn get_time(&self) -> Timestamp {
+        self.cluster().environment().get_wall_time().into()
+    }
+
+    /// Commits the buffered writes of all files, and returns the first error.
+    pub async fn flush_all(&self) -> Result<()> {
+        let inodes = self.list_writable_inodes();
+        let flushes = inodes.iter().map(|inode| inode.buffer.flush());
+        let results = futures::future::join_all(flushes).await;
+        results.into_iter().collect()
+    }
+
+    /// Commits all buffered writes, then ends the sessions, which releases all locks and handles.
+    pub async fn close(&self) -> Result<()> {
+        let result = self.flush_all().await;
+        self.state.pipeline.release_segments().await;
+        self.state.sessions.close().await;
+        result
+    }
+}

@@ -1,0 +1,151 @@
+//! Attributes and extended attributes.
+//!
+//! Invariants:
+//! - Returned attributes include this mount's buffered writes. Those are sampled before the shard
+//!   is asked, so a write is in the sample, in the reply, or in both.
+//! - Every reply about an open file passes through its extent cache, so a read never uses extents
+//!   that are older than a size that the application has seen.
+
+use bytes::Bytes;
+use shinglefs_protocol::file::{
+    Attributes, GetAttributes, GetXattrs, MAX_FILE_SIZE_BYTES, MAX_XATTR_BYTES, SetAttributes,
+    SetXattr,
+};
+use shinglefs_protocol::{FileError, InodeId, Result};
+use tokio::time::Instant;
+
+use crate::Client;
+use crate::write::PendingWrites;
+
+#[derive(Clone, Copy, Debug)]
+pub struct LeasedAttributes {
+    pub attributes: Attributes,
+    /// The time until which the caller may cache `attributes`. Only directories are leased.
+    pub lease_expiry: Option<Instant>,
+}
+
+impl From<Attributes> for LeasedAttributes {
+    fn from(attributes: Attributes) -> Self {
+        Self {
+            attributes,
+            lease_expiry: None,
+        }
+    }
+}
+
+impl Client {
+    pub async fn get_attributes(&self, inode: InodeId) -> Result<LeasedAttributes> {
+        let cache = &self.state.directory_cache;
+        if let Some(record) = cache.get_attributes(inode) {
+            return Ok(record);
+        }
+        let pending = self.sample_pending_writes(inode).await;
+        let lease_request = cache.begin_request();
+        let response = self
+            .call_in_session(inode.shard(), |session| GetAttributes { session, inode })
+            .await?;
+        Ok(if response.is_leased {
+            cache.insert_attributes(lease_request, response.attributes)
+        } else {
+            self.observe_attributes(response.attributes, pending).into()
+        })
+    }
+
+    /// A change of size or times first commits the file's buffered writes, so that a late commit
+    /// cannot undo it. A change of size also sets the modification time.
+    pub async fn set_attributes(&self, mut changes: SetAttributes) -> Result<Attributes> {
+        let inode = changes.inode;
+        if let Some(size_bytes) = changes.size_bytes {
+            if size_bytes > MAX_FILE_SIZE_BYTES {
+                return Err(FileError::FileTooLarge.into());
+            }
+            changes.modification_time.get_or_insert(self.get_time());
+        }
+        if changes.modification_time.is_some() {
+            self.flush_inode(inode).await?;
+        }
+        let pending = self.sample_pending_writes(inode).await;
+        let _guard = self.state.directory_cache.begin_mutation(&[], Some(inode));
+        let attributes = self.state.sessions.mutate(changes).await?;
+        Ok(self.observe_attributes(attributes, pending))
+    }
+
+    /// Returns the names and values of all extended attributes.
+    pub async fn get_xattrs(&self, inode: InodeId) -> Result<Vec<(Bytes, Bytes)>> {
+        self.cluster().call_shard(&GetXattrs { inode }).await
+    }
+
+    pub async fn set_xattr(&self, request: SetXattr) -> Result<()> {
+        if request.name.len() + request.value.as_ref().map_or(0, Bytes::len) > MAX_XATTR_BYTES {
+            return Err(FileError::AttributeTooLarge.into());
+        }
+        let cache = &self.state.directory_cache;
+        let _guard = cache.begin_mutation(&[], Some(request.inode));
+        self.state.sessions.mutate(request).await
+    }
+
+    pub(crate) async fn flush_inode(&self, inode: InodeId) -> Result<()> {
+        match self.find_open_inode(inode) {
+            Some(inode) => inode.flush().await,
+            None => Ok(()),
+        }
+    }
+
+    /// Buffered appends are committed first: their offsets are unknown, so adding their length to
+    /// the reply could count them twice.
+    async fn sample_pending_writes(&self, inode: InodeId) -> Option<PendingWrites> {
+        let inode = self.find_open_inode(inode)?;
+        let pending = inode.buffer.get_pending()?;
+        if pending.appended_bytes == 0 {
+            return Some(pending);
+        }
+        // The error is sticky, so the writer receives it from its next call.
+        let _ = inode.buffer.flush().await;
+        None
+    }
+
+    /// Records a reply of the shard, and returns it with `pending` applied.
+    pub(crate) fn observe_attributes(
+        &self,
+        mut attributes: Attributes,
+        pending: Option<PendingWrites>,
+    ) -> Attributes {
+        if let Some(inode) = self.find_open_inode(attributes.inode) {
+            inode.extent_cache.lock().observe_attributes(attributes);
+        }
+        if let Some(pending) = pending {
+            attributes.size_bytes = attributes.size_bytes.max(pending.end_offset);
+            // An upper bound: archivers skip the data of a file that reports no blocks.
+            attributes.allocated_bytes =
+                (attributes.allocated_bytes + pending.end_offset).min(attributes.size_bytes);
+            attributes.modification_time = pending.modification_time;
+            attributes.change_time = attributes.change_time.max(pending.modification_time);
+        }
+        attributes
+    }
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use shinglefs_protocol::file::{FileKind, Timestamp};
+
+    use super::*;
+
+    pub fn create_attributes(inode: InodeId) -> Attributes {
+        Attributes {
+            inode,
+            kind: FileKind::Regular,
+            mode: 0o755,
+            uid: 0,
+            gid: 0,
+            link_count: 1,
+            device_number: 0,
+            size_bytes: 0,
+            allocated_bytes: 0,
+            access_time: Timestamp::default(),
+            modification_time: Timestamp::default(),
+            change_time: Timestamp::default(),
+            data_version: 0,
+        }
+    }
+}

@@ -1,0 +1,61 @@
+//! Detects that a local change overlapped a request, so that its reply must not be trusted.
+//!
+//! Keys share a fixed number of slots. A collision reports a change that did not happen, which
+//! costs a request and never correctness.
+
+use std::hash::{BuildHasher, Hash};
+
+use rustc_hash::FxBuildHasher;
+
+const SLOT_COUNT: usize = 1024;
+
+/// The logical time at which a request started.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Ticket(u64);
+
+#[derive(Clone, Copy, Default)]
+struct Slot {
+    active_count: u32,
+    end_time: u64,
+}
+
+pub struct ChangeClock {
+    time: u64,
+    slots: Vec<Slot>,
+}
+
+impl Default for ChangeClock {
+    fn default() -> Self {
+        Self {
+            time: 0,
+            slots: vec![Slot::default(); SLOT_COUNT],
+        }
+    }
+}
+
+impl ChangeClock {
+    pub fn get_ticket(&self) -> Ticket {
+        Ticket(self.time)
+    }
+
+    pub fn begin_change(&mut self, key: &impl Hash) {
+        self.slots[get_slot_index(key)].active_count += 1;
+    }
+
+    pub fn end_change(&mut self, key: &impl Hash) {
+        self.time += 1;
+        let slot = &mut self.slots[get_slot_index(key)];
+        slot.active_count -= 1;
+        slot.end_time = self.time;
+    }
+
+    /// Whether no change of `key` was in progress at any time since `ticket` was taken.
+    pub fn is_unchanged(&self, key: &impl Hash, ticket: Ticket) -> bool {
+        let slot = self.slots[get_slot_index(key)];
+        slot.active_count == 0 && slot.end_time <= ticket.0
+    }
+}
+
+fn get_slot_index(key: &impl Hash) -> usize {
+    FxBuildHasher.hash_one(key) as usize % SLOT_COUNT
+}

@@ -1,0 +1,95 @@
+//! An open directory. It holds one page of entries at a time.
+//!
+//! Positions are the shard's stable cookies, so an entry that exists throughout a listing is
+//! returned exactly once, and any position that a listing returned can be resumed.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use shinglefs_protocol::file::{DirectoryEntry, DirectoryPage, ReadDirectory};
+use shinglefs_protocol::{InodeId, Result};
+
+use crate::Client;
+
+pub struct Directory {
+    client: Client,
+    inode: InodeId,
+    /// The last page, and the cookie that it follows.
+    cached_page: Mutex<Option<(u64, Arc<DirectoryPage>)>>,
+}
+
+impl Client {
+    pub fn open_directory(&self, inode: InodeId) -> Directory {
+        Directory {
+            client: self.clone(),
+            inode,
+            cached_page: Mutex::new(None),
+        }
+    }
+}
+
+impl Directory {
+    /// Returns the parent directory and up to `max_count` entries after `after_cookie`, without
+    /// `.` and `..`. No entries means the end. Cookie 0 starts a new listing.
+    pub async fn list_entries(
+        &self,
+        after_cookie: u64,
+        max_count: usize,
+    ) -> Result<(InodeId, Vec<DirectoryEntry>)> {
+        let cached_page = self.cached_page.lock().clone();
+        let page = match cached_page {
+            Some((start, page)) if can_resume(start, &page, after_cookie) => page,
+            _ => {
+                let request = ReadDirectory {
+                    directory: self.inode,
+                    after_cookie,
+                };
+                let page = Arc::new(self.client.cluster().call_shard(&request).await?);
+                *self.cached_page.lock() = Some((after_cookie, page.clone()));
+                page
+            }
+        };
+        let index = page
+            .entries
+            .partition_point(|entry| entry.cookie <= after_cookie);
+        let entries = page.entries[index..].iter().take(max_count);
+        Ok((page.parent, entries.cloned().collect()))
+    }
+}
+
+fn can_resume(page_start: u64, page: &DirectoryPage, after_cookie: u64) -> bool {
+    let has_later_entry = page
+        .entries
+        .last()
+        .is_some_and(|last| last.cookie > after_cookie);
+    after_cookie != 0 && page_start <= after_cookie && (page.is_last || has_later_entry)
+}
+
+#[cfg(test)]
+mod tests {
+    use shinglefs_protocol::file::{EntryTarget, FileKind};
+
+    use super::*;
+
+    #[test]
+    fn page_is_reused_only_for_cookies_that_it_covers() {
+        let entry = DirectoryEntry {
+            cookie: 20,
+            name: "name".into(),
+            target: EntryTarget {
+                inode: InodeId(2),
+                kind: FileKind::Regular,
+            },
+        };
+        let mut page = DirectoryPage {
+            parent: InodeId::ROOT,
+            entries: vec![entry],
+            is_last: false,
+        };
+        let actual = [9, 10, 19, 20].map(|cookie| can_resume(10, &page, cookie));
+        assert_eq!(actual, [false, true, true, false]);
+        page.is_last = true;
+        assert!(can_resume(10, &page, 20));
+        assert!(!can_resume(0, &page, 0));
+    }
+}

@@ -1,0 +1,196 @@
+//! An open regular file: open, create, write, flush and close.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use bytes::Bytes;
+use futures::FutureExt;
+use shinglefs_protocol::file::{
+    Attributes, ChangeRange, ExtentPage, FileKind, MAX_FILE_SIZE_BYTES,
+};
+use shinglefs_protocol::{FileError, InodeId, Result};
+use shinglefs_session::OpenHandle;
+
+use crate::open_inodes::OpenInode;
+use crate::{Client, NewInode, WritePosition};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    ReadOnly,
+    ReadWrite,
+}
+
+/// A handle. Call [`File::close`] before dropping it, or its locks last until the session ends.
+pub struct File {
+    pub(crate) inode: Arc<OpenInode>,
+    pub(crate) id: u64,
+    pub(crate) is_closed: AtomicBool,
+    access: Access,
+}
+
+impl Client {
+    /// Always asks the inode's shard, so the handle sees every completed close (P3).
+    pub async fn open_file(&self, inode: InodeId, access: Access) -> Result<File> {
+        let write_ticket = self.state.open_inodes.lock().write_clock.get_ticket();
+        // Holding the shared state keeps `commit_count` comparable with its buffer's later counts.
+        let open_inode = self.find_open_inode(inode);
+        let commit_count = open_inode
+            .as_ref()
+            .map(|inode| inode.buffer.get_commit_count());
+        let (handle, page) = self.state.sessions.open_file(inode).await?;
+        let is_unwritten = {
+            let table = self.state.open_inodes.lock();
+            table.write_clock.is_unchanged(&inode, write_ticket)
+        };
+        let file = self.create_handle(handle, &page, access);
+        let mut extent_cache = file.inode.extent_cache.lock();
+        extent_cache.observe_attributes(page.attributes);
+        // Another handle may have been opened, written and closed during the request.
+        if let Some(commit_count) = commit_count.or(is_unwritten.then_some(0)) {
+            extent_cache.insert_page(0, page, commit_count);
+        }
+        drop(extent_cache);
+        Ok(file)
+    }
+
+    /// Creates and opens a regular file. Fails with `AlreadyExists` if the name exists.
+    pub async fn create_file(&self, new_inode: NewInode, access: Access) -> Result<File> {
+        let request = new_inode.into_request(FileKind::Regular)?;
+        let (handle, created) = self.state.sessions.create_file(request).await?;
+        let page = ExtentPage {
+            attributes: self.record_created_entry(&created),
+            lifetime: created.lifetime,
+            extents: Vec::new(),
+            layouts: Vec::new(),
+            end_offset: u64::MAX,
+        };
+        let file = self.create_handle(handle, &page, access);
+        file.inode.extent_cache.lock().insert_page(0, page, 0);
+        Ok(file)
+    }
+
+    fn create_handle(&self, handle: OpenHandle, page: &ExtentPage, access: Access) -> File {
+        let (inode, id) = self.register_handle(handle, page.attributes, page.lifetime, access);
+        File {
+            inode,
+            id,
+            is_closed: AtomicBool::new(false),
+            access,
+        }
+    }
+}
+
+impl File {
+    /// Unique among the files that this client has opened.
+    pub fn id(&self) -> u64 {
+        self.id
+    }
+
+    pub fn access(&self) -> Access {
+        self.access
+    }
+
+    /// Returns the newest attributes that this mount has received, without buffered writes.
+    pub fn get_cached_attributes(&self) -> Attributes {
+        self.inode.extent_cache.lock().attributes()
+    }
+
+    /// Buffers `data`. Stalls while the write budget is used up.
+    pub async fn write(&self, position: WritePosition, data: &[u8]) -> Result<()> {
+        self.prepare_write(position, data.len() as u64).await?;
+        self.inode.buffer.write(position, data).await
+    }
+
+    /// Does what [`File::write`] does, without copying `data`.
+    pub async fn write_owned(&self, position: WritePosition, data: Bytes) -> Result<()> {
+        self.prepare_write(position, data.len() as u64).await?;
+        self.inode.buffer.write_owned(position, data).await
+    }
+
+    /// Does what [`File::write`] does, or returns `None` and does nothing if that would wait.
+    pub fn try_write(&self, position: WritePosition, data: &[u8]) -> Option<Result<()>> {
+        if let Err(error) = self.check_write(position, data.len() as u64) {
+            return Some(Err(error));
+        }
+        if !self.inode.client.has_space(data.len() as u64)
+            || self.inode.find_doubtful_session().is_some()
+        {
+            return None;
+        }
+        self.inode.buffer.try_write(position, data)
+    }
+
+    /// Makes every earlier write to the inode on this mount durable and visible (P1).
+    pub async fn flush(&self) -> Result<()> {
+        self.inode.flush().await
+    }
+
+    /// Punches a hole, extends the size, or both. No space is reserved, but a range that only
+    /// allocates fails with `NoSpace` if it does not fit now.
+    pub async fn change_range(
+        &self,
+        offset: u64,
+        length_bytes: u64,
+        is_hole_punched: bool,
+        is_size_extended: bool,
+    ) -> Result<()> {
+        let client = &self.inode.client;
+        self.check_write(WritePosition::At(offset), length_bytes)?;
+        self.flush().await?;
+        if !is_hole_punched {
+            let allocated_bytes = self.get_cached_attributes().allocated_bytes;
+            client
+                .check_space(length_bytes.saturating_sub(allocated_bytes))
+                .await?;
+        }
+        let request = ChangeRange {
+            inode: self.inode.id,
+            offset,
+            length_bytes,
+            is_hole_punched,
+            is_size_extended,
+        };
+        client.observe_attributes(client.state.sessions.mutate(request).await?, None);
+        Ok(())
+    }
+
+    /// Flushes a writable handle, and releases the locks that were last set through this handle.
+    pub async fn close(&self) -> Result<()> {
+        self.is_closed.store(true, Ordering::Relaxed);
+        let flush_result = match self.access {
+            Access::ReadWrite => self.flush().await,
+            Access::ReadOnly => Ok(()),
+        };
+        flush_result.and(self.release_handle_locks().await)
+    }
+
+    async fn prepare_write(&self, position: WritePosition, length_bytes: u64) -> Result<()> {
+        self.check_write(position, length_bytes)?;
+        self.inode.confirm_locks().await?;
+        self.inode.client.check_space(length_bytes).await
+    }
+
+    fn check_write(&self, position: WritePosition, length_bytes: u64) -> Result<()> {
+        if self.access == Access::ReadOnly {
+            return Err(FileError::NotPermitted.into());
+        }
+        if let WritePosition::At(offset) = position
+            && offset.saturating_add(length_bytes) > MAX_FILE_SIZE_BYTES
+        {
+            return Err(FileError::FileTooLarge.into());
+        }
+        Ok(())
+    }
+}
+
+impl OpenInode {
+    pub(crate) async fn flush(&self) -> Result<()> {
+        self.confirm_locks().await?;
+        self.buffer.flush().await
+    }
+
+    /// Whether every write has been committed and none has failed.
+    pub(crate) fn is_flushed(&self) -> bool {
+        self.buffer.get_pending().is_none() && self.buffer.flush().now_or_never() == Some(Ok(()))
+    }
+}

@@ -1,0 +1,272 @@
+//! Advisory locks, which the inode's shard holds for this mount's session.
+//!
+//! Invariants:
+//! - Buffered writes are committed before a lock is released or downgraded, and the data version
+//!   is read again after a lock is taken. So data passes from each holder to the next.
+//! - An owner is recorded before its request is sent, so closing the file also releases a lock
+//!   whose request was cancelled.
+//! - I/O waits while the session that holds a lock is in doubt. Once that session has ended, I/O
+//!   fails until the inode's last handle is closed.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::pin::pin;
+use std::sync::atomic::Ordering;
+
+use parking_lot::Mutex;
+use shinglefs_protocol::file::{FileLock, FindLockConflict, LockMode, SetLock};
+use shinglefs_protocol::{Error, FileError, Result, SessionId};
+
+use crate::File;
+use crate::open_inodes::OpenInode;
+
+/// `is_flock` and `owner` of a [`FileLock`].
+type OwnerKey = (bool, u64);
+
+/// Releases nothing, because no caller has this owner. Its reply shows that a session is alive.
+const PROBE_LOCK: FileLock = create_full_unlock((true, u64::MAX));
+
+const fn create_full_unlock((is_flock, owner): OwnerKey) -> FileLock {
+    FileLock {
+        is_flock,
+        owner,
+        pid: 0,
+        mode: LockMode::Unlocked,
+        first_offset: 0,
+        last_offset: u64::MAX,
+    }
+}
+
+#[derive(Default)]
+struct Holder {
+    /// The handle through which the owner last asked for a lock.
+    file_id: u64,
+    ranges: Vec<RangeInclusive<u64>>,
+}
+
+#[derive(Default)]
+struct HeldLocks {
+    holders: BTreeMap<OwnerKey, Holder>,
+    /// The session that holds the ranges of `holders`, if there are any.
+    session: Option<SessionId>,
+}
+
+#[derive(Default)]
+pub(crate) struct LockState {
+    held: Mutex<HeldLocks>,
+    /// Held across each `SetLock` request, so that `held` changes in the shard's order.
+    request_order: tokio::sync::Mutex<()>,
+}
+
+impl HeldLocks {
+    /// Applies a request that the shard has accepted.
+    fn apply_lock(&mut self, lock: &FileLock, session: SessionId) {
+        let key = (lock.is_flock, lock.owner);
+        let ranges = &mut self.holders.entry(key).or_default().ranges;
+        for range in std::mem::take(ranges) {
+            let (first, last) = range.into_inner();
+            if first < lock.first_offset {
+                ranges.push(first..=last.min(lock.first_offset - 1));
+            }
+            if last > lock.last_offset {
+                ranges.push(first.max(lock.last_offset + 1)..=last);
+            }
+        }
+        if lock.mode != LockMode::Unlocked {
+            ranges.push(lock.first_offset..=lock.last_offset);
+        } else if ranges.is_empty() {
+            self.holders.remove(&key);
+        }
+        let has_range = self
+            .holders
+            .values()
+            .any(|holder| !holder.ranges.is_empty());
+        self.session = has_range.then_some(session);
+    }
+}
+
+impl OpenInode {
+    /// Returns the session that holds this inode's locks, if it may have expired.
+    pub(crate) fn find_doubtful_session(&self) -> Option<SessionId> {
+        let session = self.locks.held.lock().session?;
+        let sessions = &self.client.state.sessions;
+        (!sessions.is_current(self.id.shard(), session)).then_some(session)
+    }
+
+    /// Fails with `SessionExpired` if a lock on this inode has been lost.
+    pub(crate) async fn confirm_locks(&self) -> Result<()> {
+        let Some(session) = self.find_doubtful_session() else {
+            return Ok(());
+        };
+        let request = SetLock {
+            inode: self.id,
+            lock: PROBE_LOCK,
+        };
+        Box::pin(self.client.state.sessions.mutate_in(session, request)).await
+    }
+
+    /// The caller holds `request_order`.
+    async fn send_lock(&self, lock: FileLock) -> Result<()> {
+        let sessions = &self.client.state.sessions;
+        let held_session = self.locks.held.lock().session;
+        loop {
+            let session = match held_session {
+                Some(session) => session,
+                None => sessions.get_session(self.id.shard()).await?,
+            };
+            let request = SetLock {
+                inode: self.id,
+                lock,
+            };
+            match sessions.mutate_in(session, request).await {
+                Err(Error::SessionExpired { .. }) if held_session.is_none() => {}
+                Err(error) => return Err(error),
+                Ok(()) => {
+                    let mut held = self.locks.held.lock();
+                    held.apply_lock(&lock, session);
+                    self.buffer.require_session(held.session);
+                    return Ok(());
+                }
+            }
+        }
+    }
+
+    /// The caller holds `request_order`. The lock is released even if the flush fails.
+    async fn unlock(&self, lock: FileLock) -> Result<()> {
+        let key = (lock.is_flock, lock.owner);
+        if !self.locks.held.lock().holders.contains_key(&key) {
+            return Ok(());
+        }
+        let flush_result = self.flush().await;
+        flush_result.and(self.send_lock(lock).await)
+    }
+
+    async fn unlock_owner(&self, key: OwnerKey) -> Result<()> {
+        self.unlock(create_full_unlock(key)).await
+    }
+}
+
+impl File {
+    /// Takes, changes or releases a lock. Waits for conflicting locks until `cancellation`
+    /// completes, and then fails with `LockConflict` without having taken the lock.
+    pub async fn set_lock(
+        &self,
+        lock: FileLock,
+        cancellation: impl Future<Output = ()>,
+    ) -> Result<()> {
+        if lock.mode == LockMode::Unlocked {
+            let _order = self.inode.locks.request_order.lock().await;
+            return self.inode.unlock(lock).await;
+        }
+        let mut cancellation = pin!(cancellation);
+        while !self.try_lock(lock).await? {
+            let wait_for_release = async {
+                while self.query_conflict(lock, true).await?.is_some() {}
+                Ok::<_, Error>(())
+            };
+            tokio::select! {
+                biased;
+                () = &mut cancellation => return Err(FileError::LockConflict.into()),
+                result = wait_for_release => result?,
+            }
+        }
+        self.inode.client.get_attributes(self.inode.id).await?;
+        Ok(())
+    }
+
+    /// Returns a lock of another owner that conflicts with `lock`.
+    pub async fn find_lock_conflict(&self, lock: FileLock) -> Result<Option<FileLock>> {
+        self.query_conflict(lock, false).await
+    }
+
+    /// Whether any handle of the inode on this mount holds or has requested a lock.
+    pub fn has_locks(&self) -> bool {
+        !self.inode.locks.held.lock().holders.is_empty()
+    }
+
+    /// Releases all `fcntl` locks of `owner` on the inode, as closing any descriptor must.
+    pub async fn release_owner_locks(&self, owner: u64) -> Result<()> {
+        let _order = self.inode.locks.request_order.lock().await;
+        self.inode.unlock_owner((false, owner)).await
+    }
+
+    pub(crate) async fn release_handle_locks(&self) -> Result<()> {
+        let _order = self.inode.locks.request_order.lock().await;
+        let keys: Vec<OwnerKey> = (self.inode.locks.held.lock().holders.iter())
+            .filter_map(|(key, holder)| (holder.file_id == self.id).then_some(*key))
+            .collect();
+        let mut result = Ok(());
+        for key in keys {
+            result = result.and(self.inode.unlock_owner(key).await);
+        }
+        result
+    }
+
+    /// Returns `false` on a conflict.
+    async fn try_lock(&self, lock: FileLock) -> Result<bool> {
+        let inode = &self.inode;
+        let _order = inode.locks.request_order.lock().await;
+        if self.is_closed.load(Ordering::Relaxed) {
+            return Err(FileError::InvalidArgument.into());
+        }
+        let key = (lock.is_flock, lock.owner);
+        let is_holder = {
+            let mut held = inode.locks.held.lock();
+            let holder = held.holders.entry(key).or_default();
+            holder.file_id = self.id;
+            !holder.ranges.is_empty()
+        };
+        if is_holder && lock.mode == LockMode::Shared {
+            inode.flush().await?;
+        }
+        match inode.send_lock(lock).await {
+            Err(Error::File(FileError::LockConflict)) => {
+                // As on Linux, a conversion gives up its `flock` lock, or two upgrades deadlock.
+                if is_holder && lock.is_flock {
+                    inode.unlock_owner(key).await?;
+                }
+                Ok(false)
+            }
+            result => result.map(|()| true),
+        }
+    }
+
+    async fn query_conflict(&self, lock: FileLock, is_waiting: bool) -> Result<Option<FileLock>> {
+        let inode = self.inode.id;
+        let create_request = |session| FindLockConflict {
+            session,
+            inode,
+            lock,
+            is_waiting,
+        };
+        let client = &self.inode.client;
+        client.call_in_session(inode.shard(), create_request).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn session_is_tracked_until_last_range_is_released() {
+        let mut held = HeldLocks::default();
+        let mut apply = |mode, first_offset, last_offset| {
+            let lock = FileLock {
+                is_flock: false,
+                owner: 7,
+                pid: 1,
+                mode,
+                first_offset,
+                last_offset,
+            };
+            held.apply_lock(&lock, SessionId(3));
+            (held.session, held.holders.len())
+        };
+        let expected = (Some(SessionId(3)), 1);
+        assert_eq!(apply(LockMode::Exclusive, 0, 99), expected);
+        assert_eq!(apply(LockMode::Unlocked, 10, 19), expected);
+        assert_eq!(apply(LockMode::Unlocked, 20, u64::MAX), expected);
+        assert_eq!(apply(LockMode::Unlocked, 0, 9), (None, 0));
+    }
+}

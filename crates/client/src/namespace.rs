@@ -1,0 +1,259 @@
+//! Operations on directory entries.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use shinglefs_protocol::file::{
+    Attributes, CreateInode, CreateLink, CreatedEntry, FileKind, LookUp, MAX_NAME_BYTES,
+    MAX_SYMLINK_BYTES, ReadSymlink, RemoveEntry, RenameEntry, RenameMode,
+};
+use shinglefs_protocol::session::ShardRequest;
+use shinglefs_protocol::{Error, FileError, InodeId, Result, SessionId, ShardId};
+use tokio::time::Instant;
+
+use crate::{Client, LeasedAttributes};
+
+/// How often a lookup is repeated when the entry's inode vanishes before its attributes are read.
+const MAX_LOOKUP_ATTEMPT_COUNT: usize = 16;
+/// The pause between queries while the next keep-alive replaces an expired session.
+const SESSION_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+
+/// The result of a lookup.
+#[derive(Clone, Copy, Debug)]
+pub struct Entry {
+    pub target: LeasedAttributes,
+    /// The time until which the caller may cache the name. Only names of directories are leased.
+    pub lease_expiry: Option<Instant>,
+}
+
+/// The name, mode and owner of an inode to create.
+#[derive(Clone, Debug)]
+pub struct NewInode {
+    pub parent: InodeId,
+    pub name: Bytes,
+    pub mode: u16,
+    pub uid: u32,
+    pub gid: u32,
+}
+
+impl NewInode {
+    pub(crate) fn into_request(self, kind: FileKind) -> Result<CreateInode> {
+        check_name(&self.name)?;
+        Ok(CreateInode {
+            parent: self.parent,
+            name: self.name,
+            kind,
+            mode: self.mode,
+            uid: self.uid,
+            gid: self.gid,
+            device_number: 0,
+            symlink_target: Bytes::new(),
+            handle_sequence: None,
+            directory_shard: None,
+        })
+    }
+}
+
+impl Client {
+    pub async fn look_up(&self, parent: InodeId, name: Bytes) -> Result<Entry> {
+        check_name(&name)?;
+        if let Some((directory, expiry)) = self.state.directory_cache.get_entry(parent, &name)
+            && let Ok(target) = self.get_attributes(directory).await
+        {
+            return Ok(Entry {
+                target,
+                lease_expiry: Some(expiry),
+            });
+        }
+        for _ in 0..MAX_LOOKUP_ATTEMPT_COUNT {
+            if let Some(entry) = self.fetch_entry(parent, &name).await? {
+                return Ok(entry);
+            }
+        }
+        Err(FileError::StaleInode.into())
+    }
+
+    /// Returns `None` if the entry named an inode that has been deleted since.
+    async fn fetch_entry(&self, parent: InodeId, name: &Bytes) -> Result<Option<Entry>> {
+        let cache = &self.state.directory_cache;
+        let lease_request = cache.begin_request();
+        let write_ticket = self.state.open_inodes.lock().write_clock.get_ticket();
+        let create_request = |session| LookUp {
+            session,
+            parent,
+            name: name.clone(),
+        };
+        let response = self.call_in_session(parent.shard(), create_request).await?;
+        let inode = response.target.inode;
+        let lease_expiry = response
+            .is_leased
+            .then(|| cache.insert_entry(lease_request, parent, name, inode))
+            .flatten();
+        // Buffered writes could not be sampled before the request, because the inode was unknown.
+        let is_unwritten = {
+            let table = self.state.open_inodes.lock();
+            table.write_clock.is_unchanged(&inode, write_ticket)
+        };
+        let target = match response.attributes {
+            Some(attributes) if lease_expiry.is_some() => {
+                cache.insert_attributes(lease_request, attributes)
+            }
+            Some(attributes) if is_unwritten => self.observe_attributes(attributes, None).into(),
+            _ => match self.get_attributes(inode).await {
+                Err(Error::File(FileError::StaleInode)) => return Ok(None),
+                result => result?,
+            },
+        };
+        Ok(Some(Entry {
+            target,
+            lease_expiry,
+        }))
+    }
+
+    pub async fn create_directory(&self, new_inode: NewInode) -> Result<Attributes> {
+        let request = new_inode.into_request(FileKind::Directory)?;
+        let create_on = |shard| {
+            self.create_inode(CreateInode {
+                directory_shard: Some(shard),
+                ..request.clone()
+            })
+        };
+        let shard_count = self.cluster().get_map().shards.len();
+        let usage = self.cluster().get_usage();
+        let random_value = self.cluster().environment().generate_u64();
+        let selector = &self.state.shard_selector;
+        let shard = selector
+            .lock()
+            .select_shard(shard_count, &usage, random_value);
+        let result = create_on(shard).await;
+        if result != Err(FileError::NoSpace.into()) {
+            return result;
+        }
+        let replacement = selector
+            .lock()
+            .replace_full_shard(shard, shard_count, &usage);
+        create_on(replacement.ok_or(FileError::NoSpace)?).await
+    }
+
+    /// Creates a special file, or a regular file without opening it.
+    pub async fn create_node(
+        &self,
+        new_inode: NewInode,
+        kind: FileKind,
+        device_number: u32,
+    ) -> Result<Attributes> {
+        if matches!(kind, FileKind::Directory | FileKind::Symlink) {
+            return Err(FileError::InvalidArgument.into());
+        }
+        let request = CreateInode {
+            device_number,
+            ..new_inode.into_request(kind)?
+        };
+        self.create_inode(request).await
+    }
+
+    pub async fn create_symlink(&self, new_inode: NewInode, target: Bytes) -> Result<Attributes> {
+        if target.len() > MAX_SYMLINK_BYTES {
+            return Err(FileError::NameTooLong.into());
+        }
+        let request = CreateInode {
+            symlink_target: target,
+            ..new_inode.into_request(FileKind::Symlink)?
+        };
+        self.create_inode(request).await
+    }
+
+    pub async fn read_symlink(&self, inode: InodeId) -> Result<Bytes> {
+        self.cluster().call_shard(&ReadSymlink { inode }).await
+    }
+
+    /// Commits the file's buffered writes first, so the new name never shows an incomplete file.
+    pub async fn create_link(&self, request: CreateLink) -> Result<Attributes> {
+        check_name(&request.name)?;
+        self.flush_inode(request.inode).await?;
+        let created = self.state.sessions.mutate(request).await?;
+        Ok(self.record_created_entry(&created))
+    }
+
+    pub async fn remove_entry(&self, request: RemoveEntry) -> Result<()> {
+        check_name(&request.name)?;
+        let cache = &self.state.directory_cache;
+        let _guard = cache.begin_mutation(&[(request.parent, &request.name)], None);
+        cache.refresh_parent(self.state.sessions.mutate(request).await?);
+        Ok(())
+    }
+
+    /// Commits the moved file's buffered writes first, so the new name never shows an incomplete
+    /// file (P2).
+    pub async fn rename_entry(&self, request: RenameEntry) -> Result<()> {
+        check_name(&request.source_name)?;
+        check_name(&request.target_name)?;
+        let source = (request.source_parent, &request.source_name);
+        let target = (request.target_parent, &request.target_name);
+        self.flush_entry(source).await?;
+        if request.mode == RenameMode::Exchange {
+            self.flush_entry(target).await?;
+        }
+        let cache = &self.state.directory_cache;
+        let other_parent = (target.0 != source.0).then_some(target.0);
+        let _guard = cache.begin_mutation(&[source, target], other_parent);
+        cache.refresh_parent(self.state.sessions.mutate(request).await?);
+        Ok(())
+    }
+
+    /// Resolves the name only if some file of this mount has buffered writes or has lost some.
+    async fn flush_entry(&self, (parent, name): (InodeId, &Bytes)) -> Result<()> {
+        let mut inodes = self.list_writable_inodes();
+        inodes.retain(|inode| !inode.is_flushed());
+        if inodes.is_empty() {
+            return Ok(());
+        }
+        let create_request = |session| LookUp {
+            session,
+            parent,
+            name: name.clone(),
+        };
+        let response = self.call_in_session(parent.shard(), create_request).await?;
+        match inodes
+            .iter()
+            .find(|inode| inode.id == response.target.inode)
+        {
+            Some(inode) => inode.flush().await,
+            None => Ok(()),
+        }
+    }
+
+    async fn create_inode(&self, request: CreateInode) -> Result<Attributes> {
+        let created = self.state.sessions.mutate(request).await?;
+        Ok(self.record_created_entry(&created))
+    }
+
+    pub(crate) fn record_created_entry(&self, created: &CreatedEntry) -> Attributes {
+        let cache = &self.state.directory_cache;
+        cache.refresh_parent(created.parent_attributes);
+        self.observe_attributes(created.attributes, None)
+    }
+
+    /// Sends a query that names this mount's session with `shard`.
+    pub(crate) async fn call_in_session<R: ShardRequest>(
+        &self,
+        shard: ShardId,
+        create_request: impl Fn(SessionId) -> R,
+    ) -> Result<R::Response> {
+        loop {
+            let session = self.state.sessions.get_session(shard).await?;
+            match self.cluster().call_shard(&create_request(session)).await {
+                Err(Error::SessionExpired { .. }) => {}
+                result => return result,
+            }
+            tokio::time::sleep(SESSION_RETRY_INTERVAL).await;
+        }
+    }
+}
+
+fn check_name(name: &[u8]) -> Result<()> {
+    if name.len() > MAX_NAME_BYTES {
+        return Err(FileError::NameTooLong.into());
+    }
+    Ok(())
+}

@@ -1,0 +1,112 @@
+//! The state that all handles of one inode share on a mount.
+//!
+//! Invariants:
+//! - An inode has at most one live [`OpenInode`], so all handles see one write buffer.
+//! - No `OpenInode` is dropped while the table is locked, because its destructor locks the table.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use shinglefs_protocol::InodeId;
+use shinglefs_protocol::file::Attributes;
+use shinglefs_protocol::segment::Lifetime;
+use shinglefs_session::OpenHandle;
+
+use crate::change_clock::ChangeClock;
+use crate::locks::LockState;
+use crate::read::{ExtentCache, Readahead};
+use crate::write::FileBuffer;
+use crate::{Access, Client};
+
+pub(crate) struct OpenInode {
+    pub id: InodeId,
+    pub client: Client,
+    pub buffer: FileBuffer,
+    pub extent_cache: Mutex<ExtentCache>,
+    pub readahead: Mutex<Readahead>,
+    pub locks: LockState,
+    is_writable: AtomicBool,
+    /// Keeps the inode alive on its shard after its last link is removed.
+    _handle: OpenHandle,
+}
+
+#[derive(Default)]
+pub(crate) struct OpenInodeTable {
+    inodes: BTreeMap<InodeId, Weak<OpenInode>>,
+    /// Those of `inodes` that have been opened for writing.
+    writable_inodes: BTreeMap<InodeId, Weak<OpenInode>>,
+    /// A change of an inode lasts from its first open for writing to its last close.
+    pub write_clock: ChangeClock,
+    next_file_id: u64,
+}
+
+impl Client {
+    /// Adds a handle. Returns the inode's shared state and a file id that is unique on this mount.
+    pub(crate) fn register_handle(
+        &self,
+        handle: OpenHandle,
+        attributes: Attributes,
+        lifetime: Lifetime,
+        access: Access,
+    ) -> (Arc<OpenInode>, u64) {
+        let id = attributes.inode;
+        let mut table = self.state.open_inodes.lock();
+        let inode = match table.inodes.get(&id).and_then(Weak::upgrade) {
+            Some(inode) => inode,
+            None => Arc::new(OpenInode {
+                id,
+                client: self.clone(),
+                buffer: self.state.pipeline.open_buffer(id, lifetime),
+                extent_cache: Mutex::new(ExtentCache::new(attributes)),
+                readahead: Mutex::default(),
+                locks: LockState::default(),
+                is_writable: AtomicBool::new(false),
+                _handle: handle,
+            }),
+        };
+        table.inodes.insert(id, Arc::downgrade(&inode));
+        if access == Access::ReadWrite && !inode.is_writable.swap(true, Ordering::Relaxed) {
+            table.writable_inodes.insert(id, Arc::downgrade(&inode));
+            table.write_clock.begin_change(&id);
+        }
+        table.next_file_id += 1;
+        (inode, table.next_file_id)
+    }
+
+    /// Whether this mount has a handle of `id`.
+    pub fn is_open(&self, id: InodeId) -> bool {
+        self.state.open_inodes.lock().inodes.contains_key(&id)
+    }
+
+    pub(crate) fn find_open_inode(&self, id: InodeId) -> Option<Arc<OpenInode>> {
+        self.state.open_inodes.lock().inodes.get(&id)?.upgrade()
+    }
+
+    pub(crate) fn list_writable_inodes(&self) -> Vec<Arc<OpenInode>> {
+        let table = self.state.open_inodes.lock();
+        let inodes = table.writable_inodes.values();
+        inodes.filter_map(Weak::upgrade).collect()
+    }
+}
+
+impl Drop for OpenInode {
+    fn drop(&mut self) {
+        let state = &self.client.state;
+        state.prefetch_cache.lock().remove_inode(self.id);
+        let table = &mut *state.open_inodes.lock();
+        if *self.is_writable.get_mut() {
+            table.write_clock.end_change(&self.id);
+        }
+        for inodes in [&mut table.inodes, &mut table.writable_inodes] {
+            // A concurrent open may already have replaced the entry.
+            if inodes
+                .get(&self.id)
+                .is_some_and(|inode| inode.strong_count() == 0)
+            {
+                inodes.remove(&self.id);
+            }
+        }
+    }
+}

@@ -1,0 +1,383 @@
+//! The read path: buffered writes over committed extents, with prefetching.
+//!
+//! Invariants:
+//! - Buffered writes are sampled before the commit count, and the commit count before the extents.
+//!   So a write that is being committed is in the sample, in the extents, or in both.
+//! - A read whose extents and data are cached completes on its first poll and copies no data.
+
+mod extent_cache;
+mod prefetch_cache;
+mod readahead;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use shinglefs_protocol::drive::IoClass;
+use shinglefs_protocol::file::GetExtents;
+use shinglefs_protocol::segment::Extent;
+use shinglefs_protocol::{Error, FileError, Result};
+
+pub(crate) use extent_cache::ExtentCache;
+pub(crate) use prefetch_cache::PrefetchCache;
+pub(crate) use readahead::Readahead;
+
+use crate::File;
+use crate::open_inodes::OpenInode;
+use extent_cache::Page;
+use prefetch_cache::Piece;
+
+/// The most drive reads that one file read has in flight, besides prefetches.
+const MAX_CONCURRENT_PIECE_COUNT: usize = 32;
+/// How often a read refetches its extents because their segment has been freed.
+const MAX_RELOCATION_COUNT: usize = 16;
+
+static ZEROS: [u8; 64 * 1024] = [0; 64 * 1024];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SeekTarget {
+    Data,
+    Hole,
+}
+
+impl File {
+    /// Returns consecutive buffers, which are shorter than `length_bytes` only at the end of the
+    /// file. A read that reaches past the cached size asks the shard for the current size.
+    pub async fn read(&self, offset: u64, length_bytes: usize) -> Result<Vec<Bytes>> {
+        let inode = &self.inode;
+        inode.confirm_locks().await?;
+        let range = offset..offset.saturating_add(length_bytes as u64);
+        if range.is_empty() {
+            return Ok(Vec::new());
+        }
+        let pending_end = inode
+            .buffer
+            .get_pending()
+            .map_or(0, |pending| pending.end_offset);
+        let pending_writes = match inode.buffer.read_pending(range.clone()) {
+            Some(writes) => writes,
+            // Appends have no offsets until they are committed.
+            None => inode.buffer.flush().await.map(|()| Vec::new())?,
+        };
+        let mut relocation_count = 0;
+        let buffers = loop {
+            match inode.read_committed(range.clone(), pending_end).await {
+                Err(Error::UnknownSegment { .. }) if relocation_count < MAX_RELOCATION_COUNT => {
+                    relocation_count += 1;
+                    inode.extent_cache.lock().clear_pages();
+                }
+                result => break result?,
+            }
+        };
+        Ok(overlay_writes(buffers, range, &pending_writes))
+    }
+
+    /// Shortens a read that starts inside the known size to end there, so that it needs no RPC.
+    pub fn clamp_to_known_size(&self, offset: u64, length_bytes: u64) -> u64 {
+        let is_clean = self.inode.buffer.get_pending().is_none();
+        match self.inode.find_page(offset) {
+            Some(page) if is_clean && offset < page.size_bytes => {
+                length_bytes.min(page.size_bytes - offset)
+            }
+            _ => length_bytes,
+        }
+    }
+
+    /// Starts fetching the whole file if it fits in one cell.
+    pub fn prefetch_small_file(&self) {
+        let inode = &self.inode;
+        let Some(page) = inode.find_page(0) else {
+            return;
+        };
+        let mut readahead = inode.readahead.lock();
+        let mut cache = inode.client.state.prefetch_cache.lock();
+        if readahead.claim_whole_file(page.size_bytes, cache.cell_bytes()) {
+            inode.prefetch_range(&mut cache, &page, 0..page.size_bytes);
+        }
+    }
+
+    /// Returns the first offset of `target` at or after `offset`. The end of the file is a hole.
+    pub async fn seek(&self, offset: u64, target: SeekTarget) -> Result<u64> {
+        self.flush().await?;
+        let mut position = offset;
+        let mut page = self.inode.get_page(position).await?;
+        if target == SeekTarget::Data && page.find_extents(offset..u64::MAX).is_empty()
+            || offset >= page.size_bytes
+        {
+            page = self.inode.fetch_page(position).await?;
+        }
+        if offset >= page.size_bytes {
+            return Err(FileError::OffsetBeyondEnd.into());
+        }
+        loop {
+            for extent in page.find_extents(position..u64::MAX) {
+                match target {
+                    SeekTarget::Data => return Ok(position.max(extent.file_offset)),
+                    SeekTarget::Hole if extent.file_offset > position => return Ok(position),
+                    SeekTarget::Hole => position = extent.end_offset(),
+                }
+            }
+            match target {
+                SeekTarget::Hole if position < page.range.end => return Ok(position),
+                SeekTarget::Data if page.range.end >= page.size_bytes => {
+                    return Err(FileError::OffsetBeyondEnd.into());
+                }
+                _ => position = position.max(page.range.end),
+            }
+            page = self.inode.get_page(position).await?;
+        }
+    }
+}
+
+impl OpenInode {
+    fn find_page(&self, offset: u64) -> Option<Arc<Page>> {
+        let commit_count = self.buffer.get_commit_count();
+        self.extent_cache.lock().find_page(offset, commit_count)
+    }
+
+    async fn get_page(&self, offset: u64) -> Result<Arc<Page>> {
+        match self.find_page(offset) {
+            Some(page) => Ok(page),
+            None => self.fetch_page(offset).await,
+        }
+    }
+
+    async fn fetch_page(&self, offset: u64) -> Result<Arc<Page>> {
+        let commit_count = self.buffer.get_commit_count();
+        let request = GetExtents {
+            inode: self.id,
+            offset,
+        };
+        let reply = self.client.cluster().call_shard(&request).await?;
+        Ok(self
+            .extent_cache
+            .lock()
+            .insert_page(offset, reply, commit_count))
+    }
+
+    /// Reads `range` of a file whose size is at least `pending_end`.
+    async fn read_committed(&self, range: Range<u64>, pending_end: u64) -> Result<Vec<Bytes>> {
+        let mut page = match self.find_page(range.start) {
+            Some(page) if range.end <= page.size_bytes.max(pending_end) => page,
+            _ => self.fetch_page(range.start).await?,
+        };
+        let mut buffers = Vec::new();
+        let mut position = range.start;
+        loop {
+            let read_end = range.end.min(page.size_bytes.max(pending_end));
+            let page_end = read_end.min(page.range.end);
+            if position < page_end {
+                self.read_page(&page, position..page_end, &mut buffers)
+                    .await?;
+                position = page_end;
+            }
+            if position >= read_end {
+                return Ok(buffers);
+            }
+            page = self.get_page(position).await?;
+        }
+    }
+
+    async fn read_page(
+        &self,
+        page: &Page,
+        range: Range<u64>,
+        output: &mut Vec<Bytes>,
+    ) -> Result<()> {
+        let pieces = self.plan_read(page, range.clone());
+        let reads: Vec<_> = pieces
+            .iter()
+            .map(|piece| self.read_piece(page, piece))
+            .collect();
+        let results: Vec<Vec<Bytes>> = stream::iter(reads)
+            .buffered(MAX_CONCURRENT_PIECE_COUNT)
+            .try_collect()
+            .await?;
+        let mut position = range.start;
+        for (piece, buffers) in pieces.iter().zip(results) {
+            append_zeros(output, piece.extent.file_offset - position);
+            output.extend(buffers);
+            position = piece.extent.end_offset();
+        }
+        append_zeros(output, range.end - position);
+        Ok(())
+    }
+
+    /// Starts the prefetches that `range` justifies, and returns its pieces in file order.
+    fn plan_read(&self, page: &Page, range: Range<u64>) -> Vec<Piece> {
+        let mut readahead = self.readahead.lock();
+        let mut cache = self.client.state.prefetch_cache.lock();
+        let find_pieces = |cache: &PrefetchCache| -> Vec<Piece> {
+            (page.find_extents(range.clone()).iter())
+                .filter_map(|extent| extent.clip(range.clone()))
+                .flat_map(|extent| cache.find_pieces(self.id, &extent))
+                .collect()
+        };
+        let cell_bytes = cache.cell_bytes();
+        if readahead.claim_whole_file(page.size_bytes, cell_bytes) {
+            self.prefetch_range(&mut cache, page, 0..page.size_bytes);
+        }
+        let mut pieces = find_pieces(&cache);
+        let max_window_bytes = cache.get_max_window_bytes();
+        if let Some(mut window) = readahead.record_read(range.clone(), cell_bytes, max_window_bytes)
+        {
+            // A gap means that the data was evicted, relocated or not prefetched yet.
+            let has_gap = pieces.iter().any(|piece| piece.source.is_none());
+            if has_gap {
+                window.start = window.start.min(range.start);
+            }
+            let prefetched_end = self.prefetch_range(&mut cache, page, window);
+            if has_gap {
+                pieces = find_pieces(&cache);
+            }
+            let is_ready = pieces.iter().all(|piece| {
+                (piece.source.as_ref()).is_some_and(|(chunk, _)| chunk.data.initialized())
+            });
+            readahead.record_progress(prefetched_end, !is_ready);
+        }
+        pieces
+    }
+
+    /// Starts one drive read per cell, up to the end of the cell that holds the end of `range`.
+    /// Returns the offset at which it stopped.
+    fn prefetch_range(&self, cache: &mut PrefetchCache, page: &Page, range: Range<u64>) -> u64 {
+        let mut position = range.start.max(page.range.start);
+        for extent in page.find_extents(position..range.end) {
+            let Ok(layout) = page.get_layout(extent.stripe.segment) else {
+                return position;
+            };
+            let fetch = |extent: Extent| {
+                let (reader, layout) = (self.client.state.reader.clone(), layout.clone());
+                async move { reader.read_extent(&extent, &layout, IoClass::Read).await }
+            };
+            while position < range.end
+                && let Some(cell) = clip_to_cell(extent, position)
+            {
+                if !cache.prefetch(self.id, &cell, fetch) {
+                    return position;
+                }
+                position = cell.end_offset();
+            }
+        }
+        position
+    }
+
+    async fn read_piece(&self, page: &Page, piece: &Piece) -> Result<Vec<Bytes>> {
+        let state = &self.client.state;
+        if let Some((chunk, offset)) = &piece.source {
+            let result = chunk.data.wait().await;
+            state.prefetch_cache.lock().consume_piece(self.id, piece);
+            // The failure of a chunk may be old, or may lie outside this piece.
+            if let Ok(buffers) = result {
+                let length_bytes = piece.extent.length_bytes as usize;
+                return Ok(slice_buffers(buffers, *offset..offset + length_bytes));
+            }
+        }
+        let layout = page.get_layout(piece.extent.stripe.segment)?;
+        state
+            .reader
+            .read_extent(&piece.extent, layout, IoClass::Read)
+            .await
+    }
+}
+
+/// Returns the first part of `extent` at or after `file_offset` that lies in a single cell.
+fn clip_to_cell(extent: &Extent, file_offset: u64) -> Option<Extent> {
+    let rest = extent.clip(file_offset..u64::MAX)?;
+    let cell_bytes = rest.stripe.cell_payload_bytes().max(1);
+    let remaining_bytes = cell_bytes - rest.stripe_offset % cell_bytes;
+    rest.clip(0..rest.file_offset + u64::from(remaining_bytes))
+}
+
+/// Returns `range` of the concatenation of `buffers`.
+fn slice_buffers(buffers: &[Bytes], range: Range<usize>) -> Vec<Bytes> {
+    let mut slices = Vec::new();
+    let mut position = 0;
+    for buffer in buffers {
+        let start = range.start.saturating_sub(position);
+        let end = range.end.saturating_sub(position).min(buffer.len());
+        if start < end {
+            slices.push(buffer.slice(start..end));
+        }
+        position += buffer.len();
+    }
+    slices
+}
+
+fn append_zeros(output: &mut Vec<Bytes>, length_bytes: u64) {
+    let mut remaining_bytes = length_bytes as usize;
+    while remaining_bytes > 0 {
+        let buffer = Bytes::from_static(&ZEROS[..remaining_bytes.min(ZEROS.len())]);
+        remaining_bytes -= buffer.len();
+        output.push(buffer);
+    }
+}
+
+/// Applies `writes` in order to `buffers`, which start at `range.start`.
+fn overlay_writes(buffers: Vec<Bytes>, range: Range<u64>, writes: &[(u64, Bytes)]) -> Vec<Bytes> {
+    if writes.is_empty() {
+        return buffers;
+    }
+    let mut output = buffers.concat();
+    for (offset, data) in writes {
+        let start = range.start.max(*offset);
+        let end = range.end.min(offset + data.len() as u64);
+        if start < end {
+            let target = (start - range.start) as usize..(end - range.start) as usize;
+            output.resize(output.len().max(target.end), 0);
+            output[target]
+                .copy_from_slice(&data[(start - offset) as usize..(end - offset) as usize]);
+        }
+    }
+    vec![output.into()]
+}
+
+#[cfg(test)]
+mod tests {
+    use shinglefs_protocol::SegmentId;
+    use shinglefs_protocol::segment::StripeAddress;
+
+    use super::*;
+
+    #[test]
+    fn extent_is_split_at_cell_boundaries() {
+        let extent = Extent {
+            file_offset: 100,
+            length_bytes: 5000,
+            stripe: StripeAddress {
+                segment: SegmentId(1),
+                first_block: 0,
+                cell_block_count: 1,
+            },
+            stripe_offset: 4000,
+        };
+        let actual = [0, 180, 4260, 5100].map(|offset| {
+            clip_to_cell(&extent, offset).map(|cell| (cell.stripe_offset, cell.length_bytes))
+        });
+        assert_eq!(
+            actual,
+            [
+                Some((4000, 80)),
+                Some((4080, 4080)),
+                Some((8160, 840)),
+                None
+            ]
+        );
+    }
+
+    #[test]
+    fn slice_spans_buffers() {
+        let buffers = ["abc", "de", "fgh"].map(Bytes::from);
+        assert_eq!(slice_buffers(&buffers, 2..6), ["c", "de", "f"]);
+    }
+
+    #[test]
+    fn later_write_overrides_earlier_write_and_extends_result() {
+        let writes = [(8, "1234".into()), (11, "X".into()), (15, "YZ".into())];
+        assert_eq!(
+            overlay_writes(vec!["abc".into()], 10..16, &writes),
+            ["3Xc\0\0Y"]
+        );
+    }
+}

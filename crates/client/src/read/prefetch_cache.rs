@@ -1,0 +1,272 @@
+//! Prefetched data of all inodes, within one byte budget.
+//!
+//! Invariants:
+//! - A chunk is addressed by its position in a stripe. Those bytes never change, so a chunk is
+//!   never stale; only the extents that lead to it can be.
+//! - Nothing waits for the budget. Without room a prefetch is skipped, and the read fetches
+//!   exactly its own range.
+//! - A chunk is removed when all its bytes have been read, when its inode is closed, or when it
+//!   is idle while the budget is used up. Readers that hold it keep its fetch alive.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use shinglefs_protocol::segment::{Extent, StripeAddress};
+use shinglefs_protocol::{InodeId, Result};
+use tokio::sync::SetOnce;
+use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
+
+const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
+/// A chunk is charged at least this fraction of a cell, which bounds the number of fetches.
+const MIN_CHARGE_DIVISOR: u64 = 16;
+
+/// The result of one drive read, which may still be in progress.
+pub struct Chunk {
+    pub data: Arc<SetOnce<Result<Vec<Bytes>>>>,
+    _fetch_task: AbortOnDropHandle<()>,
+}
+
+/// A part of an extent, and the chunk and offset in the chunk that hold it.
+pub struct Piece {
+    pub extent: Extent,
+    pub source: Option<(Arc<Chunk>, usize)>,
+}
+
+struct Slot {
+    chunk: Arc<Chunk>,
+    length_bytes: u32,
+    unread_bytes: u32,
+    charged_bytes: u64,
+    access_time: Instant,
+}
+
+/// Disjoint chunks, by stripe and offset in the stripe.
+type Slots = BTreeMap<(StripeAddress, u32), Slot>;
+
+pub struct PrefetchCache {
+    budget_bytes: u64,
+    cell_bytes: u64,
+    used_bytes: u64,
+    inodes: BTreeMap<InodeId, Slots>,
+    next_sweep_time: Instant,
+}
+
+impl PrefetchCache {
+    pub fn new(budget_bytes: u64, cell_bytes: u64) -> Self {
+        Self {
+            budget_bytes,
+            cell_bytes,
+            used_bytes: 0,
+            inodes: BTreeMap::new(),
+            next_sweep_time: Instant::now(),
+        }
+    }
+
+    /// The payload of the tallest cell.
+    pub fn cell_bytes(&self) -> u64 {
+        self.cell_bytes
+    }
+
+    /// Returns an equal share of the budget, less the cell by which a window is rounded up.
+    pub fn get_max_window_bytes(&self) -> u64 {
+        (self.budget_bytes / self.inodes.len().max(1) as u64).saturating_sub(self.cell_bytes)
+    }
+
+    /// Starts `fetch` for each part of `extent` that no chunk holds. Returns `false` if the budget
+    /// has no room.
+    pub fn prefetch<F: Future<Output = Result<Vec<Bytes>>> + Send + 'static>(
+        &mut self,
+        inode: InodeId,
+        extent: &Extent,
+        fetch: impl Fn(Extent) -> F,
+    ) -> bool {
+        for Piece { extent, source } in self.find_pieces(inode, extent) {
+            if source.is_some() {
+                continue;
+            }
+            let charged_bytes =
+                u64::from(extent.length_bytes).max(self.cell_bytes / MIN_CHARGE_DIVISOR);
+            if !self.reserve_bytes(charged_bytes) {
+                return false;
+            }
+            let data = Arc::new(SetOnce::new());
+            let (future, output) = (fetch(extent), data.clone());
+            let task = tokio::spawn(async move { drop(output.set(future.await)) });
+            let slot = Slot {
+                chunk: Arc::new(Chunk {
+                    data,
+                    _fetch_task: AbortOnDropHandle::new(task),
+                }),
+                length_bytes: extent.length_bytes,
+                unread_bytes: extent.length_bytes,
+                charged_bytes,
+                access_time: Instant::now(),
+            };
+            let slots = self.inodes.entry(inode).or_default();
+            slots.insert((extent.stripe, extent.stripe_offset), slot);
+        }
+        true
+    }
+
+    /// Splits `extent` at the boundaries of chunks.
+    pub fn find_pieces(&self, inode: InodeId, extent: &Extent) -> Vec<Piece> {
+        let (stripe, start) = (extent.stripe, extent.stripe_offset);
+        let end = start + extent.length_bytes;
+        let to_file_offset = |offset: u32| extent.file_offset + u64::from(offset - start);
+        let mut pieces = Vec::new();
+        let mut push_piece = |first: u32, last: u32, source| {
+            let part = extent.clip(to_file_offset(first)..to_file_offset(last));
+            pieces.extend(part.map(|extent| Piece { extent, source }));
+        };
+        let mut position = start;
+        if let Some(slots) = self.inodes.get(&inode) {
+            let preceding = slots.range((stripe, 0)..(stripe, start)).next_back();
+            let following = slots.range((stripe, start)..(stripe, end));
+            for (&(_, slot_start), slot) in preceding.into_iter().chain(following) {
+                let first = slot_start.max(position);
+                let last = (slot_start + slot.length_bytes).clamp(first, end);
+                push_piece(position, first, None);
+                push_piece(
+                    first,
+                    last,
+                    Some((slot.chunk.clone(), (first - slot_start) as usize)),
+                );
+                position = last;
+            }
+        }
+        push_piece(position, end, None);
+        pieces
+    }
+
+    /// Counts `piece` as read. A chunk whose fetch failed is removed at once.
+    pub fn consume_piece(&mut self, inode: InodeId, piece: &Piece) {
+        let (Some((chunk, offset)), Some(slots)) = (&piece.source, self.inodes.get_mut(&inode))
+        else {
+            return;
+        };
+        let key = (
+            piece.extent.stripe,
+            piece.extent.stripe_offset - *offset as u32,
+        );
+        let Some(slot) = slots
+            .get_mut(&key)
+            .filter(|slot| Arc::ptr_eq(&slot.chunk, chunk))
+        else {
+            return;
+        };
+        slot.unread_bytes = slot.unread_bytes.saturating_sub(piece.extent.length_bytes);
+        slot.access_time = Instant::now();
+        if slot.unread_bytes == 0 || chunk.data.get().is_some_and(Result::is_err) {
+            self.used_bytes -= slot.charged_bytes;
+            slots.remove(&key);
+            if slots.is_empty() {
+                self.inodes.remove(&inode);
+            }
+        }
+    }
+
+    pub fn remove_inode(&mut self, inode: InodeId) {
+        for slot in self.inodes.remove(&inode).unwrap_or_default().values() {
+            self.used_bytes -= slot.charged_bytes;
+        }
+    }
+
+    fn reserve_bytes(&mut self, length_bytes: u64) -> bool {
+        if self.used_bytes + length_bytes > self.budget_bytes {
+            self.evict_idle_chunks();
+        }
+        let has_room = self.used_bytes + length_bytes <= self.budget_bytes;
+        if has_room {
+            self.used_bytes += length_bytes;
+        }
+        has_room
+    }
+
+    fn evict_idle_chunks(&mut self) {
+        let now = Instant::now();
+        if now < self.next_sweep_time {
+            return;
+        }
+        self.next_sweep_time = now + SWEEP_INTERVAL;
+        self.inodes.retain(|_, slots| {
+            slots.retain(|_, slot| {
+                let is_idle =
+                    slot.chunk.data.initialized() && now - slot.access_time >= IDLE_TIMEOUT;
+                if is_idle {
+                    self.used_bytes -= slot.charged_bytes;
+                }
+                !is_idle
+            });
+            !slots.is_empty()
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use shinglefs_protocol::SegmentId;
+
+    use super::*;
+
+    const INODE: InodeId = InodeId(2);
+
+    fn create_extent(range: Range<u32>) -> Extent {
+        Extent {
+            file_offset: 5000 + u64::from(range.start),
+            length_bytes: range.end - range.start,
+            stripe: StripeAddress {
+                segment: SegmentId(1),
+                first_block: 0,
+                cell_block_count: 1,
+            },
+            stripe_offset: range.start,
+        }
+    }
+
+    fn prefetch(cache: &mut PrefetchCache, inode: InodeId, range: Range<u32>) -> bool {
+        cache.prefetch(inode, &create_extent(range), |_| async { Ok(Vec::new()) })
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn pieces_cover_extent_with_chunks_and_gaps() {
+        let mut cache = PrefetchCache::new(1000, 16);
+        for range in [0..10, 20..40, 50..90] {
+            assert!(prefetch(&mut cache, INODE, range));
+        }
+        let list_pieces = |range| -> Vec<_> {
+            let pieces = cache.find_pieces(INODE, &create_extent(range)).into_iter();
+            pieces
+                .map(|piece| (piece.extent, piece.source.map(|source| source.1)))
+                .collect()
+        };
+        let expected = [(25..40, Some(5)), (40..50, None), (50..60, Some(0))];
+        assert_eq!(
+            list_pieces(25..60),
+            expected.map(|(range, offset)| (create_extent(range), offset))
+        );
+        assert_eq!(list_pieces(12..20), [(create_extent(12..20), None)]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn budget_is_released_by_reading_closing_and_idle_timeout() {
+        let mut cache = PrefetchCache::new(100, 16);
+        assert!(prefetch(&mut cache, INODE, 0..100));
+        for range in [0..60, 60..100] {
+            assert!(!prefetch(&mut cache, InodeId(3), 0..100));
+            let pieces = cache.find_pieces(INODE, &create_extent(range));
+            cache.consume_piece(INODE, &pieces[0]);
+        }
+        assert!(prefetch(&mut cache, InodeId(3), 0..100));
+        cache.remove_inode(InodeId(3));
+        assert!(prefetch(&mut cache, InodeId(4), 0..100));
+        tokio::time::sleep(IDLE_TIMEOUT).await;
+        assert!(prefetch(&mut cache, InodeId(5), 0..100));
+        assert_eq!((cache.used_bytes, cache.inodes.len()), (100, 1));
+    }
+}

@@ -1,0 +1,137 @@
+//! Conversions between the client's types and the kernel's. The only source of errno values for
+//! client errors.
+
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::time::Duration;
+
+use bytes::Bytes;
+use fuser::{Errno, FileAttr, FileType, INodeNo, LockType, Mode, Owner};
+use shinglefs_client::NewInode;
+use shinglefs_protocol::file::{Attributes, FileKind, LockMode};
+use shinglefs_protocol::{Error, FileError, InodeId};
+use tokio::time::Instant;
+
+/// The largest read or write request. Also `st_blksize`, by which libraries size their buffers.
+pub const MAX_REQUEST_BYTES: u32 = 1 << 20;
+
+/// An errno value that `?` can produce from a client error.
+#[derive(Clone, Copy, Debug)]
+pub struct RequestError(pub Errno);
+
+pub type RequestResult<T> = Result<T, RequestError>;
+
+impl From<Errno> for RequestError {
+    fn from(errno: Errno) -> Self {
+        Self(errno)
+    }
+}
+
+impl From<Error> for RequestError {
+    fn from(error: Error) -> Self {
+        let Error::File(error) = error else {
+            tracing::warn!(%error, "request failed with EIO");
+            return Self(Errno::EIO);
+        };
+        Self(match error {
+            FileError::NotFound => Errno::ENOENT,
+            FileError::StaleInode => Errno::ESTALE,
+            FileError::AlreadyExists => Errno::EEXIST,
+            FileError::NotDirectory => Errno::ENOTDIR,
+            FileError::IsDirectory => Errno::EISDIR,
+            FileError::NotEmpty => Errno::ENOTEMPTY,
+            FileError::InvalidArgument => Errno::EINVAL,
+            FileError::NotPermitted => Errno::EPERM,
+            FileError::NotSupported => Errno::EOPNOTSUPP,
+            FileError::NameTooLong => Errno::ENAMETOOLONG,
+            FileError::FileTooLarge => Errno::EFBIG,
+            FileError::TooManyLinks => Errno::EMLINK,
+            FileError::NoSpace => Errno::ENOSPC,
+            FileError::NoAttribute => Errno::ENODATA,
+            FileError::AttributeTooLarge => Errno::E2BIG,
+            FileError::LockConflict => Errno::EAGAIN,
+            FileError::OffsetBeyondEnd => Errno::ENXIO,
+        })
+    }
+}
+
+pub fn to_bytes(name: &OsStr) -> Bytes {
+    Bytes::copy_from_slice(name.as_bytes())
+}
+
+pub fn to_new_inode(parent: INodeNo, name: &OsStr, mode: Mode, owner: Owner) -> NewInode {
+    NewInode {
+        parent: InodeId(parent.0),
+        name: to_bytes(name),
+        mode: mode.bits(),
+        uid: owner.uid,
+        gid: owner.gid,
+    }
+}
+
+/// Returns the rest of a lease.
+pub fn to_ttl(lease_expiry: Option<Instant>) -> Duration {
+    lease_expiry.map_or(Duration::ZERO, |expiry| {
+        expiry.saturating_duration_since(Instant::now())
+    })
+}
+
+pub fn to_file_attr(attributes: &Attributes) -> FileAttr {
+    FileAttr {
+        ino: INodeNo(attributes.inode.0),
+        size: attributes.size_bytes,
+        blocks: attributes.allocated_bytes.div_ceil(512),
+        atime: attributes.access_time.into(),
+        mtime: attributes.modification_time.into(),
+        ctime: attributes.change_time.into(),
+        crtime: std::time::UNIX_EPOCH,
+        kind: to_file_type(attributes.kind),
+        perm: attributes.mode,
+        nlink: attributes.link_count,
+        uid: attributes.uid,
+        gid: attributes.gid,
+        rdev: attributes.device_number,
+        blksize: MAX_REQUEST_BYTES,
+        flags: 0,
+    }
+}
+
+pub fn to_file_type(kind: FileKind) -> FileType {
+    match kind {
+        FileKind::Regular => FileType::RegularFile,
+        FileKind::Directory => FileType::Directory,
+        FileKind::Symlink => FileType::Symlink,
+        FileKind::Fifo => FileType::NamedPipe,
+        FileKind::Socket => FileType::Socket,
+        FileKind::CharacterDevice => FileType::CharDevice,
+        FileKind::BlockDevice => FileType::BlockDevice,
+    }
+}
+
+pub fn to_file_kind(file_type: FileType) -> FileKind {
+    match file_type {
+        FileType::RegularFile => FileKind::Regular,
+        FileType::Directory => FileKind::Directory,
+        FileType::Symlink => FileKind::Symlink,
+        FileType::NamedPipe => FileKind::Fifo,
+        FileType::Socket => FileKind::Socket,
+        FileType::CharDevice => FileKind::CharacterDevice,
+        FileType::BlockDevice => FileKind::BlockDevice,
+    }
+}
+
+pub fn to_lock_mode(lock_type: LockType) -> LockMode {
+    match lock_type {
+        LockType::Read => LockMode::Shared,
+        LockType::Write => LockMode::Exclusive,
+        LockType::Unlock => LockMode::Unlocked,
+    }
+}
+
+pub fn to_lock_type(mode: LockMode) -> LockType {
+    match mode {
+        LockMode::Shared => LockType::Read,
+        LockMode::Exclusive => LockType::Write,
+        LockMode::Unlocked => LockType::Unlock,
+    }
+}

@@ -1,0 +1,114 @@
+//! The state of a mount, and the execution of its requests.
+//!
+//! Invariants:
+//! - A FUSE thread never waits. It polls a request once, which answers whatever is cached, and
+//!   otherwise hands the request to the runtime.
+//! - A request is abandoned with `EINTR` only if its caller is being killed, so no caller that
+//!   lives on sees `EINTR` for a mutation that may take effect.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, OnceLock};
+
+use fuser::{
+    Errno, Notifier, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry,
+    ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, RequestId,
+};
+use futures::FutureExt;
+use parking_lot::{Mutex, RwLock};
+use rustc_hash::FxHashMap;
+use shinglefs_client::{Client, Directory};
+use shinglefs_protocol::InodeId;
+use tokio::runtime::Handle;
+use tokio_util::sync::CancellationToken;
+
+use crate::caller::wait_until_killed;
+use crate::convert::RequestResult;
+use crate::files::OpenFile;
+use crate::lookup_results::LookupResults;
+
+pub struct MountState {
+    pub client: Client,
+    pub runtime: Handle,
+    pub notifier: OnceLock<Notifier>,
+    pub files: RwLock<FxHashMap<u64, Arc<OpenFile>>>,
+    pub directories: Mutex<FxHashMap<u64, Arc<Directory>>>,
+    pub next_directory_handle: AtomicU64,
+    /// For inodes that the kernel holds: a data version that none of its cached pages precede.
+    pub page_cache_versions: Mutex<FxHashMap<InodeId, u64>>,
+    /// Blocking lock requests, which any signal interrupts.
+    pub lock_waits: Mutex<FxHashMap<RequestId, CancellationToken>>,
+    pub lookup_results: LookupResults,
+}
+
+pub trait ErrorReply: Send + 'static {
+    fn send_error(self, errno: Errno);
+}
+
+macro_rules! implement_error_reply {
+    ($($reply:ty),+) => {$(
+        impl ErrorReply for $reply {
+            fn send_error(self, errno: Errno) {
+                self.error(errno);
+            }
+        }
+    )+};
+}
+
+implement_error_reply!(
+    ReplyAttr,
+    ReplyCreate,
+    ReplyData,
+    ReplyDirectory,
+    ReplyEmpty,
+    ReplyEntry
+);
+implement_error_reply!(
+    ReplyLock,
+    ReplyLseek,
+    ReplyOpen,
+    ReplyStatfs,
+    ReplyWrite,
+    ReplyXattr
+);
+
+impl MountState {
+    pub fn new(client: Client, runtime: Handle) -> Self {
+        Self {
+            client,
+            runtime,
+            notifier: OnceLock::new(),
+            files: RwLock::default(),
+            directories: Mutex::default(),
+            next_directory_handle: AtomicU64::new(0),
+            page_cache_versions: Mutex::default(),
+            lock_waits: Mutex::default(),
+            lookup_results: LookupResults::new(),
+        }
+    }
+
+    /// Runs `operation` for the thread `thread_id`, and passes its success value to `respond`.
+    pub fn dispatch<R: ErrorReply, T, F>(
+        self: &Arc<Self>, thread_id: u32, reply: R, operation: impl FnOnce(Arc<Self>) -> F,
+        respond: impl FnOnce(R, T) + Send + 'static,
+    ) where
+        F: Future<Output = RequestResult<T>> + Send + 'static,
+    {
+        let _context = self.runtime.enter();
+        self.lookup_results.discard_result(thread_id);
+        let send_result = |result: RequestResult<T>| match result {
+            Ok(value) => respond(reply, value),
+            Err(error) => reply.send_error(error.0),
+        };
+        let mut future = Box::pin(operation(self.clone()));
+        if let Some(result) = future.as_mut().now_or_never() {
+            return send_result(result);
+        }
+        self.runtime.spawn(async move {
+            send_result(tokio::select! {
+                biased;
+                result = future => result,
+                () = wait_until_killed(thread_id) => Err(Errno::EINTR.into()),
+            });
+        });
+    }
+}

@@ -1,0 +1,355 @@
+//! Requests on open files, and the coherence of the kernel's page cache.
+//!
+//! Handles that can write bypass the page cache, and the kernel invalidates the pages that they
+//! overwrite. Changes by other mounts invalidate it at open and after a lock is taken.
+
+use std::io::IoSlice;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use fuser::{
+    Errno, FileHandle, FopenFlags, INodeNo, OpenAccMode, OpenFlags, ReplyData, ReplyEmpty,
+    ReplyWrite, Request, WriteFlags,
+};
+use rustix::fs::OFlags;
+use shinglefs_client::{Access, File, NewInode, WritePosition};
+use shinglefs_protocol::file::{Attributes, FileKind, FileLock, LockMode, SetAttributes};
+use shinglefs_protocol::{Error, FileError, InodeId};
+use tokio_util::sync::CancellationToken;
+
+use crate::convert::{RequestError, RequestResult};
+use crate::dispatch::{ErrorReply, MountState};
+use crate::metadata::clear_privilege_bits;
+
+/// How long a non-blocking lock request waits. The kernel reports the last close of a file only
+/// after `close` has returned, so the closed file's lock may still be on its way out.
+const LOCK_RELEASE_GRACE_PERIOD: Duration = Duration::from_millis(50);
+/// The bits of `O_SYNC`, which include the bit of `O_DSYNC`.
+const SYNC_FLAGS: OFlags = OFlags::SYNC;
+
+pub struct OpenFile {
+    pub file: File,
+    fopen_flags: FopenFlags,
+    opened_version: u64,
+    is_version_recorded: AtomicBool,
+}
+
+fn has_flag(flags: OpenFlags, flag: OFlags) -> bool {
+    flags.0 as u32 & flag.bits() != 0
+}
+
+fn get_access(flags: OpenFlags) -> Access {
+    match flags.acc_mode() {
+        OpenAccMode::O_RDONLY => Access::ReadOnly,
+        OpenAccMode::O_WRONLY | OpenAccMode::O_RDWR => Access::ReadWrite,
+    }
+}
+
+/// Whether the mode permits the open whatever the caller's supplementary groups are.
+fn is_open_permitted(attributes: &Attributes, uid: u32, flags: OpenFlags) -> bool {
+    let mut required_bits = match flags.acc_mode() {
+        OpenAccMode::O_RDONLY => 0o4,
+        OpenAccMode::O_WRONLY => 0o2,
+        OpenAccMode::O_RDWR => 0o6,
+    };
+    if has_flag(flags, OFlags::TRUNC) {
+        required_bits |= 0o2;
+    }
+    required_bits *= if attributes.uid == uid { 0o100 } else { 0o011 };
+    uid == 0 || attributes.mode & required_bits == required_bits
+}
+
+impl MountState {
+    /// Does what [`MountState::dispatch`] does, for an operation on the file of `handle`.
+    pub fn dispatch_file<R: ErrorReply, T, F>(
+        self: &Arc<Self>, thread_id: u32, handle: FileHandle, reply: R,
+        operation: impl FnOnce(Arc<Self>, Arc<OpenFile>) -> F,
+        respond: impl FnOnce(R, T) + Send + 'static,
+    ) where
+        F: Future<Output = RequestResult<T>> + Send + 'static,
+    {
+        match self.find_file(handle) {
+            Some(open) => self.dispatch(thread_id, reply, |state| operation(state, open), respond),
+            None => reply.send_error(Errno::EBADF),
+        }
+    }
+
+    fn find_file(&self, handle: FileHandle) -> Option<Arc<OpenFile>> {
+        self.files.read().get(&handle.0).cloned()
+    }
+
+    pub async fn open_file(
+        &self, inode: InodeId, flags: OpenFlags, is_unprivileged: bool,
+    ) -> RequestResult<(FileHandle, FopenFlags)> {
+        let file = self
+            .open_and_truncate(inode, flags, is_unprivileged)
+            .await?;
+        Ok(self.register_file(file, flags))
+    }
+
+    async fn open_and_truncate(
+        &self, inode: InodeId, flags: OpenFlags, is_unprivileged: bool,
+    ) -> Result<File, Error> {
+        let file = self.client.open_file(inode, get_access(flags)).await?;
+        if has_flag(flags, OFlags::TRUNC) {
+            let mode = clear_privilege_bits(file.get_cached_attributes().mode);
+            let changes = SetAttributes {
+                inode,
+                size_bytes: Some(0),
+                mode: mode.filter(|_| is_unprivileged),
+                ..SetAttributes::default()
+            };
+            self.client.set_attributes(changes).await?;
+        }
+        Ok(file)
+    }
+
+    /// The kernel found no entry, but another mount may have created or removed one since.
+    pub async fn create_file(
+        &self, new_inode: NewInode, flags: OpenFlags, is_unprivileged: bool,
+    ) -> RequestResult<(Attributes, (FileHandle, FopenFlags))> {
+        loop {
+            match self
+                .client
+                .create_file(new_inode.clone(), get_access(flags))
+                .await
+            {
+                Ok(file) => {
+                    return Ok((
+                        file.get_cached_attributes(),
+                        self.register_file(file, flags),
+                    ));
+                }
+                Err(Error::File(FileError::AlreadyExists)) if !has_flag(flags, OFlags::EXCL) => {}
+                Err(error) => return Err(error.into()),
+            }
+            let existing = match self
+                .client
+                .look_up(new_inode.parent, new_inode.name.clone())
+                .await
+            {
+                Err(Error::File(FileError::NotFound)) => continue,
+                result => result?.target.attributes,
+            };
+            // The kernel checks no permission on a file that it takes for new. `ESTALE` makes it
+            // resolve the path again and decide by itself.
+            if existing.kind != FileKind::Regular
+                || !is_open_permitted(&existing, new_inode.uid, flags)
+            {
+                return Err(Errno::ESTALE.into());
+            }
+            let file = match self
+                .open_and_truncate(existing.inode, flags, is_unprivileged)
+                .await
+            {
+                Err(Error::File(FileError::StaleInode)) => continue,
+                result => result?,
+            };
+            let attributes = self.client.get_attributes(existing.inode).await?.attributes;
+            return Ok((attributes, self.register_file(file, flags)));
+        }
+    }
+
+    fn register_file(&self, file: File, flags: OpenFlags) -> (FileHandle, FopenFlags) {
+        let attributes = file.get_cached_attributes();
+        let is_read_only = file.access() == Access::ReadOnly;
+        let is_cache_current = self.is_page_cache_current(&attributes);
+        let mut fopen_flags = FopenFlags::empty();
+        fopen_flags.set(FopenFlags::FOPEN_KEEP_CACHE, is_cache_current);
+        fopen_flags.set(FopenFlags::FOPEN_NOFLUSH, is_read_only && !file.has_locks());
+        fopen_flags.set(
+            FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_PARALLEL_DIRECT_WRITES,
+            !is_read_only || has_flag(flags, OFlags::DIRECT),
+        );
+        if is_read_only && !is_cache_current {
+            file.prefetch_small_file();
+        }
+        let handle = FileHandle(file.id());
+        let open = OpenFile {
+            file,
+            fopen_flags,
+            opened_version: attributes.data_version,
+            is_version_recorded: AtomicBool::new(false),
+        };
+        self.files.write().insert(handle.0, Arc::new(open));
+        (handle, fopen_flags)
+    }
+
+    fn is_page_cache_current(&self, attributes: &Attributes) -> bool {
+        self.page_cache_versions.lock().get(&attributes.inode) == Some(&attributes.data_version)
+    }
+
+    pub fn read_file(
+        self: &Arc<Self>, thread_id: u32, handle: FileHandle, offset: u64, length_bytes: u32,
+        reply: ReplyData,
+    ) {
+        let operation = move |state: Arc<Self>, open: Arc<OpenFile>| async move {
+            let mut length_bytes = u64::from(length_bytes);
+            if !open.fopen_flags.contains(FopenFlags::FOPEN_DIRECT_IO) {
+                // The kernel drops older pages after the reply to the open, so only a later
+                // request proves that it has done so.
+                if !open.is_version_recorded.swap(true, Ordering::Relaxed) {
+                    let inode = open.file.get_cached_attributes().inode;
+                    state
+                        .page_cache_versions
+                        .lock()
+                        .insert(inode, open.opened_version);
+                }
+                // The kernel has just refreshed the size, and rounds its reads up to whole pages.
+                length_bytes = open.file.clamp_to_known_size(offset, length_bytes);
+            }
+            Ok(open.file.read(offset, length_bytes as usize).await?)
+        };
+        self.dispatch_file(
+            thread_id,
+            handle,
+            reply,
+            operation,
+            |reply, buffers: Vec<Bytes>| {
+                let slices: Vec<IoSlice> =
+                    buffers.iter().map(|buffer| IoSlice::new(buffer)).collect();
+                reply.data_vectored(&slices);
+            },
+        );
+    }
+
+    pub fn write_file(
+        self: &Arc<Self>, request: &Request, handle: FileHandle, offset: u64, data: &[u8],
+        (write_flags, flags): (WriteFlags, OpenFlags), reply: ReplyWrite,
+    ) {
+        let Some(open) = self.find_file(handle) else {
+            return reply.error(Errno::EBADF);
+        };
+        // The write-back of a mapped page has neither a caller nor the flags of a descriptor.
+        let is_system_call = !write_flags.contains(WriteFlags::FUSE_WRITE_CACHE);
+        let is_synchronous = is_system_call && has_flag(flags, SYNC_FLAGS);
+        let position = if is_system_call && has_flag(flags, OFlags::APPEND) {
+            WritePosition::Append
+        } else {
+            WritePosition::At(offset)
+        };
+        let attributes = open.file.get_cached_attributes();
+        let new_mode = clear_privilege_bits(attributes.mode)
+            .filter(|_| write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID));
+        let length_bytes = data.len() as u32;
+        let thread_id = if is_system_call { request.pid() } else { 0 };
+
+        let _context = self.runtime.enter();
+        self.lookup_results.discard_result(thread_id);
+        if !is_synchronous && new_mode.is_none() {
+            match open.file.try_write(position, data) {
+                Some(Ok(())) => return reply.written(length_bytes),
+                Some(Err(error)) => return reply.error(RequestError::from(error).0),
+                None => {}
+            }
+        }
+        let data = Bytes::copy_from_slice(data);
+        let operation = move |state: Arc<Self>| async move {
+            if new_mode.is_some() {
+                let changes = SetAttributes {
+                    inode: attributes.inode,
+                    mode: new_mode,
+                    ..SetAttributes::default()
+                };
+                state.client.set_attributes(changes).await?;
+            }
+            open.file.write_owned(position, data).await?;
+            if is_synchronous {
+                open.file.flush().await?;
+            }
+            Ok(length_bytes)
+        };
+        self.dispatch(thread_id, reply, operation, ReplyWrite::written);
+    }
+
+    /// Replies at once, because an unanswered release occupies one of the kernel's background slots.
+    pub fn release_file(&self, handle: FileHandle, reply: ReplyEmpty) {
+        let open = self.files.write().remove(&handle.0);
+        reply.ok();
+        if let Some(open) = open {
+            self.runtime.spawn(async move {
+                if let Err(error) = open.file.close().await {
+                    let inode = open.file.get_cached_attributes().inode;
+                    tracing::warn!(%error, "the last close of {inode} failed");
+                }
+            });
+        }
+    }
+
+    pub fn set_lock(
+        self: &Arc<Self>, request: &Request, handle: FileHandle, lock: FileLock, is_blocking: bool,
+        reply: ReplyEmpty,
+    ) {
+        let request_id = request.request_id();
+        let operation = move |state: Arc<Self>, open: Arc<OpenFile>| async move {
+            if is_blocking {
+                let wait = LockWait::register(&state, request_id);
+                match open.file.set_lock(lock, wait.interrupt.cancelled()).await {
+                    Err(Error::File(FileError::LockConflict)) => return Err(Errno::EINTR.into()),
+                    result => result?,
+                }
+            } else {
+                let grace_period = async { tokio::time::sleep(LOCK_RELEASE_GRACE_PERIOD).await };
+                open.file.set_lock(lock, grace_period).await?;
+            }
+            if lock.mode != LockMode::Unlocked {
+                state
+                    .invalidate_stale_pages(open.file.get_cached_attributes())
+                    .await?;
+            }
+            Ok(())
+        };
+        self.dispatch_file(request.pid(), handle, reply, operation, |reply, ()| {
+            reply.ok()
+        });
+    }
+
+    async fn invalidate_stale_pages(self: Arc<Self>, attributes: Attributes) -> RequestResult<()> {
+        if self.is_page_cache_current(&attributes) {
+            return Ok(());
+        }
+        // The kernel waits for reads and write-backs of the pages, which need the runtime.
+        let invalidation = tokio::task::spawn_blocking(move || {
+            self.notifier
+                .wait()
+                .inval_inode(INodeNo(attributes.inode.0), 0, 0)?;
+            let mut versions = self.page_cache_versions.lock();
+            versions.insert(attributes.inode, attributes.data_version);
+            Ok::<_, std::io::Error>(())
+        });
+        Ok(invalidation
+            .await
+            .map_err(|_| Errno::EIO)?
+            .map_err(Errno::from)?)
+    }
+}
+
+/// An entry of [`MountState::lock_waits`], which is removed on drop.
+struct LockWait<'a> {
+    state: &'a MountState,
+    request_id: fuser::RequestId,
+    interrupt: CancellationToken,
+}
+
+impl<'a> LockWait<'a> {
+    fn register(state: &'a MountState, request_id: fuser::RequestId) -> Self {
+        let interrupt = CancellationToken::new();
+        state
+            .lock_waits
+            .lock()
+            .insert(request_id, interrupt.clone());
+        Self {
+            state,
+            request_id,
+            interrupt,
+        }
+    }
+}
+
+impl Drop for LockWait<'_> {
+    fn drop(&mut self) {
+        self.state.lock_waits.lock().remove(&self.request_id);
+    }
+}

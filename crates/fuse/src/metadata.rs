@@ -1,0 +1,117 @@
+//! Requests on attributes, extended attributes and directory listings.
+
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+
+use bytes::Bytes;
+use fuser::{Errno, FileType, INodeNo, ReplyDirectory, ReplyXattr, SetAttr, TimeOrNow};
+use shinglefs_protocol::InodeId;
+use shinglefs_protocol::file::{Attributes, DirectoryEntry, SetAttributes};
+
+use crate::convert::{RequestResult, to_file_type};
+use crate::dispatch::MountState;
+
+const SETUID: u16 = 0o4000;
+const SETGID: u16 = 0o2000;
+const GROUP_EXECUTE: u16 = 0o0010;
+
+/// Returns `mode` without the bits that a write or a change of owner clears, if it has any.
+pub fn clear_privilege_bits(mode: u16) -> Option<u16> {
+    let bits = if mode & GROUP_EXECUTE == 0 {
+        SETUID
+    } else {
+        SETUID | SETGID
+    };
+    (mode & bits != 0).then_some(mode & !bits)
+}
+
+/// ACLs and security labels are not stored, so the kernel's queries for them need no RPC.
+pub fn is_xattr_supported(name: &[u8]) -> bool {
+    name.starts_with(b"user.") || name.starts_with(b"trusted.")
+}
+
+/// A `capacity_bytes` of 0 asks for the size of `value`.
+pub fn send_xattr(reply: ReplyXattr, value: &[u8], capacity_bytes: u32) {
+    if capacity_bytes == 0 {
+        reply.size(value.len() as u32);
+    } else if value.len() > capacity_bytes as usize {
+        reply.error(Errno::ERANGE);
+    } else {
+        reply.data(value);
+    }
+}
+
+/// Returns the NUL-terminated names that the caller may see.
+pub fn join_xattr_names(xattrs: &[(Bytes, Bytes)], is_root: bool) -> Vec<u8> {
+    let names = xattrs.iter().map(|(name, _)| name);
+    names
+        .filter(|name| is_root || !name.starts_with(b"trusted."))
+        .flat_map(|name| name.iter().copied().chain([0]))
+        .collect()
+}
+
+/// `.` and `..` have the cookies 1 and 2, which no stored entry has.
+pub fn send_entries(
+    mut reply: ReplyDirectory, directory: INodeNo, after_cookie: u64,
+    (parent, entries): (InodeId, Vec<DirectoryEntry>),
+) {
+    let dot_entries = [(directory, 1, "."), (INodeNo(parent.0), 2, "..")]
+        .map(|(inode, cookie, name)| (inode, cookie, FileType::Directory, OsStr::new(name)));
+    let stored_entries = entries.iter().map(|entry| {
+        let (inode, kind) = (
+            INodeNo(entry.target.inode.0),
+            to_file_type(entry.target.kind),
+        );
+        (inode, entry.cookie, kind, OsStr::from_bytes(&entry.name))
+    });
+    for (inode, cookie, kind, name) in dot_entries.into_iter().chain(stored_entries) {
+        if cookie > after_cookie && reply.add(inode, cookie, kind, name) {
+            break;
+        }
+    }
+    reply.ok();
+}
+
+impl MountState {
+    pub async fn set_attributes(
+        &self, inode: InodeId, changes: SetAttr, is_privilege_cleared: bool,
+    ) -> RequestResult<Attributes> {
+        let mut mode = changes.mode.map(|mode| mode.bits());
+        if is_privilege_cleared && mode.is_none() {
+            mode = clear_privilege_bits(self.client.get_attributes(inode).await?.attributes.mode);
+        }
+        let now = self.client.get_time();
+        let to_timestamp = |time| match time {
+            TimeOrNow::SpecificTime(time) => time.into(),
+            TimeOrNow::Now => now,
+        };
+        let request = SetAttributes {
+            inode,
+            mode,
+            uid: changes.uid,
+            gid: changes.gid,
+            size_bytes: changes.size,
+            access_time: changes.atime.map(to_timestamp),
+            modification_time: changes.mtime.map(to_timestamp),
+        };
+        Ok(self.client.set_attributes(request).await?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn setgid_is_cleared_only_if_group_can_execute() {
+        let actual = [0o6755, 0o6644, 0o2644, 0o1755].map(clear_privilege_bits);
+        assert_eq!(actual, [Some(0o755), Some(0o2644), None, None]);
+    }
+
+    #[test]
+    fn trusted_names_are_listed_only_for_root() {
+        let xattrs = ["trusted.a", "user.b"].map(|name| (Bytes::from(name), Bytes::new()));
+        assert_eq!(join_xattr_names(&xattrs, true), b"trusted.a\0user.b\0");
+        assert_eq!(join_xattr_names(&xattrs, false), b"user.b\0");
+    }
+}

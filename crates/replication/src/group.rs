@@ -151,7 +151,7 @@ impl<S: StateMachine> Group<S> {
 
     /// Returns once `command` is durable on a majority and applied here.
     ///
-    /// After `NotLeader` the command may still be committed, but only by a leader of a later term.
+    /// After `NotLeader` the command may still be applied, but before any command of a later term.
     /// After any other error it was not appended. `Unavailable` means that the log is waiting for a
     /// snapshot, and `NoSpace` that the snapshot does not fit on the metadata drive.
     pub async fn propose(&self, command: S::Command) -> Result<S::Response> {

@@ -84,6 +84,8 @@ pub(crate) struct PollReplica {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct ReplicaReport {
     pub replica: ReplicaId,
+    /// Changes with each restart of the replica.
+    pub incarnation: u64,
     pub term: u64,
     pub last_log_id: Option<LogId>,
     /// The newest membership in the log.

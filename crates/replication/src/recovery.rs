@@ -1,11 +1,11 @@
 //! Polls the peers of a replica: after a restart for the lost-state rule, and after a long silence
 //! to learn whether the replica has been removed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::join_all;
-use shinglefs_protocol::{Address, GroupId, Result};
+use shinglefs_protocol::{Address, Error, GroupId, Result};
 use shinglefs_rpc::RpcClient;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -71,14 +71,24 @@ impl BestMembership {
     ) -> Vec<Result<Option<ReplicaReport>>> {
         let context = &replica.context;
         let timeout = context.config.leader_lease;
-        let polls = addresses.iter().map(|address| {
-            poll_replica(
+        let deadline = Instant::now() + timeout;
+        let polls = addresses.iter().map(|address| async move {
+            let report = poll_replica(
                 &context.rpc,
                 address,
                 replica.group,
                 replica.member.replica,
                 timeout,
             )
+            .await?;
+            // The answers of a round are at most one lease apart, even if this process is paused.
+            if Instant::now() > deadline {
+                return Err(Error::Timeout {
+                    address: address.clone(),
+                    timeout_ms: timeout.as_millis() as u64,
+                });
+            }
+            Ok(report)
         });
         let results = join_all(polls).await;
         for report in results.iter().flatten().flatten() {
@@ -92,9 +102,10 @@ pub(crate) struct Recovery<'a> {
     replica: &'a Replica,
     best: BestMembership,
     start_time: Instant,
-    /// When each peer last answered. A round replaces only the times of the peers that answer in it.
+    /// When each peer last answered. A round replaces only the entries of the peers that answer in it.
     answer_times: BTreeMap<ReplicaId, Instant>,
-    lost_peers: BTreeSet<ReplicaId>,
+    /// The incarnation in each peer's last answer, or `None` if its node did not have the replica.
+    incarnations: BTreeMap<ReplicaId, Option<u64>>,
 }
 
 impl<'a> Recovery<'a> {
@@ -104,7 +115,7 @@ impl<'a> Recovery<'a> {
             best: BestMembership::default(),
             start_time: Instant::now(),
             answer_times: BTreeMap::new(),
-            lost_peers: BTreeSet::new(),
+            incarnations: BTreeMap::new(),
         }
     }
 
@@ -218,23 +229,25 @@ impl<'a> Recovery<'a> {
             };
         };
         *answer_time = Instant::now();
-        match report.filter(|report| report.replica == peer) {
+        let report = report.filter(|report| report.replica == peer);
+        let incarnation = report.as_ref().map(|report| report.incarnation);
+        if self.incarnations.insert(peer, incarnation) != Some(incarnation) {
+            return Answer::Pending;
+        }
+        match report {
             Some(ReplicaReport {
                 term,
                 last_log_id,
                 is_confirmed_leader,
                 is_leader_silent,
                 ..
-            }) => {
-                self.lost_peers.remove(&peer);
-                Answer::Known {
-                    term,
-                    last_log_id,
-                    is_confirmed_leader,
-                    is_leader_silent,
-                }
-            }
-            None if self.lost_peers.insert(peer) => Answer::Pending,
+            }) => Answer::Known {
+                term,
+                last_log_id,
+                is_confirmed_leader,
+                is_leader_silent,
+            },
+
             None => Answer::Lost,
         }
     }

@@ -30,6 +30,7 @@ pub(crate) struct Replica {
     pub log: RaftLog,
     /// Whether the replica was read from the drive, and so may have lost state.
     pub is_restarted: bool,
+    incarnation: u64,
     /// `Some` while Raft runs. Raft references this replica, so the supervisor clears it on exit.
     pub running: RwLock<Option<(Raft, RaftAdapter)>>,
     /// `Some` until a restarted replica has caught up.
@@ -68,6 +69,7 @@ impl Replica {
             },
             log: RaftLog::new(context.store.clone(), replica),
             is_restarted,
+            incarnation: context.environment.generate_u64(),
             running: RwLock::default(),
             floor: Mutex::default(),
             membership_hint: watch::Sender::default(),
@@ -234,6 +236,7 @@ impl Replica {
         let is_confirmed_leader = confirmed_term == Some(term);
         Ok(ReplicaReport {
             replica: self.member.replica,
+            incarnation: self.incarnation,
             term,
             last_log_id,
             is_confirmed_leader,

@@ -45,7 +45,7 @@ impl fmt::Display for EncodedCommand {
 }
 
 /// A state machine's response. openraft requires `Sync` and serde, but never serializes it.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ErasedResponse {
     #[serde(skip)]
     pub value: Mutex<Option<Box<dyn Any + Send>>>,

@@ -11,6 +11,8 @@ mod raft_log;
 mod record;
 mod replay;
 mod snapshot;
+#[cfg(test)]
+mod tests;
 mod writer;
 mod zones;
 

@@ -4,11 +4,17 @@
 //! module decides when their answers cover every vote and entry that it may have lost.
 //! docs/replication.md gives the reasoning.
 
+#[cfg(test)]
+mod model_check;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::types::{LogId, ReplicaId};
 
 /// A peer's result in one round of polling.
+///
+/// An answer counts only if the same process gave it in the previous round too. Then every other
+/// answer of this round is newer than any loss of state on that peer.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Answer {
     Known {
@@ -17,10 +23,9 @@ pub(crate) enum Answer {
         is_confirmed_leader: bool,
         is_leader_silent: bool,
     },
-    /// The node answered in this round and in the previous one that it does not have the replica,
-    /// so every other answer of this round is newer than the loss.
+    /// The node does not have the replica.
     Lost,
-    /// No answer from before the recovery timeout until now.
+    /// The peer has been silent for the recovery timeout.
     TimedOut,
     Pending,
 }

@@ -1,0 +1,329 @@
+//! Crashes and corruption at every position, and openraft's conformance suite.
+
+use openraft::storage::{RaftLogStorage, RaftLogStorageExt};
+use openraft::testing::log::{StoreBuilder, Suite};
+use openraft::{EntryPayload, LogIdOptionExt, StorageError};
+use shinglefs_environment::Environment;
+use shinglefs_protocol::BLOCK_SIZE_BYTES;
+use shinglefs_zone::{DeviceGeometry, Emulator, Fault};
+
+use super::*;
+use crate::StateMachine;
+use crate::state_machine::RaftAdapter;
+use crate::types::{EncodedCommand, Entry, RaftTypes, create_log_id};
+
+const GEOMETRY: DeviceGeometry = DeviceGeometry {
+    zone_count: 24,
+    zone_size_bytes: 32 << 10,
+    max_open_zone_count: 3,
+};
+const BUSY_REPLICA: ReplicaId = 1;
+const IDLE_REPLICA: ReplicaId = 2;
+
+type OpenStore = (Arc<Store>, AbortOnDropHandle<()>);
+
+fn create_drive(seed: u64) -> Emulator {
+    Emulator::create_in_memory(GEOMETRY, None, Environment::from_seed(seed))
+}
+
+async fn open_store(drive: &Emulator) -> OpenStore {
+    Store::open(Arc::new(drive.clone())).await.unwrap()
+}
+
+async fn crash_and_reopen(drive: &Emulator, (store, _): OpenStore) -> OpenStore {
+    store.stop(StoreError::Stopped);
+    drive.simulate_crash();
+    open_store(drive).await
+}
+
+fn create_entry(term: u64, index: u64) -> Entry {
+    let command = vec![index as u8; 1 + (index * 2654435761 % 9000) as usize];
+    Entry {
+        log_id: create_log_id(term, index),
+        payload: EntryPayload::Normal(EncodedCommand(command.into())),
+    }
+}
+
+fn list_entries(store: &Store, replica: ReplicaId) -> Vec<Entry> {
+    store
+        .read_log(replica, |log| {
+            log.entries
+                .values()
+                .map(|stored| stored.entry.clone())
+                .collect()
+        })
+        .unwrap()
+}
+
+/// Stores entries 0 and 1 of term 1, and entry 2 of term 2 in place of truncated ones.
+async fn create_replicas(store: &Arc<Store>) {
+    store
+        .create_replica(GroupId::ClusterMap, BUSY_REPLICA)
+        .await
+        .unwrap();
+    store
+        .create_replica(GroupId::ClusterMap, IDLE_REPLICA)
+        .await
+        .unwrap();
+    let mut log = RaftLog::new(store.clone(), IDLE_REPLICA);
+    log.blocking_append((0..5).map(|index| create_entry(1, index)))
+        .await
+        .unwrap();
+    log.save_vote(&Vote::new(2, 7)).await.unwrap();
+    log.truncate_after(Some(create_log_id(1, 1))).await.unwrap();
+    log.blocking_append([create_entry(2, 2)]).await.unwrap();
+}
+
+fn verify_idle_replica(store: &Store) {
+    assert_eq!(
+        list_entries(store, IDLE_REPLICA),
+        [create_entry(1, 0), create_entry(1, 1), create_entry(2, 2)]
+    );
+    assert_eq!(
+        store
+            .read_log(IDLE_REPLICA, |log| log.get_header().vote)
+            .unwrap(),
+        Some(Vote::new(2, 7))
+    );
+}
+
+fn create_snapshot_chunk(index: u64) -> Vec<u8> {
+    vec![index as u8; 40 << 10]
+}
+
+/// Appends entries up to `end_index`, and snapshots and purges after every eighth.
+async fn append_entries(
+    store: &Arc<Store>,
+    end_index: u64,
+    acknowledged_count: &mut u64,
+) -> io::Result<()> {
+    let mut log = RaftLog::new(store.clone(), BUSY_REPLICA);
+    for index in log.get_last_log_id()?.next_index()..end_index {
+        log.blocking_append([create_entry(1, index)])
+            .await
+            .map_err(io::Error::other)?;
+        *acknowledged_count = index + 1;
+        if index % 8 == 7 {
+            let mut writer = store.begin_built_snapshot(index).await;
+            writer.write_chunk(&create_snapshot_chunk(index)).await?;
+            let meta = SnapshotMeta {
+                last_log_id: Some(create_log_id(1, index)),
+                ..Default::default()
+            };
+            store
+                .publish_snapshot(BUSY_REPLICA, meta, writer.finish_snapshot().await?)
+                .await?;
+            log.purge(create_log_id(1, index - 1)).await?;
+        }
+    }
+    Ok(())
+}
+
+async fn verify_busy_replica(store: &Store, acknowledged_count: u64) {
+    let first_index = store
+        .read_log(BUSY_REPLICA, |log| {
+            log.get_header().last_purged.next_index()
+        })
+        .unwrap();
+    let entries = list_entries(store, BUSY_REPLICA);
+    let end_index = first_index + entries.len() as u64;
+    assert!(
+        end_index >= acknowledged_count,
+        "{end_index} of {acknowledged_count} entries survived"
+    );
+    assert!(
+        entries
+            .into_iter()
+            .eq((first_index..end_index).map(|index| create_entry(1, index)))
+    );
+    let snapshot = store.get_snapshot(BUSY_REPLICA).unwrap();
+    assert!(
+        first_index
+            <= snapshot
+                .as_ref()
+                .and_then(|(meta, _)| meta.last_log_id)
+                .next_index()
+    );
+    if let Some((meta, file)) = snapshot {
+        let mut reader = file.create_reader();
+        assert_eq!(
+            reader.read_chunk().await.unwrap(),
+            meta.last_log_id.index().map(create_snapshot_chunk)
+        );
+        assert_eq!(reader.read_chunk().await.unwrap(), None);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn replay_preserves_acknowledged_state_after_crash_at_each_command() {
+    for io_count in 0..400 {
+        println!("io_count {io_count}");
+        let drive = create_drive(io_count.into());
+        let mut opened = open_store(&drive).await;
+        create_replicas(&opened.0).await;
+        let mut acknowledged_count = 0;
+        for _ in 0..3 {
+            drive.inject_fault(Fault::CrashAfter { io_count }).unwrap();
+            assert!(
+                append_entries(&opened.0, u64::MAX, &mut acknowledged_count)
+                    .await
+                    .is_err()
+            );
+            // The first recovery is interrupted too.
+            opened.0.stop(StoreError::Stopped);
+            drive.simulate_crash();
+            drive
+                .inject_fault(Fault::CrashAfter {
+                    io_count: io_count % 40,
+                })
+                .unwrap();
+            opened = crash_and_reopen(&drive, open_store(&drive).await).await;
+            verify_idle_replica(&opened.0);
+            verify_busy_replica(&opened.0, acknowledged_count).await;
+        }
+        assert_eq!(drive.get_statistics().rejected_write_count, 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn replay_keeps_everything_or_drops_all_replicas_after_damage_to_any_block() {
+    let drive = create_drive(0);
+    let (store, _writer) = open_store(&drive).await;
+    create_replicas(&store).await;
+    append_entries(&store, 7, &mut 0).await.unwrap();
+    // Damage to the last frame cannot be told from a torn write, so that frame holds no entry.
+    store
+        .save_vote(BUSY_REPLICA, Vote::new(1, 1))
+        .await
+        .unwrap();
+    store.stop(StoreError::Stopped);
+    let image = drive.copy_image();
+    let mut dropped_count = 0;
+    let block_count = (GEOMETRY.zone_size_bytes / BLOCK_SIZE_BYTES as u64) as u32;
+    for (zone, block) in
+        (1..8).flat_map(|zone| (0..block_count).map(move |block| (ZoneId(zone), block)))
+    {
+        for fault in [
+            Fault::BitFlip {
+                zone,
+                block,
+                bit: 100,
+            },
+            Fault::UnreadableBlock { zone, block },
+        ] {
+            drive.clear_faults();
+            drive.restore_image(&image);
+            drive.inject_fault(fault).unwrap();
+            let (store, _writer) = crash_and_reopen(&drive, open_store(&drive).await).await;
+            store.check_failure().unwrap();
+            if store.list_replicas().is_empty() {
+                dropped_count += 1;
+                create_replicas(&store).await;
+            } else {
+                verify_busy_replica(&store, 7).await;
+            }
+            verify_idle_replica(&store);
+        }
+    }
+    assert!(dropped_count > 20, "{dropped_count}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn store_continues_after_restart_when_log_zone_is_read_only() {
+    let drive = create_drive(0);
+    let opened = open_store(&drive).await;
+    create_replicas(&opened.0).await;
+    let reports = drive.report_zones().await.unwrap();
+    let head = reports
+        .iter()
+        .position(|report| report.condition.is_active())
+        .unwrap();
+    drive
+        .inject_fault(Fault::ReadOnlyZone {
+            zone: ZoneId(head as u32),
+        })
+        .unwrap();
+    assert!(matches!(
+        opened.0.save_vote(BUSY_REPLICA, Vote::new(1, 1)).await,
+        Err(StoreError::Device(_))
+    ));
+    let opened = crash_and_reopen(&drive, opened).await;
+    append_entries(&opened.0, 100, &mut 0).await.unwrap();
+    let (store, _writer) = crash_and_reopen(&drive, opened).await;
+    verify_idle_replica(&store);
+    verify_busy_replica(&store, 100).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn open_refuses_small_drive_and_unknown_version() {
+    let geometry = DeviceGeometry {
+        zone_count: 4,
+        ..GEOMETRY
+    };
+    let drive = Emulator::create_in_memory(geometry, None, Environment::from_seed(0));
+    assert!(matches!(
+        Store::open(Arc::new(drive)).await,
+        Err(StoreError::UnsupportedGeometry { .. })
+    ));
+
+    let mut block = vec![0; BLOCK_SIZE_BYTES];
+    block[..6].copy_from_slice(b"SFRL\x09\x00");
+    let checksum = twox_hash::XxHash3_64::oneshot_with_seed(1 << 40, &block[..40]);
+    block[40..48].copy_from_slice(&checksum.to_le_bytes());
+    let drive = create_drive(0);
+    drive.write(ZoneId(1), 0, vec![block.into()]).await.unwrap();
+    assert!(matches!(
+        Store::open(Arc::new(drive.clone())).await,
+        Err(StoreError::UnsupportedVersion { version: 9, .. })
+    ));
+    assert_eq!(drive.get_statistics().reset_count, 0);
+}
+
+#[derive(Clone)]
+struct EmptyState;
+
+impl StateMachine for EmptyState {
+    type Command = ();
+    type Response = ();
+
+    fn new(_: GroupId) -> Self {
+        Self
+    }
+
+    fn apply(&mut self, _: u64, (): ()) {}
+
+    fn encode_snapshot(self) -> impl Iterator<Item = Vec<u8>> + Send {
+        std::iter::once(Vec::new())
+    }
+
+    fn restore_chunk(&mut self, _: &[u8]) -> shinglefs_protocol::Result<()> {
+        Ok(())
+    }
+}
+
+struct SuiteBuilder;
+
+impl StoreBuilder<RaftTypes, RaftLog, RaftAdapter, AbortOnDropHandle<()>> for SuiteBuilder {
+    async fn build(
+        &self,
+    ) -> Result<(AbortOnDropHandle<()>, RaftLog, RaftAdapter), StorageError<RaftTypes>> {
+        let (store, writer) = open_store(&create_drive(0)).await;
+        store
+            .create_replica(GroupId::ClusterMap, BUSY_REPLICA)
+            .await
+            .unwrap();
+        let log = RaftLog::new(store, BUSY_REPLICA);
+        Ok((
+            writer,
+            log.clone(),
+            RaftAdapter::new(Box::new(EmptyState), log, Environment::from_seed(0)),
+        ))
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn store_passes_openraft_conformance_suite() {
+    crate::types::SeededRuntime::scope(0, Suite::test_all(SuiteBuilder))
+        .await
+        .unwrap();
+}

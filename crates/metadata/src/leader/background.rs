@@ -1,0 +1,147 @@
+//! The periodic work of a leader. All of it is driven by replicated state, so a new leader resumes
+//! it, and a failed attempt is repeated at the next tick.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use shinglefs_protocol::Result;
+use tokio::time::sleep;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::ShardLeader;
+use crate::state::{Action, Garbage, ShardState};
+use crate::transaction::TransactionId;
+
+const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
+const GARBAGE_INTERVAL: Duration = Duration::from_millis(100);
+/// An intent or decision that outlasts one interval is assumed to have lost its message.
+const RECOVERY_INTERVAL: Duration = Duration::from_millis(250);
+/// The most items of each kind in one log entry.
+const MAX_GARBAGE_COUNT: usize = 4096;
+
+/// The transactions that existed at the previous tick, each with its recovery task if started.
+type RecoveryTasks = BTreeMap<TransactionId, Option<AbortOnDropHandle<Result<()>>>>;
+
+/// Keeps a task from `recover` running for each of `transactions` that `tasks` already had.
+fn update_recovery_tasks<F: Future<Output = Result<()>> + Send + 'static>(
+    tasks: &mut RecoveryTasks,
+    transactions: impl IntoIterator<Item = TransactionId>,
+    recover: impl Fn(TransactionId) -> F,
+) {
+    let mut previous_tasks = std::mem::take(tasks);
+    for transaction in transactions {
+        let task = previous_tasks.remove(&transaction).map(|task| {
+            task.filter(|task| !task.is_finished())
+                .unwrap_or_else(|| AbortOnDropHandle::new(tokio::spawn(recover(transaction))))
+        });
+        tasks.insert(transaction, task);
+    }
+}
+
+impl ShardLeader {
+    pub(super) fn start_background_tasks(self: &Arc<Self>) {
+        self.spawn_in_term(self.clone().run_expiry());
+        self.spawn_in_term(self.clone().run_garbage_collection());
+        self.spawn_in_term(self.clone().run_transaction_recovery());
+        self.spawn_in_term(self.clone().run_zone_tasks());
+    }
+
+    async fn run_expiry(self: Arc<Self>) {
+        loop {
+            sleep(EXPIRY_INTERVAL).await;
+            self.soft_state.lock().leases.remove_expired_leases();
+            self.expire_pending_columns();
+            let expiry = self.expire_sessions(EXPIRY_INTERVAL).await;
+            if let Err(error) = expiry.and(self.seal_unused_segments(EXPIRY_INTERVAL).await) {
+                tracing::debug!(shard = %self.shard, %error, "expiry failed");
+            }
+        }
+    }
+
+    async fn run_garbage_collection(self: Arc<Self>) {
+        loop {
+            match self.collect_garbage().await {
+                Ok(true) => continue,
+                Ok(false) => {}
+                Err(error) => {
+                    tracing::debug!(shard = %self.shard, %error, "garbage collection failed")
+                }
+            }
+            sleep(GARBAGE_INTERVAL).await;
+        }
+    }
+
+    /// Commits one batch, and returns whether it was full. The commit also settles earlier proposals.
+    async fn collect_garbage(&self) -> Result<bool> {
+        let orphans = self.group.read(|state| state.orphans().clone());
+        let (garbage, doubtful_count, is_in_doubt) = {
+            let soft = &mut *self.soft_state.lock();
+            let garbage = Garbage {
+                orphans: soft.handles.choose_orphans(&orphans, MAX_GARBAGE_COUNT),
+                decisions: soft
+                    .finished_decisions
+                    .iter()
+                    .copied()
+                    .take(MAX_GARBAGE_COUNT)
+                    .collect(),
+                zone_tasks: soft
+                    .finished_zone_tasks
+                    .iter()
+                    .copied()
+                    .take(MAX_GARBAGE_COUNT)
+                    .collect(),
+            };
+            let doubtful_count = soft.doubtful_proposal_count;
+            (
+                garbage,
+                doubtful_count,
+                soft.settled_proposal_count < doubtful_count,
+            )
+        };
+        let counts = [
+            garbage.orphans.len(),
+            garbage.decisions.len(),
+            garbage.zone_tasks.len(),
+        ];
+        if counts == [0; 3] && !is_in_doubt {
+            return Ok(false);
+        }
+        self.commit_action(Action::CollectGarbage(garbage)).await?;
+        self.zone_task_added.notify_one();
+        let mut soft = self.soft_state.lock();
+        soft.settled_proposal_count = doubtful_count;
+        soft.finished_decisions.drain(..counts[1]);
+        soft.finished_zone_tasks.drain(..counts[2]);
+        Ok(counts.contains(&MAX_GARBAGE_COUNT))
+    }
+
+    async fn run_transaction_recovery(self: Arc<Self>) {
+        let (mut intent_tasks, mut decision_tasks) = (RecoveryTasks::new(), RecoveryTasks::new());
+        // A previous leader's transactions are recovered at once.
+        let (intents, decisions) = self
+            .group
+            .read(|state| (state.list_intents(), state.decisions().clone()));
+        intent_tasks.extend(intents.into_iter().map(|transaction| (transaction, None)));
+        decision_tasks.extend(decisions.keys().map(|transaction| (*transaction, None)));
+        loop {
+            let intents = self.group.read(ShardState::list_intents);
+            update_recovery_tasks(&mut intent_tasks, intents, |transaction| {
+                self.clone().resolve_intent(transaction)
+            });
+            let decisions = self.group.read(|state| state.decisions().clone());
+            update_recovery_tasks(
+                &mut decision_tasks,
+                decisions.keys().copied(),
+                |transaction| {
+                    let shards = decisions[&transaction]
+                        .iter()
+                        .map(|(shard, _)| *shard)
+                        .collect();
+                    self.clone().notify_participants(transaction, shards)
+                },
+            );
+            sleep(RECOVERY_INTERVAL).await;
+        }
+    }
+}

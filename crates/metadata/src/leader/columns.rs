@@ -1,0 +1,233 @@
+//! Moves the columns of sealed segments, and decides which zones are orphans (I8).
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use shinglefs_protocol::cluster::PlaceColumn;
+use shinglefs_protocol::drive::{AllocationClass, BindZone, ColumnLocation, ResetZone};
+use shinglefs_protocol::maintenance::{
+    AllocateColumn, FindOrphanZones, ReplaceColumn, ReportDamagedColumn,
+};
+use shinglefs_protocol::segment::{SegmentLayout, SegmentState};
+use shinglefs_protocol::{AllocationId, DriveId, Error, LeaseEpoch, Result, SegmentId};
+use tokio::time::Instant;
+
+use super::allocation::BACKGROUND_DRIVE_TIMEOUT;
+use super::{ShardLeader, SoftState};
+use crate::state::{Action, ShardState};
+
+/// Exceeds the time to rebuild a whole zone at the repair budget.
+const PENDING_COLUMN_TIMEOUT: Duration = Duration::from_secs(600);
+const MAX_PENDING_COLUMN_COUNT: usize = 8192;
+const MAX_BIND_ATTEMPT_COUNT: u32 = 3;
+
+/// A bound zone that a `ReplaceColumn` may still commit.
+pub struct PendingColumn {
+    segment: SegmentId,
+    column: u8,
+    location: ColumnLocation,
+    deadline: Instant,
+}
+
+fn list_sibling_drives(layout: &SegmentLayout, column: u8) -> Vec<DriveId> {
+    let columns = (0..).zip(&layout.columns);
+    columns
+        .filter(|(index, _)| *index != column)
+        .map(|(_, location)| location.drive)
+        .collect()
+}
+
+impl ShardLeader {
+    /// An allocation of an earlier term can no longer be committed, because commands carry their term.
+    fn is_orphan_zone(
+        &self,
+        soft: &SoftState,
+        state: &ShardState,
+        segment: SegmentId,
+        location: ColumnLocation,
+    ) -> bool {
+        let allocation = location.allocation;
+        let last_issued = AllocationId::new(self.shard, self.term, soft.last_allocation_sequence);
+        allocation.shard() == self.shard
+            && segment.shard() == self.shard
+            && allocation <= last_issued
+            && !soft.pending_allocations.contains(&allocation)
+            && !soft.pending_columns.contains_key(&allocation)
+            && state.find_column(segment, location).is_none()
+    }
+
+    pub(crate) async fn find_orphan_zones(
+        self: Arc<Self>,
+        request: FindOrphanZones,
+    ) -> Result<Vec<ColumnLocation>> {
+        self.confirm_leadership().await?;
+        self.read_settled(|soft, state| {
+            let zones = request.zones.iter();
+            let orphans = zones.filter(|(segment, location)| {
+                self.is_orphan_zone(soft, state, *segment, *location)
+            });
+            Ok(orphans.map(|(_, location)| *location).collect())
+        })
+    }
+
+    pub(crate) async fn report_damaged_column(
+        self: Arc<Self>,
+        request: ReportDamagedColumn,
+    ) -> Result<()> {
+        self.commit_action(Action::MarkDamagedColumn(request)).await
+    }
+
+    pub(crate) async fn allocate_column(
+        self: Arc<Self>,
+        request: AllocateColumn,
+    ) -> Result<ColumnLocation> {
+        let AllocateColumn {
+            segment,
+            column,
+            mut excluded_drives,
+        } = request;
+        self.confirm_leadership().await?;
+        let row = self
+            .group
+            .read(|state| state.get_segment(segment).cloned())?;
+        if row.state != SegmentState::Sealed || usize::from(column) >= row.layout.columns.len() {
+            let reason = format!("{segment} is not sealed or has no column {column}");
+            return Err(Error::InvalidRequest { reason });
+        }
+        if self.soft_state.lock().pending_columns.len() >= MAX_PENDING_COLUMN_COUNT {
+            let reason = format!(
+                "{} has {MAX_PENDING_COLUMN_COUNT} pending columns",
+                self.shard
+            );
+            return Err(Error::NoWritableSegment { reason });
+        }
+        let mut reason = String::new();
+        for attempt_index in 0..MAX_BIND_ATTEMPT_COUNT {
+            let sibling_drives = list_sibling_drives(&row.layout, column);
+            let placement = PlaceColumn {
+                sibling_drives,
+                excluded_drives: excluded_drives.clone(),
+            };
+            let drive = self.cluster.place_column(placement).await?;
+            let (allocation, _pending_guard) = self.issue_allocation();
+            let class = AllocationClass::Repair;
+            let bind = BindZone {
+                drive,
+                allocation,
+                segment,
+                column,
+                epoch: LeaseEpoch(0),
+                class,
+            };
+            match self
+                .bind_zone(&bind, self.config.bind_timeout * (1 << attempt_index))
+                .await
+            {
+                Ok(location) => {
+                    let deadline = Instant::now() + PENDING_COLUMN_TIMEOUT;
+                    let pending = PendingColumn {
+                        segment,
+                        column,
+                        location,
+                        deadline,
+                    };
+                    self.soft_state
+                        .lock()
+                        .pending_columns
+                        .insert(allocation, pending);
+                    return Ok(location);
+                }
+                Err(error) => {
+                    reason = error.to_string();
+                    excluded_drives.push(drive);
+                    self.spawn_in_term(self.clone().release_zone(bind, Err(error)));
+                }
+            }
+        }
+        Err(Error::NoWritableSegment { reason })
+    }
+
+    pub(crate) async fn replace_column(self: Arc<Self>, request: ReplaceColumn) -> Result<bool> {
+        let ReplaceColumn {
+            segment,
+            column,
+            source,
+            destination,
+        } = request;
+        let _segment_guard = self.segment_mutex.lock(segment).await;
+        self.confirm_leadership().await?;
+        let allocation = destination.allocation;
+        let (layout, is_pending) = self.read_settled(|soft, state| {
+            let is_pending = soft
+                .pending_columns
+                .get(&allocation)
+                .is_some_and(|pending| {
+                    (pending.segment, pending.column, pending.location)
+                        == (segment, column, destination)
+                });
+            // From here on no timeout can end the pending state.
+            if is_pending {
+                soft.pending_columns.remove(&allocation);
+                soft.pending_allocations.insert(allocation);
+            }
+            Ok((
+                state
+                    .get_segment(segment)
+                    .ok()
+                    .map(|row| row.layout.clone()),
+                is_pending,
+            ))
+        })?;
+        if is_pending {
+            let _pending_guard =
+                self.create_guard(move |soft| _ = soft.pending_allocations.remove(&allocation));
+            let map = self.cluster.get_map();
+            let find_node = |drive| map.drives.get(&drive).map(|info| info.node);
+            if let Some(expected_layout) = layout
+                && expected_layout.columns.get(usize::from(column)) == Some(&source)
+                && let Some(node) = find_node(destination.drive)
+                && list_sibling_drives(&expected_layout, column)
+                    .into_iter()
+                    .all(|drive| find_node(drive) != Some(node))
+            {
+                self.commit_action(Action::ReplaceColumn {
+                    expected_layout,
+                    column,
+                    destination,
+                })
+                .await?;
+            }
+        }
+        self.read_settled(|soft, state| {
+            // Any other destination may belong to another segment, so it is left to reconciliation.
+            if is_pending && self.is_orphan_zone(soft, state, segment, destination) {
+                self.start_reset(destination);
+            }
+            Ok(state.find_column(segment, destination) == Some(usize::from(column)))
+        })
+    }
+
+    /// Resets an orphan zone in the background. Reconciliation covers a failure.
+    fn start_reset(self: &Arc<Self>, location: ColumnLocation) {
+        let leader = self.clone();
+        self.spawn_in_term(async move {
+            leader
+                .call_drive(
+                    location.drive,
+                    &ResetZone { location },
+                    BACKGROUND_DRIVE_TIMEOUT,
+                )
+                .await
+        });
+    }
+
+    pub(super) fn expire_pending_columns(self: &Arc<Self>) {
+        let now = Instant::now();
+        self.soft_state.lock().pending_columns.retain(|_, pending| {
+            if pending.deadline <= now {
+                self.start_reset(pending.location);
+            }
+            pending.deadline > now
+        });
+    }
+}

@@ -1,0 +1,237 @@
+//! The liveness of sessions, their open handles, and the choice of orphans to delete.
+//!
+//! Invariant: an orphan is deleted only if no session can have it open. Choosing an orphan and
+//! registering a handle exclude each other, and a chosen orphan can no longer be opened.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use imbl::OrdSet;
+use rustc_hash::FxHashMap;
+use shinglefs_protocol::session::{KeepAlive, SESSION_TIMEOUT};
+use shinglefs_protocol::{Error, InodeId, Result, SessionId};
+use tokio::time::Instant;
+
+/// How long an orphan can be opened by a kernel that looked its name up before the unlink.
+const ORPHAN_GRACE_PERIOD: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+struct SessionHandles {
+    /// Counted in ticks, so that a pause of the leader's process expires no session.
+    idle_time: Duration,
+    /// Whether the session may have handles that only a previous leader knew.
+    is_unasserted: bool,
+    keep_alive_sequence: u64,
+    /// The latest handle sequence of each open inode.
+    handles: FxHashMap<InodeId, u64>,
+}
+
+impl SessionHandles {
+    fn is_expired(&self) -> bool {
+        // The first tick after a keep-alive can follow it at once, and counts in full.
+        self.idle_time > SESSION_TIMEOUT
+    }
+}
+
+enum OrphanState {
+    Seen(Instant),
+    Deleting,
+}
+
+#[derive(Default)]
+pub struct HandleTable {
+    sessions: BTreeMap<SessionId, SessionHandles>,
+    /// The number of sessions that have each inode open.
+    holder_counts: FxHashMap<InodeId, u32>,
+    orphans: BTreeMap<InodeId, OrphanState>,
+}
+
+fn release_holder(holder_counts: &mut FxHashMap<InodeId, u32>, inode: InodeId) {
+    let count = holder_counts
+        .get_mut(&inode)
+        .expect("each handle is counted");
+    *count -= 1;
+    if *count == 0 {
+        holder_counts.remove(&inode);
+    }
+}
+
+impl HandleTable {
+    pub fn new(
+        sessions: Vec<SessionId>,
+        recorded_handles: Vec<(SessionId, (u64, InodeId))>,
+    ) -> Self {
+        let mut table = Self::default();
+        for session in sessions {
+            table.sessions.entry(session).or_default().is_unasserted = true;
+        }
+        for (session, (sequence, inode)) in recorded_handles {
+            table.add_handle(session, sequence, inode);
+        }
+        table
+    }
+
+    pub fn is_deleting(&self, inode: InodeId) -> bool {
+        matches!(self.orphans.get(&inode), Some(OrphanState::Deleting))
+    }
+
+    pub fn add_handle(&mut self, session: SessionId, sequence: u64, inode: InodeId) {
+        let handles = &mut self.sessions.entry(session).or_default().handles;
+        let latest_sequence = handles.entry(inode).or_insert_with(|| {
+            *self.holder_counts.entry(inode).or_default() += 1;
+            sequence
+        });
+        *latest_sequence = sequence.max(*latest_sequence);
+    }
+
+    pub fn renew_session(&mut self, request: &KeepAlive, term: u64) -> Result<()> {
+        let session = self.sessions.entry(request.session).or_default();
+        if session.is_expired() {
+            return Err(Error::SessionExpired {
+                session: request.session,
+            });
+        }
+        session.idle_time = Duration::ZERO;
+        if request.handle_sequence < session.keep_alive_sequence {
+            return Ok(());
+        }
+        session.keep_alive_sequence = request.handle_sequence;
+        session.is_unasserted &= request.asserted_term != term;
+        session.handles.retain(|inode, sequence| {
+            let is_newer = *sequence > request.handle_sequence;
+            if !is_newer {
+                release_holder(&mut self.holder_counts, *inode);
+            }
+            is_newer
+        });
+        for inode in &request.open_inodes {
+            self.add_handle(request.session, request.handle_sequence, *inode);
+        }
+        Ok(())
+    }
+
+    /// Keeps exactly the sorted `live_sessions`, ages them by `elapsed`, and returns the expired.
+    pub fn age_sessions(
+        &mut self,
+        live_sessions: &[SessionId],
+        elapsed: Duration,
+    ) -> Vec<SessionId> {
+        self.sessions.retain(|id, session| {
+            let is_live = live_sessions.binary_search(id).is_ok();
+            if !is_live {
+                for inode in session.handles.keys() {
+                    release_holder(&mut self.holder_counts, *inode);
+                }
+            }
+            is_live
+        });
+        let is_expired = |id: &SessionId| {
+            let session = self.sessions.entry(*id).or_default();
+            let is_expired = session.is_expired();
+            session.idle_time += elapsed;
+            is_expired
+        };
+        live_sessions.iter().copied().filter(is_expired).collect()
+    }
+
+    /// Returns up to `max_count` of `orphans` to delete, and refuses new handles on them.
+    pub fn choose_orphans(&mut self, orphans: &OrdSet<InodeId>, max_count: usize) -> Vec<InodeId> {
+        self.orphans.retain(|inode, _| orphans.contains(inode));
+        if orphans.is_empty() || self.sessions.values().any(|session| session.is_unasserted) {
+            return Vec::new();
+        }
+        let now = Instant::now();
+        let mut chosen = Vec::new();
+        for inode in orphans {
+            let state = self.orphans.entry(*inode).or_insert(OrphanState::Seen(now));
+            let is_deletable = match state {
+                OrphanState::Seen(time) => {
+                    now - *time >= ORPHAN_GRACE_PERIOD && !self.holder_counts.contains_key(inode)
+                }
+                OrphanState::Deleting => true,
+            };
+            if is_deletable && chosen.len() < max_count {
+                *state = OrphanState::Deleting;
+                chosen.push(*inode);
+            }
+        }
+        chosen
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shinglefs_protocol::ShardId;
+
+    use super::*;
+
+    const SESSION: SessionId = SessionId(1);
+    const INODE: InodeId = InodeId(7);
+    const TERM: u64 = 3;
+
+    fn create_keep_alive(
+        handle_sequence: u64,
+        inodes: &[InodeId],
+        asserted_term: u64,
+    ) -> KeepAlive {
+        let open_inodes = inodes.to_vec();
+        KeepAlive {
+            shard: ShardId::ROOT,
+            session: SESSION,
+            handle_sequence,
+            open_inodes,
+            asserted_term,
+        }
+    }
+
+    async fn is_deleted_after_grace_period(table: &mut HandleTable) -> bool {
+        table.choose_orphans(&OrdSet::unit(INODE), 1);
+        tokio::time::advance(ORPHAN_GRACE_PERIOD).await;
+        table.choose_orphans(&OrdSet::unit(INODE), 1) == [INODE]
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn orphan_survives_keep_alives_that_are_older_than_its_handle() {
+        let mut table = HandleTable::default();
+        table.add_handle(SESSION, 5, INODE);
+        for (sequence, inodes) in [(4, &[][..]), (6, &[INODE]), (5, &[])] {
+            table
+                .renew_session(&create_keep_alive(sequence, inodes, TERM), TERM)
+                .unwrap();
+            assert!(!is_deleted_after_grace_period(&mut table).await);
+        }
+        table
+            .renew_session(&create_keep_alive(6, &[], TERM), TERM)
+            .unwrap();
+        assert!(is_deleted_after_grace_period(&mut table).await);
+        assert!(table.is_deleting(INODE));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn orphan_survives_failover_until_every_session_asserts_its_handles() {
+        let mut table = HandleTable::new(vec![SESSION], Vec::new());
+        table
+            .renew_session(&create_keep_alive(1, &[], TERM - 1), TERM)
+            .unwrap();
+        assert!(!is_deleted_after_grace_period(&mut table).await);
+        table
+            .renew_session(&create_keep_alive(1, &[], TERM), TERM)
+            .unwrap();
+        assert!(is_deleted_after_grace_period(&mut table).await);
+    }
+
+    #[test]
+    fn expired_session_cannot_be_renewed() {
+        let mut table = HandleTable::default();
+        let tick = Duration::from_secs(1);
+        let tick_count = (1..)
+            .find(|_| table.age_sessions(&[SESSION], tick) == [SESSION])
+            .unwrap();
+        assert!(tick * (tick_count - 1) >= SESSION_TIMEOUT);
+        let expected = Err(Error::SessionExpired { session: SESSION });
+        assert_eq!(
+            table.renew_session(&create_keep_alive(1, &[], TERM), TERM),
+            expected
+        );
+    }
+}

@@ -1,0 +1,349 @@
+//! The leader of one shard in one term, and its soft state.
+//!
+//! Invariants:
+//! - Every command carries the term, so nothing that relies on this soft state applies in another.
+//! - `soft_state` is locked before the replicated state is read, never after.
+//! - An answer that relies on the absence of a proposal in flight (a lease, an abort, an orphan
+//!   zone) is given only while no proposal is in doubt; see [`ShardLeader::read_settled`].
+
+mod allocation;
+mod background;
+mod columns;
+mod coordinator;
+mod handles;
+mod keyed_mutex;
+mod leases;
+mod participant;
+mod pool;
+mod reads;
+mod sessions;
+mod zone_tasks;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use imbl::OrdMap;
+use parking_lot::Mutex;
+use shinglefs_cluster::ClusterClient;
+use shinglefs_environment::Environment;
+use shinglefs_protocol::cluster::ShardReport;
+use shinglefs_protocol::drive::ColumnLocation;
+use shinglefs_protocol::segment::Segment;
+use shinglefs_protocol::session::{RequestId, ShardRequest};
+use shinglefs_protocol::{
+    AllocationId, DriveId, Error, GroupId, InodeId, Result, SegmentId, SessionId, ShardId,
+};
+use shinglefs_replication::Group;
+use tokio::sync::Notify;
+use tokio_util::sync::CancellationToken;
+
+use crate::MetadataConfig;
+use crate::state::{
+    Action, Applied, Change, Command, Refusal, RequestResult, ShardState, ZoneTask,
+};
+use crate::transaction::TransactionId;
+use columns::PendingColumn;
+use handles::HandleTable;
+use keyed_mutex::KeyedMutex;
+use leases::LeaseTable;
+use pool::SegmentAge;
+
+/// The timeout of a request to another shard. It exceeds a lease wait plus a failover.
+const SHARD_CALL_TIMEOUT: Duration = Duration::from_secs(5);
+
+struct SoftState {
+    leases: LeaseTable,
+    handles: HandleTable,
+    last_allocation_sequence: u64,
+    last_transaction_sequence: u64,
+    undecided_transactions: BTreeSet<TransactionId>,
+    /// Decisions that all participants have applied, until the next garbage collection.
+    finished_decisions: Vec<TransactionId>,
+    finished_zone_tasks: Vec<(ColumnLocation, ZoneTask)>,
+    /// Allocations that a request in progress may still commit (I8).
+    pending_allocations: BTreeSet<AllocationId>,
+    pending_columns: BTreeMap<AllocationId, PendingColumn>,
+    /// Pooled segments that are being handed over.
+    reserved_segments: BTreeSet<SegmentId>,
+    segment_ages: BTreeMap<SegmentId, SegmentAge>,
+    fragmented_inode_cursor: InodeId,
+    /// Proposals that failed with `NotLeader`, and so may still be committed.
+    doubtful_proposal_count: u64,
+    /// Those of them that precede a later commit of this term, and so are no longer in doubt.
+    settled_proposal_count: u64,
+}
+
+pub struct ShardLeader {
+    shard: ShardId,
+    term: u64,
+    group: Arc<Group<ShardState>>,
+    cluster: ClusterClient,
+    environment: Environment,
+    config: MetadataConfig,
+    term_end: CancellationToken,
+    soft_state: Mutex<SoftState>,
+    intent_finished: Notify,
+    lock_changed: Notify,
+    zone_task_added: Notify,
+    /// Makes a duplicate of a segment request wait for the first.
+    request_mutex: KeyedMutex<(SessionId, u64)>,
+    /// Makes transactions on one name queue here instead of aborting each other.
+    name_mutex: KeyedMutex<(InodeId, Bytes)>,
+    segment_mutex: KeyedMutex<SegmentId>,
+    drive_mutex: KeyedMutex<DriveId>,
+}
+
+/// Changes the soft state when it is dropped.
+struct SoftGuard {
+    leader: Arc<ShardLeader>,
+    release: Option<ReleaseFunction>,
+}
+
+type ReleaseFunction = Box<dyn FnOnce(&mut SoftState) + Send + Sync>;
+
+impl Drop for SoftGuard {
+    fn drop(&mut self) {
+        if let Some(release) = self.release.take() {
+            release(&mut self.leader.soft_state.lock());
+        }
+    }
+}
+
+struct NotifyOnDrop<'a>(&'a Notify);
+
+impl Drop for NotifyOnDrop<'_> {
+    fn drop(&mut self) {
+        self.0.notify_waiters();
+    }
+}
+
+impl ShardLeader {
+    pub(crate) fn start(
+        shard: ShardId,
+        term: u64,
+        group: Arc<Group<ShardState>>,
+        cluster: ClusterClient,
+        environment: Environment,
+        config: MetadataConfig,
+    ) -> Arc<Self> {
+        let handles = group
+            .read(|state| HandleTable::new(state.list_sessions(), state.list_recorded_handles()));
+        let soft_state = SoftState {
+            leases: LeaseTable::new(),
+            handles,
+            last_allocation_sequence: 0,
+            last_transaction_sequence: 0,
+            undecided_transactions: BTreeSet::new(),
+            finished_decisions: Vec::new(),
+            finished_zone_tasks: Vec::new(),
+            pending_allocations: BTreeSet::new(),
+            pending_columns: BTreeMap::new(),
+            reserved_segments: BTreeSet::new(),
+            segment_ages: BTreeMap::new(),
+            fragmented_inode_cursor: InodeId::default(),
+            doubtful_proposal_count: 0,
+            settled_proposal_count: 0,
+        };
+        let leader = Arc::new(Self {
+            shard,
+            term,
+            group,
+            cluster,
+            environment,
+            config,
+            term_end: CancellationToken::new(),
+            soft_state: Mutex::new(soft_state),
+            intent_finished: Notify::new(),
+            lock_changed: Notify::new(),
+            zone_task_added: Notify::new(),
+            request_mutex: KeyedMutex::default(),
+            name_mutex: KeyedMutex::default(),
+            segment_mutex: KeyedMutex::default(),
+            drive_mutex: KeyedMutex::default(),
+        });
+        leader.start_background_tasks();
+        leader
+    }
+
+    /// Ends this term's requests and background tasks.
+    pub(crate) fn stop(&self) {
+        self.term_end.cancel();
+    }
+
+    pub fn shard(&self) -> ShardId {
+        self.shard
+    }
+
+    pub fn term(&self) -> u64 {
+        self.term
+    }
+
+    /// Returns the report without its `maintenance` part.
+    pub fn get_report(&self) -> ShardReport {
+        self.group.read(ShardState::get_report)
+    }
+
+    /// Returns an O(1) clone of the segment table.
+    pub fn get_segments(&self) -> OrdMap<SegmentId, Arc<Segment>> {
+        self.group.read(|state| state.segments().clone())
+    }
+
+    /// Lists files with many small extents. If there are thousands, successive calls rotate.
+    pub fn list_fragmented_inodes(&self) -> Vec<InodeId> {
+        let cursor = self.soft_state.lock().fragmented_inode_cursor;
+        let inodes = self
+            .group
+            .read(ShardState::clone)
+            .list_fragmented_inodes(cursor);
+        self.soft_state.lock().fragmented_inode_cursor = inodes.last().copied().unwrap_or_default();
+        inodes
+    }
+
+    fn create_not_leader_error(&self) -> Error {
+        Error::NotLeader {
+            group: GroupId::Shard(self.shard),
+            leader: None,
+        }
+    }
+
+    /// Runs `operation` until it completes or the term ends.
+    pub(crate) async fn run_in_term<T>(
+        &self,
+        operation: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let result = self.term_end.run_until_cancelled(operation).await;
+        result.unwrap_or_else(|| Err(self.create_not_leader_error()))
+    }
+
+    fn spawn_in_term(&self, task: impl Future<Output: Send> + Send + 'static) {
+        tokio::spawn(self.term_end.clone().run_until_cancelled_owned(task));
+    }
+
+    fn create_guard(
+        self: &Arc<Self>,
+        release: impl FnOnce(&mut SoftState) + Send + Sync + 'static,
+    ) -> SoftGuard {
+        SoftGuard {
+            leader: self.clone(),
+            release: Some(Box::new(release)),
+        }
+    }
+
+    async fn confirm_leadership(&self) -> Result<()> {
+        if self.group.confirm_leadership().await? == self.term {
+            Ok(())
+        } else {
+            Err(self.create_not_leader_error())
+        }
+    }
+
+    /// Reads both states at one instant, unless a proposal is in doubt.
+    ///
+    /// A request releases its soft state when its proposal fails, but the next leader may still
+    /// commit that proposal. So the soft state proves nothing until a later entry has committed.
+    fn read_settled<T>(
+        &self,
+        read: impl FnOnce(&mut SoftState, &ShardState) -> Result<T>,
+    ) -> Result<T> {
+        let mut soft = self.soft_state.lock();
+        if self.term_end.is_cancelled()
+            || soft.settled_proposal_count < soft.doubtful_proposal_count
+        {
+            return Err(self.create_not_leader_error());
+        }
+        self.group.read(|state| read(&mut soft, state))
+    }
+
+    /// Commits and applies `action`. Only a `NotLeader` error leaves it in doubt.
+    async fn propose(&self, action: Action) -> Result<Result<Applied, Refusal>> {
+        // A guard, because a recovery task is aborted as soon as its intent is gone.
+        let _notification = match &action {
+            Action::Finish(_) => Some(NotifyOnDrop(&self.intent_finished)),
+            Action::EndSessions(_) | Action::Mutate(_, Change::SetLock(_)) => {
+                Some(NotifyOnDrop(&self.lock_changed))
+            }
+            _ => None,
+        };
+        let command = Command {
+            term: self.term,
+            time: self.environment.get_wall_time().into(),
+            memory_cap_bytes: self.config.shard_memory_cap_bytes,
+            action,
+        };
+        let response = self.group.propose(command).await;
+        if matches!(response, Err(Error::NotLeader { .. })) {
+            self.soft_state.lock().doubtful_proposal_count += 1;
+        }
+        match response? {
+            Err(Refusal::Failed(error)) => Err(error),
+            response => Ok(response),
+        }
+    }
+
+    /// Commits an action that is never blocked or outdated.
+    async fn commit_action(&self, action: Action) -> Result<()> {
+        self.propose(action).await.map(drop)
+    }
+
+    /// Returns the recorded result, or `None` if the change was blocked or outdated.
+    async fn try_change(&self, id: RequestId, change: Change) -> Result<Option<RequestResult>> {
+        Ok(match self.propose(Action::Mutate(id, change)).await? {
+            Ok(Applied::Recorded(result)) => Some(result),
+            _ => None,
+        })
+    }
+
+    /// Commits a change that is never outdated, after the intents that block it.
+    pub(crate) async fn commit_change(
+        self: Arc<Self>,
+        id: RequestId,
+        change: Change,
+    ) -> Result<RequestResult> {
+        let Some(scope) = change.find_blocking_scope() else {
+            let result = self.try_change(id, change).await?;
+            return Ok(result.expect("only a change with a scope is blocked"));
+        };
+        loop {
+            self.wait_for_intents(scope).await;
+            if let Some(result) = self.try_change(id, change.clone()).await? {
+                return Ok(result);
+            }
+        }
+    }
+
+    /// Records a permanent `error` as the result of `id`. A transient one is returned unrecorded.
+    async fn record_failure(self: Arc<Self>, id: RequestId, error: Error) -> Result<RequestResult> {
+        if error.is_transient() {
+            return Err(error);
+        }
+        self.commit_change(id, Change::Fail(error)).await
+    }
+
+    /// Waits until `check` returns a value. It is called again after each `notification`.
+    async fn wait_until<T>(
+        &self,
+        notification: &Notify,
+        check: impl Fn(&ShardState) -> Option<T>,
+    ) -> T {
+        loop {
+            let notified = notification.notified();
+            if let Some(value) = self.group.read(&check) {
+                return value;
+            }
+            notified.await;
+        }
+    }
+
+    async fn call_shard<R: ShardRequest>(&self, request: &R) -> Result<R::Response> {
+        let response = tokio::time::timeout(SHARD_CALL_TIMEOUT, self.cluster.call_shard(request));
+        response.await.unwrap_or_else(|_| {
+            let reason = format!(
+                "{} did not reply within {SHARD_CALL_TIMEOUT:?}",
+                request.shard()
+            );
+            Err(Error::Unavailable { reason })
+        })
+    }
+}

@@ -1,0 +1,112 @@
+//! A shard's part in the transactions that another shard coordinates.
+
+use std::sync::Arc;
+
+use shinglefs_protocol::file::EntryTarget;
+use shinglefs_protocol::{InodeId, Result};
+
+use super::ShardLeader;
+use crate::state::{Action, Applied, Refusal, ShardState};
+use crate::transaction::{
+    FindAncestor, FinishTransaction, GetDecision, PrepareTransaction, ReadEntry, TransactionId,
+    Vote,
+};
+
+/// Bounds the work of one `FindAncestor`.
+const MAX_ANCESTOR_STEP_COUNT: usize = 1024;
+
+/// Converts a read for `ShardLeader::wait_until`: `None` while an intent blocks it.
+fn wait_if_blocked<T>(result: Result<T, Refusal>) -> Option<Result<T>> {
+    match result {
+        Ok(value) => Some(Ok(value)),
+        Err(Refusal::Failed(error)) => Some(Err(error)),
+        Err(Refusal::Blocked | Refusal::Outdated) => None,
+    }
+}
+
+impl ShardLeader {
+    /// Waits out the leases first, so that readers are not blocked by the intent meanwhile. Once
+    /// the intent is applied, it stops the grants itself, under any leader.
+    pub(crate) async fn prepare_transaction(
+        self: Arc<Self>,
+        request: PrepareTransaction,
+    ) -> Result<Option<Vote>> {
+        self.confirm_leadership().await?;
+        let (vote, checked) = self.group.read(|state| {
+            (
+                state.find_vote(request.transaction),
+                state.check_steps(&request.steps),
+            )
+        });
+        let lease_keys = match checked {
+            _ if vote.is_some() => return Ok(vote),
+            Ok(lease_keys) => lease_keys,
+            Err(Refusal::Failed(error)) => return Err(error),
+            Err(Refusal::Blocked | Refusal::Outdated) => return Ok(None),
+        };
+        let lease_block = self.block_leases(lease_keys, request.mount_id);
+        lease_block.wait_for_expiry().await;
+        Ok(match self.propose(Action::Prepare(request)).await? {
+            Ok(Applied::Prepared(vote)) => Some(vote),
+            _ => None,
+        })
+    }
+
+    pub(crate) async fn finish_transaction(
+        self: Arc<Self>,
+        request: FinishTransaction,
+    ) -> Result<()> {
+        // An abort needs no log entry here: an intent that appears later asks for its decision.
+        let has_intent = self
+            .group
+            .read(|state| state.find_vote(request.transaction).is_some());
+        if !has_intent && request.committed_sequence.is_none() {
+            return Ok(());
+        }
+        self.commit_action(Action::Finish(request)).await
+    }
+
+    /// Finishes an intent whose coordinator has not sent the decision.
+    pub(super) async fn resolve_intent(self: Arc<Self>, transaction: TransactionId) -> Result<()> {
+        let shard = self.shard;
+        let committed_sequence = self
+            .call_shard(&GetDecision {
+                transaction,
+                participant: shard,
+            })
+            .await?;
+        self.finish_transaction(FinishTransaction {
+            shard,
+            transaction,
+            committed_sequence,
+        })
+        .await
+    }
+
+    pub(crate) async fn read_entry(
+        self: Arc<Self>,
+        request: ReadEntry,
+    ) -> Result<Option<EntryTarget>> {
+        self.confirm_leadership().await?;
+        let read =
+            |state: &ShardState| wait_if_blocked(state.read_entry(request.parent, &request.name));
+        self.wait_until(&self.intent_finished, read).await
+    }
+
+    pub(crate) async fn find_ancestor(self: Arc<Self>, request: FindAncestor) -> Result<InodeId> {
+        self.confirm_leadership().await?;
+        let mut ancestor = request.directory;
+        for _ in 0..MAX_ANCESTOR_STEP_COUNT {
+            let read = move |state: &ShardState| {
+                wait_if_blocked(state.read_parent(ancestor, request.transaction))
+            };
+            ancestor = self.wait_until(&self.intent_finished, read).await?;
+            if [InodeId::ROOT, request.stop_at].contains(&ancestor)
+                || ancestor.shard() != self.shard
+            {
+                break;
+            }
+        }
+        Ok(ancestor)
+    }
+}

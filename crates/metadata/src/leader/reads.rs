@@ -1,0 +1,273 @@
+//! Linearizable reads.
+//!
+//! A read waits for the intents on its scope that existed when it began. A later intent belongs to
+//! a transaction that had not committed by then, so the read may precede it, and never starves.
+
+use std::ops::Bound;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use shinglefs_protocol::file::{
+    Attributes, DirectoryPage, ExtentPage, FileKind, FileLock, FindLockConflict, GetAttributes,
+    GetAttributesResponse, GetExtents, GetXattrs, LookUp, LookUpResponse, OpenFile, ReadDirectory,
+    ReadSymlink,
+};
+use shinglefs_protocol::maintenance::{ListInodes, ListLiveExtents, ListSegments};
+use shinglefs_protocol::segment::{Extent, GetSegment, Segment};
+use shinglefs_protocol::{FileError, InodeId, Result, SessionId};
+
+use super::{ShardLeader, SoftState};
+use crate::state::{ReadScope, ShardState};
+use crate::transaction::LeaseKey;
+
+const LOCK_WAIT_TIMEOUT: Duration = Duration::from_millis(500);
+const MAX_PAGE_SEGMENT_COUNT: usize = 2048;
+/// A scan of the segment table yields to other tasks after this many rows.
+const SCAN_BATCH_SIZE: usize = 4096;
+
+/// Leases `key` to the mount of `session`, unless a mutation or an intent is about to change it.
+fn grant_lease(
+    soft: &mut SoftState,
+    state: &ShardState,
+    session: SessionId,
+    key: LeaseKey,
+) -> bool {
+    let scope = match &key.name {
+        Some(name) => ReadScope::Entry(key.directory, name),
+        None => ReadScope::Inode(key.directory),
+    };
+    !state.is_blocked(scope, u64::MAX)
+        && state
+            .get_mount_id(session)
+            .is_ok_and(|mount_id| soft.leases.grant_lease(key, mount_id))
+}
+
+impl ShardLeader {
+    pub(super) async fn wait_for_intents(&self, scope: ReadScope<'_>) {
+        let max_sequence = self.group.read(|state| {
+            state
+                .is_blocked(scope, u64::MAX)
+                .then(|| state.last_sequence())
+        });
+        if let Some(max_sequence) = max_sequence {
+            let check = |state: &ShardState| (!state.is_blocked(scope, max_sequence)).then_some(());
+            self.wait_until(&self.intent_finished, check).await;
+        }
+    }
+
+    /// After this, the local state of `scope` reflects every operation that completed before it.
+    pub(super) async fn synchronize_scope(&self, scope: ReadScope<'_>) -> Result<()> {
+        self.confirm_leadership().await?;
+        self.wait_for_intents(scope).await;
+        Ok(())
+    }
+
+    async fn read_scope<T>(
+        &self,
+        scope: ReadScope<'_>,
+        read: impl FnOnce(&ShardState) -> Result<T, FileError>,
+    ) -> Result<T> {
+        self.synchronize_scope(scope).await?;
+        Ok(self.group.read(read)?)
+    }
+
+    pub(crate) async fn look_up(self: Arc<Self>, request: LookUp) -> Result<LookUpResponse> {
+        let LookUp {
+            session,
+            parent,
+            name,
+        } = request;
+        let read_entry = |state: &ShardState| {
+            let target = state
+                .find_entry(parent, &name)?
+                .ok_or(FileError::NotFound)?;
+            // The caller asks again, and waits, for an inode that an intent is changing.
+            let is_blocked = state.is_blocked(ReadScope::InodeAndEntries(target.inode), u64::MAX);
+            let attributes = state
+                .get_attributes(target.inode)
+                .ok()
+                .filter(|_| !is_blocked);
+            Ok(LookUpResponse {
+                target,
+                attributes,
+                is_leased: false,
+            })
+        };
+        let response = self
+            .read_scope(ReadScope::Entry(parent, &name), read_entry)
+            .await?;
+        if response.target.kind != FileKind::Directory {
+            return Ok(response);
+        }
+        self.read_settled(|soft, state| {
+            let mut response = read_entry(state)?;
+            let entry_key = LeaseKey {
+                directory: parent,
+                name: Some(name.clone()),
+            };
+            let inode_key = LeaseKey {
+                directory: response.target.inode,
+                name: None,
+            };
+            response.is_leased = response.target.kind == FileKind::Directory
+                && grant_lease(soft, state, session, entry_key)
+                && (response.attributes.is_none() || grant_lease(soft, state, session, inode_key));
+            Ok(response)
+        })
+    }
+
+    pub(crate) async fn get_attributes(
+        self: Arc<Self>,
+        request: GetAttributes,
+    ) -> Result<GetAttributesResponse> {
+        let GetAttributes { session, inode } = request;
+        let scope = ReadScope::InodeAndEntries(inode);
+        let attributes = self
+            .read_scope(scope, |state| state.get_attributes(inode))
+            .await?;
+        if attributes.kind != FileKind::Directory {
+            return Ok(GetAttributesResponse {
+                attributes,
+                is_leased: false,
+            });
+        }
+        self.read_settled(|soft, state| {
+            let attributes = state.get_attributes(inode)?;
+            let key = LeaseKey {
+                directory: inode,
+                name: None,
+            };
+            let is_leased = attributes.link_count > 0 && grant_lease(soft, state, session, key);
+            Ok(GetAttributesResponse {
+                attributes,
+                is_leased,
+            })
+        })
+    }
+
+    pub(crate) async fn read_directory(
+        self: Arc<Self>,
+        request: ReadDirectory,
+    ) -> Result<DirectoryPage> {
+        let scope = ReadScope::InodeAndEntries(request.directory);
+        self.read_scope(scope, |state| state.read_directory(&request))
+            .await
+    }
+
+    pub(crate) async fn read_symlink(
+        self: Arc<Self>,
+        ReadSymlink { inode }: ReadSymlink,
+    ) -> Result<Bytes> {
+        self.read_scope(ReadScope::Inode(inode), |state| state.read_symlink(inode))
+            .await
+    }
+
+    pub(crate) async fn open_file(self: Arc<Self>, request: OpenFile) -> Result<ExtentPage> {
+        let OpenFile {
+            session,
+            handle_sequence,
+            inode,
+        } = request;
+        self.synchronize_scope(ReadScope::Inode(inode)).await?;
+        self.read_settled(|soft, state| {
+            state.get_mount_id(session)?;
+            if soft.handles.is_deleting(inode) {
+                return Err(FileError::StaleInode.into());
+            }
+            state.get_attributes(inode)?;
+            soft.handles.add_handle(session, handle_sequence, inode);
+            Ok(())
+        })?;
+        Ok(self.group.read(|state| state.read_extent_page(inode, 0))?)
+    }
+
+    pub(crate) async fn get_extents(self: Arc<Self>, request: GetExtents) -> Result<ExtentPage> {
+        let GetExtents { inode, offset } = request;
+        self.read_scope(ReadScope::Inode(inode), |state| {
+            state.read_extent_page(inode, offset)
+        })
+        .await
+    }
+
+    pub(crate) async fn get_xattrs(
+        self: Arc<Self>,
+        GetXattrs { inode }: GetXattrs,
+    ) -> Result<Vec<(Bytes, Bytes)>> {
+        self.read_scope(ReadScope::Inode(inode), |state| state.get_xattrs(inode))
+            .await
+    }
+
+    pub(crate) async fn find_lock_conflict(
+        self: Arc<Self>,
+        request: FindLockConflict,
+    ) -> Result<Option<FileLock>> {
+        let find_conflict = |state: &ShardState| {
+            state.find_lock_conflict(request.session, request.inode, request.lock)
+        };
+        if request.is_waiting {
+            let release = self.wait_until(&self.lock_changed, |state| {
+                find_conflict(state).is_none().then_some(())
+            });
+            let _ = tokio::time::timeout(LOCK_WAIT_TIMEOUT, release).await;
+        }
+        self.confirm_leadership().await?;
+        Ok(self.group.read(find_conflict))
+    }
+
+    pub(crate) async fn get_segment(self: Arc<Self>, request: GetSegment) -> Result<Segment> {
+        self.confirm_leadership().await?;
+        self.group
+            .read(|state| Ok(Segment::clone(state.get_segment(request.segment)?)))
+    }
+
+    pub(crate) async fn list_live_extents(
+        self: Arc<Self>,
+        request: ListLiveExtents,
+    ) -> Result<Vec<(InodeId, Extent)>> {
+        self.confirm_leadership().await?;
+        Ok(self
+            .group
+            .read(ShardState::clone)
+            .list_live_extents(&request))
+    }
+
+    pub(crate) async fn list_inodes(
+        self: Arc<Self>,
+        request: ListInodes,
+    ) -> Result<Vec<Attributes>> {
+        self.confirm_leadership().await?;
+        let max_sequence = self.group.read(ShardState::last_sequence);
+        self.wait_until(&self.intent_finished, |state| {
+            (!state.has_intent_up_to(max_sequence)).then_some(())
+        })
+        .await;
+        Ok(self.group.read(|state| state.list_inodes(&request)))
+    }
+
+    pub(crate) async fn list_segments(
+        self: Arc<Self>,
+        request: ListSegments,
+    ) -> Result<Vec<Segment>> {
+        self.confirm_leadership().await?;
+        let segments = self.get_segments();
+        let start = request.after.map_or(Bound::Unbounded, Bound::Excluded);
+        let mut page = Vec::new();
+        for (index, (_, segment)) in (1..).zip(segments.range((start, Bound::Unbounded))) {
+            let columns = &segment.layout.columns;
+            if request
+                .drive
+                .is_none_or(|drive| columns.iter().any(|column| column.drive == drive))
+            {
+                page.push(Segment::clone(segment));
+            }
+            if page.len() == MAX_PAGE_SEGMENT_COUNT {
+                break;
+            }
+            if index % SCAN_BATCH_SIZE == 0 {
+                tokio::task::yield_now().await;
+            }
+        }
+        Ok(page)
+    }
+}

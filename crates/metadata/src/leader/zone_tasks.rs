@@ -1,0 +1,98 @@
+//! Finishes the zones of sealed segments and resets those of freed ones.
+//!
+//! The tasks are replicated, so a failover loses none. A task on a lost drive, and a reset on an
+//! unreadable one, is dropped: a restart finishes all zones, and reconciliation resets orphans.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use rustc_hash::FxHashMap;
+use shinglefs_protocol::cluster::DriveHealth;
+use shinglefs_protocol::drive::{ColumnLocation, FinishZone, ResetZone};
+use tokio::time::{MissedTickBehavior, interval, sleep};
+
+use super::ShardLeader;
+use super::allocation::BACKGROUND_DRIVE_TIMEOUT;
+use crate::state::ZoneTask;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+const MAX_RUNNING_TASK_COUNT: usize = 1024;
+/// Keeps one slow drive from occupying all slots.
+const MAX_RUNNING_TASK_COUNT_PER_DRIVE: usize = 32;
+
+impl ShardLeader {
+    pub(super) async fn run_zone_tasks(self: Arc<Self>) {
+        let mut running = FuturesUnordered::new();
+        // Started tasks, until their removal from the replicated state.
+        let mut started = BTreeSet::new();
+        let mut running_counts = FxHashMap::<_, usize>::default();
+        let mut ticks = interval(POLL_INTERVAL);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            tokio::select! {
+                biased;
+                Some((item, is_done)) = running.next() => {
+                    let (location, _): (ColumnLocation, _) = item;
+                    *running_counts.entry(location.drive).or_default() -= 1;
+                    if is_done {
+                        self.soft_state.lock().finished_zone_tasks.push(item);
+                    } else {
+                        started.remove(&item);
+                    }
+                    continue;
+                }
+                () = self.zone_task_added.notified() => {}
+                _ = ticks.tick() => {}
+            }
+            let tasks = self.group.read(|state| state.zone_tasks().clone());
+            started.retain(|(location, task)| tasks.get(location) == Some(task));
+            let map = self.cluster.get_map();
+            for (location, task) in tasks {
+                if running.len() == MAX_RUNNING_TASK_COUNT {
+                    break;
+                }
+                let health = map.get_drive_health(location.drive);
+                let running_count = running_counts.entry(location.drive).or_default();
+                // A drive that is only partitioned keeps its open-zone slot until it is told.
+                let is_postponed = health == DriveHealth::Down && task == ZoneTask::Finish;
+                if !is_postponed
+                    && *running_count < MAX_RUNNING_TASK_COUNT_PER_DRIVE
+                    && started.insert((location, task))
+                {
+                    *running_count += 1;
+                    let leader = &self;
+                    running.push(async move {
+                        (
+                            (location, task),
+                            !health.is_readable() || leader.run_zone_task(location, task).await,
+                        )
+                    });
+                }
+            }
+        }
+    }
+
+    /// Returns whether the task is done or can never succeed.
+    async fn run_zone_task(&self, location: ColumnLocation, task: ZoneTask) -> bool {
+        let (drive, timeout) = (location.drive, BACKGROUND_DRIVE_TIMEOUT);
+        let result = match task {
+            ZoneTask::Finish => {
+                self.call_drive(drive, &FinishZone { location }, timeout)
+                    .await
+            }
+            ZoneTask::Reset => {
+                self.call_drive(drive, &ResetZone { location }, timeout)
+                    .await
+            }
+        };
+        let is_retried = result.is_err_and(|error| error.is_transient());
+        if is_retried {
+            sleep(RETRY_DELAY).await;
+        }
+        !is_retried
+    }
+}

@@ -1,0 +1,246 @@
+//! Runs a [`ShardLeader`] for each term in which this node leads a shard, and routes requests to it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::RwLock;
+use shinglefs_cluster::ClusterClient;
+use shinglefs_environment::Environment;
+use shinglefs_protocol::file::{
+    ChangeRange, CommitWrites, CreateInode, CreateLink, RemoveEntry, RenameEntry, SetLock, SetXattr,
+};
+use shinglefs_protocol::maintenance::RelocateExtents;
+use shinglefs_protocol::segment::ReleaseSegment;
+use shinglefs_protocol::session::{Mutation, RequestId, SessionRequest, ShardRequest};
+use shinglefs_protocol::{Error, GroupId, Result, ShardId, codec};
+use shinglefs_replication::{Group, GroupSet, ReplicaHost};
+use shinglefs_rpc::Router;
+use tokio::sync::SetOnce;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::state::{Change, Operation, RequestResult, ShardState};
+use crate::{MetadataConfig, ShardLeader};
+
+/// What the service shares with its background tasks.
+struct Shared {
+    groups: Arc<GroupSet<ShardState>>,
+    environment: Environment,
+    config: MetadataConfig,
+    cluster: SetOnce<ClusterClient>,
+    leaders: RwLock<BTreeMap<ShardId, Arc<ShardLeader>>>,
+}
+
+pub struct MetadataService {
+    shared: Arc<Shared>,
+    _supervisor: AbortOnDropHandle<()>,
+}
+
+impl MetadataService {
+    /// Starts this node's shard replicas. Their leaders serve after [`Self::attach_cluster`].
+    pub fn start(
+        host: Arc<ReplicaHost>,
+        environment: Environment,
+        config: MetadataConfig,
+    ) -> Arc<Self> {
+        let shared = Arc::new(Shared {
+            groups: host.serve_groups(|group| matches!(group, GroupId::Shard(_))),
+            environment,
+            config,
+            cluster: SetOnce::new(),
+            leaders: RwLock::default(),
+        });
+        let supervisor = AbortOnDropHandle::new(tokio::spawn(supervise_groups(shared.clone())));
+        Arc::new(Self {
+            shared,
+            _supervisor: supervisor,
+        })
+    }
+
+    /// Only the first call has an effect.
+    pub fn attach_cluster(&self, cluster: ClusterClient) {
+        let _ = self.shared.cluster.set(cluster);
+    }
+
+    pub fn list_led_shards(&self) -> Vec<Arc<ShardLeader>> {
+        self.shared.leaders.read().values().cloned().collect()
+    }
+
+    async fn find_leader(&self, shard: ShardId) -> Result<Arc<ShardLeader>> {
+        if let Some(leader) = self.shared.leaders.read().get(&shard) {
+            return Ok(leader.clone());
+        }
+        self.shared
+            .groups
+            .get(GroupId::Shard(shard))?
+            .confirm_leadership()
+            .await?;
+        Err(Error::Unavailable {
+            reason: format!("the leader of {shard} is starting"),
+        })
+    }
+
+    fn add_route<R, F>(
+        self: &Arc<Self>,
+        router: &mut Router,
+        handle: impl Fn(Arc<ShardLeader>, R) -> F + Copy + Send + Sync + 'static,
+    ) where
+        R: ShardRequest,
+        F: Future<Output = Result<R::Response>> + Send + 'static,
+    {
+        let service = self.clone();
+        router.add::<R>(move |request: R| {
+            let service = service.clone();
+            async move {
+                let leader = service.find_leader(request.shard()).await?;
+                leader.run_in_term(handle(leader.clone(), request)).await
+            }
+        });
+    }
+
+    fn add_mutation<M, F>(
+        self: &Arc<Self>,
+        router: &mut Router,
+        handle: impl Fn(Arc<ShardLeader>, RequestId, M) -> F + Copy + Send + Sync + 'static,
+    ) where
+        M: Mutation,
+        F: Future<Output = Result<RequestResult>> + Send + 'static,
+    {
+        self.add_route(
+            router,
+            move |leader, request: SessionRequest<M>| async move {
+                let result = handle(leader, request.id, request.mutation).await?;
+                codec::decode(&result.response.map_err(|error| *error)?)
+            },
+        );
+    }
+
+    /// Adds a mutation that is one log entry and needs no soft state.
+    fn add_change<M: Mutation>(self: &Arc<Self>, router: &mut Router, wrap: fn(M) -> Change) {
+        self.add_mutation(router, move |leader, id, request| {
+            leader.commit_change(id, wrap(request))
+        });
+    }
+
+    fn add_operation<M: Mutation>(self: &Arc<Self>, router: &mut Router, wrap: fn(M) -> Operation) {
+        self.add_mutation(router, move |leader, id, request| {
+            leader.change_namespace(id, wrap(request))
+        });
+    }
+
+    pub fn register_routes(self: &Arc<Self>, router: &mut Router) {
+        self.add_route(router, ShardLeader::open_session);
+        self.add_route(router, ShardLeader::close_session);
+        self.add_route(router, ShardLeader::renew_session);
+
+        self.add_route(router, ShardLeader::look_up);
+        self.add_route(router, ShardLeader::get_attributes);
+        self.add_route(router, ShardLeader::read_directory);
+        self.add_route(router, ShardLeader::read_symlink);
+        self.add_route(router, ShardLeader::open_file);
+        self.add_route(router, ShardLeader::get_extents);
+        self.add_route(router, ShardLeader::get_xattrs);
+        self.add_route(router, ShardLeader::find_lock_conflict);
+        self.add_operation::<CreateInode>(router, Operation::Create);
+        self.add_operation::<CreateLink>(router, Operation::Link);
+        self.add_operation::<RemoveEntry>(router, Operation::Remove);
+        self.add_operation::<RenameEntry>(router, Operation::Rename);
+        self.add_mutation(router, ShardLeader::set_attributes);
+        self.add_change::<ChangeRange>(router, Change::ChangeRange);
+        self.add_change::<CommitWrites>(router, Change::CommitWrites);
+        self.add_change::<SetXattr>(router, Change::SetXattr);
+        self.add_change::<SetLock>(router, Change::SetLock);
+
+        self.add_mutation(router, ShardLeader::acquire_segment);
+        self.add_change::<ReleaseSegment>(router, Change::ReleaseSegment);
+        self.add_route(router, ShardLeader::get_segment);
+        self.add_route(router, ShardLeader::find_seal_candidate);
+
+        self.add_change::<RelocateExtents>(router, Change::RelocateExtents);
+        self.add_route(router, ShardLeader::list_live_extents);
+        self.add_route(router, ShardLeader::seal_segment);
+        self.add_route(router, ShardLeader::list_segments);
+        self.add_route(router, ShardLeader::list_inodes);
+        self.add_route(router, ShardLeader::find_orphan_zones);
+        self.add_route(router, ShardLeader::report_damaged_column);
+        self.add_route(router, ShardLeader::allocate_column);
+        self.add_route(router, ShardLeader::replace_column);
+
+        self.add_route(router, ShardLeader::prepare_transaction);
+        self.add_route(router, ShardLeader::finish_transaction);
+        self.add_route(router, ShardLeader::get_decision);
+        self.add_route(router, ShardLeader::read_entry);
+        self.add_route(router, ShardLeader::find_ancestor);
+    }
+}
+
+/// Keeps one `follow_leadership` task per running replica.
+async fn supervise_groups(shared: Arc<Shared>) {
+    let mut changes = shared.groups.subscribe();
+    let mut followers: Vec<(Arc<Group<ShardState>>, AbortOnDropHandle<()>)> = Vec::new();
+    loop {
+        let groups = shared.groups.list();
+        followers.retain(|(followed, _)| groups.iter().any(|group| Arc::ptr_eq(group, followed)));
+        for group in groups {
+            if !followers
+                .iter()
+                .any(|(followed, _)| Arc::ptr_eq(&group, followed))
+            {
+                let task = tokio::spawn(follow_leadership(shared.clone(), group.clone()));
+                followers.push((group, AbortOnDropHandle::new(task)));
+            }
+        }
+        if changes.changed().await.is_err() {
+            return;
+        }
+    }
+}
+
+/// Stops and unregisters a leader when it is dropped.
+struct LeaderRegistration<'a> {
+    shared: &'a Shared,
+    leader: Arc<ShardLeader>,
+}
+
+impl Drop for LeaderRegistration<'_> {
+    fn drop(&mut self) {
+        self.leader.stop();
+        self.shared
+            .leaders
+            .write()
+            .retain(|_, leader| !Arc::ptr_eq(leader, &self.leader));
+    }
+}
+
+async fn follow_leadership(shared: Arc<Shared>, group: Arc<Group<ShardState>>) {
+    let GroupId::Shard(shard) = group.id() else {
+        return;
+    };
+    let cluster = shared.cluster.wait().await;
+    let mut leadership = group.watch_leadership();
+    loop {
+        let term = *leadership.borrow_and_update();
+        let _registration = term.map(|term| {
+            let (environment, config) = (shared.environment.clone(), shared.config.clone());
+            let leader = ShardLeader::start(
+                shard,
+                term,
+                group.clone(),
+                cluster.clone(),
+                environment,
+                config,
+            );
+            shared.leaders.write().insert(shard, leader.clone());
+            LeaderRegistration {
+                shared: &shared,
+                leader,
+            }
+        });
+        if leadership
+            .wait_for(|current| *current != term)
+            .await
+            .is_err()
+        {
+            return;
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! The entries of a shard's log, and the results of applying them.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use shinglefs_protocol::drive::ColumnLocation;
+use shinglefs_protocol::file::{
+    ChangeRange, CommitWrites, CreateInode, CreateLink, EntryTarget, RemoveEntry, RenameEntry,
+    SetAttributes, SetLock, SetXattr, Timestamp,
+};
+use shinglefs_protocol::maintenance::{RelocateExtents, ReportDamagedColumn};
+use shinglefs_protocol::segment::{ReleaseSegment, SegmentLayout, SegmentLease, Stream};
+use shinglefs_protocol::session::RequestId;
+use shinglefs_protocol::{Error, FileError, InodeId, SegmentId, SessionId, ShardId};
+
+use crate::transaction::{
+    FinishTransaction, LeaseKey, PrepareTransaction, Step, TransactionId, Vote,
+};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Command {
+    /// The term whose soft state the command relies on. In any other term it has no effect.
+    pub term: u64,
+    pub time: Timestamp,
+    /// The leader's setting, so that all replicas refuse the same requests.
+    pub memory_cap_bytes: u64,
+    pub action: Action,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Action {
+    OpenSession {
+        mount_id: u64,
+        hash_seed: u64,
+    },
+    EndSessions(Vec<SessionId>),
+    Mutate(RequestId, Change),
+    Prepare(PrepareTransaction),
+    Finish(FinishTransaction),
+    SealSegments(Vec<SegmentId>),
+    /// Seals those segments that are still pooled under the given epoch.
+    SealPooledSegments(Vec<SegmentLease>),
+    MarkDamagedColumn(ReportDamagedColumn),
+    /// Has no effect unless the segment still has `expected_layout`.
+    ReplaceColumn {
+        expected_layout: SegmentLayout,
+        column: u8,
+        destination: ColumnLocation,
+    },
+    CollectGarbage(Garbage),
+}
+
+/// State that the leader has found to be no longer needed.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Garbage {
+    pub orphans: Vec<InodeId>,
+    /// Decisions that every participant has applied.
+    pub decisions: Vec<TransactionId>,
+    pub zone_tasks: Vec<(ColumnLocation, ZoneTask)>,
+}
+
+/// What the leader still has to do to a zone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum ZoneTask {
+    Finish,
+    Reset,
+}
+
+/// A session's request, whose result is recorded (I11).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Change {
+    Namespace(Box<NamespaceChange>),
+    /// `is_lease_expired`: the leader has waited out the directory leases on the inode.
+    SetAttributes {
+        request: SetAttributes,
+        is_lease_expired: bool,
+    },
+    ChangeRange(ChangeRange),
+    CommitWrites(CommitWrites),
+    SetXattr(SetXattr),
+    SetLock(SetLock),
+    RelocateExtents(RelocateExtents),
+    CreateSegment {
+        layout: SegmentLayout,
+        stream: Stream,
+        column_block_count: u32,
+    },
+    /// Leases a pooled segment whose columns have accepted the new epoch.
+    ResumeSegment(SegmentLease),
+    ReleaseSegment(ReleaseSegment),
+    /// Records a failure that the leader found, so that a duplicate cannot succeed later.
+    Fail(Error),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Operation {
+    Create(CreateInode),
+    Link(CreateLink),
+    Remove(RemoveEntry),
+    Rename(RenameEntry),
+}
+
+/// A namespace operation with all that the leader contributes to it.
+///
+/// The state machine plans the operation again, and refuses it as `Outdated` unless `participants`
+/// and `expired_leases` cover that plan.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NamespaceChange {
+    pub operation: Operation,
+    /// The times of a new inode.
+    pub creation_time: Timestamp,
+    /// The hash seed of a new directory.
+    pub hash_seed: u64,
+    /// The source and target that the leader read for a rename into another shard's directory.
+    pub observed_entries: Option<(EntryTarget, Option<EntryTarget>)>,
+    pub expired_leases: Vec<LeaseKey>,
+    pub transaction: TransactionId,
+    /// Ordered by shard.
+    pub participants: Vec<Participant>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Participant {
+    pub shard: ShardId,
+    pub steps: Vec<Step>,
+    pub vote: Vote,
+}
+
+/// The recorded result of a session's request.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RequestResult {
+    /// The encoded response.
+    pub response: Result<Bytes, Box<Error>>,
+    /// The handle sequence and inode of a file that the request created and opened.
+    pub handle: Option<(u64, InodeId)>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Applied {
+    Done,
+    SessionOpened(SessionId),
+    Recorded(RequestResult),
+    Prepared(Vote),
+}
+
+/// Why a command had no effect.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Refusal {
+    Failed(Error),
+    /// An intent covers the state that the command needs.
+    Blocked,
+    /// The state has changed since the leader read it.
+    Outdated,
+}
+
+impl From<Error> for Refusal {
+    fn from(error: Error) -> Self {
+        Self::Failed(error)
+    }
+}
+
+impl From<FileError> for Refusal {
+    fn from(error: FileError) -> Self {
+        Self::Failed(error.into())
+    }
+}

@@ -1,0 +1,205 @@
+//! Directory entries.
+//!
+//! One map, ordered by parent and cookie, serves both lookups and listings. A cookie is 55 bits of
+//! a keyed hash of the name, then 8 bits that separate colliding names. It never changes while its
+//! entry exists, so a listing returns every surviving entry exactly once.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use shinglefs_protocol::file::{
+    DirectoryEntry, DirectoryPage, EntryTarget, FileKind, MAX_NAME_BYTES, ReadDirectory, Timestamp,
+};
+use shinglefs_protocol::{FileError, InodeId};
+use siphasher::sip::SipHasher13;
+
+use super::lifetime::LifetimeHistory;
+use super::{ShardState, require};
+
+/// The number of names in one directory that may have the same hash.
+const BUCKET_SIZE: u64 = 256;
+const MAX_INLINE_NAME_BYTES: usize = 29;
+const MAX_PAGE_ENTRY_COUNT: usize = 1024;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Directory {
+    pub parent: InodeId,
+    pub hash_seed: u64,
+    pub entry_count: u64,
+    pub history: LifetimeHistory,
+}
+
+impl Directory {
+    fn get_first_cookie(&self, name: &[u8]) -> u64 {
+        let hash = SipHasher13::new_with_keys(self.hash_seed, 0).hash(name) >> 1;
+        (hash - hash % BUCKET_SIZE).max(BUCKET_SIZE)
+    }
+}
+
+/// The variants repeat `inode` and `kind` so that no byte is padding.
+#[derive(Clone)]
+pub enum Entry {
+    Inline {
+        inode: InodeId,
+        kind: FileKind,
+        name_length: u8,
+        name: [u8; MAX_INLINE_NAME_BYTES],
+    },
+    Allocated {
+        inode: InodeId,
+        kind: FileKind,
+        name: Arc<[u8]>,
+    },
+}
+
+const _: () = assert!(size_of::<Entry>() == 40);
+
+impl Entry {
+    pub fn new(name: &[u8], EntryTarget { inode, kind }: EntryTarget) -> Self {
+        if name.len() > MAX_INLINE_NAME_BYTES {
+            return Self::Allocated {
+                inode,
+                kind,
+                name: name.into(),
+            };
+        }
+        let mut buffer = [0; MAX_INLINE_NAME_BYTES];
+        buffer[..name.len()].copy_from_slice(name);
+        Self::Inline {
+            inode,
+            kind,
+            name_length: name.len() as u8,
+            name: buffer,
+        }
+    }
+
+    pub fn name(&self) -> &[u8] {
+        match self {
+            Self::Inline {
+                name, name_length, ..
+            } => &name[..usize::from(*name_length)],
+            Self::Allocated { name, .. } => name,
+        }
+    }
+
+    pub fn target(&self) -> EntryTarget {
+        let (Self::Inline { inode, kind, .. } | Self::Allocated { inode, kind, .. }) = *self;
+        EntryTarget { inode, kind }
+    }
+
+    fn estimate_heap_bytes(&self) -> u64 {
+        match self {
+            Self::Inline { .. } => 0,
+            Self::Allocated { name, .. } => name.len() as u64 + 32,
+        }
+    }
+}
+
+pub fn validate_name(name: &[u8]) -> Result<(), FileError> {
+    require(name.len() <= MAX_NAME_BYTES, FileError::NameTooLong)?;
+    let is_reserved = matches!(name, b"" | b"." | b"..");
+    let has_separator = name.iter().any(|byte| matches!(byte, b'/' | 0));
+    require(!is_reserved && !has_separator, FileError::InvalidArgument)
+}
+
+pub fn is_directory(target: Option<EntryTarget>) -> bool {
+    target.is_some_and(|target| target.kind == FileKind::Directory)
+}
+
+impl ShardState {
+    pub(super) fn get_directory(&self, inode: InodeId) -> Result<&Directory, FileError> {
+        match self.directories.get(&inode) {
+            Some(directory) => Ok(directory),
+            None => self.get_inode(inode).and(Err(FileError::NotDirectory)),
+        }
+    }
+
+    pub(super) fn get_directory_mut(&mut self, inode: InodeId) -> Option<&mut Directory> {
+        self.directories.get_mut(&inode).map(Arc::make_mut)
+    }
+
+    /// Returns the cookie and target of `name`, or else an unused cookie for it.
+    fn search_entry(
+        &self,
+        parent: InodeId,
+        name: &[u8],
+    ) -> Result<(u64, Option<EntryTarget>), FileError> {
+        validate_name(name)?;
+        let first_cookie = self.get_directory(parent)?.get_first_cookie(name);
+        let end_cookie = first_cookie + BUCKET_SIZE;
+        let mut unused_cookie = first_cookie;
+        let following = self.entries.iter_from((parent, first_cookie));
+        for ((_, cookie), entry) in following.take_while(|(key, _)| *key < (parent, end_cookie)) {
+            if entry.name() == name {
+                return Ok((*cookie, Some(entry.target())));
+            }
+            if *cookie == unused_cookie {
+                unused_cookie += 1;
+            }
+        }
+        require(unused_cookie < end_cookie, FileError::NoSpace)?;
+        Ok((unused_cookie, None))
+    }
+
+    pub fn find_entry(
+        &self,
+        parent: InodeId,
+        name: &[u8],
+    ) -> Result<Option<EntryTarget>, FileError> {
+        Ok(self.search_entry(parent, name)?.1)
+    }
+
+    pub(super) fn insert_entry(&mut self, parent: InodeId, cookie: u64, entry: Entry) {
+        self.variable_bytes += entry.estimate_heap_bytes();
+        if let Some(replaced) = self.entries.insert((parent, cookie), entry) {
+            self.variable_bytes -= replaced.estimate_heap_bytes();
+        }
+    }
+
+    /// Creates, replaces or removes a validated entry, and updates its directory.
+    pub(super) fn set_entry(
+        &mut self,
+        parent: InodeId,
+        name: &[u8],
+        target: Option<EntryTarget>,
+        time: Timestamp,
+    ) {
+        let (cookie, previous) = self
+            .search_entry(parent, name)
+            .expect("the entry was validated");
+        if let Some(target) = target {
+            self.insert_entry(parent, cookie, Entry::new(name, target));
+        } else if let Some(removed) = self.entries.remove(&(parent, cookie)) {
+            self.variable_bytes -= removed.estimate_heap_bytes();
+        }
+        let directory = self
+            .get_directory_mut(parent)
+            .expect("the parent was validated");
+        directory.entry_count += u64::from(target.is_some());
+        directory.entry_count -= u64::from(previous.is_some());
+        let inode = self.touch_inode(parent, time);
+        inode.modification_time_ns = inode.change_time_ns;
+        inode.link_count += u32::from(is_directory(target));
+        inode.link_count -= u32::from(is_directory(previous));
+    }
+
+    pub fn read_directory(&self, request: &ReadDirectory) -> Result<DirectoryPage, FileError> {
+        let parent = self.get_directory(request.directory)?.parent;
+        let mut remaining = self
+            .entries
+            .iter_from((request.directory, request.after_cookie.saturating_add(1)))
+            .take_while(|((directory, _), _)| *directory == request.directory)
+            .map(|((_, cookie), entry)| DirectoryEntry {
+                cookie: *cookie,
+                name: Bytes::copy_from_slice(entry.name()),
+                target: entry.target(),
+            });
+        let entries = remaining.by_ref().take(MAX_PAGE_ENTRY_COUNT).collect();
+        Ok(DirectoryPage {
+            parent,
+            entries,
+            is_last: remaining.next().is_none(),
+        })
+    }
+}

@@ -1,0 +1,126 @@
+//! The extent maps of all files.
+//!
+//! Invariants: a file's extents do not overlap. Only `insert_extent` and `remove_extent` change
+//! them, and both keep the segment index, live bytes and the inode's counts in step (I5).
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use shinglefs_protocol::InodeId;
+use shinglefs_protocol::segment::{Extent, StripeAddress};
+
+use super::ShardState;
+use super::inode::MANY_EXTENTS_COUNT;
+
+/// An [`Extent`] without its file offset, which is in the map's key.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct ExtentLocation {
+    pub length_bytes: u32,
+    pub stripe: StripeAddress,
+    pub stripe_offset: u32,
+}
+
+impl ExtentLocation {
+    pub fn to_extent(self, file_offset: u64) -> Extent {
+        let Self {
+            length_bytes,
+            stripe,
+            stripe_offset,
+        } = self;
+        Extent {
+            file_offset,
+            length_bytes,
+            stripe,
+            stripe_offset,
+        }
+    }
+}
+
+impl ShardState {
+    /// Returns the last extent of `inode` that starts at or before `offset`.
+    fn find_previous_extent(&self, inode: InodeId, offset: u64) -> Option<Extent> {
+        let ((owner, file_offset), location) = self.extents.get_previous(&(inode, offset))?;
+        (*owner == inode).then(|| location.to_extent(*file_offset))
+    }
+
+    /// Iterates over the whole extents of `inode` that overlap `range`.
+    pub(super) fn list_extents(
+        &self,
+        inode: InodeId,
+        range: Range<u64>,
+    ) -> impl Iterator<Item = Extent> {
+        let start = self
+            .find_previous_extent(inode, range.start)
+            .filter(|extent| extent.end_offset() > range.start)
+            .map_or(range.start, |extent| extent.file_offset);
+        self.extents
+            .iter_from((inode, start))
+            .take_while(move |(key, _)| *key < (inode, range.end))
+            .map(|((_, file_offset), location)| location.to_extent(*file_offset))
+    }
+
+    fn insert_extent(&mut self, inode: InodeId, extent: Extent) {
+        let Extent {
+            file_offset,
+            length_bytes,
+            stripe,
+            stripe_offset,
+        } = extent;
+        let location = ExtentLocation {
+            length_bytes,
+            stripe,
+            stripe_offset,
+        };
+        self.extents.insert((inode, file_offset), location);
+        self.segment_index
+            .insert((stripe.segment, inode, file_offset), ());
+        self.adjust_live_bytes(stripe.segment, i64::from(length_bytes));
+        let file = self.inodes.get_mut(&inode).expect("an extent has an inode");
+        file.allocated_bytes += u64::from(length_bytes);
+        file.extent_count += 1;
+        if file.extent_count == MANY_EXTENTS_COUNT {
+            self.many_extent_inodes.insert(inode);
+        }
+    }
+
+    fn remove_extent(&mut self, inode: InodeId, extent: Extent) {
+        let segment = extent.stripe.segment;
+        self.extents.remove(&(inode, extent.file_offset));
+        self.segment_index
+            .remove(&(segment, inode, extent.file_offset));
+        self.adjust_live_bytes(segment, -i64::from(extent.length_bytes));
+        let file = self.inodes.get_mut(&inode).expect("an extent has an inode");
+        if file.extent_count == MANY_EXTENTS_COUNT {
+            self.many_extent_inodes.remove(&inode);
+        }
+        file.allocated_bytes -= u64::from(extent.length_bytes);
+        file.extent_count -= 1;
+    }
+
+    /// Turns `range` into a hole.
+    pub(super) fn unmap_range(&mut self, inode: InodeId, range: Range<u64>) {
+        let overlapping: Vec<_> = self.list_extents(inode, range.clone()).collect();
+        for extent in overlapping {
+            self.remove_extent(inode, extent);
+            let remainders = [
+                extent.clip(0..range.start),
+                extent.clip(range.end..u64::MAX),
+            ];
+            for remainder in remainders.into_iter().flatten() {
+                self.insert_extent(inode, remainder);
+            }
+        }
+    }
+
+    /// Maps the range of a validated `extent`, replacing what it overlaps.
+    pub(super) fn map_extent(&mut self, inode: InodeId, mut extent: Extent) {
+        self.unmap_range(inode, extent.file_offset..extent.end_offset());
+        if let Some(previous) = self.find_previous_extent(inode, extent.file_offset)
+            && let Some(merged) = previous.merge(&extent)
+        {
+            self.remove_extent(inode, previous);
+            extent = merged;
+        }
+        self.insert_extent(inode, extent);
+    }
+}

@@ -1,0 +1,275 @@
+//! Changes to one inode: attributes, data and extended attributes.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use shinglefs_protocol::file::{
+    Attributes, ChangeRange, CommitWrites, FileKind, FileUpdate, LIFETIME_XATTR, MAX_EXTENT_COUNT,
+    MAX_FILE_SIZE_BYTES, MAX_NAME_BYTES, MAX_XATTR_BYTES, SetAttributes, SetXattr,
+    XattrPrecondition,
+};
+use shinglefs_protocol::maintenance::{ExtentMove, RelocateExtents};
+use shinglefs_protocol::{Error, FileError, InodeId, Result, SessionId};
+
+use super::inode::convert_to_nanoseconds;
+use super::lifetime::parse_lifetime;
+use super::{Context, Refusal, ShardState, require};
+
+pub const MODE_MASK: u16 = 0o7777;
+/// The estimated memory of one extended attribute, without its name and value.
+const XATTR_OVERHEAD_BYTES: usize = 128;
+
+fn get_range_end(offset: u64, length_bytes: u64) -> Result<u64, FileError> {
+    offset
+        .checked_add(length_bytes)
+        .filter(|end| *end <= MAX_FILE_SIZE_BYTES)
+        .ok_or(FileError::FileTooLarge)
+}
+
+fn count_xattr_bytes(xattrs: &[(Bytes, Bytes)]) -> usize {
+    xattrs
+        .iter()
+        .map(|(name, value)| name.len() + value.len())
+        .sum()
+}
+
+impl ShardState {
+    /// Whether `request` changes what a directory lease covers.
+    pub fn is_lease_affected(&self, request: &SetAttributes) -> bool {
+        self.get_inode(request.inode).is_ok_and(|inode| {
+            inode.kind == FileKind::Directory
+                && (request
+                    .mode
+                    .is_some_and(|mode| mode & MODE_MASK != inode.mode)
+                    || request.uid.is_some_and(|uid| uid != inode.uid)
+                    || request.gid.is_some_and(|gid| gid != inode.gid))
+        })
+    }
+
+    pub(super) fn set_attributes(
+        &mut self,
+        context: Context,
+        request: &SetAttributes,
+        is_lease_expired: bool,
+    ) -> Result<Attributes, Refusal> {
+        self.get_inode(request.inode)?;
+        if !is_lease_expired && self.is_lease_affected(request) {
+            return Err(Refusal::Outdated);
+        }
+        if let Some(size_bytes) = request.size_bytes {
+            self.get_regular_file(request.inode)?;
+            get_range_end(0, size_bytes)?;
+            self.unmap_range(request.inode, size_bytes..u64::MAX);
+        }
+        let inode = self.touch_inode(request.inode, context.time);
+        if let Some(size_bytes) = request.size_bytes {
+            inode.size_bytes = size_bytes;
+            inode.data_version += 1;
+            inode.modification_time_ns = inode.change_time_ns;
+        }
+        inode.mode = request.mode.unwrap_or(inode.mode) & MODE_MASK;
+        inode.uid = request.uid.unwrap_or(inode.uid);
+        inode.gid = request.gid.unwrap_or(inode.gid);
+        if let Some(time) = request.access_time {
+            inode.access_time_ns = convert_to_nanoseconds(time);
+        }
+        if let Some(time) = request.modification_time {
+            inode.modification_time_ns = convert_to_nanoseconds(time);
+        }
+        Ok(inode.to_attributes(request.inode))
+    }
+
+    pub(super) fn change_range(
+        &mut self,
+        context: Context,
+        request: &ChangeRange,
+    ) -> Result<Attributes, FileError> {
+        let file = self.get_regular_file(request.inode)?;
+        require(request.length_bytes > 0, FileError::InvalidArgument)?;
+        let end = get_range_end(request.offset, request.length_bytes)?;
+        let is_extended = request.is_size_extended && end > file.size_bytes;
+        if request.is_hole_punched {
+            if context.is_memory_exhausted {
+                let first = self.list_extents(request.inode, request.offset..end).next();
+                let is_split = first.is_some_and(|extent| {
+                    extent.file_offset < request.offset && extent.end_offset() > end
+                });
+                require(!is_split, FileError::NoSpace)?;
+            }
+            self.unmap_range(request.inode, request.offset..end);
+        }
+        let file = self.touch_inode(request.inode, context.time);
+        if is_extended {
+            file.size_bytes = end;
+        }
+        if is_extended || request.is_hole_punched {
+            file.data_version += 1;
+            file.modification_time_ns = file.change_time_ns;
+        }
+        Ok(file.to_attributes(request.inode))
+    }
+
+    pub(super) fn commit_writes(
+        &mut self,
+        context: Context,
+        session: SessionId,
+        request: &CommitWrites,
+    ) -> Result<Vec<Result<Attributes, FileError>>> {
+        if request.updates.len() > MAX_EXTENT_COUNT {
+            let count = request.updates.len();
+            let reason = format!("a commit has {count} updates; the limit is {MAX_EXTENT_COUNT}");
+            return Err(Error::InvalidRequest { reason });
+        }
+        let extents = request.updates.iter().flat_map(|update| &update.extents);
+        self.validate_extents(session, &request.leases, extents.clone())?;
+        let results = request
+            .updates
+            .iter()
+            .map(|update| self.apply_update(context, update));
+        let results = results.collect();
+        self.commit_stripes(extents);
+        Ok(results)
+    }
+
+    fn apply_update(
+        &mut self,
+        context: Context,
+        update: &FileUpdate,
+    ) -> Result<Attributes, FileError> {
+        let mut size_bytes = self.get_regular_file(update.inode)?.size_bytes;
+        require(!context.is_memory_exhausted, FileError::NoSpace)?;
+        let base_offset = if update.is_append { size_bytes } else { 0 };
+        for extent in &update.extents {
+            let start = get_range_end(base_offset, extent.file_offset)?;
+            size_bytes = size_bytes.max(get_range_end(start, extent.length_bytes.into())?);
+        }
+        for mut extent in update.extents.iter().copied() {
+            extent.file_offset += base_offset;
+            self.map_extent(update.inode, extent);
+            self.counters.user_bytes_written += u64::from(extent.length_bytes);
+        }
+        let file = self.touch_inode(update.inode, context.time);
+        file.size_bytes = size_bytes;
+        file.data_version += 1;
+        file.modification_time_ns = convert_to_nanoseconds(update.modification_time);
+        Ok(file.to_attributes(update.inode))
+    }
+
+    pub(super) fn relocate_extents(
+        &mut self,
+        session: SessionId,
+        request: &RelocateExtents,
+    ) -> Result<u64> {
+        for ExtentMove {
+            source,
+            destination,
+            ..
+        } in &request.moves
+        {
+            if (source.file_offset, source.length_bytes)
+                != (destination.file_offset, destination.length_bytes)
+                || get_range_end(source.file_offset, source.length_bytes.into()).is_err()
+                || source
+                    .stripe_offset
+                    .checked_add(source.length_bytes)
+                    .is_none()
+            {
+                let reason = format!("{source:?} cannot be relocated to {destination:?}");
+                return Err(Error::InvalidRequest { reason });
+            }
+        }
+        let destinations = request
+            .moves
+            .iter()
+            .map(|extent_move| &extent_move.destination);
+        self.validate_extents(session, &request.leases, destinations.clone())?;
+        let mut remapped_bytes = 0;
+        for ExtentMove {
+            inode,
+            source,
+            destination,
+        } in &request.moves
+        {
+            let source_range = source.file_offset..source.end_offset();
+            let copies: Vec<_> = self
+                .list_extents(*inode, source_range.clone())
+                .filter_map(|current| {
+                    let overlap = current.clip(source_range.clone())?;
+                    let range = overlap.file_offset..overlap.end_offset();
+                    let is_unchanged = source.clip(range.clone())? == overlap;
+                    destination.clip(range).filter(|_| is_unchanged)
+                })
+                .collect();
+            for copy in copies {
+                self.map_extent(*inode, copy);
+                remapped_bytes += u64::from(copy.length_bytes);
+            }
+            self.counters.cleaner_bytes_written += u64::from(destination.length_bytes);
+        }
+        self.commit_stripes(destinations);
+        Ok(remapped_bytes)
+    }
+
+    pub fn get_xattrs(&self, inode: InodeId) -> Result<Vec<(Bytes, Bytes)>, FileError> {
+        self.get_inode(inode)?;
+        Ok(self
+            .xattrs
+            .get(&inode)
+            .map_or_else(Vec::new, |xattrs| xattrs.to_vec()))
+    }
+
+    pub(super) fn store_xattrs(&mut self, inode: InodeId, xattrs: Vec<(Bytes, Bytes)>) {
+        let estimate_bytes = |xattrs: &[(Bytes, Bytes)]| {
+            (count_xattr_bytes(xattrs) + xattrs.len() * XATTR_OVERHEAD_BYTES) as u64
+        };
+        self.variable_bytes += estimate_bytes(&xattrs);
+        let previous = if xattrs.is_empty() {
+            self.xattrs.remove(&inode)
+        } else {
+            self.xattrs.insert(inode, Arc::new(xattrs))
+        };
+        self.variable_bytes -= previous.map_or(0, |xattrs| estimate_bytes(&xattrs));
+    }
+
+    pub(super) fn set_xattr(
+        &mut self,
+        context: Context,
+        request: SetXattr,
+    ) -> Result<(), FileError> {
+        let SetXattr {
+            inode,
+            name,
+            value,
+            precondition,
+        } = request;
+        let mut xattrs = self.get_xattrs(inode)?;
+        require(
+            !name.is_empty() && !name.contains(&0),
+            FileError::InvalidArgument,
+        )?;
+        require(name.len() <= MAX_NAME_BYTES, FileError::AttributeTooLarge)?;
+        if let Some(index) = xattrs.iter().position(|(existing, _)| *existing == name) {
+            require(
+                precondition != XattrPrecondition::Absent,
+                FileError::AlreadyExists,
+            )?;
+            xattrs.remove(index);
+        } else {
+            let may_be_absent = value.is_some() && precondition != XattrPrecondition::Present;
+            require(may_be_absent, FileError::NoAttribute)?;
+        }
+        if let Some(value) = value {
+            let is_valid = name != LIFETIME_XATTR || parse_lifetime(&value).is_some();
+            require(is_valid, FileError::InvalidArgument)?;
+            require(!context.is_at_memory_cap, FileError::NoSpace)?;
+            xattrs.push((name, value));
+            require(
+                count_xattr_bytes(&xattrs) <= MAX_XATTR_BYTES,
+                FileError::AttributeTooLarge,
+            )?;
+        }
+        self.store_xattrs(inode, xattrs);
+        self.touch_inode(inode, context.time);
+        Ok(())
+    }
+}

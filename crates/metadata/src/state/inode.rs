@@ -1,0 +1,182 @@
+//! The inode table.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use shinglefs_protocol::file::{Attributes, FileKind, LIFETIME_XATTR, Timestamp};
+use shinglefs_protocol::segment::Lifetime;
+use shinglefs_protocol::{FileError, InodeId, ShardId};
+
+use super::entries::Directory;
+use super::lifetime::LifetimeHistory;
+use super::{ShardState, require};
+use crate::transaction::NewInode;
+
+pub const NANOSECONDS_PER_SECOND: i64 = 1_000_000_000;
+/// The extent count from which a file is a candidate for defragmentation.
+pub const MANY_EXTENTS_COUNT: u32 = 64;
+
+/// Clamps `time` to the years 1677 to 2262.
+pub fn convert_to_nanoseconds(time: Timestamp) -> i64 {
+    time.seconds
+        .saturating_mul(NANOSECONDS_PER_SECOND)
+        .saturating_add(i64::from(time.nanoseconds) % NANOSECONDS_PER_SECOND)
+}
+
+fn convert_to_timestamp(nanoseconds: i64) -> Timestamp {
+    Timestamp {
+        seconds: nanoseconds.div_euclid(NANOSECONDS_PER_SECOND),
+        nanoseconds: nanoseconds.rem_euclid(NANOSECONDS_PER_SECOND) as u32,
+    }
+}
+
+/// The fixed-size part of an inode. Its size counts toward T8.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Inode {
+    pub kind: FileKind,
+    /// The lifetime of the parent directory's files when this inode was created.
+    pub lifetime: Lifetime,
+    pub mode: u16,
+    pub uid: u32,
+    pub gid: u32,
+    pub link_count: u32,
+    pub device_number: u32,
+    pub extent_count: u32,
+    pub size_bytes: u64,
+    pub allocated_bytes: u64,
+    pub data_version: u64,
+    pub access_time_ns: i64,
+    pub modification_time_ns: i64,
+    pub change_time_ns: i64,
+}
+
+const _: () = assert!(size_of::<Inode>() == 72);
+
+impl Inode {
+    pub fn new(template: &NewInode) -> Self {
+        let time_ns = convert_to_nanoseconds(template.time);
+        let is_directory = template.kind == FileKind::Directory;
+        Self {
+            kind: template.kind,
+            lifetime: template.lifetime,
+            mode: template.mode,
+            uid: template.uid,
+            gid: template.gid,
+            link_count: if is_directory { 2 } else { 1 },
+            device_number: template.device_number,
+            extent_count: 0,
+            size_bytes: if is_directory {
+                4096
+            } else {
+                template.symlink_target.len() as u64
+            },
+            allocated_bytes: 0,
+            data_version: 0,
+            access_time_ns: time_ns,
+            modification_time_ns: time_ns,
+            change_time_ns: time_ns,
+        }
+    }
+
+    pub fn to_attributes(&self, inode: InodeId) -> Attributes {
+        Attributes {
+            inode,
+            kind: self.kind,
+            mode: self.mode,
+            uid: self.uid,
+            gid: self.gid,
+            link_count: self.link_count,
+            device_number: self.device_number,
+            size_bytes: self.size_bytes,
+            allocated_bytes: self.allocated_bytes,
+            access_time: convert_to_timestamp(self.access_time_ns),
+            modification_time: convert_to_timestamp(self.modification_time_ns),
+            change_time: convert_to_timestamp(self.change_time_ns),
+            data_version: self.data_version,
+        }
+    }
+}
+
+impl ShardState {
+    pub(super) fn get_inode(&self, inode: InodeId) -> Result<&Inode, FileError> {
+        self.inodes.get(&inode).ok_or(FileError::StaleInode)
+    }
+
+    pub(super) fn get_regular_file(&self, inode: InodeId) -> Result<&Inode, FileError> {
+        let file = self.get_inode(inode)?;
+        require(file.kind != FileKind::Directory, FileError::IsDirectory)?;
+        require(file.kind == FileKind::Regular, FileError::InvalidArgument)?;
+        Ok(file)
+    }
+
+    /// Returns a validated inode for modification, after setting its change time.
+    pub(super) fn touch_inode(&mut self, inode: InodeId, time: Timestamp) -> &mut Inode {
+        let record = self
+            .inodes
+            .get_mut(&inode)
+            .expect("the inode was validated");
+        record.change_time_ns = convert_to_nanoseconds(time);
+        record
+    }
+
+    pub fn get_attributes(&self, inode: InodeId) -> Result<Attributes, FileError> {
+        Ok(self.get_inode(inode)?.to_attributes(inode))
+    }
+
+    pub(super) fn create_root_directory(&mut self) {
+        let template = NewInode {
+            shard: ShardId::ROOT,
+            parent: InodeId::ROOT,
+            kind: FileKind::Directory,
+            mode: 0o755,
+            uid: 0,
+            gid: 0,
+            device_number: 0,
+            symlink_target: Default::default(),
+            lifetime: Lifetime::Long,
+            lifetime_xattr: None,
+            hash_seed: 0,
+            time: Timestamp::default(),
+        };
+        self.counters.last_sequence = InodeId::ROOT.0;
+        self.create_inode(InodeId::ROOT, &template);
+    }
+
+    pub(super) fn create_inode(&mut self, inode: InodeId, template: &NewInode) {
+        self.inodes.insert(inode, Inode::new(template));
+        if template.kind == FileKind::Directory {
+            let directory = Directory {
+                parent: template.parent,
+                hash_seed: template.hash_seed,
+                entry_count: 0,
+                history: LifetimeHistory::new(template.lifetime, template.time.seconds),
+            };
+            self.directories.insert(inode, Arc::new(directory));
+        } else if template.kind == FileKind::Symlink {
+            self.insert_symlink(inode, template.symlink_target.clone());
+        }
+        if let Some(value) = &template.lifetime_xattr {
+            self.store_xattrs(inode, vec![(LIFETIME_XATTR.into(), value.clone())]);
+        }
+    }
+
+    pub(super) fn insert_symlink(&mut self, inode: InodeId, target: bytes::Bytes) {
+        self.variable_bytes += target.len() as u64;
+        self.symlinks.insert(inode, target);
+    }
+
+    /// Does nothing unless `inode` is an orphan.
+    pub(super) fn delete_orphan(&mut self, inode: InodeId) {
+        if self.orphans.remove(&inode).is_none() {
+            return;
+        }
+        self.unmap_range(inode, 0..u64::MAX);
+        self.store_xattrs(inode, Vec::new());
+        self.store_locks(inode, Vec::new());
+        self.directories.remove(&inode);
+        if let Some(target) = self.symlinks.remove(&inode) {
+            self.variable_bytes -= target.len() as u64;
+        }
+        self.inodes.remove(&inode);
+    }
+}

@@ -1,0 +1,118 @@
+//! Advisory locks. One owner's ranges of one lock type never overlap.
+
+use std::sync::Arc;
+
+use shinglefs_protocol::file::{FileLock, LockMode, SetLock};
+use shinglefs_protocol::{FileError, InodeId, SessionId};
+
+use super::{Context, ShardState, require};
+
+const MAX_LOCK_COUNT_PER_INODE: usize = 8192;
+
+pub type HeldLock = (SessionId, FileLock);
+
+fn is_same_owner((session, lock): &HeldLock, (other_session, other): &HeldLock) -> bool {
+    (session, lock.owner, lock.is_flock) == (other_session, other.owner, other.is_flock)
+}
+
+fn is_overlapping(lock: &FileLock, other: &FileLock) -> bool {
+    lock.first_offset <= other.last_offset && other.first_offset <= lock.last_offset
+}
+
+impl ShardState {
+    fn list_locks(&self, inode: InodeId) -> &[HeldLock] {
+        self.locks.get(&inode).map_or(&[], |locks| locks)
+    }
+
+    pub fn find_lock_conflict(
+        &self,
+        session: SessionId,
+        inode: InodeId,
+        lock: FileLock,
+    ) -> Option<FileLock> {
+        let conflict = self.list_locks(inode).iter().find(|held| {
+            lock.mode != LockMode::Unlocked
+                && held.1.is_flock == lock.is_flock
+                && !is_same_owner(held, &(session, lock))
+                && is_overlapping(&held.1, &lock)
+                && (held.1.mode == LockMode::Exclusive || lock.mode == LockMode::Exclusive)
+        });
+        conflict.map(|held| held.1)
+    }
+
+    pub(super) fn store_locks(&mut self, inode: InodeId, locks: Vec<HeldLock>) {
+        self.variable_bytes -= size_of_val(self.list_locks(inode)) as u64;
+        self.variable_bytes += size_of_val(locks.as_slice()) as u64;
+        if locks.is_empty() {
+            self.locks.remove(&inode);
+        } else {
+            self.locks.insert(inode, Arc::new(locks));
+        }
+    }
+
+    pub(super) fn set_lock(
+        &mut self,
+        context: Context,
+        session: SessionId,
+        SetLock { inode, mut lock }: SetLock,
+    ) -> Result<(), FileError> {
+        require(
+            lock.first_offset <= lock.last_offset,
+            FileError::InvalidArgument,
+        )?;
+        if lock.mode != LockMode::Unlocked {
+            self.get_inode(inode)?;
+            require(!context.is_memory_exhausted, FileError::NoSpace)?;
+        }
+        let conflict = self.find_lock_conflict(session, inode, lock);
+        require(conflict.is_none(), FileError::LockConflict)?;
+        let mut locks = Vec::new();
+        for &(holder, held) in self.list_locks(inode) {
+            let is_own = is_same_owner(&(holder, held), &(session, lock));
+            let is_adjacent = held.first_offset <= lock.last_offset.saturating_add(1)
+                && lock.first_offset <= held.last_offset.saturating_add(1);
+            if is_own && is_adjacent && held.mode == lock.mode {
+                lock.first_offset = lock.first_offset.min(held.first_offset);
+                lock.last_offset = lock.last_offset.max(held.last_offset);
+            } else if is_own && is_overlapping(&held, &lock) {
+                if held.first_offset < lock.first_offset {
+                    locks.push((
+                        holder,
+                        FileLock {
+                            last_offset: lock.first_offset - 1,
+                            ..held
+                        },
+                    ));
+                }
+                if held.last_offset > lock.last_offset {
+                    locks.push((
+                        holder,
+                        FileLock {
+                            first_offset: lock.last_offset + 1,
+                            ..held
+                        },
+                    ));
+                }
+            } else {
+                locks.push((holder, held));
+            }
+        }
+        if lock.mode != LockMode::Unlocked {
+            locks.push((session, lock));
+        }
+        require(locks.len() <= MAX_LOCK_COUNT_PER_INODE, FileError::NoSpace)?;
+        self.store_locks(inode, locks);
+        Ok(())
+    }
+
+    /// Releases the locks of all sessions that no longer exist.
+    pub(super) fn release_abandoned_locks(&mut self) {
+        for (inode, locks) in self.locks.clone() {
+            let is_live = |held: &HeldLock| self.sessions.contains_key(&held.0);
+            if !locks.iter().all(is_live) {
+                let remaining = locks.iter().copied().filter(is_live).collect();
+                self.store_locks(inode, remaining);
+            }
+        }
+    }
+}

@@ -1,0 +1,239 @@
+//! The replicated state of one shard. It does no I/O and reads no clock.
+//!
+//! Invariants:
+//! - A command is validated completely before it changes anything, and no input causes a panic.
+//! - Fields marked as derived are functions of the others, and are rebuilt from a snapshot.
+//! - An inode with no link is in `orphans` until the leader finds that no session has it open.
+
+mod command;
+mod entries;
+mod extents;
+mod files;
+mod inode;
+mod intents;
+mod lifetime;
+mod locks;
+mod namespace;
+mod paged_map;
+mod queries;
+mod segments;
+mod sessions;
+mod snapshot;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use imbl::{OrdMap, OrdSet};
+use serde::{Deserialize, Serialize};
+use shinglefs_protocol::drive::ColumnLocation;
+use shinglefs_protocol::file::Timestamp;
+use shinglefs_protocol::segment::Segment;
+use shinglefs_protocol::{
+    Error, FileError, GroupId, InodeId, MAX_DATA_COLUMN_COUNT, Result, SegmentId, SessionId,
+    ShardId,
+};
+use shinglefs_replication::StateMachine;
+
+pub use command::*;
+use entries::{Directory, Entry};
+use extents::ExtentLocation;
+use inode::Inode;
+use intents::Intent;
+pub(crate) use intents::ReadScope;
+use locks::HeldLock;
+pub use namespace::Plan;
+use paged_map::PagedMap;
+pub(crate) use segments::get_next_epoch;
+use sessions::Session;
+
+use crate::transaction::TransactionId;
+
+/// The estimated memory of one item of an `OrdMap`, without its variable-length parts.
+const TABLE_ROW_BYTES: u64 = 192;
+/// The estimated memory of one segment with ten columns.
+const SEGMENT_ROW_BYTES: u64 = 416;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Counters {
+    /// The latest inode or intent sequence number.
+    last_sequence: u64,
+    last_session_sequence: u64,
+    column_block_count: u32,
+    user_bytes_written: u64,
+    cleaner_bytes_written: u64,
+    repair_bytes_written: u64,
+}
+
+/// The values of the command that is being applied.
+#[derive(Clone, Copy)]
+struct Context {
+    term: u64,
+    time: Timestamp,
+    /// At the memory cap, new names, extended attributes and directories are refused.
+    is_at_memory_cap: bool,
+    /// An eighth above the cap, so are the extents, locks and renames of existing files.
+    is_memory_exhausted: bool,
+}
+
+#[derive(Clone, Default)]
+pub struct ShardState {
+    shard: ShardId,
+    counters: Counters,
+    inodes: PagedMap<InodeId, Inode>,
+    /// By parent and cookie.
+    entries: PagedMap<(InodeId, u64), Entry>,
+    /// By inode and file offset.
+    extents: PagedMap<(InodeId, u64), ExtentLocation>,
+    directories: OrdMap<InodeId, Arc<Directory>>,
+    symlinks: OrdMap<InodeId, Bytes>,
+    xattrs: OrdMap<InodeId, Arc<Vec<(Bytes, Bytes)>>>,
+    locks: OrdMap<InodeId, Arc<Vec<HeldLock>>>,
+    segments: OrdMap<SegmentId, Arc<Segment>>,
+    zone_tasks: OrdMap<ColumnLocation, ZoneTask>,
+    sessions: OrdMap<SessionId, Session>,
+    results: OrdMap<(SessionId, u64), RequestResult>,
+    intents: OrdMap<TransactionId, Arc<Intent>>,
+    /// The participants and intent sequences of the transactions that this shard committed.
+    decisions: OrdMap<TransactionId, Vec<(ShardId, u64)>>,
+
+    /// Derived: the keys of `extents` by segment.
+    segment_index: PagedMap<(SegmentId, InodeId, u64), ()>,
+    /// Derived: the inodes that the steps of `intents` refer to.
+    intent_index: OrdSet<(InodeId, TransactionId)>,
+    /// Derived: the segments that are not sealed.
+    open_segments: OrdSet<SegmentId>,
+    /// Derived: the inodes with no link.
+    orphans: OrdSet<InodeId>,
+    /// Derived: the files with many extents.
+    many_extent_inodes: OrdSet<InodeId>,
+    /// Derived: live bytes, indexed by the data column count minus one.
+    live_bytes_by_width: [u64; MAX_DATA_COLUMN_COUNT],
+    /// Derived: the memory of long names, symlinks, extended attributes, locks and results.
+    variable_bytes: u64,
+    /// The segments to free, if they qualify, at the end of the current command.
+    emptied_segments: Vec<SegmentId>,
+}
+
+impl ShardState {
+    /// Estimates the memory in use. All replicas compute the same value.
+    pub fn estimate_memory_bytes(&self) -> u64 {
+        let row_count = self.directories.len()
+            + self.symlinks.len()
+            + self.xattrs.len()
+            + self.locks.len()
+            + self.results.len();
+        self.inodes.estimate_memory_bytes()
+            + self.entries.estimate_memory_bytes()
+            + self.extents.estimate_memory_bytes()
+            + self.segment_index.estimate_memory_bytes()
+            + row_count as u64 * TABLE_ROW_BYTES
+            + self.segments.len() as u64 * SEGMENT_ROW_BYTES
+            + self.variable_bytes
+    }
+
+    fn apply_action(&mut self, context: Context, action: Action) -> Result<Applied, Refusal> {
+        match action {
+            Action::OpenSession {
+                mount_id,
+                hash_seed,
+            } => {
+                return Ok(Applied::SessionOpened(
+                    self.open_session(context, mount_id, hash_seed)?,
+                ));
+            }
+            Action::Mutate(id, change) => {
+                return self
+                    .apply_request(context, id, change)
+                    .map(Applied::Recorded);
+            }
+            Action::Prepare(request) => {
+                return self.prepare_intent(context, request).map(Applied::Prepared);
+            }
+            Action::Finish(request) => self.finish_intent(context, &request),
+            Action::EndSessions(sessions) => self.end_sessions(&sessions),
+            Action::SealSegments(segments) => {
+                for segment in segments {
+                    self.seal_segment(segment);
+                }
+            }
+            Action::SealPooledSegments(leases) => self.seal_pooled_segments(&leases),
+            Action::MarkDamagedColumn(request) => self.mark_damaged_column(&request),
+            Action::ReplaceColumn {
+                expected_layout,
+                column,
+                destination,
+            } => {
+                self.replace_column(&expected_layout, column, destination)?;
+            }
+            Action::CollectGarbage(garbage) => self.collect_garbage(garbage),
+        }
+        Ok(Applied::Done)
+    }
+
+    fn collect_garbage(&mut self, garbage: Garbage) {
+        for inode in garbage.orphans {
+            self.delete_orphan(inode);
+        }
+        for transaction in garbage.decisions {
+            self.decisions.remove(&transaction);
+        }
+        for (location, task) in garbage.zone_tasks {
+            if self.zone_tasks.get(&location) == Some(&task) {
+                self.zone_tasks.remove(&location);
+            }
+        }
+    }
+}
+
+impl StateMachine for ShardState {
+    type Command = Command;
+    type Response = Result<Applied, Refusal>;
+
+    fn new(group: GroupId) -> Self {
+        let GroupId::Shard(shard) = group else {
+            panic!("{group} is not a shard");
+        };
+        let mut state = Self {
+            shard,
+            ..Self::default()
+        };
+        if shard == ShardId::ROOT {
+            state.create_root_directory();
+        }
+        state
+    }
+
+    fn apply(&mut self, term: u64, command: Command) -> Self::Response {
+        if command.term != term {
+            let reason = format!(
+                "a command of term {} was logged in term {term}",
+                command.term
+            );
+            return Err(Error::Unavailable { reason }.into());
+        }
+        let memory_bytes = self.estimate_memory_bytes();
+        let cap_bytes = command.memory_cap_bytes;
+        let context = Context {
+            term,
+            time: command.time,
+            is_at_memory_cap: memory_bytes >= cap_bytes,
+            is_memory_exhausted: memory_bytes >= cap_bytes.saturating_add(cap_bytes / 8),
+        };
+        let response = self.apply_action(context, command.action);
+        self.free_emptied_segments();
+        response
+    }
+
+    fn encode_snapshot(self) -> impl Iterator<Item = Vec<u8>> + Send {
+        self.encode_chunks()
+    }
+
+    fn restore_chunk(&mut self, chunk: &[u8]) -> Result<()> {
+        self.restore_records(chunk)
+    }
+}
+
+/// Returns `error` unless `condition` holds.
+fn require(condition: bool, error: FileError) -> Result<(), FileError> {
+    if condition { Ok(()) } else { Err(error) }
+}

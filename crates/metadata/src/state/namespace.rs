@@ -1,0 +1,343 @@
+//! Plans create, link, remove and rename as steps, and commits the coordinator's part.
+//!
+//! The same plan serves one shard and several. The leader runs it to learn what to prepare, and
+//! the state machine runs it again at the commit, so the coordinator needs no intent of its own.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use shinglefs_protocol::file::{
+    CreateInode, CreateLink, CreatedEntry, EntryTarget, FileKind, MAX_SYMLINK_BYTES, RemoveEntry,
+    RenameEntry, RenameMode,
+};
+use shinglefs_protocol::{FileError, InodeId, MAX_SHARD_COUNT, ShardId};
+
+use super::entries::{is_directory, validate_name};
+use super::files::MODE_MASK;
+use super::inode::Inode;
+use super::{
+    Context, NamespaceChange, Operation, ReadScope, Refusal, RequestResult, ShardState, require,
+};
+use crate::transaction::{LeaseKey, NewInode, Step};
+
+const SETGID_BIT: u16 = 0o2000;
+
+/// The steps of an operation whose local preconditions hold.
+pub struct Plan {
+    local_steps: Vec<Step>,
+    /// The steps that need an intent, by participant.
+    pub prepared_steps: BTreeMap<ShardId, Vec<Step>>,
+    /// The local leases that must expire first.
+    pub lease_keys: Vec<LeaseKey>,
+}
+
+fn create_entry_step(
+    parent: InodeId,
+    name: &Bytes,
+    expected: Option<EntryTarget>,
+    target: Option<EntryTarget>,
+) -> Step {
+    Step::SetEntry {
+        parent,
+        name: name.clone(),
+        expected,
+        target,
+    }
+}
+
+/// Checks that `victim` may be removed by, or replaced with, a directory or a non-directory.
+fn check_victim_kind(victim: EntryTarget, is_directory_expected: bool) -> Result<(), FileError> {
+    match (victim.kind == FileKind::Directory, is_directory_expected) {
+        (true, false) => Err(FileError::IsDirectory),
+        (false, true) => Err(FileError::NotDirectory),
+        _ => Ok(()),
+    }
+}
+
+impl ShardState {
+    /// Reads an entry in order to change it.
+    pub fn read_entry(&self, parent: InodeId, name: &[u8]) -> Result<Option<EntryTarget>, Refusal> {
+        self.check_unblocked(ReadScope::Entry(parent, name))?;
+        let target = self.find_entry(parent, name)?;
+        require(!self.orphans.contains(&parent), FileError::NotFound)?;
+        Ok(target)
+    }
+
+    pub fn plan_operation(&self, change: &NamespaceChange) -> Result<Plan, Refusal> {
+        let steps = match &change.operation {
+            Operation::Create(request) => self.plan_create(change, request)?,
+            Operation::Link(request) => self.plan_link(change, request)?,
+            Operation::Remove(request) => self.plan_remove(request)?,
+            Operation::Rename(request) => self.plan_rename(change, request)?,
+        };
+        let mut local_steps = Vec::new();
+        let mut prepared_steps = BTreeMap::<_, Vec<_>>::new();
+        for step in steps {
+            // The topology lock must be held during the loop check, which precedes the commit.
+            if step.shard() == self.shard && !matches!(step, Step::LockTopology(_)) {
+                local_steps.push(step);
+            } else {
+                prepared_steps.entry(step.shard()).or_default().push(step);
+            }
+        }
+        let lease_keys = self.check_steps(&local_steps)?;
+        Ok(Plan {
+            local_steps,
+            prepared_steps,
+            lease_keys,
+        })
+    }
+
+    fn plan_create(
+        &self,
+        change: &NamespaceChange,
+        request: &CreateInode,
+    ) -> Result<Vec<Step>, Refusal> {
+        let existing = self.read_entry(request.parent, &request.name)?;
+        require(existing.is_none(), FileError::AlreadyExists)?;
+        let has_target = !request.symlink_target.is_empty();
+        require(
+            has_target == (request.kind == FileKind::Symlink),
+            FileError::InvalidArgument,
+        )?;
+        require(
+            request.symlink_target.len() <= MAX_SYMLINK_BYTES,
+            FileError::NameTooLong,
+        )?;
+        let mut template = NewInode {
+            shard: self.shard,
+            parent: request.parent,
+            kind: request.kind,
+            mode: request.mode & MODE_MASK,
+            uid: request.uid,
+            gid: request.gid,
+            device_number: request.device_number,
+            symlink_target: request.symlink_target.clone(),
+            lifetime: self.infer_lifetime(request.parent, change.creation_time),
+            lifetime_xattr: None,
+            hash_seed: change.hash_seed,
+            time: change.creation_time,
+        };
+        let parent = self.get_inode(request.parent)?;
+        if parent.mode & SETGID_BIT != 0 {
+            template.gid = parent.gid;
+        }
+        if request.kind == FileKind::Directory {
+            template.shard = request.directory_shard.unwrap_or(self.shard);
+            require(
+                usize::from(template.shard.0) < MAX_SHARD_COUNT,
+                FileError::InvalidArgument,
+            )?;
+            template.mode |= parent.mode & SETGID_BIT;
+            template.lifetime_xattr = self.find_lifetime_xattr(request.parent).cloned();
+        }
+        // Only the local step holds the id, so the plan of a participant is the same before its vote.
+        let vote = change
+            .participants
+            .first()
+            .map(|participant| &participant.vote);
+        let sequence = vote.map_or(self.counters.last_sequence + 1, |vote| vote.intent_sequence);
+        let target = EntryTarget {
+            inode: InodeId::new(template.shard, sequence),
+            kind: request.kind,
+        };
+        Ok(vec![
+            create_entry_step(request.parent, &request.name, None, Some(target)),
+            Step::CreateInode(template),
+        ])
+    }
+
+    fn plan_link(
+        &self,
+        change: &NamespaceChange,
+        request: &CreateLink,
+    ) -> Result<Vec<Step>, Refusal> {
+        let existing = self.read_entry(request.parent, &request.name)?;
+        require(existing.is_none(), FileError::AlreadyExists)?;
+        // The kind of another shard's inode is unknown until its vote, and unused until the commit.
+        let remote = change
+            .participants
+            .first()
+            .and_then(|found| found.vote.linked_attributes);
+        let attributes = remote.or(self.get_attributes(request.inode).ok());
+        let kind = attributes.map_or(FileKind::Regular, |attributes| attributes.kind);
+        let target = EntryTarget {
+            inode: request.inode,
+            kind,
+        };
+        Ok(vec![
+            create_entry_step(request.parent, &request.name, None, Some(target)),
+            Step::AddLink(request.inode),
+        ])
+    }
+
+    fn plan_remove(&self, request: &RemoveEntry) -> Result<Vec<Step>, Refusal> {
+        let victim = self
+            .read_entry(request.parent, &request.name)?
+            .ok_or(FileError::NotFound)?;
+        check_victim_kind(victim, request.is_directory)?;
+        Ok(vec![
+            create_entry_step(request.parent, &request.name, Some(victim), None),
+            Step::DropLink {
+                inode: victim.inode,
+                parent: request.parent,
+            },
+        ])
+    }
+
+    fn plan_rename(
+        &self,
+        change: &NamespaceChange,
+        request: &RenameEntry,
+    ) -> Result<Vec<Step>, Refusal> {
+        let RenameEntry {
+            source_parent,
+            source_name,
+            target_parent,
+            target_name,
+            mode,
+        } = request;
+        validate_name(target_name)?;
+        let source = self
+            .read_entry(*source_parent, source_name)?
+            .ok_or(FileError::NotFound)?;
+        let target = match change.observed_entries {
+            _ if target_parent.shard() == self.shard => {
+                self.read_entry(*target_parent, target_name)?
+            }
+            Some((observed_source, target)) if observed_source == source => target,
+            _ => return Err(Refusal::Outdated),
+        };
+        let is_exchange = *mode == RenameMode::Exchange;
+        require(
+            target.is_none() || *mode != RenameMode::NoReplace,
+            FileError::AlreadyExists,
+        )?;
+        require(target.is_some() || !is_exchange, FileError::NotFound)?;
+        if target == Some(source) {
+            return Ok(Vec::new());
+        }
+        let exchanged = target.filter(|_| is_exchange);
+        let mut steps = vec![
+            create_entry_step(*source_parent, source_name, Some(source), exchanged),
+            create_entry_step(*target_parent, target_name, target, Some(source)),
+        ];
+        if let Some(victim) = target.filter(|_| !is_exchange) {
+            check_victim_kind(victim, source.kind == FileKind::Directory)?;
+            steps.push(Step::DropLink {
+                inode: victim.inode,
+                parent: *target_parent,
+            });
+        }
+        let mut directory_moves = Vec::new();
+        for (moved, parent) in [(Some(source), *target_parent), (exchanged, *source_parent)] {
+            let Some(EntryTarget { inode, .. }) = moved else {
+                continue;
+            };
+            let new_parent =
+                (is_directory(moved) && source_parent != target_parent).then_some(parent);
+            directory_moves.extend(new_parent.map(|parent| (inode, parent)));
+            steps.push(Step::MoveInode { inode, new_parent });
+        }
+        if !directory_moves.is_empty() {
+            steps.push(Step::LockTopology(directory_moves));
+        }
+        Ok(steps)
+    }
+
+    /// Applies the local steps, and thereby decides the transaction if there is one.
+    pub(super) fn change_namespace(
+        &mut self,
+        context: Context,
+        change: &NamespaceChange,
+    ) -> Result<RequestResult, Refusal> {
+        let plan = self.plan_operation(change)?;
+        let is_adding = matches!(change.operation, Operation::Create(_) | Operation::Link(_));
+        require(!is_adding || !context.is_at_memory_cap, FileError::NoSpace)?;
+        let prepared = change
+            .participants
+            .iter()
+            .map(|found| (&found.shard, &found.steps));
+        if !prepared.eq(&plan.prepared_steps)
+            || !plan
+                .lease_keys
+                .iter()
+                .all(|key| change.expired_leases.contains(key))
+        {
+            return Err(Refusal::Outdated);
+        }
+        if plan
+            .local_steps
+            .iter()
+            .any(|step| matches!(step, Step::CreateInode(_)))
+        {
+            self.counters.last_sequence += 1;
+        }
+        self.apply_steps(&plan.local_steps, self.counters.last_sequence, context.time);
+        if !change.participants.is_empty() {
+            let votes = change
+                .participants
+                .iter()
+                .map(|found| (found.shard, found.vote.intent_sequence));
+            self.decisions.insert(change.transaction, votes.collect());
+        }
+        Ok(match &change.operation {
+            Operation::Create(request) => {
+                let entry =
+                    self.describe_new_entry(change, &plan, request.parent, &request.name)?;
+                let handle = request
+                    .handle_sequence
+                    .map(|sequence| (sequence, entry.attributes.inode));
+                RequestResult {
+                    handle,
+                    ..RequestResult::new(&entry)
+                }
+            }
+            Operation::Link(request) => RequestResult::new(&self.describe_new_entry(
+                change,
+                &plan,
+                request.parent,
+                &request.name,
+            )?),
+            Operation::Remove(request) => {
+                if change
+                    .participants
+                    .iter()
+                    .any(|found| found.vote.is_young_directory_removed)
+                {
+                    self.record_young_directory(request.parent, context.time);
+                }
+                RequestResult::new(&self.get_attributes(request.parent)?)
+            }
+            Operation::Rename(request) => {
+                RequestResult::new(&self.get_attributes(request.source_parent)?)
+            }
+        })
+    }
+
+    fn describe_new_entry(
+        &self,
+        change: &NamespaceChange,
+        plan: &Plan,
+        parent: InodeId,
+        name: &[u8],
+    ) -> Result<CreatedEntry, FileError> {
+        let inode = self
+            .find_entry(parent, name)?
+            .ok_or(FileError::NotFound)?
+            .inode;
+        let attributes = match plan.prepared_steps.values().flatten().next() {
+            None => self.get_attributes(inode)?,
+            Some(Step::CreateInode(template)) => Inode::new(template).to_attributes(inode),
+            Some(_) => change.participants[0]
+                .vote
+                .linked_attributes
+                .ok_or(FileError::StaleInode)?,
+        };
+        Ok(CreatedEntry {
+            attributes,
+            lifetime: self.infer_lifetime(parent, change.creation_time),
+            parent_attributes: self.get_attributes(parent)?,
+        })
+    }
+}

@@ -1,0 +1,306 @@
+//! The segment table.
+//!
+//! Invariants:
+//! - An extent refers to a stripe below its segment's committed length (I3), and is added only
+//!   under the segment's current lease (I6).
+//! - A sealed segment never reopens. It is freed by the command that takes its last live byte.
+//! - Each zone to finish or reset is in `zone_tasks`, so that a new leader continues the work.
+
+use std::sync::Arc;
+
+use shinglefs_protocol::drive::ColumnLocation;
+use shinglefs_protocol::file::MAX_EXTENT_COUNT;
+use shinglefs_protocol::maintenance::ReportDamagedColumn;
+use shinglefs_protocol::segment::{
+    AcquiredSegment, Extent, ReleaseSegment, Segment, SegmentLayout, SegmentLease, SegmentState,
+    Stream,
+};
+use shinglefs_protocol::{
+    AllocationId, BLOCK_PAYLOAD_BYTES, BLOCK_SIZE_BYTES, Error, LeaseEpoch, MAX_DATA_COLUMN_COUNT,
+    PARITY_COLUMN_COUNT, Result, SegmentId, SessionId,
+};
+
+use super::{Context, Refusal, ShardState, ZoneTask};
+
+/// An epoch is the issuing leader's term, then this many bits that count hand-overs.
+const EPOCH_TERM_SHIFT: u32 = 10;
+
+/// Returns an epoch above `previous` that only the leader of `term` can issue, if one is left.
+pub fn get_next_epoch(previous: LeaseEpoch, term: u64) -> Option<LeaseEpoch> {
+    let epoch = (u64::from(previous.0) + 1).max(term << EPOCH_TERM_SHIFT);
+    let epoch = u32::try_from(epoch)
+        .ok()
+        .filter(|_| epoch >> EPOCH_TERM_SHIFT == term);
+    epoch.map(LeaseEpoch)
+}
+
+fn describe_lease(segment: &Segment) -> AcquiredSegment {
+    AcquiredSegment {
+        layout: segment.layout.clone(),
+        epoch: segment.epoch,
+        committed_block_count: segment.committed_block_count,
+    }
+}
+
+impl ShardState {
+    pub fn get_segment(&self, segment: SegmentId) -> Result<&Arc<Segment>> {
+        self.segments
+            .get(&segment)
+            .ok_or(Error::UnknownSegment { segment })
+    }
+
+    fn get_segment_mut(&mut self, segment: SegmentId) -> &mut Segment {
+        Arc::make_mut(
+            self.segments
+                .get_mut(&segment)
+                .expect("the segment was validated"),
+        )
+    }
+
+    fn has_lease(&self, lease: SegmentLease, state: SegmentState) -> bool {
+        let segment = self.segments.get(&lease.segment);
+        segment.is_some_and(|segment| segment.state == state && segment.epoch == lease.epoch)
+    }
+
+    pub(super) fn insert_segment(&mut self, segment: Arc<Segment>) {
+        if segment.state != SegmentState::Sealed {
+            self.open_segments.insert(segment.layout.id);
+        }
+        self.live_bytes_by_width[usize::from(segment.layout.data_column_count()) - 1] +=
+            segment.live_bytes;
+        self.segments.insert(segment.layout.id, segment);
+    }
+
+    pub(super) fn create_segment(
+        &mut self,
+        context: Context,
+        session: SessionId,
+        layout: SegmentLayout,
+        stream: Stream,
+        column_block_count: u32,
+    ) -> Result<AcquiredSegment, Refusal> {
+        let data_column_count = layout.columns.len().saturating_sub(PARITY_COLUMN_COUNT);
+        // The zones of an id from another term may already have been reset as orphans (I8).
+        if AllocationId(layout.id.0).term() != context.term
+            || layout.id.shard() != self.shard
+            || self.segments.contains_key(&layout.id)
+            || !(1..=MAX_DATA_COLUMN_COUNT).contains(&data_column_count)
+        {
+            return Err(Refusal::Outdated);
+        }
+        let segment = Segment {
+            layout,
+            stream,
+            state: SegmentState::Leased(session),
+            epoch: get_next_epoch(LeaseEpoch(0), context.term).ok_or(Refusal::Outdated)?,
+            committed_block_count: 0,
+            live_bytes: 0,
+            damaged_columns: 0,
+            creation_time: context.time,
+            write_clock_bytes: self.counters.user_bytes_written,
+        };
+        let acquired = describe_lease(&segment);
+        self.counters.column_block_count = column_block_count;
+        self.insert_segment(Arc::new(segment));
+        Ok(acquired)
+    }
+
+    pub(super) fn resume_segment(
+        &mut self,
+        session: SessionId,
+        lease: SegmentLease,
+    ) -> Result<AcquiredSegment, Refusal> {
+        let is_available = self.segments.get(&lease.segment).is_some_and(|segment| {
+            segment.state == SegmentState::Pooled && segment.epoch < lease.epoch
+        });
+        if !is_available {
+            return Err(Refusal::Outdated);
+        }
+        let segment = self.get_segment_mut(lease.segment);
+        segment.state = SegmentState::Leased(session);
+        segment.epoch = lease.epoch;
+        Ok(describe_lease(segment))
+    }
+
+    pub(super) fn release_segment(&mut self, session: SessionId, request: &ReleaseSegment) {
+        if !self.has_lease(request.lease, SegmentState::Leased(session)) {
+            return;
+        }
+        let id = request.lease.segment;
+        let column_block_count = self.counters.column_block_count;
+        let segment = self.get_segment_mut(id);
+        let valid_counts = segment.committed_block_count..=column_block_count;
+        let flushed_count = request
+            .flushed_block_count
+            .filter(|count| valid_counts.contains(count));
+        if let Some(count) = flushed_count {
+            segment.committed_block_count = count;
+        }
+        if flushed_count.is_some_and(|count| count < column_block_count) {
+            segment.state = SegmentState::Pooled;
+            self.emptied_segments.push(id);
+        } else {
+            self.seal_segment(id);
+        }
+    }
+
+    /// Does nothing unless the segment is open.
+    pub(super) fn seal_segment(&mut self, id: SegmentId) {
+        if self.open_segments.remove(&id).is_none() {
+            return;
+        }
+        let segment = self.get_segment_mut(id);
+        segment.state = SegmentState::Sealed;
+        for location in segment.layout.columns.clone() {
+            self.zone_tasks.insert(location, ZoneTask::Finish);
+        }
+        self.emptied_segments.push(id);
+    }
+
+    pub(super) fn seal_pooled_segments(&mut self, leases: &[SegmentLease]) {
+        for lease in leases {
+            if self.has_lease(*lease, SegmentState::Pooled) {
+                self.seal_segment(lease.segment);
+            }
+        }
+    }
+
+    /// Frees each segment without live bytes that is sealed, or pooled and mostly written.
+    pub(super) fn free_emptied_segments(&mut self) {
+        for id in std::mem::take(&mut self.emptied_segments) {
+            let Some(segment) = self
+                .segments
+                .get(&id)
+                .filter(|segment| segment.live_bytes == 0)
+            else {
+                continue;
+            };
+            let is_freed = match segment.state {
+                SegmentState::Sealed => true,
+                SegmentState::Pooled => {
+                    segment.committed_block_count > self.counters.column_block_count / 2
+                }
+                SegmentState::Leased(_) => false,
+            };
+            if is_freed {
+                for location in &segment.layout.columns {
+                    self.zone_tasks.insert(*location, ZoneTask::Reset);
+                }
+                self.open_segments.remove(&id);
+                self.segments.remove(&id);
+            }
+        }
+    }
+
+    pub(super) fn adjust_live_bytes(&mut self, id: SegmentId, change_bytes: i64) {
+        let segment = self.get_segment_mut(id);
+        segment.live_bytes = segment.live_bytes.strict_add_signed(change_bytes);
+        let width_index = usize::from(segment.layout.data_column_count()) - 1;
+        if segment.live_bytes == 0 {
+            self.emptied_segments.push(id);
+        }
+        let total_bytes = &mut self.live_bytes_by_width[width_index];
+        *total_bytes = total_bytes.strict_add_signed(change_bytes);
+    }
+
+    /// Checks that `session` holds `leases`, and that each extent lies inside a leased segment.
+    pub(super) fn validate_extents<'a>(
+        &self,
+        session: SessionId,
+        leases: &[SegmentLease],
+        extents: impl Iterator<Item = &'a Extent>,
+    ) -> Result<()> {
+        let (held, lost): (Vec<SegmentLease>, Vec<_>) = leases
+            .iter()
+            .partition(|lease| self.has_lease(**lease, SegmentState::Leased(session)));
+        if !lost.is_empty() {
+            let segments = lost.iter().map(|lease| lease.segment).collect();
+            return Err(Error::LeaseLost { segments });
+        }
+        let mut leased_segments: Vec<_> = held.iter().map(|lease| lease.segment).collect();
+        leased_segments.sort_unstable();
+        let column_block_count = u64::from(self.counters.column_block_count);
+        for (index, extent) in extents.enumerate() {
+            let refuse = |problem: String| {
+                Err(Error::InvalidRequest {
+                    reason: format!("{extent:?} {problem}"),
+                })
+            };
+            if index >= MAX_EXTENT_COUNT {
+                return refuse(format!(
+                    "exceeds the limit of {MAX_EXTENT_COUNT} extents per commit"
+                ));
+            }
+            if leased_segments
+                .binary_search(&extent.stripe.segment)
+                .is_err()
+            {
+                return refuse("refers to a segment that is not among the leases".into());
+            }
+            let cell_block_count = u64::from(extent.stripe.cell_block_count);
+            if u64::from(extent.stripe.first_block) + cell_block_count > column_block_count {
+                return refuse(format!(
+                    "ends beyond the column's {column_block_count} blocks"
+                ));
+            }
+            let width = self.segments[&extent.stripe.segment]
+                .layout
+                .data_column_count();
+            let stripe_bytes = cell_block_count * BLOCK_PAYLOAD_BYTES as u64 * u64::from(width);
+            let end = u64::from(extent.stripe_offset) + u64::from(extent.length_bytes);
+            if extent.length_bytes == 0 || end > stripe_bytes || stripe_bytes > u32::MAX.into() {
+                return refuse(format!(
+                    "is empty or does not fit a stripe of {stripe_bytes} bytes"
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    /// Raises the committed lengths to cover the stripes of validated `extents`.
+    pub(super) fn commit_stripes<'a>(&mut self, extents: impl Iterator<Item = &'a Extent>) {
+        let write_clock_bytes = self.counters.user_bytes_written;
+        for Extent { stripe, .. } in extents {
+            let segment = self.get_segment_mut(stripe.segment);
+            segment.committed_block_count = segment.committed_block_count.max(stripe.end_block());
+            segment.write_clock_bytes = write_clock_bytes;
+        }
+    }
+
+    /// Returns the index of the column of `segment` that is at `location`.
+    pub fn find_column(&self, segment: SegmentId, location: ColumnLocation) -> Option<usize> {
+        let columns = &self.segments.get(&segment)?.layout.columns;
+        columns.iter().position(|column| *column == location)
+    }
+
+    pub(super) fn mark_damaged_column(&mut self, request: &ReportDamagedColumn) {
+        if let Some(column) = self.find_column(request.segment, request.location) {
+            self.get_segment_mut(request.segment).damaged_columns |= 1 << column;
+            self.seal_segment(request.segment);
+        }
+    }
+
+    pub(super) fn replace_column(
+        &mut self,
+        expected_layout: &SegmentLayout,
+        column: u8,
+        destination: ColumnLocation,
+    ) -> Result<(), Refusal> {
+        let is_expected = self
+            .segments
+            .get(&expected_layout.id)
+            .is_some_and(|segment| {
+                segment.state == SegmentState::Sealed && segment.layout == *expected_layout
+            });
+        let source = expected_layout.columns.get(usize::from(column));
+        let source = *source.filter(|_| is_expected).ok_or(Refusal::Outdated)?;
+        let segment = self.get_segment_mut(expected_layout.id);
+        segment.layout.columns[usize::from(column)] = destination;
+        segment.damaged_columns &= !(1 << column);
+        let column_bytes = u64::from(segment.committed_block_count) * BLOCK_SIZE_BYTES as u64;
+        self.counters.repair_bytes_written += column_bytes;
+        self.zone_tasks.insert(source, ZoneTask::Reset);
+        self.zone_tasks.insert(destination, ZoneTask::Finish);
+        Ok(())
+    }
+}

@@ -1,5 +1,21 @@
 //! The cluster map, failure detection, placement, and routing of requests to Raft leaders.
+//!
+//! Every storage node runs a [`ClusterService`], and every process uses a [`ClusterClient`].
+//! docs/cluster.md describes the rules.
 
+mod bootstrap;
 mod client;
+mod config;
+mod heartbeat;
+mod leader;
+mod messages;
+mod placement;
+mod service;
+mod state;
 
+pub use bootstrap::create_cluster;
 pub use client::ClusterClient;
+pub use config::ClusterConfig;
+pub use messages::NodeReport;
+pub use placement::Placer;
+pub use service::ClusterService;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::drive::DriveReport;
 use crate::segment::Stream;
 use crate::{
     Address, BLOCK_PAYLOAD_BYTES, BLOCK_SIZE_BYTES, ClusterId, DriveId, GroupId,
@@ -199,7 +200,7 @@ pub struct MaintenanceReport {
 /// The map leader's summary of space. It is soft state, at most about a second old.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ClusterUsage {
-    /// File bytes that the data drives could hold at 8+2, reserves included.
+    /// File bytes that the data drives could hold at full width, reserves included.
     pub capacity_bytes: u64,
     /// The part of `capacity_bytes` that applications cannot fill.
     pub reserved_bytes: u64,
@@ -213,7 +214,11 @@ pub struct ClusterUsage {
 
 impl ClusterUsage {
     pub fn live_bytes(&self) -> u64 {
-        self.shards.iter().map(|shard| shard.live_bytes).sum()
+        self.sum_shards(|shard| shard.live_bytes)
+    }
+
+    pub fn sum_shards(&self, get_value: impl Fn(&ShardReport) -> u64) -> u64 {
+        self.shards.iter().map(get_value).sum()
     }
 
     pub fn available_bytes(&self) -> u64 {
@@ -278,10 +283,101 @@ pub struct ClusterUpdate {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetClusterUsage;
 
+/// Asks the map leader for everything that `shinglefs status` shows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetClusterStatus;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Health {
+    /// All nodes are up, and all data and metadata have full redundancy.
+    Healthy,
+    /// Everything is served, with reduced redundancy.
+    Degraded,
+    /// Some data or metadata cannot be read or written.
+    Unavailable,
+}
+
+/// One finding of the health check. `Health::Healthy` marks a notice that costs no redundancy.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Problem {
+    pub health: Health,
+    pub description: String,
+}
+
+/// What the leader of a Raft group reports about it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupReport {
+    pub group: GroupId,
+    pub term: u64,
+    /// `None` if no leader has reported recently.
+    pub leader: Option<NodeId>,
+    pub voters: Vec<NodeId>,
+    pub healthy_voter_count: usize,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    pub health: Health,
+    /// The most severe first.
+    pub problems: Vec<Problem>,
+    pub degraded_segment_count: u64,
+    /// The sum over `drives`.
+    pub rejected_write_count: u64,
+    /// The maximum over `drives`.
+    pub max_open_zone_count: u32,
+    pub user_bytes_written: u64,
+    pub cleaner_bytes_written: u64,
+    /// Whether the live bytes would fit after the loss of the largest node.
+    pub can_rebuild_largest_node: bool,
+    pub map: Arc<ClusterMap>,
+    pub usage: Arc<ClusterUsage>,
+    /// The latest report of each drive that has reported to this map leader.
+    pub drives: Vec<DriveReport>,
+    /// The cluster map's group, then the shards.
+    pub groups: Vec<GroupReport>,
+}
+
+/// An operator's change. Repeating one has no further effect.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AdminAction {
+    /// Adds shards until there are this many. The map leader creates them in the background.
+    SetShardCount(u16),
+    SetNodeMode(NodeId, NodeMode),
+    SetDriveDraining(DriveId, bool),
+    /// Forgets a stopped node that holds no column and no voter.
+    RemoveNode(NodeId),
+    /// Forgets a failed or absent drive that holds no column.
+    RemoveDrive(DriveId),
+    RevokeCertificate(u64),
+}
+
+/// Fails with `Error::InvalidRequest` and the reason if `action` is unsafe, in a dry run too.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChangeCluster {
+    pub action: AdminAction,
+    pub is_dry_run: bool,
+}
+
+/// What an [`AdminAction`] moves.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChangeEffect {
+    pub moved_column_count: u64,
+    /// An upper bound: `moved_column_count` whole zones.
+    pub moved_bytes: u64,
+    /// Groups that get a new voter.
+    pub moved_groups: Vec<GroupId>,
+    /// `ClusterUsage::available_bytes` after the action.
+    pub available_bytes: u64,
+}
+
+// Methods 310 to 319 are private to the cluster crate.
 define_requests! {
     300: PlaceSegment => Placement, Node, Control;
     301: PlaceColumn => DriveId, Node, Control;
     302: FindLeader => Option<LeaderHint>, Client, Control;
     303: WatchCluster => ClusterUpdate, Client, Control;
     304: GetClusterUsage => Arc<ClusterUsage>, Client, Control;
+    305: GetClusterStatus => ClusterStatus, Admin, Control;
+    306: ChangeCluster => ChangeEffect, Admin, Control;
 }

@@ -105,6 +105,7 @@ pub struct DriveReport {
     pub is_failed: bool,
     /// Zones that can hold a column.
     pub zone_count: u32,
+    pub zone_size_bytes: u64,
     pub empty_zone_count: u32,
     /// Empty zones that `AllocationClass::Foreground` may not bind.
     pub reserved_zone_count: u32,

@@ -94,6 +94,52 @@ impl Replica {
         }
     }
 
+    fn create_not_leader_error(&self) -> Error {
+        let leader = self.get_leader().filter(|leader| *leader != self.member);
+        Error::NotLeader {
+            group: self.group,
+            leader: leader.map(|leader| leader.address),
+        }
+    }
+
+    pub(crate) async fn transfer_leadership(&self, node: NodeId) -> Result<()> {
+        if self.leadership.borrow().is_none() {
+            return Err(self.create_not_leader_error());
+        }
+        if node == self.member.node {
+            return Ok(());
+        }
+        let raft = self.get_raft()?;
+        let config = &self.context.config;
+        let membership = raft
+            .server_metrics()
+            .borrow_watched()
+            .membership_config
+            .clone();
+        let target = membership.voter_ids().find(|voter| {
+            membership
+                .get_node(voter)
+                .is_some_and(|member| member.node == node)
+                && self
+                    .contacts
+                    .lock()
+                    .get_health(*voter)
+                    .is_responsive(config.leader_lease)
+        });
+        let target = target.ok_or_else(|| Error::Unavailable {
+            reason: format!("{node} has no responsive voter of the {}", self.group),
+        })?;
+        let mut leadership = self.leadership.subscribe();
+        raft.trigger()
+            .transfer_leader(target)
+            .await
+            .map_err(convert_raft_error)?;
+        let result = tokio::time::timeout(config.get_term_timeout(), leadership.changed()).await;
+        result.map(drop).map_err(|_| Error::Unavailable {
+            reason: format!("{node} did not take over the {}", self.group),
+        })
+    }
+
     fn get_leader(&self) -> Option<Member> {
         let metrics = self.get_raft().ok()?.server_metrics();
         let metrics = metrics.borrow_watched();
@@ -117,24 +163,13 @@ impl<S: StateMachine> Group<S> {
         self.replica.group
     }
 
-    fn create_not_leader_error(&self) -> Error {
-        let leader = self
-            .replica
-            .get_leader()
-            .filter(|leader| *leader != self.replica.member);
-        Error::NotLeader {
-            group: self.replica.group,
-            leader: leader.map(|leader| leader.address),
-        }
-    }
-
     /// Runs `operation` with the current term. Fails when this replica does not lead or stops leading.
     async fn run_as_leader<T, F: Future<Output = Result<T>>>(
         &self,
         operation: impl FnOnce(u64) -> F,
     ) -> Result<T> {
         let leadership = *self.replica.leadership.borrow();
-        let term = leadership.ok_or_else(|| self.create_not_leader_error())?;
+        let term = leadership.ok_or_else(|| self.replica.create_not_leader_error())?;
         let wait_for_term_end = async {
             drop(
                 self.watch_leadership()
@@ -145,7 +180,7 @@ impl<S: StateMachine> Group<S> {
         tokio::select! {
             biased;
             result = operation(term) => result,
-            () = wait_for_term_end => Err(self.create_not_leader_error()),
+            () = wait_for_term_end => Err(self.replica.create_not_leader_error()),
         }
     }
 
@@ -178,7 +213,7 @@ impl<S: StateMachine> Group<S> {
                 .map_err(convert_raft_error)?;
             self.replica.check_log_space(size_bytes)?;
             let result = self.raft.client_write(EncodedCommand(command.into())).await;
-            result.map_err(|_| self.create_not_leader_error())
+            result.map_err(|_| self.replica.create_not_leader_error())
         });
         let response = written
             .await?
@@ -201,7 +236,7 @@ impl<S: StateMachine> Group<S> {
             {
                 return Ok(term);
             }
-            Err(self.create_not_leader_error())
+            Err(self.replica.create_not_leader_error())
         })
         .await
     }
@@ -244,43 +279,7 @@ impl<S: StateMachine> Group<S> {
 
     /// Hands leadership to the voter on `node`, and returns once this replica has stopped leading.
     pub async fn transfer_leadership(&self, node: NodeId) -> Result<()> {
-        let replica = &self.replica;
-        if replica.leadership.borrow().is_none() {
-            return Err(self.create_not_leader_error());
-        }
-        if node == replica.member.node {
-            return Ok(());
-        }
-        let config = &replica.context.config;
-        let membership = self
-            .raft
-            .server_metrics()
-            .borrow_watched()
-            .membership_config
-            .clone();
-        let target = membership.voter_ids().find(|voter| {
-            membership
-                .get_node(voter)
-                .is_some_and(|member| member.node == node)
-                && replica
-                    .contacts
-                    .lock()
-                    .get_health(*voter)
-                    .is_responsive(config.leader_lease)
-        });
-        let target = target.ok_or_else(|| Error::Unavailable {
-            reason: format!("{node} has no responsive voter of the {}", replica.group),
-        })?;
-        let mut leadership = self.watch_leadership();
-        self.raft
-            .trigger()
-            .transfer_leader(target)
-            .await
-            .map_err(convert_raft_error)?;
-        let result = tokio::time::timeout(config.get_term_timeout(), leadership.changed()).await;
-        result.map(drop).map_err(|_| Error::Unavailable {
-            reason: format!("{node} did not take over the {}", replica.group),
-        })
+        self.replica.transfer_leadership(node).await
     }
 }
 

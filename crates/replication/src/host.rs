@@ -139,6 +139,15 @@ impl ReplicaHost {
             .collect()
     }
 
+    /// Like [`crate::Group::transfer_leadership`], for a group of any state machine type.
+    pub async fn transfer_leadership(&self, group: GroupId, node: NodeId) -> Result<()> {
+        let replica = self.find_replica(group).ok_or(Error::NotLeader {
+            group,
+            leader: None,
+        })?;
+        replica.transfer_leadership(node).await
+    }
+
     /// Returns the reason if the metadata drive has failed, which stops every replica until a restart.
     pub fn get_drive_failure(&self) -> Option<String> {
         self.context

@@ -99,6 +99,7 @@ impl DriveService {
     pub fn get_report(&self) -> DriveReport {
         let statistics = self.device.get_statistics();
         DriveReport {
+            zone_size_bytes: self.geometry().zone_size_bytes,
             rejected_write_count: statistics.rejected_write_count,
             max_open_zone_count: statistics.max_open_zone_count,
             read_count: statistics.read_count,

@@ -7,22 +7,29 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::{Mutex, MutexGuard};
 use shinglefs_environment::Environment;
 use shinglefs_protocol::cluster::{
     ClusterMap, ClusterUsage, GetClusterUsage, PlaceColumn, PlaceSegment, Placement,
 };
+use shinglefs_protocol::drive::AllocationClass;
 use shinglefs_protocol::session::ShardRequest;
-use shinglefs_protocol::{Address, DriveId, Error, GroupId, Request, Result};
+use shinglefs_protocol::{Address, DriveId, Error, FileError, GroupId, NodeId, Request, Result};
 use shinglefs_rpc::RpcClient;
 use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::Placer;
 use routing::LeaderRouter;
-use view::View;
+pub(crate) use view::{View, WATCH_HOLD_TIME};
 
 /// How long a call to an unknown drive waits for a map that has it.
 const UNKNOWN_DRIVE_TIMEOUT: Duration = Duration::from_secs(1);
 const FETCH_USAGE_TIMEOUT: Duration = Duration::from_secs(1);
+const PLACEMENT_TIMEOUT: Duration = Duration::from_millis(200);
+/// Longer than the age of the map leader's summary, so that `NoSpace` reflects earlier deletions.
+const NO_SPACE_CONFIRMATION_DELAY: Duration = Duration::from_millis(500);
 
 /// A shared handle to the cached cluster map and the routes to all leaders.
 #[derive(Clone)]
@@ -35,11 +42,13 @@ struct Shared {
     environment: Environment,
     view: Arc<View>,
     router: LeaderRouter,
+    /// Has no drive reports, so it spreads its own grants and is otherwise random.
+    fallback_placer: Mutex<Placer>,
     _poll_task: Option<AbortOnDropHandle<()>>,
 }
 
 impl ClusterClient {
-    /// Waits, without a timeout, until one of `seeds` returns a cluster map.
+    /// Waits, without a timeout, until one of `seeds` returns a cluster map that has shards.
     pub async fn connect(rpc: RpcClient, seeds: Vec<Address>, environment: Environment) -> Self {
         let view = Arc::new(View::default());
         let poll_task = AbortOnDropHandle::new(tokio::spawn(view::poll_updates(
@@ -48,8 +57,25 @@ impl ClusterClient {
             seeds.clone(),
             environment.clone(),
         )));
-        view.wait_for_map(0).await;
+        view.wait_for_shards().await;
         Self::new(rpc, seeds, environment, view, Some(poll_task))
+    }
+
+    /// Returns a client whose view changes only when its owner updates it.
+    pub(crate) fn create_detached(
+        rpc: RpcClient,
+        seeds: Vec<Address>,
+        environment: Environment,
+    ) -> Self {
+        Self::new(rpc, seeds, environment, Arc::default(), None)
+    }
+
+    pub(crate) fn view(&self) -> &View {
+        &self.shared.view
+    }
+
+    pub(crate) fn router(&self) -> &LeaderRouter {
+        &self.shared.router
     }
 
     fn new(
@@ -67,6 +93,10 @@ impl ClusterClient {
         );
         Self {
             shared: Arc::new(Shared {
+                fallback_placer: Mutex::new(Placer::new(
+                    environment.create_generator(),
+                    Instant::now(),
+                )),
                 rpc,
                 environment,
                 view,
@@ -100,7 +130,7 @@ impl ClusterClient {
     /// Returns the map leader's summary, or the cached one if it does not answer within a second.
     pub async fn fetch_usage(&self) -> Arc<ClusterUsage> {
         let fetch = self.call_map_leader(&GetClusterUsage);
-        if let Ok(Ok(usage)) = tokio::time::timeout(FETCH_USAGE_TIMEOUT, fetch).await {
+        if let Ok(Ok(usage)) = timeout(FETCH_USAGE_TIMEOUT, fetch).await {
             *self.shared.view.usage.lock() = usage;
         }
         self.get_usage()
@@ -145,12 +175,45 @@ impl ClusterClient {
             .await
     }
 
-    pub async fn place_segment(&self, request: PlaceSegment) -> Result<Placement> {
-        self.call_map_leader(&request).await
+    /// Asks the map leader. If it does not answer promptly, places on the cached map instead.
+    pub async fn place_segment(&self, mut request: PlaceSegment) -> Result<Placement> {
+        let mut reply = timeout(PLACEMENT_TIMEOUT, self.call_map_leader(&request)).await;
+        if matches!(reply, Ok(Err(Error::File(FileError::NoSpace)))) {
+            sleep(NO_SPACE_CONFIRMATION_DELAY).await;
+            reply = timeout(PLACEMENT_TIMEOUT, self.call_map_leader(&request)).await;
+        }
+        reply.unwrap_or_else(|_| {
+            let usage = self.get_usage();
+            let is_full = usage.capacity_bytes > 0 && usage.available_bytes() == 0;
+            if is_full && request.stream.allocation_class() == AllocationClass::Foreground {
+                return Err(Error::NoWritableSegment {
+                    reason: "the map leader is silent, and the cluster was full".to_owned(),
+                });
+            }
+            request.avoided_nodes.extend(self.find_map_leader_node());
+            self.lock_placer().place_segment(&request, Instant::now())
+        })
     }
 
+    /// Asks the map leader. If it does not answer promptly, places on the cached map instead.
     pub async fn place_column(&self, request: PlaceColumn) -> Result<DriveId> {
-        self.call_map_leader(&request).await
+        timeout(PLACEMENT_TIMEOUT, self.call_map_leader(&request))
+            .await
+            .unwrap_or_else(|_| self.lock_placer().place_column(&request, Instant::now()))
+    }
+
+    fn lock_placer(&self) -> MutexGuard<'_, Placer> {
+        let mut placer = self.shared.fallback_placer.lock();
+        placer.set_map(self.get_map());
+        placer
+    }
+
+    /// Returns the node of the last known map leader, which no one can declare down meanwhile.
+    fn find_map_leader_node(&self) -> Option<NodeId> {
+        let address = self.shared.router.get_last_address(GroupId::ClusterMap);
+        let map = self.get_map();
+        let (&node, _) = map.nodes.iter().find(|(_, node)| node.address == address)?;
+        Some(node)
     }
 
     async fn resolve_drive(&self, drive: DriveId, timeout: Duration) -> Result<Address> {

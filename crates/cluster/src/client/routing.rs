@@ -51,7 +51,15 @@ struct Route {
 impl Route {
     /// Returns whether outstanding requests must be resent.
     fn apply_hint(&mut self, hint: LeaderHint) -> bool {
-        if self.state != RouteState::Invalid && hint.term <= self.term {
+        let is_accepted = match self.state {
+            RouteState::Invalid => true,
+            RouteState::Redirected => hint.term > self.term,
+            // A voter can learn of a term shortly before it forgets the previous leader.
+            RouteState::Confirmed => {
+                hint.term > self.term || (hint.term == self.term && hint.address != self.address)
+            }
+        };
+        if !is_accepted {
             return false;
         }
         let is_same_leader = self.state == RouteState::Redirected && hint.address == self.address;
@@ -174,6 +182,26 @@ impl LeaderRouter {
             }
             is_repeated = true;
         }
+    }
+
+    pub fn apply_hint(&self, group: GroupId, hint: LeaderHint) {
+        self.get_route(group)
+            .route
+            .send_if_modified(|route| route.apply_hint(hint));
+    }
+
+    pub fn get_hint(&self, group: GroupId) -> Option<LeaderHint> {
+        let group_route = self.get_route(group);
+        let route = group_route.route.borrow();
+        (route.state != RouteState::Invalid).then(|| LeaderHint {
+            term: route.term,
+            address: route.address.clone(),
+        })
+    }
+
+    /// Returns the address that was last believed to lead `group`; empty if there was none.
+    pub fn get_last_address(&self, group: GroupId) -> Address {
+        self.get_route(group).route.borrow().address.clone()
     }
 
     fn get_route(&self, group: GroupId) -> Arc<GroupRoute> {

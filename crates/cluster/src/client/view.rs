@@ -50,6 +50,14 @@ impl View {
         }
     }
 
+    pub async fn wait_for_shards(&self) {
+        let _ = self
+            .map
+            .subscribe()
+            .wait_for(|map| !map.shards.is_empty())
+            .await;
+    }
+
     /// Returns once a map with a version above `version` has arrived.
     pub async fn wait_for_map(&self, version: u64) {
         let _ = self

@@ -1,0 +1,134 @@
+//! The one-time creation of a cluster. Nothing else starts one, so blank nodes never do.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use shinglefs_environment::Environment;
+use shinglefs_protocol::cluster::{ClusterParameters, GetClusterStatus, Health};
+use shinglefs_protocol::{
+    Address, BLOCK_SIZE_BYTES, Error, GroupId, MAX_SHARD_COUNT, NodeId, Result,
+};
+use shinglefs_replication::{VOTER_COUNT, create_replicas, initialize_group};
+use shinglefs_rpc::RpcClient;
+use tokio::time::{sleep, timeout};
+
+use crate::ClusterClient;
+use crate::leader::{VoterPlanner, create_refusal};
+use crate::messages::{InitializeMap, InspectNode};
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+const CREATION_TIMEOUT: Duration = Duration::from_secs(60);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Creates a cluster on `nodes`, which must be running, and waits until it serves requests.
+///
+/// Refuses if any node belongs to a cluster. After an interruption, call it again with the same
+/// arguments: it either continues, or refuses because the map leader is completing the creation.
+pub async fn create_cluster(
+    rpc: &RpcClient,
+    parameters: ClusterParameters,
+    nodes: &[(NodeId, Address)],
+    shard_count: u16,
+) -> Result<()> {
+    check_arguments(parameters, nodes, shard_count)?;
+    let calls = nodes
+        .iter()
+        .map(|(_, address)| rpc.call(address, &InspectNode, CALL_TIMEOUT));
+    let inspections = try_join_all(calls).await?;
+    for ((node, address), inspection) in nodes.iter().zip(&inspections) {
+        let identity = &inspection.identity;
+        if inspection.is_cluster_member {
+            return Err(create_refusal(format!(
+                "{node} already belongs to a cluster"
+            )));
+        }
+        if (identity.node, identity.cluster) != (*node, parameters.cluster) {
+            return Err(create_refusal(format!(
+                "{address} is {} of {}, expected {node} of {}",
+                identity.node, identity.cluster, parameters.cluster
+            )));
+        }
+    }
+    let has_map_log = inspections.iter().any(|inspection| inspection.has_map_log);
+    let identities: Vec<_> = inspections
+        .into_iter()
+        .map(|inspection| inspection.identity)
+        .collect();
+    let racks = identities
+        .iter()
+        .map(|identity| (identity.node, identity.rack.clone()));
+    let map_voters = VoterPlanner::new(racks).choose_voters()?;
+    let voters: Vec<(NodeId, Address)> = (map_voters.iter())
+        .filter_map(|voter| nodes.iter().find(|(node, _)| node == voter).cloned())
+        .collect();
+    if !has_map_log {
+        let members = create_replicas(rpc, GroupId::ClusterMap, &voters).await?;
+        initialize_group(rpc, GroupId::ClusterMap, &members).await?;
+    }
+
+    let seeds = nodes.iter().map(|(_, address)| address.clone()).collect();
+    // The environment only varies the retry delays and the order of the seeds.
+    let environment = Environment::from_seed(parameters.cluster.0);
+    let client = ClusterClient::create_detached(rpc.clone(), seeds, environment);
+    let request = InitializeMap {
+        parameters,
+        nodes: identities,
+        map_voters,
+        shard_count,
+    };
+    let mut pending_step = "the cluster map has no leader".to_owned();
+    let complete_creation = async {
+        let (is_created, is_repeated) = client.router().call(GroupId::ClusterMap, &request).await;
+        if !is_created? && !is_repeated {
+            return Err(create_refusal(
+                "the nodes already have a cluster map".to_owned(),
+            ));
+        }
+        loop {
+            let status = client.call_map_leader(&GetClusterStatus).await?;
+            let mut problems = status.problems.into_iter();
+            match problems.find(|problem| problem.health != Health::Healthy) {
+                Some(problem) => pending_step = problem.description,
+                None if status.map.shards.len() >= usize::from(shard_count) => return Ok(()),
+                None => {}
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    };
+    let result = timeout(CREATION_TIMEOUT, complete_creation).await;
+    result.unwrap_or_else(|_| {
+        Err(Error::Unavailable {
+            reason: format!("the cluster is not ready after {CREATION_TIMEOUT:?}: {pending_step}"),
+        })
+    })
+}
+
+fn check_arguments(
+    parameters: ClusterParameters,
+    nodes: &[(NodeId, Address)],
+    shard_count: u16,
+) -> Result<()> {
+    let distinct_count = nodes
+        .iter()
+        .map(|(node, _)| node)
+        .collect::<BTreeSet<_>>()
+        .len();
+    if distinct_count != nodes.len() || distinct_count < VOTER_COUNT {
+        return Err(create_refusal(format!(
+            "a cluster needs at least {VOTER_COUNT} nodes with distinct ids, but got {nodes:?}"
+        )));
+    }
+    if !(1..=MAX_SHARD_COUNT).contains(&usize::from(shard_count)) {
+        return Err(create_refusal(format!(
+            "shard_count is {shard_count}, expected 1 to {MAX_SHARD_COUNT}"
+        )));
+    }
+    let (zone_size_bytes, block_bytes) = (parameters.zone_size_bytes, BLOCK_SIZE_BYTES as u64);
+    if zone_size_bytes < 2 * block_bytes || !zone_size_bytes.is_multiple_of(block_bytes) {
+        return Err(create_refusal(format!(
+            "zone_size_bytes is {zone_size_bytes}, expected at least two whole blocks of {block_bytes} bytes"
+        )));
+    }
+    Ok(())
+}

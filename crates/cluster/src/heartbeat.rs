@@ -1,0 +1,110 @@
+//! A node's heartbeats to the map leader, and what the node does with the replies.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use shinglefs_protocol::NodeId;
+use shinglefs_protocol::cluster::{ClusterMap, GroupReport, NodeLiveness, NodeMode};
+use shinglefs_replication::Candidate;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use crate::leader::count_replicas;
+use crate::messages::{Heartbeat, NodeReport};
+use crate::service::Context;
+
+const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(25);
+const REFUSAL_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+pub(crate) async fn send_heartbeats(
+    context: Arc<Context>,
+    source: impl Fn() -> NodeReport,
+    mut changed: watch::Receiver<()>,
+) {
+    let (client, config) = (&context.client, &context.config);
+    let mut transfers = JoinSet::new();
+    let mut candidate_inputs = (0, None);
+    let mut last_refusal = None;
+    loop {
+        let start_time = Instant::now();
+        changed.mark_unchanged();
+        let heartbeat = create_heartbeat(&context, source());
+        match timeout(config.down_timeout / 2, client.call_map_leader(&heartbeat)).await {
+            Err(_) => continue,
+            Ok(Err(error)) => {
+                if last_refusal.as_ref() != Some(&error) {
+                    tracing::error!(%error, "the map leader refuses this node");
+                }
+                last_refusal = Some(error);
+                sleep(REFUSAL_RETRY_DELAY).await;
+            }
+            Ok(Ok(reply)) => {
+                last_refusal = None;
+                *context.last_reply_time.lock() = Some(Instant::now());
+                client.view().apply_update(reply.update);
+                let map = client.get_map();
+                if candidate_inputs != (map.version, reply.evicted_node) {
+                    candidate_inputs = (map.version, reply.evicted_node);
+                    context
+                        .host
+                        .set_candidates(list_candidates(&map, reply.evicted_node));
+                }
+                while transfers.try_join_next().is_some() {}
+                if let Some((group, node)) = reply.leader_transfer {
+                    let host = context.host.clone();
+                    transfers.spawn(async move {
+                        let result = host.transfer_leadership(group, node).await;
+                        tracing::info!(%group, %node, ?result, "transferred leadership");
+                    });
+                }
+            }
+        }
+        sleep(MIN_HEARTBEAT_INTERVAL).await;
+        tokio::select! {
+            biased;
+            Ok(()) = changed.changed() => {}
+            () = sleep_until(start_time + config.get_heartbeat_interval()) => {}
+        }
+    }
+}
+
+fn create_heartbeat(context: &Context, report: NodeReport) -> Heartbeat {
+    let statuses = context.host.list_statuses();
+    let full_status = statuses.iter().find(|status| status.is_out_of_space);
+    let metadata_drive_failure = context.host.get_drive_failure().or_else(|| {
+        full_status.map(|status| format!("the snapshot of the {} does not fit", status.group))
+    });
+    let led_groups = statuses
+        .into_iter()
+        .filter(|status| status.healthy_voter_count > 0)
+        .map(|status| GroupReport {
+            group: status.group,
+            term: status.term,
+            leader: Some(context.config.node),
+            voters: status.voters,
+            healthy_voter_count: status.healthy_voter_count,
+        });
+    Heartbeat {
+        identity: context.get_identity(),
+        known_map_version: context.client.get_map().version,
+        report,
+        led_groups: led_groups.collect(),
+        metadata_drive_failure,
+    }
+}
+
+fn list_candidates(map: &ClusterMap, evicted_node: Option<NodeId>) -> Vec<Candidate> {
+    let replica_counts = count_replicas(map);
+    (map.nodes.iter())
+        .map(|(&node, info)| Candidate {
+            node,
+            address: info.address.clone(),
+            is_available: info.liveness == NodeLiveness::Up
+                && info.mode != NodeMode::Draining
+                && Some(node) != evicted_node,
+            is_in_maintenance: info.mode == NodeMode::Maintenance,
+            replica_count: replica_counts[&node],
+        })
+        .collect()
+}

@@ -1,0 +1,260 @@
+//! An operator's changes, and the checks that keep every stripe and group within its tolerance.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use shinglefs_protocol::cluster::{
+    AdminAction, ChangeCluster, ChangeEffect, ClusterMap, ClusterStatus, NodeInfo, NodeLiveness,
+    NodeMode,
+};
+use shinglefs_protocol::maintenance::ListSegments;
+use shinglefs_protocol::{DriveId, GroupId, MAX_SHARD_COUNT, NodeId, PARITY_COLUMN_COUNT, Result};
+use shinglefs_replication::VOTER_COUNT;
+use tokio::time::{Instant, timeout};
+
+use super::balance::is_active;
+use super::{Monitor, commit_changes, create_refusal};
+use crate::ClusterClient;
+use crate::service::Context;
+use crate::state::{MapChange, MapState};
+
+const SHARD_QUERY_TIMEOUT: Duration = Duration::from_secs(4);
+
+pub(crate) async fn change_cluster(
+    context: Arc<Context>,
+    request: ChangeCluster,
+) -> Result<ChangeEffect> {
+    let _guard = context.admin_lock.lock().await;
+    let group = context.groups.get(GroupId::ClusterMap)?;
+    group.confirm_leadership().await?;
+    let state = group.read(MapState::clone);
+    let mut next_state = state.clone();
+    let change = MapChange::Administer(request.action.clone());
+    next_state.apply_change(change.clone());
+    let effect = context.use_monitor(|monitor, now| {
+        monitor.set_map(state.map.clone(), now);
+        monitor.check_action(&request.action, &next_state, now)
+    })?;
+    for &drive in state.map.drives.keys() {
+        if !next_state.map.drives.contains_key(&drive) {
+            check_drive_is_unused(&context.client, &state.map, drive).await?;
+        }
+    }
+    if !request.is_dry_run {
+        commit_changes(&context, &group, vec![change]).await?;
+    }
+    Ok(effect)
+}
+
+async fn check_drive_is_unused(
+    client: &ClusterClient,
+    map: &ClusterMap,
+    drive: DriveId,
+) -> Result<()> {
+    let checks = map.list_shards().map(|shard| async move {
+        let request = ListSegments {
+            shard,
+            drive: Some(drive),
+            after: None,
+        };
+        let segments = timeout(SHARD_QUERY_TIMEOUT, client.call_shard(&request))
+            .await
+            .map_err(|_| {
+                create_refusal(format!("{shard} did not say whether it uses {drive}"))
+            })??;
+        match segments.first() {
+            None => Ok(()),
+            Some(segment) => Err(create_refusal(format!(
+                "{drive} holds a column of {}; wait until its columns are moved or rebuilt",
+                segment.layout.id
+            ))),
+        }
+    });
+    try_join_all(checks).await.map(drop)
+}
+
+impl Monitor {
+    /// `next_state` is the state after `action`.
+    fn check_action(
+        &mut self,
+        action: &AdminAction,
+        next_state: &MapState,
+        now: Instant,
+    ) -> Result<ChangeEffect> {
+        let status = self.get_status(now)?;
+        let (map, next_map) = (&*status.map, &*next_state.map);
+        let usable_bytes = self.placer.compute_capacity(next_map).usable_bytes();
+        let mut effect = ChangeEffect {
+            available_bytes: usable_bytes.saturating_sub(status.usage.live_bytes()),
+            ..ChangeEffect::default()
+        };
+        let list_groups_with_voter = |node: NodeId| -> Vec<GroupId> {
+            let groups = status
+                .groups
+                .iter()
+                .filter(|report| report.voters.contains(&node));
+            groups.map(|report| report.group).collect()
+        };
+        match *action {
+            AdminAction::SetShardCount(count) => {
+                let min_count = usize::from(next_state.target_shard_count);
+                if !(min_count..=MAX_SHARD_COUNT).contains(&usize::from(count)) {
+                    return Err(create_refusal(format!(
+                        "the shard count is {count}, but it cannot decrease from its present value or exceed {MAX_SHARD_COUNT}"
+                    )));
+                }
+            }
+            AdminAction::SetNodeMode(node, mode) => {
+                let info = get_node(map, node)?;
+                if mode == NodeMode::Maintenance
+                    && info.mode != mode
+                    && info.liveness == NodeLiveness::Up
+                {
+                    check_stripe_tolerance(&status, node)?;
+                    check_quorums(&status, node)?;
+                }
+                if mode == NodeMode::Draining {
+                    let active_count = next_map
+                        .nodes
+                        .keys()
+                        .filter(|&&node| is_active(next_map, node))
+                        .count();
+                    if active_count < VOTER_COUNT {
+                        return Err(create_refusal(format!(
+                            "draining {node} leaves {active_count} active nodes, but each group needs {VOTER_COUNT} voters"
+                        )));
+                    }
+                    effect.moved_groups = list_groups_with_voter(node);
+                    effect.moved_column_count =
+                        count_drained_columns(&status, usable_bytes, |drive| {
+                            map.drives[&drive].node == node
+                        })?;
+                }
+            }
+            AdminAction::SetDriveDraining(drive, is_draining) => {
+                if !map.drives.contains_key(&drive) {
+                    return Err(create_refusal(format!("{drive} is not in the cluster map")));
+                }
+                if is_draining {
+                    effect.moved_column_count =
+                        count_drained_columns(&status, usable_bytes, |id| id == drive)?;
+                }
+            }
+            AdminAction::RemoveNode(node) => {
+                if map
+                    .nodes
+                    .get(&node)
+                    .is_some_and(|info| info.liveness == NodeLiveness::Up)
+                {
+                    return Err(create_refusal(format!(
+                        "{node} is up; drain it, stop it, and then remove it"
+                    )));
+                }
+                if let Some(group) = list_groups_with_voter(node).first() {
+                    return Err(create_refusal(format!(
+                        "{node} is a voter of the {group}; wait until it is replaced"
+                    )));
+                }
+            }
+            AdminAction::RemoveDrive(drive) => {
+                if let Some(info) = map.drives.get(&drive)
+                    && (!info.is_failed
+                        || self
+                            .nodes
+                            .get(&info.node)
+                            .is_some_and(|record| record.drives.contains_key(&drive)))
+                {
+                    return Err(create_refusal(format!(
+                        "{} still has {drive}; drain it, detach it, and then remove it",
+                        info.node
+                    )));
+                }
+            }
+            AdminAction::RevokeCertificate(_) => {}
+        }
+        effect.moved_bytes = effect.moved_column_count * map.parameters.zone_size_bytes;
+        Ok(effect)
+    }
+}
+
+fn get_node(map: &ClusterMap, node: NodeId) -> Result<&NodeInfo> {
+    (map.nodes.get(&node))
+        .ok_or_else(|| create_refusal(format!("{node} is not in the cluster map")))
+}
+
+/// Returns the written zones of the drained drives, if the live bytes fit into `usable_bytes`.
+fn count_drained_columns(
+    status: &ClusterStatus,
+    usable_bytes: u64,
+    is_drained: impl Fn(DriveId) -> bool,
+) -> Result<u64> {
+    let live_bytes = status.usage.live_bytes();
+    if live_bytes >= usable_bytes {
+        return Err(create_refusal(format!(
+            "the remaining drives can hold {usable_bytes} bytes, but {live_bytes} bytes are live"
+        )));
+    }
+    let reports = status
+        .drives
+        .iter()
+        .filter(|report| is_drained(report.drive));
+    Ok(reports
+        .map(|report| u64::from(report.zone_count.saturating_sub(report.empty_zone_count)))
+        .sum())
+}
+
+/// Whether a node is running but may be stopped at any moment.
+fn is_stoppable(info: &NodeInfo) -> bool {
+    info.liveness == NodeLiveness::Up && info.mode == NodeMode::Maintenance
+}
+
+/// Checks that every stripe stays readable if `node` and all nodes in maintenance stop.
+fn check_stripe_tolerance(status: &ClusterStatus, node: NodeId) -> Result<()> {
+    let usage = &status.usage;
+    let reported_count = if usage.sum_shards(|shard| {
+        shard.maintenance.unprotected_segment_count + shard.maintenance.unreadable_segment_count
+    }) > 0
+    {
+        PARITY_COLUMN_COUNT
+    } else {
+        usize::from(status.degraded_segment_count > 0)
+    };
+    let nodes = || status.map.nodes.values();
+    let down_count = nodes()
+        .filter(|info| info.liveness == NodeLiveness::Down)
+        .count();
+    let missing_count = reported_count.max(down_count);
+    let stoppable_count = nodes().filter(|info| is_stoppable(info)).count();
+    if missing_count + stoppable_count < PARITY_COLUMN_COUNT {
+        return Ok(());
+    }
+    Err(create_refusal(format!(
+        "stopping {node} could make stripes unreadable: they lack up to {missing_count} columns, \
+         {stoppable_count} more nodes are in maintenance, and the code tolerates {PARITY_COLUMN_COUNT} losses"
+    )))
+}
+
+/// Checks that every group keeps a majority if `node` and all nodes in maintenance stop.
+fn check_quorums(status: &ClusterStatus, node: NodeId) -> Result<()> {
+    for report in status
+        .groups
+        .iter()
+        .filter(|report| report.voters.contains(&node))
+    {
+        let stopped_count = (report.voters.iter())
+            .filter(|&&voter| {
+                voter == node || status.map.nodes.get(&voter).is_some_and(is_stoppable)
+            })
+            .count();
+        let remaining_count = report.healthy_voter_count.saturating_sub(stopped_count);
+        if remaining_count <= report.voters.len() / 2 {
+            return Err(create_refusal(format!(
+                "stopping {node} could leave the {} with {remaining_count} of its {} voters",
+                report.group,
+                report.voters.len()
+            )));
+        }
+    }
+    Ok(())
+}

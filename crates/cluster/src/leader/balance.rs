@@ -1,0 +1,209 @@
+//! Spreads the voters and the leaders of the Raft groups over the nodes. It does no I/O.
+
+use std::collections::BTreeMap;
+
+use shinglefs_protocol::cluster::{ClusterMap, GroupReport, NodeLiveness, NodeMode};
+use shinglefs_protocol::{Error, GroupId, NodeId, Result};
+use shinglefs_replication::VOTER_COUNT;
+
+pub(super) fn list_groups(map: &ClusterMap) -> impl Iterator<Item = GroupId> + use<> {
+    std::iter::once(GroupId::ClusterMap).chain(map.list_shards().map(GroupId::Shard))
+}
+
+/// Has an entry for every node of `map`.
+pub(crate) fn count_replicas(map: &ClusterMap) -> BTreeMap<NodeId, usize> {
+    let mut counts: BTreeMap<NodeId, usize> = map.nodes.keys().map(|&node| (node, 0)).collect();
+    for &voter in list_groups(map).flat_map(|group| map.get_voters(group)) {
+        *counts.entry(voter).or_default() += 1;
+    }
+    counts
+}
+
+pub(super) fn is_active(map: &ClusterMap, node: NodeId) -> bool {
+    (map.nodes.get(&node))
+        .is_some_and(|node| node.liveness == NodeLiveness::Up && node.mode == NodeMode::Active)
+}
+
+struct PlannedNode {
+    rack: Option<String>,
+    replica_count: usize,
+    leader_count: usize,
+}
+
+/// Chooses the voters of new groups.
+pub(crate) struct VoterPlanner {
+    nodes: BTreeMap<NodeId, PlannedNode>,
+}
+
+impl VoterPlanner {
+    pub fn new(racks: impl Iterator<Item = (NodeId, Option<String>)>) -> Self {
+        let create_node = |rack| PlannedNode {
+            rack,
+            replica_count: 0,
+            leader_count: 0,
+        };
+        Self {
+            nodes: racks
+                .map(|(node, rack)| (node, create_node(rack)))
+                .collect(),
+        }
+    }
+
+    pub fn record_group(&mut self, voters: &[NodeId], leader: Option<NodeId>) {
+        for voter in voters {
+            if let Some(node) = self.nodes.get_mut(voter) {
+                node.replica_count += 1;
+                node.leader_count += usize::from(leader == Some(*voter));
+            }
+        }
+    }
+
+    /// Returns the voters of one more group, its first leader first.
+    pub fn choose_voters(&mut self) -> Result<Vec<NodeId>> {
+        let mut voters: Vec<NodeId> = Vec::new();
+        while voters.len() < VOTER_COUNT {
+            let count_rack_voters = |node: &PlannedNode| {
+                let racks = voters
+                    .iter()
+                    .filter_map(|voter| self.nodes[voter].rack.as_ref());
+                racks
+                    .filter(|&rack| Some(rack) == node.rack.as_ref())
+                    .count()
+            };
+            let (&voter, _) = (self.nodes.iter())
+                .filter(|(id, _)| !voters.contains(id))
+                .min_by_key(|(_, node)| {
+                    let leader_count = if voters.is_empty() {
+                        node.leader_count
+                    } else {
+                        0
+                    };
+                    // Two voters in a rack are within the group's tolerance.
+                    let rack_count = count_rack_voters(node);
+                    (
+                        leader_count,
+                        rack_count.max(1),
+                        node.replica_count,
+                        rack_count,
+                    )
+                })
+                .ok_or_else(|| Error::Unavailable {
+                    reason: format!(
+                        "{} nodes can host a voter, but {VOTER_COUNT} are required",
+                        self.nodes.len()
+                    ),
+                })?;
+            voters.push(voter);
+        }
+        self.record_group(&voters, Some(voters[0]));
+        Ok(voters)
+    }
+}
+
+/// Moves the leadership of `group` from `source` to `destination`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct LeaderTransfer {
+    pub group: GroupId,
+    pub source: NodeId,
+    pub destination: NodeId,
+}
+
+/// Returns a transfer away from a node that is not active, or else, if `is_balancing_allowed`, the
+/// transfer that reduces the largest imbalance.
+pub(super) fn choose_leader_transfer(
+    map: &ClusterMap,
+    groups: &[GroupReport],
+    is_balancing_allowed: bool,
+) -> Option<LeaderTransfer> {
+    let mut leader_counts = BTreeMap::<NodeId, usize>::new();
+    for leader in groups.iter().filter_map(|group| group.leader) {
+        *leader_counts.entry(leader).or_default() += 1;
+    }
+    let count_led_groups = |node: NodeId| leader_counts.get(&node).copied().unwrap_or(0);
+    let transfers = groups.iter().filter_map(|report| {
+        let source = report.leader?;
+        let destination = (report.voters.iter().copied())
+            .filter(|&voter| is_active(map, voter))
+            .min_by_key(|&voter| count_led_groups(voter))?;
+        let destination_count = count_led_groups(destination);
+        let gain = count_led_groups(source).saturating_sub(destination_count);
+        // A gain of 1 helps only by making room on `source` for a group of a busier leader.
+        let is_room_needed = || {
+            groups.iter().any(|other| {
+                other.group != GroupId::ClusterMap
+                    && other.voters.contains(&source)
+                    && other.leader.map_or(0, count_led_groups) >= destination_count + 2
+            })
+        };
+        let transfer = LeaderTransfer {
+            group: report.group,
+            source,
+            destination,
+        };
+        if !is_active(map, source) {
+            return Some((usize::MAX, transfer));
+        }
+        let is_useful = gain >= 2 || (gain == 1 && is_room_needed());
+        (is_balancing_allowed && report.group != GroupId::ClusterMap && is_useful)
+            .then_some((gain, transfer))
+    });
+    transfers
+        .max_by_key(|(gain, _)| *gain)
+        .map(|(_, transfer)| transfer)
+}
+
+/// Asks `leader` to replace the voters on `node` in all groups that it leads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Eviction {
+    pub leader: NodeId,
+    pub node: NodeId,
+}
+
+/// Returns an eviction from the node with the most replicas that strictly improves the balance.
+///
+/// The result depends only on the membership, so it stays the same until it has been carried out.
+pub(super) fn choose_eviction(map: &ClusterMap, groups: &[GroupReport]) -> Option<Eviction> {
+    let replica_counts = count_replicas(map);
+    let mut spare_nodes: Vec<NodeId> = (map.nodes.keys().copied())
+        .filter(|&node| is_active(map, node))
+        .collect();
+    spare_nodes.sort_by_key(|node| replica_counts[node]);
+    let get_rack = |node: &NodeId| map.nodes.get(node)?.rack.as_ref();
+    let mut moves = BTreeMap::<(NodeId, NodeId), Vec<Option<NodeId>>>::new();
+    for report in groups {
+        let leader = report.leader?;
+        // Replication picks the spare node with the fewest replicas, whatever its rack.
+        let spare_node = spare_nodes
+            .iter()
+            .find(|node| !report.voters.contains(node));
+        for node in report.voters.iter().filter(|&&voter| voter != leader) {
+            let destination = spare_node.filter(|spare_node| {
+                let rack_voters = report
+                    .voters
+                    .iter()
+                    .filter(|&voter| voter != node && get_rack(voter) == get_rack(spare_node));
+                get_rack(spare_node).is_none()
+                    || get_rack(spare_node) == get_rack(node)
+                    || rack_voters.count() < 2
+            });
+            moves
+                .entry((leader, *node))
+                .or_default()
+                .push(destination.copied());
+        }
+    }
+    let evictions = moves
+        .into_iter()
+        .filter_map(|((leader, node), destinations)| {
+            let replica_count = *replica_counts.get(&node)?;
+            let is_improvement = destinations.iter().all(|destination| {
+                destination.is_some_and(|destination| {
+                    replica_counts[&destination] + destinations.len() < replica_count
+                })
+            });
+            is_improvement.then_some((replica_count, Eviction { leader, node }))
+        });
+    evictions
+        .max_by_key(|(count, _)| *count)
+        .map(|(_, eviction)| eviction)
+}

@@ -1,0 +1,156 @@
+//! The tasks that run on a node while it leads the cluster map.
+//!
+//! All of their state is soft: a new leader rebuilds it from one round of heartbeats.
+
+mod admin;
+mod balance;
+mod monitor;
+mod shards;
+mod status;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use shinglefs_protocol::cluster::LeaderHint;
+use shinglefs_protocol::{Error, GroupId, Result};
+use shinglefs_replication::Group;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+
+pub(crate) use admin::change_cluster;
+pub(crate) use balance::{VoterPlanner, count_replicas};
+pub(crate) use monitor::Monitor;
+
+use crate::messages::{AnnounceLeader, InitializeMap};
+use crate::service::Context;
+use crate::state::{MapChange, MapState};
+
+const TICK_INTERVAL: Duration = Duration::from_millis(100);
+
+pub(crate) fn create_refusal(reason: String) -> Error {
+    Error::InvalidRequest { reason }
+}
+
+pub(crate) async fn follow_leadership(context: Arc<Context>) {
+    let mut replica_changes = context.groups.subscribe();
+    loop {
+        let follow_replica = async {
+            let group = context.groups.get(GroupId::ClusterMap).ok()?;
+            let mut leadership = group.watch_leadership();
+            loop {
+                let term = *leadership.borrow_and_update();
+                tokio::select! {
+                    biased;
+                    result = leadership.changed() => result.ok()?,
+                    Some(()) = async { lead_map(&context, &group, term?).await; None } => {}
+                }
+                *context.monitor.lock() = None;
+            }
+        };
+        tokio::select! {
+            biased;
+            _ = replica_changes.changed() => {}
+            Some(()) = follow_replica => {}
+        }
+        *context.monitor.lock() = None;
+    }
+}
+
+/// Runs until it is dropped at the end of `term`.
+async fn lead_map(context: &Context, group: &Group<MapState>, term: u64) {
+    while group.read(|state| state.map.version == 0) {
+        sleep(TICK_INTERVAL).await;
+    }
+    tracing::info!(term, "leading the cluster map");
+    *context.monitor.lock() = Some(Monitor::new(
+        context.config.clone(),
+        group.read(|state| state.map.clone()),
+        context.client.get_usage(),
+        context.client.environment().create_generator(),
+        Instant::now(),
+    ));
+    let update_map = async {
+        loop {
+            if let Err(error) = run_tick(context, group).await {
+                tracing::debug!(%error, "cannot update the cluster map");
+            }
+            sleep(TICK_INTERVAL).await;
+        }
+    };
+    let create_shards = async {
+        loop {
+            if let Err(error) = shards::create_missing_shards(context, group).await {
+                tracing::warn!(%error, "cannot create shards");
+                sleep(context.config.down_timeout).await;
+            }
+            sleep(TICK_INTERVAL).await;
+        }
+    };
+    futures::join!(update_map, create_shards, announce_leader(context, term));
+}
+
+async fn run_tick(context: &Context, group: &Group<MapState>) -> Result<()> {
+    // A leader that is cut off from its quorum must not count the nodes' silence.
+    group.confirm_leadership().await?;
+    let changes =
+        context.use_monitor(|monitor, now| Ok(monitor.advance_time(TICK_INTERVAL, now)))?;
+    if changes.is_empty() {
+        return Ok(());
+    }
+    commit_changes(context, group, changes).await
+}
+
+async fn commit_changes(
+    context: &Context,
+    group: &Group<MapState>,
+    changes: Vec<MapChange>,
+) -> Result<()> {
+    for change in &changes {
+        match change {
+            MapChange::RegisterDrive(_, info) if !info.is_failed => {
+                tracing::debug!(?change, "changing the cluster map");
+            }
+            _ => tracing::info!(?change, "changing the cluster map"),
+        }
+    }
+    group.propose(changes).await?;
+    let map = group.read(|state| state.map.clone());
+    context.use_monitor(|monitor, now| {
+        monitor.set_map(map, now);
+        Ok(())
+    })
+}
+
+async fn announce_leader(context: &Context, term: u64) {
+    let mut calls = JoinSet::new();
+    let interval = context.config.get_heartbeat_interval();
+    loop {
+        let addresses = context.use_monitor(|monitor, _| Ok(monitor.list_silent_addresses()));
+        for address in addresses.unwrap_or_default() {
+            let rpc = context.client.rpc().clone();
+            let request = AnnounceLeader(LeaderHint {
+                term,
+                address: context.config.address.clone(),
+            });
+            calls.spawn(async move { rpc.call(&address, &request, interval * 4).await });
+        }
+        sleep(interval).await;
+        while calls.try_join_next().is_some() {}
+    }
+}
+
+pub(crate) async fn initialize_map(context: Arc<Context>, request: InitializeMap) -> Result<bool> {
+    let _guard = context.admin_lock.lock().await;
+    let group = context.groups.get(GroupId::ClusterMap)?;
+    group.confirm_leadership().await?;
+    let map = group.read(|state| state.map.clone());
+    if map.version == 0 {
+        group.propose(vec![MapChange::Initialize(request)]).await?;
+    } else if map.parameters != request.parameters {
+        return Err(create_refusal(format!(
+            "the nodes already have a cluster map with {:?}",
+            map.parameters
+        )));
+    }
+    Ok(map.version == 0)
+}

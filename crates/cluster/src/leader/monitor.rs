@@ -1,0 +1,370 @@
+//! The map leader's record of heartbeats, and the map changes that follow from it. It does no I/O.
+//!
+//! Silence is counted in ticks, not read from a clock. So a leader that is new, paused or cut off
+//! from its quorum never declares a node down early.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand_chacha::ChaCha8Rng;
+use shinglefs_protocol::cluster::{
+    ClusterMap, ClusterUpdate, ClusterUsage, DriveInfo, GroupReport, NodeLiveness, NodeMode,
+    ShardReport,
+};
+use shinglefs_protocol::drive::DriveReport;
+use shinglefs_protocol::{Address, DriveId, Error, GroupId, NodeId, Result, ShardId};
+use tokio::time::Instant;
+
+use super::balance::{
+    Eviction, LeaderTransfer, VoterPlanner, choose_eviction, choose_leader_transfer, is_active,
+    list_groups,
+};
+use super::create_refusal;
+use crate::messages::{Heartbeat, HeartbeatReply, NodeIdentity};
+use crate::state::MapChange;
+use crate::{ClusterConfig, Placer};
+
+const BALANCE_INTERVAL: Duration = Duration::from_secs(2);
+/// Balancing waits until no node or drive has failed or returned for this long.
+const BALANCE_QUIET_PERIOD: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub(super) struct NodeRecord {
+    pub silence: Duration,
+    /// `None` until the node's first heartbeat to this leader.
+    pub identity: Option<NodeIdentity>,
+    /// The accepted drives of the last heartbeat.
+    pub drives: BTreeMap<DriveId, DriveReport>,
+    /// Why the other drives of the last heartbeat were refused.
+    pub drive_refusals: Vec<String>,
+    pub metadata_drive_failure: Option<String>,
+    /// The last refusal of another process that claimed this node's id.
+    pub duplicate_refusal: Option<(String, Instant)>,
+}
+
+pub(crate) struct Monitor {
+    pub placer: Placer,
+    pub(super) config: ClusterConfig,
+    pub(super) map: Arc<ClusterMap>,
+    pub(super) nodes: BTreeMap<NodeId, NodeRecord>,
+    pub(super) drive_failure_time: Option<Instant>,
+    groups: BTreeMap<GroupId, (GroupReport, Instant)>,
+    shards: BTreeMap<ShardId, ShardReport>,
+    start_time: Instant,
+    topology_change_time: Instant,
+    next_balance_time: Instant,
+    leader_transfer: Option<LeaderTransfer>,
+    eviction: Option<Eviction>,
+}
+
+impl Monitor {
+    /// `usage` is the last summary of the previous leader, and is used until nodes have reported.
+    pub fn new(
+        config: ClusterConfig,
+        map: Arc<ClusterMap>,
+        usage: Arc<ClusterUsage>,
+        generator: ChaCha8Rng,
+        now: Instant,
+    ) -> Self {
+        let shards = usage
+            .shards
+            .iter()
+            .map(|report| (report.shard, report.clone()))
+            .collect();
+        let mut placer = Placer::new(generator, now);
+        placer.set_map(map.clone());
+        placer.restore_usage(usage, now);
+        Self {
+            placer,
+            config,
+            nodes: map
+                .nodes
+                .keys()
+                .map(|&node| (node, NodeRecord::default()))
+                .collect(),
+            map,
+            drive_failure_time: None,
+            groups: BTreeMap::new(),
+            shards,
+            start_time: now,
+            topology_change_time: now,
+            next_balance_time: now,
+            leader_transfer: None,
+            eviction: None,
+        }
+    }
+
+    pub fn set_map(&mut self, map: Arc<ClusterMap>, now: Instant) {
+        if map.version <= self.map.version {
+            return;
+        }
+        if map.nodes != self.map.nodes || map.drives != self.map.drives {
+            self.topology_change_time = now;
+        }
+        self.placer.set_map(map.clone());
+        let reports = self.nodes.values().flat_map(|node| node.drives.values());
+        for report in reports.filter(|report| !self.map.drives.contains_key(&report.drive)) {
+            self.placer.record_report(report, now);
+        }
+        self.map = map;
+    }
+
+    pub fn handle_heartbeat(
+        &mut self,
+        heartbeat: Heartbeat,
+        now: Instant,
+    ) -> Result<HeartbeatReply> {
+        let node = heartbeat.identity.node;
+        self.check_identity(&heartbeat.identity, now)?;
+        let mut drives = BTreeMap::new();
+        let mut drive_refusals = Vec::new();
+        for report in heartbeat.report.drives {
+            if let Some(reason) = self.find_drive_refusal(node, &report) {
+                drive_refusals.push(format!("{} of {node} is refused: {reason}", report.drive));
+            } else {
+                self.placer.record_report(&report, now);
+                drives.insert(report.drive, report);
+            }
+        }
+        let record = self.nodes.entry(node).or_default();
+        *record = NodeRecord {
+            silence: Duration::ZERO,
+            identity: Some(heartbeat.identity),
+            drives,
+            drive_refusals,
+            metadata_drive_failure: heartbeat.metadata_drive_failure,
+            duplicate_refusal: record.duplicate_refusal.take(),
+        };
+        for report in heartbeat.led_groups {
+            let previous = self.groups.get(&report.group);
+            if previous.is_none_or(|(previous, _)| previous.term <= report.term) {
+                self.groups.insert(report.group, (report, now));
+            }
+        }
+        for report in heartbeat.report.shards {
+            let group = self.groups.get(&GroupId::Shard(report.shard));
+            if group.is_some_and(|(group, _)| group.leader == Some(node)) {
+                self.shards.insert(report.shard, report);
+            }
+        }
+        let transfer = self
+            .leader_transfer
+            .take_if(|transfer| transfer.source == node);
+        Ok(HeartbeatReply {
+            update: ClusterUpdate {
+                map: (self.map.version > heartbeat.known_map_version).then(|| self.map.clone()),
+                usage: Some(self.placer.get_usage()).filter(|usage| !usage.shards.is_empty()),
+            },
+            leader_transfer: transfer.map(|transfer| (transfer.group, transfer.destination)),
+            evicted_node: (self.eviction)
+                .filter(|eviction| eviction.leader == node)
+                .map(|eviction| eviction.node),
+        })
+    }
+
+    fn check_identity(&mut self, identity: &NodeIdentity, now: Instant) -> Result<()> {
+        let (node, cluster) = (identity.node, self.map.parameters.cluster);
+        if identity.cluster != cluster {
+            return Err(create_refusal(format!(
+                "{node} belongs to {}, expected {cluster}",
+                identity.cluster
+            )));
+        }
+        let Some(record) = self.nodes.get_mut(&node) else {
+            return Ok(());
+        };
+        let owner_address = match &record.identity {
+            Some(owner) => Some(&owner.address),
+            None => self.map.nodes.get(&node).map(|info| &info.address),
+        };
+        if let Some(owner_address) = owner_address
+            && *owner_address != identity.address
+            && record.silence < self.config.down_timeout
+        {
+            let reason = format!(
+                "{} claims to be {node}, which is up at {owner_address}",
+                identity.address
+            );
+            record.duplicate_refusal = Some((reason.clone(), now));
+            return Err(create_refusal(reason));
+        }
+        Ok(())
+    }
+
+    fn find_drive_refusal(&self, node: NodeId, report: &DriveReport) -> Option<String> {
+        let expected_bytes = self.map.parameters.zone_size_bytes;
+        if report.zone_size_bytes != expected_bytes {
+            return Some(format!(
+                "its zone size is {} bytes, expected {expected_bytes}",
+                report.zone_size_bytes
+            ));
+        }
+        let owner = self.map.drives.get(&report.drive)?.node;
+        let record = self.nodes.get(&owner)?;
+        let is_claimed = record.identity.is_none() || record.drives.contains_key(&report.drive);
+        (owner != node && is_claimed && record.silence < self.config.down_timeout)
+            .then(|| format!("{owner} has a drive with the same label"))
+    }
+
+    /// Counts `tick` as silence of every node, and returns the changes that the map needs.
+    pub fn advance_time(&mut self, tick: Duration, now: Instant) -> Vec<MapChange> {
+        self.nodes.retain(|node, record| {
+            record.silence += tick;
+            self.map.nodes.contains_key(node) || record.silence < self.config.down_timeout
+        });
+        if self.update_usage(now).is_ok() && now >= self.next_balance_time {
+            self.next_balance_time = now + BALANCE_INTERVAL;
+            let groups = self.list_group_reports(now);
+            let is_stable = now >= self.topology_change_time + BALANCE_QUIET_PERIOD
+                && self
+                    .nodes
+                    .values()
+                    .all(|record| record.metadata_drive_failure.is_none())
+                && groups
+                    .iter()
+                    .all(|group| group.healthy_voter_count == group.voters.len());
+            self.leader_transfer = choose_leader_transfer(&self.map, &groups, is_stable);
+            self.eviction = (is_stable && self.leader_transfer.is_none())
+                .then(|| choose_eviction(&self.map, &groups))
+                .flatten();
+        }
+        let mut changes = Vec::new();
+        for (&node, record) in &self.nodes {
+            self.list_node_changes(node, record, &mut changes);
+        }
+        if changes
+            .iter()
+            .any(|change| matches!(change, MapChange::RegisterDrive(_, info) if info.is_failed))
+        {
+            self.drive_failure_time = Some(now);
+        }
+        for group in list_groups(&self.map) {
+            if let Some((report, _)) = self.groups.get(&group)
+                && report.voters != self.map.get_voters(group)
+            {
+                changes.push(MapChange::SetVoters(group, report.voters.clone()));
+            }
+        }
+        changes
+    }
+
+    fn list_node_changes(&self, node: NodeId, record: &NodeRecord, changes: &mut Vec<MapChange>) {
+        let info = self.map.nodes.get(&node);
+        // A node needs some time to find a new leader.
+        let discovery_time =
+            self.config.get_heartbeat_interval() * 2 * u32::from(record.identity.is_none());
+        if record.silence >= self.config.down_timeout + discovery_time {
+            let Some(info) = info else { return };
+            let is_lost =
+                record.silence >= self.config.lost_timeout && info.mode != NodeMode::Maintenance;
+            match info.liveness {
+                NodeLiveness::Up => changes.push(MapChange::SetLiveness(node, NodeLiveness::Down)),
+                NodeLiveness::Down if is_lost => {
+                    changes.push(MapChange::SetLiveness(node, NodeLiveness::Lost))
+                }
+                _ => {}
+            }
+            return;
+        }
+        let Some(identity) = &record.identity else {
+            return;
+        };
+        if info.is_none_or(|info| {
+            (&info.address, &info.rack, info.liveness)
+                != (&identity.address, &identity.rack, NodeLiveness::Up)
+        }) {
+            changes.push(MapChange::RegisterNode(identity.clone()));
+        }
+        for (&id, report) in &record.drives {
+            let known = self.map.drives.get(&id);
+            let drive = DriveInfo {
+                node,
+                zone_count: report.zone_count,
+                is_failed: report.is_failed,
+                is_draining: known.is_some_and(|drive| drive.is_draining),
+            };
+            if known != Some(&drive) {
+                changes.push(MapChange::RegisterDrive(id, drive));
+            }
+        }
+        for (&id, drive) in &self.map.drives {
+            if drive.node == node && !drive.is_failed && !record.drives.contains_key(&id) {
+                changes.push(MapChange::RegisterDrive(
+                    id,
+                    DriveInfo {
+                        is_failed: true,
+                        ..*drive
+                    },
+                ));
+            }
+        }
+    }
+
+    /// Fails with `Unavailable` until the nodes have had time to report to this leader.
+    pub fn update_usage(&mut self, now: Instant) -> Result<Arc<ClusterUsage>> {
+        let is_heard = self.nodes.values().all(|record| record.identity.is_some());
+        if !is_heard && now < self.start_time + self.config.get_heartbeat_interval() * 2 {
+            return Err(Error::Unavailable {
+                reason: "the map leader is waiting for its first heartbeats".to_owned(),
+            });
+        }
+        let shards = self.map.list_shards().map(|shard| {
+            self.shards.get(&shard).cloned().unwrap_or(ShardReport {
+                shard,
+                ..ShardReport::default()
+            })
+        });
+        let is_complete =
+            list_groups(&self.map).all(|group| self.find_group_report(group, now).is_some());
+        Ok(self.placer.update_usage(shards.collect(), is_complete, now))
+    }
+
+    fn find_group_report(&self, group: GroupId, now: Instant) -> Option<&GroupReport> {
+        let (report, time) = self.groups.get(&group)?;
+        (now < *time + self.config.down_timeout).then_some(report)
+    }
+
+    pub(super) fn list_group_reports(&self, now: Instant) -> Vec<GroupReport> {
+        list_groups(&self.map)
+            .map(|group| {
+                self.find_group_report(group, now)
+                    .cloned()
+                    .unwrap_or_else(|| GroupReport {
+                        group,
+                        term: self.groups.get(&group).map_or(0, |(report, _)| report.term),
+                        leader: None,
+                        voters: self.map.get_voters(group).to_vec(),
+                        healthy_voter_count: 0,
+                    })
+            })
+            .collect()
+    }
+
+    pub fn list_silent_addresses(&self) -> Vec<Address> {
+        let is_silent = |record: &NodeRecord| {
+            record.identity.is_none() || record.silence > self.config.get_heartbeat_interval() * 2
+        };
+        (self.map.nodes.iter())
+            .filter(|(node, _)| self.nodes.get(node).is_none_or(is_silent))
+            .map(|(_, info)| info.address.clone())
+            .collect()
+    }
+
+    pub fn create_voter_planner(&self) -> VoterPlanner {
+        let nodes = self.map.nodes.iter().filter(|&(node, _)| {
+            is_active(&self.map, *node)
+                && (self.nodes.get(node))
+                    .is_some_and(|record| record.metadata_drive_failure.is_none())
+        });
+        let mut planner = VoterPlanner::new(nodes.map(|(&node, info)| (node, info.rack.clone())));
+        for group in list_groups(&self.map) {
+            let leader = match self.groups.get(&group) {
+                Some((report, _)) => report.leader,
+                None => (group == GroupId::ClusterMap).then_some(self.config.node),
+            };
+            planner.record_group(self.map.get_voters(group), leader);
+        }
+        planner
+    }
+}

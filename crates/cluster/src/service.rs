@@ -1,0 +1,208 @@
+//! The cluster service of one node: its tasks and its routes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use shinglefs_environment::Environment;
+use shinglefs_protocol::cluster::{
+    ChangeCluster, ClusterUpdate, FindLeader, GetClusterStatus, GetClusterUsage, LeaderHint,
+    PlaceColumn, PlaceSegment, WatchCluster,
+};
+use shinglefs_protocol::{Error, GroupId, Request, Result};
+use shinglefs_replication::{GroupSet, ReplicaHost};
+use shinglefs_rpc::{Router, RpcClient};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout};
+
+use crate::client::WATCH_HOLD_TIME;
+use crate::leader::{self, Monitor};
+use crate::messages::{
+    AnnounceLeader, Heartbeat, InitializeMap, InspectNode, NodeIdentity, NodeInspection, NodeReport,
+};
+use crate::state::MapState;
+use crate::{ClusterClient, ClusterConfig, heartbeat};
+
+/// A node that has not heard from the map leader for this long sends its mounts to other nodes.
+const STALE_VIEW_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// What the tasks and the handlers of a node share.
+pub(crate) struct Context {
+    pub config: ClusterConfig,
+    pub host: Arc<ReplicaHost>,
+    pub groups: Arc<GroupSet<MapState>>,
+    pub client: ClusterClient,
+    pub last_reply_time: Mutex<Option<Instant>>,
+    /// `Some` while this node leads an initialized cluster map.
+    pub monitor: Mutex<Option<Monitor>>,
+    /// Held from an administrative request's safety check until its commit.
+    pub admin_lock: tokio::sync::Mutex<()>,
+}
+
+impl Context {
+    pub fn get_identity(&self) -> NodeIdentity {
+        NodeIdentity {
+            cluster: self.config.cluster,
+            node: self.config.node,
+            address: self.config.address.clone(),
+            rack: self.config.rack.clone(),
+        }
+    }
+
+    /// Fails with `NotLeader` unless this node leads the cluster map.
+    pub fn use_monitor<T>(
+        &self,
+        operation: impl FnOnce(&mut Monitor, Instant) -> Result<T>,
+    ) -> Result<T> {
+        let mut monitor = self.monitor.lock();
+        let monitor = monitor.as_mut().ok_or(Error::NotLeader {
+            group: GroupId::ClusterMap,
+            leader: None,
+        })?;
+        operation(monitor, Instant::now())
+    }
+
+    fn find_leader(&self, group: GroupId) -> Option<LeaderHint> {
+        let mut statuses = self.host.list_statuses().into_iter();
+        let Some(status) = statuses.find(|status| status.group == group && status.leader.is_some())
+        else {
+            // Any node can be the seed of a joining node.
+            return (group == GroupId::ClusterMap).then(|| self.client.router().get_hint(group))?;
+        };
+        let address = if status.leader == Some(self.config.node) {
+            self.config.address.clone()
+        } else {
+            self.client
+                .get_map()
+                .nodes
+                .get(&status.leader?)?
+                .address
+                .clone()
+        };
+        Some(LeaderHint {
+            term: status.term,
+            address,
+        })
+    }
+
+    async fn watch_cluster(self: Arc<Self>, request: WatchCluster) -> Result<ClusterUpdate> {
+        let view = self.client.view();
+        let _ = timeout(
+            WATCH_HOLD_TIME,
+            view.wait_for_map(request.known_map_version),
+        )
+        .await;
+        let is_current =
+            (self.last_reply_time.lock()).is_some_and(|time| time.elapsed() < STALE_VIEW_TIMEOUT);
+        Ok(ClusterUpdate {
+            map: Some(view.get_map()).filter(|map| map.version > request.known_map_version),
+            usage: is_current.then(|| self.client.get_usage()),
+        })
+    }
+
+    fn inspect_node(&self) -> NodeInspection {
+        let statuses = self.host.list_statuses();
+        NodeInspection {
+            identity: self.get_identity(),
+            is_cluster_member: self.client.get_map().version > 0
+                || statuses
+                    .iter()
+                    .any(|status| status.group != GroupId::ClusterMap),
+            has_map_log: statuses.iter().any(|status| !status.voters.is_empty()),
+        }
+    }
+}
+
+/// Dropping the service ends its tasks.
+pub struct ClusterService {
+    context: Arc<Context>,
+    tasks: Mutex<JoinSet<()>>,
+}
+
+impl ClusterService {
+    pub fn start(
+        host: Arc<ReplicaHost>,
+        rpc: RpcClient,
+        environment: Environment,
+        config: ClusterConfig,
+    ) -> Arc<Self> {
+        let context = Arc::new(Context {
+            groups: host.serve_groups(|group| group == GroupId::ClusterMap),
+            client: ClusterClient::create_detached(rpc, config.seeds.clone(), environment),
+            config,
+            host,
+            last_reply_time: Mutex::default(),
+            monitor: Mutex::default(),
+            admin_lock: tokio::sync::Mutex::default(),
+        });
+        let mut tasks = JoinSet::new();
+        tasks.spawn(leader::follow_leadership(context.clone()));
+        Arc::new(Self {
+            context,
+            tasks: Mutex::new(tasks),
+        })
+    }
+
+    /// Sends `source`'s report periodically, and early after each signal on `changed`.
+    ///
+    /// Call it once, after all drives have been started: a drive that is not reported has failed.
+    pub fn start_heartbeats(
+        &self,
+        source: impl Fn() -> NodeReport + Send + Sync + 'static,
+        changed: watch::Receiver<()>,
+    ) {
+        let heartbeats = heartbeat::send_heartbeats(self.context.clone(), source, changed);
+        self.tasks.lock().spawn(heartbeats);
+    }
+
+    /// Waits for a cluster map that has shards. Maps arrive only after [`Self::start_heartbeats`].
+    pub async fn wait_for_client(&self) -> ClusterClient {
+        self.context.client.view().wait_for_shards().await;
+        self.context.client.clone()
+    }
+
+    pub fn register_routes(self: &Arc<Self>, router: &mut Router) {
+        self.add_route(router, |context, request: FindLeader| {
+            Ok(context.find_leader(request.group))
+        });
+        self.add_route(router, |context, _: InspectNode| Ok(context.inspect_node()));
+        self.add_route(router, |context, AnnounceLeader(hint)| {
+            context
+                .client
+                .router()
+                .apply_hint(GroupId::ClusterMap, hint);
+            Ok(())
+        });
+        self.add_route(router, |context, request: Heartbeat| {
+            context.use_monitor(|monitor, now| monitor.handle_heartbeat(request, now))
+        });
+        self.add_route(router, |context, request: PlaceSegment| {
+            context.use_monitor(|monitor, now| monitor.placer.place_segment(&request, now))
+        });
+        self.add_route(router, |context, request: PlaceColumn| {
+            context.use_monitor(|monitor, now| monitor.placer.place_column(&request, now))
+        });
+        self.add_route(router, |context, _: GetClusterUsage| {
+            context.use_monitor(|monitor, now| monitor.update_usage(now))
+        });
+        self.add_route(router, |context, _: GetClusterStatus| {
+            context.use_monitor(|monitor, now| monitor.get_status(now))
+        });
+        let context = self.context.clone();
+        router.add(move |request: WatchCluster| context.clone().watch_cluster(request));
+        let context = self.context.clone();
+        router.add(move |request: InitializeMap| leader::initialize_map(context.clone(), request));
+        let context = self.context.clone();
+        router.add(move |request: ChangeCluster| leader::change_cluster(context.clone(), request));
+    }
+
+    fn add_route<R: Request>(
+        &self,
+        router: &mut Router,
+        handle: fn(&Context, R) -> Result<R::Response>,
+    ) {
+        let context = self.context.clone();
+        router.add(move |request: R| std::future::ready(handle(&context, request)));
+    }
+}

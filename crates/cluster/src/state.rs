@@ -1,0 +1,152 @@
+//! The replicated state of the cluster map's Raft group.
+//!
+//! Invariants:
+//! - Every command increments the map's version. Version 0 means that no cluster exists.
+//! - Every drive's node is in the map.
+//! - A shard is in the map only after its Raft group has been initialized.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use shinglefs_protocol::cluster::{
+    AdminAction, ClusterMap, DriveInfo, NodeInfo, NodeLiveness, NodeMode, ShardInfo,
+};
+use shinglefs_protocol::{DriveId, GroupId, NodeId, Result, ShardId, codec};
+use shinglefs_replication::{Member, StateMachine};
+
+use crate::messages::{InitializeMap, NodeIdentity};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum MapChange {
+    Initialize(InitializeMap),
+    /// Adds the node, or updates its address and rack.
+    RegisterNode(NodeIdentity),
+    SetLiveness(NodeId, NodeLiveness),
+    /// Adds or updates the drive. `is_draining` is ignored.
+    RegisterDrive(DriveId, DriveInfo),
+    SetVoters(GroupId, Vec<NodeId>),
+    /// Replaces the members of the shards that follow the map's last shard.
+    PlanShards(Vec<Vec<Member>>),
+    /// Adds the first planned shard to the map, if it has this id.
+    PublishShard(ShardId),
+    Administer(AdminAction),
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct MapState {
+    pub map: Arc<ClusterMap>,
+    pub target_shard_count: u16,
+    /// Recorded before a group is initialized, so that a new map leader continues with the same one.
+    pub planned_shards: Arc<Vec<Vec<Member>>>,
+}
+
+impl MapState {
+    pub fn apply_change(&mut self, change: MapChange) {
+        let map = Arc::make_mut(&mut self.map);
+        match change {
+            MapChange::Initialize(request) if map.version == 0 => {
+                map.parameters = request.parameters;
+                map.map_voters = request.map_voters;
+                for identity in request.nodes {
+                    register_node(map, identity);
+                }
+                self.target_shard_count = request.shard_count;
+            }
+            MapChange::Initialize(_) => {}
+            MapChange::RegisterNode(identity) => register_node(map, identity),
+            MapChange::SetLiveness(node, liveness) => {
+                map.nodes
+                    .entry(node)
+                    .and_modify(|node| node.liveness = liveness);
+            }
+            MapChange::RegisterDrive(id, info) => {
+                if map.nodes.contains_key(&info.node) {
+                    let is_draining = map.drives.get(&id).is_some_and(|drive| drive.is_draining);
+                    map.drives.insert(
+                        id,
+                        DriveInfo {
+                            is_draining,
+                            ..info
+                        },
+                    );
+                }
+            }
+            MapChange::SetVoters(GroupId::ClusterMap, voters) => map.map_voters = voters,
+            MapChange::SetVoters(GroupId::Shard(shard), voters) => {
+                if let Some(shard) = map.shards.get_mut(usize::from(shard.0)) {
+                    shard.voters = voters;
+                }
+            }
+            MapChange::PlanShards(plans) => self.planned_shards = Arc::new(plans),
+            MapChange::PublishShard(shard) => {
+                if usize::from(shard.0) == map.shards.len() && !self.planned_shards.is_empty() {
+                    let members = Arc::make_mut(&mut self.planned_shards).remove(0);
+                    let mut voters: Vec<NodeId> =
+                        members.iter().map(|member| member.node).collect();
+                    voters.sort();
+                    map.shards.push(ShardInfo { voters });
+                }
+            }
+            MapChange::Administer(AdminAction::SetShardCount(count)) => {
+                self.target_shard_count = self.target_shard_count.max(count);
+            }
+            MapChange::Administer(AdminAction::SetNodeMode(node, mode)) => {
+                map.nodes.entry(node).and_modify(|node| node.mode = mode);
+            }
+            MapChange::Administer(AdminAction::SetDriveDraining(drive, is_draining)) => {
+                map.drives
+                    .entry(drive)
+                    .and_modify(|drive| drive.is_draining = is_draining);
+            }
+            MapChange::Administer(AdminAction::RemoveNode(node)) => {
+                map.nodes.remove(&node);
+                map.drives.retain(|_, drive| drive.node != node);
+            }
+            MapChange::Administer(AdminAction::RemoveDrive(drive)) => {
+                map.drives.remove(&drive);
+            }
+            MapChange::Administer(AdminAction::RevokeCertificate(serial)) => {
+                map.revoked_serials.insert(serial);
+            }
+        }
+    }
+}
+
+fn register_node(map: &mut ClusterMap, identity: NodeIdentity) {
+    let mode = map
+        .nodes
+        .get(&identity.node)
+        .map_or(NodeMode::Active, |node| node.mode);
+    let info = NodeInfo {
+        address: identity.address,
+        rack: identity.rack,
+        liveness: NodeLiveness::Up,
+        mode,
+    };
+    map.nodes.insert(identity.node, info);
+}
+
+impl StateMachine for MapState {
+    type Command = Vec<MapChange>;
+    type Response = ();
+
+    fn new(_: GroupId) -> Self {
+        Self::default()
+    }
+
+    fn apply(&mut self, _: u64, changes: Vec<MapChange>) {
+        for change in changes {
+            self.apply_change(change);
+        }
+        Arc::make_mut(&mut self.map).version += 1;
+    }
+
+    fn encode_snapshot(self) -> impl Iterator<Item = Vec<u8>> + Send {
+        std::iter::once(codec::encode(&self))
+    }
+
+    fn restore_chunk(&mut self, chunk: &[u8]) -> Result<()> {
+        *self = codec::decode(chunk)?;
+        Ok(())
+    }
+}

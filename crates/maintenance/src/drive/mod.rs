@@ -1,0 +1,95 @@
+//! The checks that a node makes on its own drives.
+//!
+//! A check that fails is reported with the column's allocation id. The shard ignores the report
+//! unless the column is still there, so a race with freeing or replacement marks nothing. A drive
+//! that does not answer yields an error, never a report.
+
+pub mod reconcile;
+pub mod scrub;
+
+use std::ops::Range;
+
+use shinglefs_cluster::ClusterClient;
+use shinglefs_erasure::{BlockAddress, verify_block};
+use shinglefs_protocol::drive::{IoClass, ReadBlocks};
+use shinglefs_protocol::maintenance::ReportDamagedColumn;
+use shinglefs_protocol::worker::ColumnReference;
+use shinglefs_protocol::{BLOCK_SIZE_BYTES, Error, Result};
+use shinglefs_storage::{DriveService, ZoneHeader};
+
+use crate::query::query_shard;
+
+fn create_header(reference: ColumnReference) -> ZoneHeader {
+    let ColumnReference {
+        segment,
+        column,
+        location,
+        ..
+    } = reference;
+    ZoneHeader {
+        segment,
+        column,
+        allocation: location.allocation,
+    }
+}
+
+/// Returns whether all of `blocks` are present and valid.
+async fn verify_blocks(
+    drive: &DriveService,
+    reference: ColumnReference,
+    blocks: Range<u32>,
+) -> Result<bool> {
+    let ColumnReference {
+        segment,
+        column,
+        data_column_count,
+        location,
+        ..
+    } = reference;
+    let request = ReadBlocks {
+        location,
+        first_block: blocks.start,
+        block_count: blocks.len() as u32,
+        class: IoClass::Scrub,
+    };
+    match drive.read_blocks(request).await {
+        Ok(data) => Ok(blocks
+            .zip(data.chunks(BLOCK_SIZE_BYTES))
+            .all(|(block, bytes)| {
+                verify_block(
+                    BlockAddress {
+                        segment,
+                        column,
+                        block,
+                    },
+                    data_column_count,
+                    bytes,
+                )
+            })),
+        Err(Error::ZoneFailed { .. } | Error::AllocationMismatch { .. }) => Ok(false),
+        Err(error) => Err(error),
+    }
+}
+
+/// Returns whether the zone's header and its last committed block are valid.
+pub async fn inspect_column(drive: &DriveService, reference: ColumnReference) -> Result<bool> {
+    // The header is written with the first append.
+    let Some(last_block) = reference.committed_block_count.checked_sub(1) else {
+        return Ok(true);
+    };
+    Ok(
+        drive.load_header(reference.location.zone).await? == Some(create_header(reference))
+            && verify_blocks(drive, reference, last_block..last_block + 1).await?,
+    )
+}
+
+async fn report_damage(cluster: &ClusterClient, reference: ColumnReference) -> Result<()> {
+    let ColumnReference {
+        segment, location, ..
+    } = reference;
+    tracing::info!(%segment, ?location, "a column is damaged, unless it has just been freed");
+    match query_shard(cluster, ReportDamagedColumn { segment, location }).await {
+        Err(Error::UnknownSegment { .. }) => Ok(()),
+        result => result,
+    }
+}

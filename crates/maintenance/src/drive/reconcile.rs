@@ -1,0 +1,230 @@
+//! Compares the zones of one drive with the segment tables of all shards.
+//!
+//! Invariants:
+//! - A zone with a header is reset only after its shard has declared it an orphan (I8).
+//! - A zone without a valid header is reset only if, after that was observed, every shard has
+//!   listed its columns on the drive and none is in that zone.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use shinglefs_cluster::ClusterClient;
+use shinglefs_protocol::drive::{ColumnLocation, FinishZone, ResetZone};
+use shinglefs_protocol::maintenance::FindOrphanZones;
+use shinglefs_protocol::segment::SegmentState;
+use shinglefs_protocol::worker::ColumnReference;
+use shinglefs_protocol::{Result, ShardId, ZoneId};
+use shinglefs_storage::{DriveService, ZoneState, ZoneSummary};
+use tokio::time::{Instant, sleep};
+
+use super::{create_header, inspect_column, report_damage};
+use crate::query::{list_segments, query_shard};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const RETRY_INTERVAL: Duration = Duration::from_secs(2);
+const MIN_PASS_INTERVAL: Duration = Duration::from_secs(10);
+/// About an hour for a 20 TB drive.
+const PASS_INTERVAL_PER_ZONE: Duration = Duration::from_millis(50);
+const SHARD_CONCURRENCY: usize = 8;
+const MAX_ORPHAN_BATCH_LENGTH: usize = 1024;
+
+struct ListedColumn {
+    reference: ColumnReference,
+    is_sealed: bool,
+    is_damaged: bool,
+    creation_seconds: i64,
+}
+
+/// The columns that the shards have on the drive, and the error of a shard that did not answer.
+struct Listing {
+    columns: Vec<ListedColumn>,
+    completeness: Result<()>,
+}
+
+struct Reconciler {
+    cluster: ClusterClient,
+    drive: Arc<DriveService>,
+    /// Zones that were written before the drive started or returned, and may thus be short.
+    unverified_zones: BTreeSet<ZoneId>,
+}
+
+/// Reconciles at once, whenever the drive or its node returns, and periodically.
+pub async fn run_reconciliation(cluster: ClusterClient, drive: Arc<DriveService>) {
+    let interval = MIN_PASS_INTERVAL.max(PASS_INTERVAL_PER_ZONE * drive.geometry().zone_count);
+    let mut reconciler = Reconciler {
+        cluster: cluster.clone(),
+        drive: drive.clone(),
+        unverified_zones: BTreeSet::new(),
+    };
+    let mut pass_time = Instant::now();
+    let mut was_failed = true;
+    loop {
+        if drive.get_report().is_failed {
+            was_failed = true;
+        } else if !cluster.get_map().get_drive_health(drive.id()).is_readable() {
+            // Finishes and resets do not reach a drive that the shards consider down.
+            pass_time = Instant::now();
+        } else if was_failed || pass_time <= Instant::now() {
+            if std::mem::take(&mut was_failed) {
+                reconciler.unverified_zones = drive
+                    .list_zones()
+                    .iter()
+                    .map(|summary| summary.zone)
+                    .collect();
+            }
+            let delay = match reconciler.reconcile_drive().await {
+                Ok(()) => interval,
+                Err(error) => {
+                    tracing::warn!(drive = %drive.id(), %error, "reconciliation is incomplete");
+                    RETRY_INTERVAL
+                }
+            };
+            pass_time = Instant::now() + cluster.environment().add_jitter(delay);
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+impl Reconciler {
+    async fn reconcile_drive(&mut self) -> Result<()> {
+        let mut listing = self.list_columns().await;
+        // Taken after the listing, so it shows every binding that the listing refers to.
+        let zones: BTreeMap<_, _> = self
+            .drive
+            .list_zones()
+            .into_iter()
+            .map(|summary| (summary.zone, summary))
+            .collect();
+        if listing.completeness.is_ok() {
+            self.reset_orphans(&zones, &listing.columns).await?;
+        }
+        listing
+            .columns
+            .sort_by_key(|column| std::cmp::Reverse(column.creation_seconds));
+        for column in &listing.columns {
+            self.check_column(column, zones.get(&column.reference.location.zone))
+                .await?;
+        }
+        listing.completeness?;
+        self.unverified_zones.clear();
+        Ok(())
+    }
+
+    async fn list_columns(&self) -> Listing {
+        let drive = self.drive.id();
+        let mut listing = Listing {
+            columns: Vec::new(),
+            completeness: Ok(()),
+        };
+        let mut results = stream::iter(self.cluster.get_map().list_shards())
+            .map(|shard| list_segments(&self.cluster, shard, Some(drive)))
+            .buffer_unordered(SHARD_CONCURRENCY);
+        while let Some(result) = results.next().await {
+            let segments = result.unwrap_or_else(|error| {
+                listing.completeness = Err(error);
+                Vec::new()
+            });
+            listing
+                .columns
+                .extend(segments.iter().filter_map(|segment| {
+                    let reference = segment
+                        .list_columns()
+                        .find(|column| column.location.drive == drive)?;
+                    Some(ListedColumn {
+                        reference,
+                        is_sealed: segment.state == SegmentState::Sealed,
+                        is_damaged: segment.is_column_damaged(reference.column),
+                        creation_seconds: segment.creation_time.seconds,
+                    })
+                }));
+        }
+        listing
+    }
+
+    async fn check_column(
+        &mut self,
+        column: &ListedColumn,
+        summary: Option<&ZoneSummary>,
+    ) -> Result<()> {
+        let location = column.reference.location;
+        if column.is_sealed && summary.is_some_and(|summary| summary.state == ZoneState::Open) {
+            self.drive.finish_zone(FinishZone { location }).await?;
+        }
+        let is_as_expected = !self.unverified_zones.contains(&location.zone)
+            && summary
+                .is_some_and(|summary| summary.header == Some(create_header(column.reference)));
+        if !is_as_expected
+            && !column.is_damaged
+            && !inspect_column(&self.drive, column.reference).await?
+        {
+            report_damage(&self.cluster, column.reference).await?;
+        }
+        self.unverified_zones.remove(&location.zone);
+        Ok(())
+    }
+
+    async fn reset_orphans(
+        &self,
+        zones: &BTreeMap<ZoneId, ZoneSummary>,
+        columns: &[ListedColumn],
+    ) -> Result<()> {
+        let locations = columns.iter().map(|column| column.reference.location);
+        let allocations: BTreeMap<_, _> = locations
+            .map(|location| (location.zone, location.allocation))
+            .collect();
+        let mut candidates = BTreeMap::<ShardId, Vec<_>>::new();
+        let mut headerless_zones = BTreeSet::new();
+        for &ZoneSummary {
+            zone,
+            state,
+            header,
+        } in zones.values()
+        {
+            // A referenced zone whose header is not in memory yet is examined by the next pass.
+            let is_referenced = allocations.get(&zone).is_some_and(|allocation| {
+                header.is_none_or(|header| header.allocation == *allocation)
+            });
+            if is_referenced || matches!(state, ZoneState::Empty | ZoneState::Offline) {
+                continue;
+            }
+            if let Some(header) = self.drive.load_header(zone).await? {
+                let location = ColumnLocation {
+                    drive: self.drive.id(),
+                    zone,
+                    allocation: header.allocation,
+                };
+                candidates
+                    .entry(header.segment.shard())
+                    .or_default()
+                    .push((header.segment, location));
+            } else {
+                headerless_zones.insert(zone);
+            }
+        }
+        for (shard, zones) in candidates {
+            for batch in zones.chunks(MAX_ORPHAN_BATCH_LENGTH) {
+                let request = FindOrphanZones {
+                    shard,
+                    zones: batch.to_vec(),
+                };
+                for location in query_shard(&self.cluster, request).await? {
+                    self.drive.reset_zone(ResetZone { location }).await?;
+                }
+            }
+        }
+        if headerless_zones.is_empty() {
+            return Ok(());
+        }
+        let listing = self.list_columns().await;
+        listing.completeness?;
+        for column in listing.columns {
+            headerless_zones.remove(&column.reference.location.zone);
+        }
+        for zone in headerless_zones {
+            self.drive.reset_headerless_zone(zone).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,86 @@
+//! A read-only consistency check that runs while the cluster is in use.
+//!
+//! Listings are no snapshot, so a concurrent change can look like a disagreement. A disagreement
+//! is an error only if it recurs, with the same values and change time, in every one of several passes.
+
+mod namespace;
+mod segments;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use serde::Serialize;
+use shinglefs_cluster::ClusterClient;
+use shinglefs_protocol::Result;
+use shinglefs_protocol::file::Timestamp;
+
+use namespace::Namespace;
+use segments::{Inspections, SegmentCheck};
+
+const MAX_PASS_COUNT: usize = 4;
+const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
+const QUERY_CONCURRENCY: usize = 32;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct FsckReport {
+    pub inode_count: u64,
+    pub segment_count: u64,
+    pub live_bytes: u64,
+    /// Segments with an unreadable or damaged column. That alone is no inconsistency.
+    pub degraded_segment_count: u64,
+    /// Files with bytes in an unreadable or damaged column of a segment with more than two of those.
+    pub lost_paths: Vec<String>,
+    /// Disagreements between the namespace, the extents and the zones.
+    pub errors: Vec<String>,
+}
+
+impl FsckReport {
+    /// Whether everything agrees and every file is readable.
+    pub fn is_clean(&self) -> bool {
+        self.errors.is_empty() && self.lost_paths.is_empty()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Suspect {
+    message: String,
+    /// Of the inode that `message` is about.
+    change_time: Option<Timestamp>,
+}
+
+/// Needs admin credentials. Fails if a shard does not answer.
+pub async fn check_filesystem(cluster: &ClusterClient) -> Result<FsckReport> {
+    let mut inspections = Inspections::new();
+    let mut earlier: Option<(BTreeSet<Suspect>, BTreeSet<_>)> = None;
+    let mut pass_count = 0;
+    loop {
+        let namespace = Namespace::load(cluster).await?;
+        let mut check = SegmentCheck::run(cluster, &namespace, &mut inspections).await?;
+        check.suspects.append(&mut namespace.find_suspects());
+        if let Some((suspects, lost_inodes)) = &earlier {
+            check.suspects.retain(|suspect| suspects.contains(suspect));
+            check
+                .lost_inodes
+                .retain(|inode| lost_inodes.contains(inode));
+        }
+        pass_count += 1;
+        if pass_count == MAX_PASS_COUNT
+            || (check.suspects.is_empty() && check.lost_inodes.is_empty())
+        {
+            return Ok(FsckReport {
+                inode_count: namespace.inodes.len() as u64,
+                segment_count: check.segment_count,
+                live_bytes: check.live_bytes,
+                degraded_segment_count: check.degraded_segment_count,
+                lost_paths: namespace.list_paths(&check.lost_inodes),
+                errors: check
+                    .suspects
+                    .into_iter()
+                    .map(|suspect| suspect.message)
+                    .collect(),
+            });
+        }
+        earlier = Some((check.suspects, check.lost_inodes));
+        tokio::time::sleep(RECHECK_INTERVAL).await;
+    }
+}

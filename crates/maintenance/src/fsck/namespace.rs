@@ -1,0 +1,310 @@
+//! Checks directory entries against inodes: reachability, kinds, link counts and parents.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use shinglefs_cluster::ClusterClient;
+use shinglefs_protocol::file::{Attributes, DirectoryEntry, FileKind, ReadDirectory};
+use shinglefs_protocol::maintenance::ListInodes;
+use shinglefs_protocol::{Error, FileError, InodeId, Result};
+
+use super::{QUERY_CONCURRENCY, Suspect};
+use crate::query::{collect_pages, query_shard};
+
+struct Directory {
+    parent: InodeId,
+    entries: Vec<DirectoryEntry>,
+}
+
+#[derive(Default)]
+pub struct Namespace {
+    pub inodes: BTreeMap<InodeId, Attributes>,
+    directories: BTreeMap<InodeId, Directory>,
+}
+
+/// Returns `None` if the directory has been removed.
+async fn read_directory(
+    cluster: &ClusterClient,
+    directory: InodeId,
+) -> Result<Option<(InodeId, Directory)>> {
+    let mut entries: Vec<DirectoryEntry> = Vec::new();
+    loop {
+        let after_cookie = entries.last().map_or(0, |entry| entry.cookie);
+        let page = match query_shard(
+            cluster,
+            ReadDirectory {
+                directory,
+                after_cookie,
+            },
+        )
+        .await
+        {
+            Err(Error::File(FileError::StaleInode | FileError::NotFound)) => return Ok(None),
+            result => result?,
+        };
+        entries.extend(page.entries);
+        if page.is_last {
+            return Ok(Some((
+                directory,
+                Directory {
+                    parent: page.parent,
+                    entries,
+                },
+            )));
+        }
+    }
+}
+
+impl Namespace {
+    pub async fn load(cluster: &ClusterClient) -> Result<Self> {
+        let mut inodes = BTreeMap::new();
+        for shard in cluster.get_map().list_shards() {
+            let create_request = |last: Option<&Attributes>| ListInodes {
+                shard,
+                after: last.map(|last| last.inode),
+            };
+            let listed = collect_pages(cluster, usize::MAX, create_request).await?;
+            inodes.extend(
+                listed
+                    .into_iter()
+                    .map(|attributes| (attributes.inode, attributes)),
+            );
+        }
+        let directories = inodes
+            .values()
+            .filter(|attributes| attributes.kind == FileKind::Directory);
+        let directories: Vec<_> = directories.map(|attributes| attributes.inode).collect();
+        let directories: Vec<_> = stream::iter(directories)
+            .map(|directory| read_directory(cluster, directory))
+            .buffer_unordered(QUERY_CONCURRENCY)
+            .try_collect()
+            .await?;
+        Ok(Self {
+            inodes,
+            directories: directories.into_iter().flatten().collect(),
+        })
+    }
+
+    /// Visits each entry that the root reaches, with its path. A directory is entered once.
+    fn walk_entries(&self, mut visit: impl FnMut(&str, &DirectoryEntry)) {
+        let mut entered = BTreeSet::from([InodeId::ROOT]);
+        let mut stack = vec![(InodeId::ROOT, String::new())];
+        while let Some((inode, path)) = stack.pop() {
+            for entry in self
+                .directories
+                .get(&inode)
+                .iter()
+                .flat_map(|directory| &directory.entries)
+            {
+                let path = format!("{path}/{}", String::from_utf8_lossy(&entry.name));
+                visit(&path, entry);
+                if entry.target.kind == FileKind::Directory && entered.insert(entry.target.inode) {
+                    stack.push((entry.target.inode, path));
+                }
+            }
+        }
+    }
+
+    /// Returns every path of `inodes`, and the id of those that have none.
+    pub fn list_paths(&self, inodes: &BTreeSet<InodeId>) -> Vec<String> {
+        let (mut paths, mut unnamed_inodes) = (Vec::new(), inodes.clone());
+        self.walk_entries(|path, entry| {
+            if inodes.contains(&entry.target.inode) {
+                unnamed_inodes.remove(&entry.target.inode);
+                paths.push(path.to_owned());
+            }
+        });
+        paths.extend(unnamed_inodes.iter().map(InodeId::to_string));
+        paths.sort();
+        paths
+    }
+
+    pub fn find_suspects(&self) -> BTreeSet<Suspect> {
+        let mut suspects = BTreeSet::new();
+        let mut add_suspect = |inode: InodeId, problem: String| {
+            let change_time = self
+                .inodes
+                .get(&inode)
+                .map(|attributes| attributes.change_time);
+            suspects.insert(Suspect {
+                message: format!("{inode} {problem}"),
+                change_time,
+            });
+        };
+        if !self.directories.contains_key(&InodeId::ROOT) {
+            add_suspect(
+                InodeId::ROOT,
+                "is the root directory, and does not exist".to_owned(),
+            );
+        }
+        let mut entry_counts = BTreeMap::from([(InodeId::ROOT, 1)]);
+        for (&parent, directory) in &self.directories {
+            for DirectoryEntry { name, target, .. } in &directory.entries {
+                *entry_counts.entry(target.inode).or_default() += 1;
+                let kind = self
+                    .inodes
+                    .get(&target.inode)
+                    .map(|attributes| attributes.kind);
+                if kind != Some(target.kind) {
+                    let problem = format!(
+                        "has kind {kind:?}, but entry {name:?} of {parent} expects {:?}",
+                        target.kind
+                    );
+                    add_suspect(target.inode, problem);
+                }
+                if let Some(child) = self
+                    .directories
+                    .get(&target.inode)
+                    .filter(|child| child.parent != parent)
+                {
+                    add_suspect(
+                        target.inode,
+                        format!("has parent {}, but its entry is in {parent}", child.parent),
+                    );
+                }
+            }
+        }
+        let mut reachable = BTreeSet::from([InodeId::ROOT]);
+        self.walk_entries(|_, entry| {
+            if entry.target.kind == FileKind::Directory {
+                reachable.insert(entry.target.inode);
+            }
+        });
+        for (&inode, attributes) in &self.inodes {
+            let entry_count = entry_counts.get(&inode).copied().unwrap_or(0);
+            let mut expected_count = entry_count;
+            if let Some(directory) = self.directories.get(&inode).filter(|_| entry_count > 0) {
+                if entry_count > 1 {
+                    add_suspect(
+                        inode,
+                        format!("is a directory with {entry_count} entries that name it"),
+                    );
+                }
+                if !reachable.contains(&inode) {
+                    add_suspect(inode, "is not reachable from the root".to_owned());
+                }
+                let entries = directory.entries.iter();
+                expected_count = 2 + entries
+                    .filter(|entry| entry.target.kind == FileKind::Directory)
+                    .count();
+            }
+            if attributes.link_count as usize != expected_count {
+                add_suspect(
+                    inode,
+                    format!(
+                        "has link_count {}, expected {expected_count}",
+                        attributes.link_count
+                    ),
+                );
+            }
+        }
+        suspects
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shinglefs_protocol::file::{EntryTarget, Timestamp};
+
+    use super::*;
+
+    impl Namespace {
+        fn add_inode(&mut self, inode: u64, kind: FileKind, link_count: u32, parent: u64) {
+            let (inode, time) = (InodeId(inode), Timestamp::default());
+            let attributes = Attributes {
+                inode,
+                kind,
+                mode: 0,
+                uid: 0,
+                gid: 0,
+                link_count,
+                device_number: 0,
+                size_bytes: 0,
+                allocated_bytes: 0,
+                access_time: time,
+                modification_time: time,
+                change_time: time,
+                data_version: 0,
+            };
+            self.inodes.insert(inode, attributes);
+            if kind == FileKind::Directory {
+                self.directories.insert(
+                    inode,
+                    Directory {
+                        parent: InodeId(parent),
+                        entries: Vec::new(),
+                    },
+                );
+            }
+        }
+
+        fn add_entry(&mut self, parent: u64, name: &'static str, inode: u64) {
+            let target = EntryTarget {
+                inode: InodeId(inode),
+                kind: self.inodes[&InodeId(inode)].kind,
+            };
+            let entry = DirectoryEntry {
+                cookie: 3,
+                name: name.into(),
+                target,
+            };
+            self.directories
+                .get_mut(&InodeId(parent))
+                .unwrap()
+                .entries
+                .push(entry);
+        }
+
+        fn list_messages(&self) -> Vec<String> {
+            self.find_suspects()
+                .into_iter()
+                .map(|suspect| suspect.message)
+                .collect()
+        }
+    }
+
+    /// Inode 3 has two names, and inode 4 is unlinked but open.
+    fn create_namespace() -> Namespace {
+        let mut namespace = Namespace::default();
+        namespace.add_inode(1, FileKind::Directory, 3, 1);
+        namespace.add_inode(2, FileKind::Directory, 2, 1);
+        namespace.add_inode(3, FileKind::Regular, 2, 0);
+        namespace.add_inode(4, FileKind::Regular, 0, 0);
+        namespace.add_entry(1, "data", 2);
+        namespace.add_entry(1, "link", 3);
+        namespace.add_entry(2, "file", 3);
+        namespace
+    }
+
+    #[test]
+    fn check_accepts_hard_links_and_unlinked_files() {
+        let namespace = create_namespace();
+        assert_eq!(namespace.list_messages(), [""; 0]);
+        let paths = namespace.list_paths(&[InodeId(3), InodeId(4)].into());
+        assert_eq!(paths, ["/data/file", "/link", "inode 0x4"]);
+    }
+
+    #[test]
+    fn check_reports_wrong_link_count_and_dangling_entry() {
+        let mut namespace = create_namespace();
+        namespace.add_entry(2, "extra", 4);
+        assert_eq!(
+            namespace.list_messages(),
+            ["inode 0x4 has link_count 0, expected 1"]
+        );
+        namespace.inodes.remove(&InodeId(4));
+        assert!(namespace.list_messages()[0].starts_with("inode 0x4 has kind None"));
+    }
+
+    #[test]
+    fn check_reports_wrong_parent_and_detached_cycle() {
+        let mut namespace = create_namespace();
+        namespace.add_inode(5, FileKind::Directory, 3, 1);
+        namespace.add_entry(5, "cycle", 5);
+        let expected = [
+            "inode 0x5 has parent inode 0x1, but its entry is in inode 0x5",
+            "inode 0x5 is not reachable from the root",
+        ];
+        assert_eq!(namespace.list_messages(), expected);
+    }
+}

@@ -1,0 +1,21 @@
+//! Cleaning, rebuild, reconciliation, scrub and fsck. See `docs/maintenance.md`.
+//!
+//! A planner runs beside each shard leader and sends tasks to workers on all nodes. Each node
+//! reconciles and scrubs its own drives.
+//!
+//! Invariants:
+//! - Only sealed segments are cleaned, rebuilt or moved (I6).
+//! - A copy becomes visible by one conditional commit on its shard, after it is durable.
+//! - A zone is reset only on a shard's committed state, never on a timeout (I8).
+//! - A segment with more than two unreadable columns is left as it is until its drives return.
+
+mod drive;
+mod fsck;
+mod planner;
+pub mod policy;
+mod query;
+mod service;
+mod worker;
+
+pub use fsck::{FsckReport, check_filesystem};
+pub use service::{MaintenanceConfig, MaintenanceService};

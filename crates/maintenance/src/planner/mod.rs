@@ -1,0 +1,380 @@
+//! Plans the maintenance of one shard, beside its leader, and sends tasks to all nodes.
+//!
+//! A planner holds only soft state. After a change of leader the new one derives the same work
+//! from the segment table.
+
+mod task;
+mod task_table;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use shinglefs_cluster::ClusterClient;
+use shinglefs_metadata::ShardLeader;
+use shinglefs_protocol::cluster::{
+    ClusterUsage, GetClusterStatus, MaintenanceReport, NodeLiveness,
+};
+use shinglefs_protocol::drive::IoClass;
+use shinglefs_protocol::segment::Segment;
+use shinglefs_protocol::worker::DefragmentFile;
+use shinglefs_protocol::{DriveId, InodeId, MAX_DATA_COLUMN_COUNT, NodeId, SegmentId};
+use tokio::time::{Instant, sleep_until, timeout};
+
+use crate::policy::cleaning::{MIN_SCORE_RATIO, compute_max_task_count, compute_task_count};
+use crate::policy::rebalance::{ColumnMove, select_moves};
+use crate::policy::repair::Repair;
+use crate::policy::survey::{Survey, SurveyInput};
+use crate::policy::topology::Topology;
+use task_table::{Subject, TaskKind, TaskTable};
+
+const BUSY_SURVEY_INTERVAL: Duration = Duration::from_millis(20);
+const IDLE_SURVEY_INTERVAL: Duration = Duration::from_millis(100);
+/// Spaces the surveys of a large table, whose tasks are long too, to about 1% of a core.
+const SURVEY_INTERVAL_PER_SEGMENT: Duration = Duration::from_micros(10);
+/// A shard is idle after this long without a commit by a mount.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A node that is down for this long makes the repair of unprotected segments start.
+const OVERDUE_TIMEOUT: Duration = Duration::from_secs(5);
+/// If no shard has copied anything for this long, the scores of the others are ignored.
+const STALL_TIMEOUT: Duration = Duration::from_secs(5);
+const DEFRAGMENTATION_SURVEY_INTERVAL: Duration = Duration::from_secs(1);
+const REBALANCING_SURVEY_INTERVAL: Duration = Duration::from_secs(10);
+const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// A value, and the time of its latest change.
+struct Observed<T> {
+    value: T,
+    change_time: Instant,
+}
+
+impl<T: Default + PartialEq> Observed<T> {
+    fn new() -> Self {
+        Self {
+            value: T::default(),
+            change_time: Instant::now(),
+        }
+    }
+
+    fn set_value(&mut self, value: T) {
+        if value != self.value {
+            *self = Self {
+                value,
+                change_time: Instant::now(),
+            };
+        }
+    }
+}
+
+pub struct Planner {
+    cluster: ClusterClient,
+    leader: Arc<ShardLeader>,
+    report: Arc<Mutex<MaintenanceReport>>,
+    tasks: TaskTable,
+    usage: Arc<ClusterUsage>,
+    topology: Topology,
+    survey: Survey,
+    moves: VecDeque<ColumnMove>,
+    fragmented_inodes: VecDeque<InodeId>,
+    down_times: BTreeMap<NodeId, Instant>,
+    written_bytes: Observed<u64>,
+    /// The bytes that all shards have copied; `None` while there is no deficit.
+    cleaner_progress: Observed<Option<u64>>,
+    next_worker_index: usize,
+    defragmentation_survey_time: Instant,
+    rebalancing_survey_time: Instant,
+}
+
+impl Planner {
+    pub fn new(
+        cluster: ClusterClient,
+        leader: Arc<ShardLeader>,
+        report: Arc<Mutex<MaintenanceReport>>,
+    ) -> Self {
+        Self {
+            usage: cluster.get_usage(),
+            topology: Topology::new(&cluster.get_map(), &BTreeSet::new()),
+            next_worker_index: usize::from(cluster.environment().generate_u64() as u16),
+            cluster,
+            leader,
+            report,
+            tasks: TaskTable::default(),
+            survey: Survey::default(),
+            moves: VecDeque::new(),
+            fragmented_inodes: VecDeque::new(),
+            down_times: BTreeMap::new(),
+            written_bytes: Observed::new(),
+            cleaner_progress: Observed::new(),
+            defragmentation_survey_time: Instant::now(),
+            rebalancing_survey_time: Instant::now(),
+        }
+    }
+
+    pub async fn run(mut self) {
+        loop {
+            let is_busy = !self.is_idle() || !self.tasks.is_empty();
+            let (usage, interval) = match is_busy {
+                true => (self.cluster.fetch_usage().await, BUSY_SURVEY_INTERVAL),
+                false => (self.cluster.get_usage(), IDLE_SURVEY_INTERVAL),
+            };
+            self.usage = usage;
+            let segment_count = self.survey_segments();
+            self.survey_background_work().await;
+            let deadline =
+                Instant::now() + interval.max(SURVEY_INTERVAL_PER_SEGMENT * segment_count);
+            loop {
+                self.start_tasks();
+                tokio::select! {
+                    biased;
+                    () = self.tasks.wait_for_task() => {}
+                    () = sleep_until(deadline) => break,
+                }
+            }
+        }
+    }
+
+    fn is_idle(&self) -> bool {
+        self.written_bytes.change_time.elapsed() >= IDLE_TIMEOUT
+    }
+
+    fn get_deficit(&self) -> u64 {
+        let usage = &self.usage;
+        usage
+            .target_writable_segment_count
+            .saturating_sub(usage.writable_segment_count)
+    }
+
+    /// Replaces the queues and the report. Returns the size of the segment table.
+    fn survey_segments(&mut self) -> u32 {
+        let map = self.cluster.get_map();
+        let down_nodes = map
+            .nodes
+            .iter()
+            .filter(|(_, info)| info.liveness != NodeLiveness::Up);
+        self.down_times = down_nodes
+            .map(|(node, _)| {
+                (
+                    *node,
+                    self.down_times
+                        .get(node)
+                        .copied()
+                        .unwrap_or_else(Instant::now),
+                )
+            })
+            .collect();
+        let overdue_nodes = self
+            .down_times
+            .iter()
+            .filter(|(_, time)| time.elapsed() >= OVERDUE_TIMEOUT);
+        self.topology = Topology::new(&map, &overdue_nodes.map(|(node, _)| *node).collect());
+
+        let shards = &self.usage.shards;
+        let copied_bytes = shards.iter().map(|shard| shard.cleaner_bytes_written).sum();
+        self.cleaner_progress
+            .set_value((self.get_deficit() > 0).then_some(copied_bytes));
+        self.written_bytes
+            .set_value(self.leader.get_report().user_bytes_written);
+        self.tasks.expire_records();
+        let segments = self.leader.get_segments();
+        let input = SurveyInput {
+            topology: &self.topology,
+            wall_time: self.cluster.environment().get_wall_time().into(),
+            shard_written_bytes: self.written_bytes.value,
+            cluster_written_bytes: shards.iter().map(|shard| shard.user_bytes_written).sum(),
+            has_writable_segment: self.usage.writable_segment_count > 0,
+            is_idle: self.is_idle(),
+            get_history: &|segment| self.tasks.get_history(Subject::Segment(segment)),
+        };
+        self.survey = Survey::new(segments.values().map(|segment| &**segment), &input);
+        *self.report.lock() = self.survey.report.clone();
+        segments.len() as u32
+    }
+
+    async fn survey_background_work(&mut self) {
+        if self.fragmented_inodes.is_empty()
+            && self.defragmentation_survey_time.elapsed() >= DEFRAGMENTATION_SURVEY_INTERVAL
+        {
+            self.defragmentation_survey_time = Instant::now();
+            self.fragmented_inodes = self.leader.list_fragmented_inodes().into();
+        }
+        if self.rebalancing_survey_time.elapsed() < REBALANCING_SURVEY_INTERVAL {
+            return;
+        }
+        self.rebalancing_survey_time = Instant::now();
+        self.moves.clear();
+        let status = timeout(
+            STATUS_TIMEOUT,
+            self.cluster.call_map_leader(&GetClusterStatus),
+        );
+        if let Ok(Ok(status)) = status.await {
+            let segments = self.leader.get_segments();
+            let segments = segments.values().map(|segment| &**segment);
+            self.moves = select_moves(
+                segments,
+                &status.drives,
+                &self.topology,
+                self.count_shards(),
+            )
+            .into();
+        }
+    }
+
+    fn count_shards(&self) -> usize {
+        self.cluster.get_map().shards.len().max(1)
+    }
+
+    fn start_tasks(&mut self) {
+        let segment_bytes =
+            self.topology.parameters.column_payload_bytes() * MAX_DATA_COLUMN_COUNT as u64;
+        let max_copy_count = compute_max_task_count(
+            self.usage.capacity_bytes / segment_bytes,
+            self.topology.writable_nodes.len(),
+        );
+        let copy_count = max_copy_count.div_ceil(self.count_shards());
+        // A rebuild keeps one request queued on each of nine drives, so this occupies all drives.
+        let rebuild_count = self
+            .cluster
+            .get_map()
+            .drives
+            .len()
+            .div_ceil(2 * self.count_shards());
+
+        self.start_repairs(TaskKind::UrgentRebuild, rebuild_count, |survey| {
+            &mut survey.urgent_rebuilds
+        });
+        self.start_repairs(TaskKind::Rebuild, rebuild_count, |survey| {
+            &mut survey.rebuilds
+        });
+        self.start_repairs(TaskKind::Evacuation, copy_count, |survey| {
+            &mut survey.evacuations
+        });
+        self.start_cleaning(max_copy_count);
+        while self.tasks.count_tasks(TaskKind::Conversion) < copy_count
+            && let Some(segment) = self.survey.conversions.pop_front()
+        {
+            self.start_copy(TaskKind::Conversion, segment, IoClass::Clean);
+        }
+        while self.survey.report.pending_repair_bytes == 0
+            && self.tasks.count_tasks(TaskKind::Rebalancing) < rebuild_count.div_ceil(4)
+            && let Some(ColumnMove {
+                segment,
+                column,
+                destination,
+            }) = self.moves.pop_front()
+        {
+            let map = self.cluster.get_map();
+            let others = map
+                .drives
+                .keys()
+                .copied()
+                .filter(|drive| *drive != destination);
+            self.start_rebuild(
+                TaskKind::Rebalancing,
+                segment,
+                column,
+                others.collect(),
+                IoClass::Repair,
+            );
+        }
+        // Defragmentation frees no segment, so it must not draw on the cleaner's reserve.
+        while self.usage.writable_segment_count > 0
+            && self.tasks.count_tasks(TaskKind::Defragmentation) == 0
+            && let Some(inode) = self.fragmented_inodes.pop_front()
+            && let Some(node) = self.select_worker()
+        {
+            let cluster = self.cluster.clone();
+            let task =
+                async move { task::call_worker(&cluster, node, DefragmentFile { inode }).await };
+            self.tasks
+                .start_task(TaskKind::Defragmentation, Subject::File(inode), task);
+        }
+    }
+
+    fn start_repairs(
+        &mut self,
+        kind: TaskKind,
+        max_count: usize,
+        get_queue: fn(&mut Survey) -> &mut VecDeque<(SegmentId, Repair)>,
+    ) {
+        while self.tasks.count_tasks(kind) < max_count
+            && let Some((segment, repair)) = get_queue(&mut self.survey).pop_front()
+        {
+            let class = if repair.is_urgent {
+                IoClass::UrgentRepair
+            } else {
+                IoClass::Repair
+            };
+            match repair.column {
+                Some(column) => self.start_rebuild(kind, segment, column, Vec::new(), class),
+                None => self.start_copy(kind, segment, class),
+            }
+        }
+    }
+
+    fn start_cleaning(&mut self, max_task_count: usize) {
+        let others = self
+            .usage
+            .shards
+            .iter()
+            .filter(|other| other.shard != self.leader.shard());
+        let scores: Vec<_> = others
+            .map(|other| other.maintenance.best_victim_score)
+            .collect();
+        let best_score = scores.iter().copied().fold(0.0, f64::max);
+        let is_stalled = self.cleaner_progress.change_time.elapsed() >= STALL_TIMEOUT;
+        let min_score = if is_stalled {
+            0.0
+        } else {
+            best_score * MIN_SCORE_RATIO
+        };
+        let rival_score = best_score.max(self.survey.report.best_victim_score) * MIN_SCORE_RATIO;
+        let rival_count = scores.iter().filter(|score| **score >= rival_score).count();
+        let task_count = compute_task_count(self.get_deficit(), max_task_count, rival_count + 1);
+        while self.tasks.count_tasks(TaskKind::Cleaning) < task_count
+            && let Some((_, segment)) = self
+                .survey
+                .victims
+                .pop_front_if(|victim| victim.0 >= min_score)
+        {
+            self.start_copy(TaskKind::Cleaning, segment, IoClass::Clean);
+        }
+    }
+
+    fn find_segment(&self, segment: SegmentId) -> Option<Segment> {
+        self.leader
+            .get_segments()
+            .get(&segment)
+            .map(|row| Segment::clone(row))
+    }
+
+    fn select_worker(&mut self) -> Option<NodeId> {
+        let nodes = &self.topology.writable_nodes;
+        self.next_worker_index = (self.next_worker_index + 1).checked_rem(nodes.len())?;
+        nodes.iter().nth(self.next_worker_index).copied()
+    }
+
+    fn start_copy(&mut self, kind: TaskKind, segment: SegmentId, class: IoClass) {
+        if let Some(row) = self.find_segment(segment)
+            && let Some(node) = self.select_worker()
+        {
+            let task = task::clean_segment(self.cluster.clone(), node, row, class);
+            self.tasks.start_task(kind, Subject::Segment(segment), task);
+        }
+    }
+
+    fn start_rebuild(
+        &mut self,
+        kind: TaskKind,
+        segment: SegmentId,
+        column: u8,
+        excluded_drives: Vec<DriveId>,
+        class: IoClass,
+    ) {
+        if let Some(row) = self.find_segment(segment) {
+            let task =
+                task::rebuild_column(self.cluster.clone(), row, column, excluded_drives, class);
+            self.tasks.start_task(kind, Subject::Segment(segment), task);
+        }
+    }
+}

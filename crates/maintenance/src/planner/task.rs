@@ -1,0 +1,141 @@
+//! The steps that a planner takes around a worker's task.
+
+use std::time::Duration;
+
+use shinglefs_cluster::ClusterClient;
+use shinglefs_protocol::cluster::NodeLiveness;
+use shinglefs_protocol::drive::IoClass;
+use shinglefs_protocol::maintenance::{AllocateColumn, ReplaceColumn, SealSegment};
+use shinglefs_protocol::segment::{GetSegment, Segment, SegmentState};
+use shinglefs_protocol::worker::{CleanSegment, RebuildColumn};
+use shinglefs_protocol::{DriveId, Error, NodeId, Request, Result};
+
+use crate::policy::cleaning::{GENERATION_COUNT, select_generation};
+use crate::query::query_shard;
+
+/// Only a lost reply reaches this, because a worker limits each step of a task.
+const TASK_TIMEOUT: Duration = Duration::from_secs(900);
+
+/// Runs a task on `node`, and gives up as soon as the cluster map shows that the node is down.
+pub async fn call_worker<R: Request>(
+    cluster: &ClusterClient,
+    node: NodeId,
+    request: R,
+) -> Result<R::Response> {
+    let create_error = || Error::Unavailable {
+        reason: format!("the worker on {node} is down"),
+    };
+    let mut maps = cluster.watch_map();
+    let address = cluster
+        .get_map()
+        .nodes
+        .get(&node)
+        .ok_or_else(create_error)?
+        .address
+        .clone();
+    let failure = maps.wait_for(|map| {
+        map.nodes
+            .get(&node)
+            .is_none_or(|info| info.liveness != NodeLiveness::Up)
+    });
+    tokio::select! {
+        biased;
+        result = cluster.rpc().call(&address, &request, TASK_TIMEOUT) => result,
+        _ = failure => Err(create_error()),
+    }
+}
+
+/// Returns the segment with its final length (I6).
+async fn seal_segment(cluster: &ClusterClient, segment: Segment) -> Result<Segment> {
+    if segment.state == SegmentState::Sealed {
+        return Ok(segment);
+    }
+    let segment = segment.layout.id;
+    query_shard(cluster, SealSegment { segment }).await?;
+    query_shard(cluster, GetSegment { segment }).await
+}
+
+pub async fn clean_segment(
+    cluster: ClusterClient,
+    node: NodeId,
+    segment: Segment,
+    class: IoClass,
+) -> Result<()> {
+    // All pooled victims share one destination, so that each task removes one unwritten tail.
+    let generation = match segment.state {
+        SegmentState::Pooled => GENERATION_COUNT - 1,
+        _ => select_generation(segment.stream, GENERATION_COUNT),
+    };
+    let layout = seal_segment(&cluster, segment).await?.layout;
+    call_worker(
+        &cluster,
+        node,
+        CleanSegment {
+            layout,
+            generation,
+            class,
+        },
+    )
+    .await
+}
+
+pub async fn rebuild_column(
+    cluster: ClusterClient,
+    segment: Segment,
+    column: u8,
+    excluded_drives: Vec<DriveId>,
+    class: IoClass,
+) -> Result<()> {
+    let Segment {
+        layout,
+        committed_block_count: block_count,
+        ..
+    } = seal_segment(&cluster, segment).await?;
+    let (segment, source) = (layout.id, layout.columns[usize::from(column)]);
+    let destination = query_shard(
+        &cluster,
+        AllocateColumn {
+            segment,
+            column,
+            excluded_drives,
+        },
+    )
+    .await?;
+    let result = match cluster.get_map().find_drive_node(destination.drive) {
+        Some((node, _)) => {
+            call_worker(
+                &cluster,
+                node,
+                RebuildColumn {
+                    layout,
+                    column,
+                    block_count,
+                    destination,
+                    class,
+                },
+            )
+            .await
+        }
+        None => Err(Error::Unavailable {
+            reason: format!("the cluster map lacks {}", destination.drive),
+        }),
+    };
+    // The column is not at `destination`, so that source makes the shard release the zone.
+    let source = if result.is_ok() { source } else { destination };
+    let is_replaced = query_shard(
+        &cluster,
+        ReplaceColumn {
+            segment,
+            column,
+            source,
+            destination,
+        },
+    )
+    .await?;
+    result?;
+    if is_replaced {
+        return Ok(());
+    }
+    let reason = format!("the shard refused {destination:?} for column {column} of {segment}");
+    Err(Error::Unavailable { reason })
+}

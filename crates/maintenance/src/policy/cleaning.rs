@@ -1,0 +1,115 @@
+//! Which segments to clean, where their data goes, and how many tasks run.
+//!
+//! `journal/cleaning-policy.md` derives the score and measures the constants.
+
+use shinglefs_protocol::segment::Stream;
+
+/// The number of `Stream::Survivor` generations.
+pub const GENERATION_COUNT: u8 = 3;
+/// A shard cleans a victim only if it scores at least this fraction of the cluster's best.
+pub const MIN_SCORE_RATIO: f64 = 0.7;
+
+/// Returns the fraction of a victim's zones that a copy of its live bytes would occupy.
+///
+/// The unwritten tail, and the surplus parity of a narrow segment, thus count as garbage.
+pub fn compute_utilization(
+    live_bytes: u64,
+    column_count: usize,
+    destination_column_count: usize,
+    column_payload_bytes: u64,
+) -> f64 {
+    let expansion = destination_column_count as f64
+        / (destination_column_count - shinglefs_protocol::PARITY_COLUMN_COUNT) as f64;
+    live_bytes as f64 * expansion / (column_count as u64 * column_payload_bytes) as f64
+}
+
+/// Returns the highest utilization at which a copy still frees space after its own padding.
+pub fn compute_max_utilization(column_block_count: u32) -> f64 {
+    1.0 - (2.0 / f64::from(column_block_count)).clamp(1.0 / 64.0, 0.5)
+}
+
+/// Converts an age on one shard's write clock to bytes written to the whole cluster, so that the
+/// scores of busy and idle shards are comparable.
+pub fn scale_age(age_bytes: u64, shard_written_bytes: u64, cluster_written_bytes: u64) -> f64 {
+    let shard_share = (shard_written_bytes + 1) as f64 / (cluster_written_bytes + 1) as f64;
+    (age_bytes + 1) as f64 / shard_share.min(1.0)
+}
+
+/// Returns the space-time that a segment's garbage has occupied per byte that must be copied.
+///
+/// It assumes exponential decay from full to `utilization` over `age`. Higher is a better victim.
+pub fn score_victim(utilization: f64, age: f64) -> f64 {
+    let utilization = utilization.clamp(1e-6, 1.0 - 1e-6);
+    let mean_utilization = (utilization - 1.0) / utilization.ln();
+    age * (mean_utilization - utilization) / utilization
+}
+
+/// Returns the survivor generation that receives the live data of a victim of `stream`.
+pub fn select_generation(stream: Stream, generation_count: u8) -> u8 {
+    match stream {
+        Stream::Survivor(generation) => generation.saturating_add(1).min(generation_count - 1),
+        _ => 0,
+    }
+}
+
+/// Returns the most copy tasks that the whole cluster runs at once.
+///
+/// Each holds a partly written destination, so the limit follows the capacity in segments.
+pub fn compute_max_task_count(capacity_segment_count: u64, worker_count: usize) -> usize {
+    ((capacity_segment_count / 256) as usize)
+        .max(6)
+        .min(2 * worker_count)
+}
+
+/// Returns one shard's share of the tasks that a deficit of writable segments calls for.
+pub fn compute_task_count(
+    deficit_segment_count: u64,
+    max_task_count: usize,
+    eligible_shard_count: usize,
+) -> usize {
+    (deficit_segment_count as usize)
+        .min(max_task_count)
+        .div_ceil(eligible_shard_count.max(1))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn score_prefers_emptier_and_older_segments() {
+        assert!(score_victim(0.3, 10.0) > score_victim(0.4, 10.0));
+        assert!(score_victim(0.9, 1000.0) > score_victim(0.5, 10.0));
+        for utilization in [0.0, 1.0, 1.5] {
+            let score = score_victim(utilization, 1.0);
+            assert!(score.is_finite() && score > 0.0, "{utilization}: {score}");
+        }
+    }
+
+    #[test]
+    fn utilization_counts_replicas_as_garbage() {
+        assert_eq!(compute_utilization(8000, 10, 10, 1000), 1.0);
+        assert_eq!(compute_utilization(1000, 3, 10, 1000), 1.25 / 3.0);
+        assert!(compute_utilization(8000, 10, 8, 1000) > 1.0);
+    }
+
+    #[test]
+    fn age_of_idle_shard_grows_with_cluster_writes() {
+        assert!(scale_age(50, 100, 10_000) > 9.0 * scale_age(50, 100, 1000));
+    }
+
+    #[test]
+    fn generation_saturates_at_oldest() {
+        assert_eq!(select_generation(Stream::Staging, 2), 0);
+        assert_eq!(select_generation(Stream::Survivor(0), 2), 1);
+        assert_eq!(select_generation(Stream::Survivor(255), 2), 1);
+    }
+
+    #[test]
+    fn task_count_rises_with_deficit_up_to_limit() {
+        let max_task_count = compute_max_task_count(768, 20);
+        let counts = [0, 1, 5, 500].map(|deficit| compute_task_count(deficit, max_task_count, 4));
+        assert_eq!(counts, [0, 1, 2, 2]);
+        assert_eq!(compute_max_task_count(12_000_000, 80), 160);
+    }
+}

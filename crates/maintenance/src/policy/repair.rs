@@ -1,0 +1,198 @@
+//! Whether a segment needs repair, how urgently, and by which method.
+
+use shinglefs_protocol::PARITY_COLUMN_COUNT;
+use shinglefs_protocol::cluster::DriveHealth;
+use shinglefs_protocol::segment::Segment;
+
+use super::topology::Topology;
+
+/// Below this utilization a copy of the live bytes costs less I/O than a rebuild.
+const MAX_EVACUATION_UTILIZATION: f64 = 0.25;
+
+/// The columns of one segment that are not in order, as bit sets.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ColumnFaults {
+    pub unreadable: u16,
+    /// Damaged, or on a lost drive.
+    pub lost: u16,
+    /// On a node that has been down for a while.
+    pub overdue: u16,
+    pub draining: u16,
+}
+
+impl ColumnFaults {
+    pub fn new(segment: &Segment, topology: &Topology) -> Self {
+        let mut faults = Self {
+            lost: segment.damaged_columns,
+            ..Self::default()
+        };
+        for (column, location) in segment.layout.columns.iter().enumerate() {
+            let bit = 1 << column;
+            match topology.get_health(location.drive) {
+                DriveHealth::Healthy => {}
+                DriveHealth::Draining => faults.draining |= bit,
+                DriveHealth::Down => {
+                    faults.unreadable |= bit;
+                    if topology.is_overdue(location.drive) {
+                        faults.overdue |= bit;
+                    }
+                }
+                DriveHealth::Lost => {
+                    faults.unreadable |= bit;
+                    faults.lost |= bit;
+                }
+            }
+        }
+        faults
+    }
+
+    /// Returns the number of columns that are unreadable or damaged.
+    pub fn count_erasures(self) -> usize {
+        (self.unreadable | self.lost).count_ones() as usize
+    }
+
+    /// Damaged columns do not count, since a bad block is an erasure of its own codeword only.
+    pub fn is_unreadable(self) -> bool {
+        self.unreadable.count_ones() as usize > PARITY_COLUMN_COUNT
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Repair {
+    /// The column to rebuild or move. `None`: clean the whole segment instead.
+    pub column: Option<u8>,
+    pub is_urgent: bool,
+}
+
+/// Returns the next step in the repair of `segment`.
+///
+/// `has_writable_segment` permits a copy that takes more zones than it frees. `failure_count`
+/// counts the failed attempts, after which the other method is tried too.
+pub fn select_repair(
+    segment: &Segment,
+    faults: ColumnFaults,
+    topology: &Topology,
+    has_writable_segment: bool,
+    failure_count: u32,
+) -> Option<Repair> {
+    if faults.is_unreadable() {
+        return None;
+    }
+    let is_urgent = faults.count_erasures() >= PARITY_COLUMN_COUNT;
+    let overdue = if is_urgent { faults.overdue } else { 0 };
+    let mut columns = [faults.lost, overdue, faults.draining]
+        .into_iter()
+        .flat_map(|bits| (0..u16::BITS as u8).filter(move |column| bits >> column & 1 == 1))
+        .peekable();
+    columns.peek()?;
+    let columns: Vec<u8> = columns
+        .filter(|&column| {
+            let mut nodes = topology.writable_nodes.iter();
+            nodes.any(|&node| topology.can_receive_column(node, segment, column))
+        })
+        .collect();
+    let column = columns.iter().cycle().nth(failure_count as usize).copied();
+
+    let utilization = topology.get_utilization(segment);
+    let can_evacuate =
+        utilization.is_some_and(|value| has_writable_segment || topology.has_yield(value));
+    let is_mostly_dead = utilization.is_some_and(|value| value < MAX_EVACUATION_UTILIZATION);
+    let prefers_evacuation = match failure_count {
+        0 => is_mostly_dead && !is_urgent,
+        _ => failure_count % 5 == 4,
+    };
+    if can_evacuate && (column.is_none() || prefers_evacuation) {
+        return Some(Repair {
+            column: None,
+            is_urgent,
+        });
+    }
+    column.map(|_| Repair { column, is_urgent })
+}
+
+#[cfg(test)]
+mod tests {
+    use shinglefs_protocol::NodeId;
+    use shinglefs_protocol::cluster::{ClusterMap, NodeLiveness, NodeMode};
+
+    use super::*;
+    use crate::policy::test_fixture::{create_map, create_segment, set_liveness};
+
+    fn select(map: &ClusterMap, overdue_nodes: &[u32], segment: &Segment) -> Option<Repair> {
+        let topology = Topology::new(map, &overdue_nodes.iter().copied().map(NodeId).collect());
+        select_repair(
+            segment,
+            ColumnFaults::new(segment, &topology),
+            &topology,
+            true,
+            0,
+        )
+    }
+
+    fn create_repair(column: Option<u8>, is_urgent: bool) -> Option<Repair> {
+        Some(Repair { column, is_urgent })
+    }
+
+    #[test]
+    fn repair_waits_for_one_down_node_until_it_is_lost() {
+        let (mut map, segment) = (create_map(12), create_segment(1, 10, 0.9));
+        set_liveness(&mut map, &[3], NodeLiveness::Down);
+        assert_eq!(select(&map, &[3], &segment), None);
+        set_liveness(&mut map, &[3], NodeLiveness::Lost);
+        assert_eq!(select(&map, &[3], &segment), create_repair(Some(3), false));
+    }
+
+    #[test]
+    fn repair_is_urgent_for_two_overdue_nodes_outside_maintenance() {
+        let (mut map, segment) = (create_map(12), create_segment(1, 10, 0.1));
+        set_liveness(&mut map, &[3, 5], NodeLiveness::Down);
+        assert_eq!(select(&map, &[], &segment), None);
+        assert_eq!(
+            select(&map, &[3, 5], &segment),
+            create_repair(Some(3), true)
+        );
+        for node in [3, 5] {
+            map.nodes.get_mut(&NodeId(node)).unwrap().mode = NodeMode::Maintenance;
+        }
+        assert_eq!(select(&map, &[3, 5], &segment), None);
+    }
+
+    #[test]
+    fn repair_skips_three_unreadable_columns_but_not_three_damaged_ones() {
+        let (mut map, mut segment) = (create_map(14), create_segment(1, 10, 0.9));
+        segment.damaged_columns = 0b1110;
+        assert_eq!(select(&map, &[], &segment), create_repair(Some(1), true));
+        set_liveness(&mut map, &[1, 2, 3], NodeLiveness::Lost);
+        assert_eq!(select(&map, &[], &segment), None);
+    }
+
+    #[test]
+    fn repair_cleans_mostly_dead_segment() {
+        let mut map = create_map(12);
+        set_liveness(&mut map, &[0], NodeLiveness::Lost);
+        assert_eq!(
+            select(&map, &[], &create_segment(1, 10, 0.1)),
+            create_repair(None, false)
+        );
+    }
+
+    #[test]
+    fn repair_narrows_segment_without_spare_node_only_while_space_is_writable() {
+        let (mut map, segment) = (create_map(10), create_segment(1, 10, 1.0));
+        set_liveness(&mut map, &[0], NodeLiveness::Lost);
+        assert_eq!(select(&map, &[], &segment), create_repair(None, false));
+        let topology = Topology::new(&map, &Default::default());
+        let faults = ColumnFaults::new(&segment, &topology);
+        assert_eq!(select_repair(&segment, faults, &topology, false, 0), None);
+    }
+
+    #[test]
+    fn repair_moves_column_of_draining_node() {
+        let mut map = create_map(11);
+        map.nodes.get_mut(&NodeId(7)).unwrap().mode = NodeMode::Draining;
+        assert_eq!(
+            select(&map, &[], &create_segment(1, 10, 0.9)),
+            create_repair(Some(7), false)
+        );
+    }
+}

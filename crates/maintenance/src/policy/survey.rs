@@ -1,0 +1,365 @@
+//! One pass over a shard's segment table, which yields its report and its queues of work.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use shinglefs_protocol::cluster::MaintenanceReport;
+use shinglefs_protocol::file::Timestamp;
+use shinglefs_protocol::segment::{Segment, SegmentState, Stream};
+use shinglefs_protocol::{BLOCK_SIZE_BYTES, PARITY_COLUMN_COUNT, SegmentId};
+
+use super::cleaning::{GENERATION_COUNT, scale_age, score_victim};
+use super::repair::{ColumnFaults, Repair, select_repair};
+use super::topology::{FULL_COLUMN_COUNT, Topology};
+
+/// More than a shard starts between two surveys.
+const MAX_QUEUE_LENGTH: usize = 1024;
+/// The number of sealed staging segments at which a busy shard converts the oldest.
+const STAGING_BACKLOG_LIMIT: usize = 4;
+/// A younger narrow segment is not widened, in case placement keeps producing narrow ones.
+const MIN_WIDENING_AGE: Duration = Duration::from_secs(10);
+
+pub struct SurveyInput<'a> {
+    pub topology: &'a Topology,
+    pub wall_time: Timestamp,
+    pub shard_written_bytes: u64,
+    pub cluster_written_bytes: u64,
+    pub has_writable_segment: bool,
+    /// Whether mounts have stopped writing to the shard.
+    pub is_idle: bool,
+    pub get_history: &'a dyn Fn(SegmentId) -> TaskHistory,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct TaskHistory {
+    /// A task is running, or the backoff after a failed one has not ended.
+    pub is_blocked: bool,
+    pub failure_count: u32,
+}
+
+#[derive(Default)]
+pub struct Survey {
+    pub report: MaintenanceReport,
+    /// Scores and segments, best first.
+    pub victims: VecDeque<(f64, SegmentId)>,
+    /// Staging and narrow segments to rewrite at full width.
+    pub conversions: VecDeque<SegmentId>,
+    pub urgent_rebuilds: VecDeque<(SegmentId, Repair)>,
+    pub rebuilds: VecDeque<(SegmentId, Repair)>,
+    /// Repairs by cleaning, urgent ones first.
+    pub evacuations: VecDeque<(SegmentId, Repair)>,
+}
+
+impl Survey {
+    pub fn new<'a>(segments: impl Iterator<Item = &'a Segment>, input: &SurveyInput) -> Self {
+        let mut survey = Self::default();
+        let mut candidates = Candidates::default();
+        for segment in segments {
+            let faults = ColumnFaults::new(segment, input.topology);
+            let history = (input.get_history)(segment.layout.id);
+            if faults != ColumnFaults::default() {
+                survey.add_faulty_segment(segment, faults, history, input);
+            }
+            if !faults.is_unreadable() {
+                candidates.add_segment(segment, history, input);
+            }
+        }
+        candidates.fill_queues(&mut survey, input);
+        survey
+    }
+
+    fn add_faulty_segment(
+        &mut self,
+        segment: &Segment,
+        faults: ColumnFaults,
+        history: TaskHistory,
+        input: &SurveyInput,
+    ) {
+        let erasure_count = faults.count_erasures();
+        let report = &mut self.report;
+        report.degraded_segment_count += u64::from(erasure_count > 0);
+        report.unprotected_segment_count += u64::from(erasure_count == PARITY_COLUMN_COUNT);
+        report.unreadable_segment_count += u64::from(erasure_count > PARITY_COLUMN_COUNT);
+        report.pending_repair_bytes += u64::from((faults.lost | faults.draining).count_ones())
+            * u64::from(segment.committed_block_count)
+            * BLOCK_SIZE_BYTES as u64;
+        // A lost node degrades an eighth of all segments, so skip the selection once it is futile.
+        let is_backlogged = self.rebuilds.len().max(self.evacuations.len()) >= MAX_QUEUE_LENGTH;
+        if history.is_blocked || (is_backlogged && erasure_count < PARITY_COLUMN_COUNT) {
+            return;
+        }
+        let Some(repair) = select_repair(
+            segment,
+            faults,
+            input.topology,
+            input.has_writable_segment,
+            history.failure_count,
+        ) else {
+            return;
+        };
+        let entry = (segment.layout.id, repair);
+        match (repair.column, repair.is_urgent) {
+            (Some(_), true) => self.urgent_rebuilds.push_back(entry),
+            (Some(_), false) => self.rebuilds.push_back(entry),
+            (None, true) => self.evacuations.push_front(entry),
+            (None, false) => self.evacuations.push_back(entry),
+        }
+        self.urgent_rebuilds.truncate(MAX_QUEUE_LENGTH);
+        self.evacuations.truncate(MAX_QUEUE_LENGTH);
+    }
+}
+
+/// The segments that the cleaner could copy.
+#[derive(Default)]
+struct Candidates {
+    reclaimable_zone_count: f64,
+    sealed: Vec<(f64, SegmentId)>,
+    pooled: Vec<(f64, SegmentId)>,
+    /// A pooled segment of the oldest generation. It receives the pooled victims, so it is none.
+    pooled_destination: Option<SegmentId>,
+    has_blocked_victim: bool,
+    staging: VecDeque<SegmentId>,
+    narrow: VecDeque<SegmentId>,
+}
+
+impl Candidates {
+    fn add_segment(&mut self, segment: &Segment, history: TaskHistory, input: &SurveyInput) {
+        /// After this many failures a victim's garbage no longer defers ENOSPC.
+        const MAX_COUNTED_FAILURE_COUNT: u32 = 5;
+
+        let (id, topology) = (segment.layout.id, input.topology);
+        let Some(utilization) = topology.get_utilization(segment) else {
+            return;
+        };
+        let is_sealed = match segment.state {
+            SegmentState::Leased(_) => return,
+            SegmentState::Pooled => false,
+            SegmentState::Sealed => true,
+        };
+        let column_count = segment.layout.columns.len();
+        let destination_column_count = topology.get_destination_column_count();
+        // A conversion may open a destination that is wider than its source, which the cleaner's
+        // reserve must not pay for. Without writable space, these segments are ordinary victims.
+        let is_convertible = is_sealed && !history.is_blocked && input.has_writable_segment;
+        if is_convertible && Some(column_count) < destination_column_count {
+            let age_seconds = input
+                .wall_time
+                .seconds
+                .abs_diff(segment.creation_time.seconds);
+            if segment.stream == Stream::Staging {
+                self.staging.push_back(id);
+            } else if destination_column_count == Some(FULL_COLUMN_COUNT)
+                && age_seconds >= MIN_WIDENING_AGE.as_secs()
+            {
+                self.narrow.push_back(id);
+            }
+        }
+        if !topology.has_yield(utilization) {
+            return;
+        }
+        if history.failure_count <= MAX_COUNTED_FAILURE_COUNT {
+            self.reclaimable_zone_count += column_count as f64 * (1.0 - utilization);
+            self.has_blocked_victim |= history.is_blocked;
+        }
+        if history.is_blocked {
+            return;
+        }
+        let age = scale_age(
+            input
+                .shard_written_bytes
+                .saturating_sub(segment.write_clock_bytes),
+            input.shard_written_bytes,
+            input.cluster_written_bytes,
+        );
+        let entry = (score_victim(utilization, age), id);
+        if is_sealed {
+            self.sealed.push(entry);
+        } else if segment.stream == Stream::Survivor(GENERATION_COUNT - 1)
+            && self.pooled_destination.is_none()
+        {
+            self.pooled_destination = Some(id);
+        } else {
+            self.pooled.push(entry);
+        }
+    }
+
+    fn fill_queues(mut self, survey: &mut Survey, input: &SurveyInput) {
+        if !input.is_idle {
+            let excess_count = self.staging.len().saturating_sub(STAGING_BACKLOG_LIMIT - 1);
+            self.staging.truncate(excess_count);
+        }
+        let conversions = self.staging.into_iter().chain(self.narrow);
+        survey.conversions = conversions.take(MAX_QUEUE_LENGTH).collect();
+
+        // Less garbage than one destination would only move into that destination's tail.
+        let column_count = input.topology.get_destination_column_count();
+        if column_count.is_none_or(|count| self.reclaimable_zone_count < count as f64) {
+            return;
+        }
+        survey.report.reclaimable_zone_count = self.reclaimable_zone_count as u64;
+        // Writers can still fill a pooled segment, so it is the last resort.
+        let is_exhausted =
+            self.sealed.is_empty() && !self.has_blocked_victim && !input.has_writable_segment;
+        let (mut victims, max_count) = match is_exhausted {
+            true => (self.pooled, 1),
+            false => (self.sealed, MAX_QUEUE_LENGTH),
+        };
+        let compare = |left: &(f64, SegmentId), right: &(f64, SegmentId)| {
+            right.0.total_cmp(&left.0).then(left.1.cmp(&right.1))
+        };
+        if victims.len() > max_count {
+            victims.select_nth_unstable_by(max_count, compare);
+            victims.truncate(max_count);
+        }
+        victims.sort_unstable_by(compare);
+        // A zero score would turn waiting writers away with ENOSPC while the last victims are copied.
+        let min_score = if self.has_blocked_victim {
+            f64::MIN_POSITIVE
+        } else {
+            0.0
+        };
+        survey.report.best_victim_score = victims.first().map_or(min_score, |victim| victim.0);
+        survey.victims = victims.into();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shinglefs_protocol::cluster::{ClusterMap, NodeLiveness};
+
+    use super::*;
+    use crate::policy::test_fixture::{create_map, create_segment, set_liveness};
+
+    fn run_survey(map: &ClusterMap, segments: &[Segment], adjust: fn(&mut SurveyInput)) -> Survey {
+        let mut input = SurveyInput {
+            topology: &Topology::new(map, &Default::default()),
+            wall_time: Timestamp {
+                seconds: 100,
+                nanoseconds: 0,
+            },
+            shard_written_bytes: 1000,
+            cluster_written_bytes: 4000,
+            has_writable_segment: true,
+            is_idle: false,
+            get_history: &|_| TaskHistory::default(),
+        };
+        adjust(&mut input);
+        Survey::new(segments.iter(), &input)
+    }
+
+    fn list_victims(survey: &Survey) -> Vec<u64> {
+        survey.victims.iter().map(|victim| victim.1.0).collect()
+    }
+
+    #[test]
+    fn survey_orders_victims_and_omits_those_without_yield() {
+        let segments =
+            [(1, 0.6), (2, 0.995), (3, 0.2)].map(|(id, live)| create_segment(id, 10, live));
+        let survey = run_survey(&create_map(12), &segments, |_| {});
+        assert_eq!(list_victims(&survey), [3, 1]);
+        assert_eq!(survey.report.reclaimable_zone_count, 12);
+    }
+
+    #[test]
+    fn survey_finds_no_victim_below_one_segment_of_garbage() {
+        let survey = run_survey(&create_map(12), &[create_segment(1, 10, 0.2)], |_| {});
+        assert!(survey.victims.is_empty());
+        assert_eq!(survey.report, MaintenanceReport::default());
+    }
+
+    #[test]
+    fn survey_skips_victim_during_backoff() {
+        let segments = [1, 2, 3].map(|id| create_segment(id, 10, 0.1));
+        let survey = run_survey(&create_map(12), &segments, |input| {
+            input.get_history = &|id| TaskHistory {
+                is_blocked: id.0 == 2,
+                failure_count: 1,
+            };
+        });
+        assert_eq!(list_victims(&survey), [1, 3]);
+    }
+
+    #[test]
+    fn survey_reports_positive_score_while_all_victims_are_being_copied() {
+        let segments = [1, 2].map(|id| create_segment(id, 10, 0.1));
+        let survey = run_survey(&create_map(12), &segments, |input| {
+            input.get_history = &|_| TaskHistory {
+                is_blocked: true,
+                failure_count: 0,
+            };
+        });
+        assert!(survey.victims.is_empty() && survey.report.best_victim_score > 0.0);
+    }
+
+    #[test]
+    fn survey_takes_pooled_victim_only_when_nothing_is_writable() {
+        let mut segments = [(1, 0.1), (2, 0.3)].map(|(id, live)| create_segment(id, 10, live));
+        segments
+            .iter_mut()
+            .for_each(|segment| segment.state = SegmentState::Pooled);
+        segments[0].stream = Stream::Survivor(GENERATION_COUNT - 1);
+        assert!(
+            run_survey(&create_map(12), &segments, |_| {})
+                .victims
+                .is_empty()
+        );
+        let survey = run_survey(&create_map(12), &segments, |input| {
+            input.has_writable_segment = false
+        });
+        assert_eq!(list_victims(&survey), [2]);
+    }
+
+    #[test]
+    fn survey_converts_staging_backlog_when_busy_and_all_staging_when_idle() {
+        let segments = [1, 2, 3, 4].map(|id| Segment {
+            stream: Stream::Staging,
+            ..create_segment(id, 3, 1.0)
+        });
+        let map = create_map(12);
+        assert_eq!(
+            run_survey(&map, &segments, |_| {}).conversions,
+            [SegmentId(1)]
+        );
+        assert_eq!(
+            run_survey(&map, &segments, |input| input.is_idle = true)
+                .conversions
+                .len(),
+            4
+        );
+    }
+
+    #[test]
+    fn survey_widens_only_with_ten_writable_nodes() {
+        let segments = [create_segment(1, 8, 1.0)];
+        assert!(
+            run_survey(&create_map(9), &segments, |_| {})
+                .conversions
+                .is_empty()
+        );
+        assert_eq!(
+            run_survey(&create_map(10), &segments, |_| {}).conversions,
+            [SegmentId(1)]
+        );
+    }
+
+    #[test]
+    fn survey_counts_erasures_and_leaves_unreadable_segment_untouched() {
+        let mut map = create_map(16);
+        set_liveness(&mut map, &[7, 8, 9], NodeLiveness::Lost);
+        let segments = [(8, 0.9), (9, 0.9), (10, 0.01)]
+            .map(|(width, live)| create_segment(width, width, live));
+        let survey = run_survey(&map, &segments, |_| {});
+        let report = &survey.report;
+        assert_eq!(report.degraded_segment_count, 3);
+        assert_eq!(
+            (
+                report.unprotected_segment_count,
+                report.unreadable_segment_count
+            ),
+            (1, 1)
+        );
+        assert_eq!(survey.rebuilds[0].0, SegmentId(8));
+        assert_eq!(survey.urgent_rebuilds[0].0, SegmentId(9));
+        assert!(survey.evacuations.is_empty() && survey.victims.is_empty());
+    }
+}

@@ -1,0 +1,102 @@
+//! The cluster map, indexed for a scan of a segment table.
+
+use std::collections::BTreeSet;
+
+use rustc_hash::FxHashMap;
+use shinglefs_protocol::cluster::{ClusterMap, ClusterParameters, DriveHealth, NodeMode};
+use shinglefs_protocol::segment::Segment;
+use shinglefs_protocol::{DriveId, MAX_DATA_COLUMN_COUNT, NodeId, PARITY_COLUMN_COUNT};
+
+use super::cleaning::{compute_max_utilization, compute_utilization};
+
+pub const FULL_COLUMN_COUNT: usize = MAX_DATA_COLUMN_COUNT + PARITY_COLUMN_COUNT;
+
+#[derive(Clone, Copy)]
+struct DriveCondition {
+    node: NodeId,
+    health: DriveHealth,
+    is_overdue: bool,
+}
+
+pub struct Topology {
+    pub parameters: ClusterParameters,
+    /// Nodes that can receive new columns.
+    pub writable_nodes: BTreeSet<NodeId>,
+    drives: FxHashMap<DriveId, DriveCondition>,
+}
+
+impl Topology {
+    /// `overdue_nodes` have been down for longer than a restart takes.
+    pub fn new(map: &ClusterMap, overdue_nodes: &BTreeSet<NodeId>) -> Self {
+        let mut writable_nodes = BTreeSet::new();
+        let mut drives = FxHashMap::default();
+        for &drive in map.drives.keys() {
+            let Some((node, info)) = map.find_drive_node(drive) else {
+                continue;
+            };
+            let health = map.get_drive_health(drive);
+            if health == DriveHealth::Healthy && info.mode == NodeMode::Active {
+                writable_nodes.insert(node);
+            }
+            let is_overdue = overdue_nodes.contains(&node) && info.mode != NodeMode::Maintenance;
+            drives.insert(
+                drive,
+                DriveCondition {
+                    node,
+                    health,
+                    is_overdue,
+                },
+            );
+        }
+        Self {
+            parameters: map.parameters,
+            writable_nodes,
+            drives,
+        }
+    }
+
+    pub fn get_health(&self, drive: DriveId) -> DriveHealth {
+        self.drives
+            .get(&drive)
+            .map_or(DriveHealth::Down, |condition| condition.health)
+    }
+
+    /// Whether the drive's node has been down for a while, and is not in maintenance.
+    pub fn is_overdue(&self, drive: DriveId) -> bool {
+        self.drives
+            .get(&drive)
+            .is_some_and(|condition| condition.is_overdue)
+    }
+
+    pub fn find_node(&self, drive: DriveId) -> Option<NodeId> {
+        self.drives.get(&drive).map(|condition| condition.node)
+    }
+
+    /// Whether `node` is writable and holds no column of `segment` other than `column`.
+    pub fn can_receive_column(&self, node: NodeId, segment: &Segment, column: u8) -> bool {
+        self.writable_nodes.contains(&node)
+            && segment.list_columns().all(|other| {
+                other.column == column || self.find_node(other.location.drive) != Some(node)
+            })
+    }
+
+    /// Returns the width of a new segment, or `None` if too few nodes are writable for any.
+    pub fn get_destination_column_count(&self) -> Option<usize> {
+        let column_count = self.writable_nodes.len().min(FULL_COLUMN_COUNT);
+        (column_count > PARITY_COLUMN_COUNT).then_some(column_count)
+    }
+
+    /// Returns the utilization of `segment` as a victim, or `None` if nothing can be written.
+    pub fn get_utilization(&self, segment: &Segment) -> Option<f64> {
+        Some(compute_utilization(
+            segment.live_bytes,
+            segment.layout.columns.len(),
+            self.get_destination_column_count()?,
+            self.parameters.column_payload_bytes(),
+        ))
+    }
+
+    pub fn has_yield(&self, utilization: f64) -> bool {
+        utilization <= compute_max_utilization(self.parameters.column_block_count())
+    }
+}

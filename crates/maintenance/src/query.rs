@@ -1,0 +1,86 @@
+//! Shard queries with a deadline, and paged listings.
+
+use std::time::Duration;
+
+use shinglefs_cluster::ClusterClient;
+use shinglefs_protocol::maintenance::{ListLiveExtents, ListSegments};
+use shinglefs_protocol::segment::{Extent, GetSegment, Segment};
+use shinglefs_protocol::session::ShardRequest;
+use shinglefs_protocol::{DriveId, Error, InodeId, Result, SegmentId, ShardId};
+
+const SHARD_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub async fn run_with_timeout<T>(
+    timeout: Duration,
+    operation: impl std::fmt::Display,
+    future: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    tokio::time::timeout(timeout, future)
+        .await
+        .unwrap_or_else(|_| {
+            let reason = format!("{operation} did not complete within {timeout:?}");
+            Err(Error::Unavailable { reason })
+        })
+}
+
+/// Calls a shard's leader, and fails with `Error::Unavailable` if the shard stays silent.
+pub async fn query_shard<R: ShardRequest>(
+    cluster: &ClusterClient,
+    request: R,
+) -> Result<R::Response> {
+    let operation = format!("method {} of {}", R::METHOD, request.shard());
+    run_with_timeout(SHARD_TIMEOUT, operation, cluster.call_shard(&request)).await
+}
+
+/// Concatenates pages up to the first empty one, or until there are at least `max_count` items.
+pub async fn collect_pages<T, R: ShardRequest<Response = Vec<T>>>(
+    cluster: &ClusterClient,
+    max_count: usize,
+    create_request: impl Fn(Option<&T>) -> R,
+) -> Result<Vec<T>> {
+    let mut items = Vec::new();
+    while items.len() < max_count {
+        let request = create_request(items.last());
+        let page = query_shard(cluster, request).await?;
+        if page.is_empty() {
+            break;
+        }
+        items.extend(page);
+    }
+    Ok(items)
+}
+
+pub async fn list_segments(
+    cluster: &ClusterClient,
+    shard: ShardId,
+    drive: Option<DriveId>,
+) -> Result<Vec<Segment>> {
+    collect_pages(cluster, usize::MAX, |last: Option<&Segment>| ListSegments {
+        shard,
+        drive,
+        after: last.map(|segment| segment.layout.id),
+    })
+    .await
+}
+
+pub async fn list_live_extents(
+    cluster: &ClusterClient,
+    segment: SegmentId,
+    max_count: usize,
+) -> Result<Vec<(InodeId, Extent)>> {
+    collect_pages(cluster, max_count, |last: Option<&(InodeId, Extent)>| {
+        ListLiveExtents {
+            segment,
+            after: last.map(|(inode, extent)| (*inode, extent.file_offset)),
+        }
+    })
+    .await
+}
+
+/// Returns `None` if the segment has been freed.
+pub async fn find_segment(cluster: &ClusterClient, segment: SegmentId) -> Result<Option<Segment>> {
+    match query_shard(cluster, GetSegment { segment }).await {
+        Err(Error::UnknownSegment { .. }) => Ok(None),
+        result => result.map(Some),
+    }
+}

@@ -1,0 +1,221 @@
+//! Starts the planners and drive checks of one node, and routes requests to its worker.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use shinglefs_cluster::ClusterClient;
+use shinglefs_metadata::MetadataService;
+use shinglefs_protocol::cluster::MaintenanceReport;
+use shinglefs_protocol::worker::{
+    CleanSegment, DefragmentFile, GetScrubStatus, InspectColumns, RebuildColumn, ScrubStatus,
+    StartScrub,
+};
+use shinglefs_protocol::{DriveId, Error, NodeId, Request, Result, ShardId};
+use shinglefs_rpc::Router;
+use shinglefs_storage::StorageService;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::drive::inspect_column;
+use crate::drive::reconcile::run_reconciliation;
+use crate::drive::scrub::Scrubber;
+use crate::planner::Planner;
+use crate::worker::Worker;
+
+/// How soon a new leader gets its planner, and a new drive its checks.
+const SUPERVISION_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Debug)]
+pub struct MaintenanceConfig {
+    /// For all copy tasks on this node. One task needs at least three full stripes.
+    pub cleaner_memory_bytes: usize,
+    /// For all rebuilds on this node. Half is reserved for urgent ones.
+    pub repair_memory_bytes: usize,
+    /// The most that this node reads from its peers for rebuilds that are not urgent.
+    pub repair_bytes_per_second: u64,
+    /// The time in which scrub reads each drive once.
+    pub scrub_period: Duration,
+}
+
+impl Default for MaintenanceConfig {
+    fn default() -> Self {
+        Self {
+            cleaner_memory_bytes: 1 << 30,
+            repair_memory_bytes: 1 << 30,
+            // A tenth of 100 GbE.
+            repair_bytes_per_second: 1_250_000_000,
+            // At most 243 TB a year on a 20 TB drive.
+            scrub_period: Duration::from_secs(30 * 24 * 3600),
+        }
+    }
+}
+
+struct RunningPlanner {
+    term: u64,
+    report: Arc<Mutex<MaintenanceReport>>,
+    _task: AbortOnDropHandle<()>,
+}
+
+struct DriveChecks {
+    scrubber: Arc<Scrubber>,
+    _tasks: [AbortOnDropHandle<()>; 2],
+}
+
+/// Dropping the service stops its background tasks.
+pub struct MaintenanceService {
+    node: NodeId,
+    storage: Arc<StorageService>,
+    metadata: Arc<MetadataService>,
+    config: MaintenanceConfig,
+    /// The worker and the supervision task.
+    attachment: OnceLock<(Worker, AbortOnDropHandle<()>)>,
+    planners: Mutex<BTreeMap<ShardId, RunningPlanner>>,
+    drive_checks: Mutex<BTreeMap<DriveId, DriveChecks>>,
+}
+
+impl MaintenanceService {
+    pub fn new(
+        node: NodeId,
+        storage: Arc<StorageService>,
+        metadata: Arc<MetadataService>,
+        config: MaintenanceConfig,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            node,
+            storage,
+            metadata,
+            config,
+            attachment: OnceLock::new(),
+            planners: Mutex::default(),
+            drive_checks: Mutex::default(),
+        })
+    }
+
+    /// Starts all maintenance. Until then, requests fail with `Error::Unavailable`.
+    pub fn attach_cluster(self: &Arc<Self>, cluster: ClusterClient) {
+        self.attachment.get_or_init(|| {
+            self.start_drive_checks(&cluster);
+            let task = tokio::spawn(Self::supervise_tasks(Arc::downgrade(self), cluster.clone()));
+            (
+                Worker::new(cluster, &self.config),
+                AbortOnDropHandle::new(task),
+            )
+        });
+    }
+
+    /// Returns the latest survey of a shard that this node leads.
+    pub fn get_report(&self, shard: ShardId) -> MaintenanceReport {
+        let planners = self.planners.lock();
+        planners
+            .get(&shard)
+            .map(|planner| planner.report.lock().clone())
+            .unwrap_or_default()
+    }
+
+    pub fn register_routes(self: &Arc<Self>, router: &mut Router) {
+        self.add_route(router, |service, request: CleanSegment| async move {
+            service.get_worker()?.clean_segment(request).await
+        });
+        self.add_route(router, |service, request: DefragmentFile| async move {
+            service.get_worker()?.defragment_file(request).await
+        });
+        self.add_route(router, |service, request: RebuildColumn| async move {
+            let drive = service.storage.get_drive(request.destination.drive)?;
+            service.get_worker()?.rebuild_column(&drive, request).await
+        });
+        self.add_route(router, |service, request: InspectColumns| async move {
+            let drive = service.storage.get_drive(request.drive)?;
+            let mut results = Vec::new();
+            for reference in request.columns {
+                results.push(inspect_column(&drive, reference).await?);
+            }
+            Ok(results)
+        });
+        self.add_route(router, |service, _: StartScrub| async move {
+            service.get_worker()?;
+            service
+                .drive_checks
+                .lock()
+                .values()
+                .for_each(|checks| checks.scrubber.request_pass());
+            Ok(())
+        });
+        self.add_route(router, |service, _: GetScrubStatus| async move {
+            let mut status = ScrubStatus::default();
+            service
+                .drive_checks
+                .lock()
+                .values()
+                .for_each(|checks| checks.scrubber.add_to_status(&mut status));
+            Ok(status)
+        });
+    }
+
+    fn add_route<R: Request, F: Future<Output = Result<R::Response>> + Send + 'static>(
+        self: &Arc<Self>,
+        router: &mut Router,
+        handler: fn(Arc<Self>, R) -> F,
+    ) {
+        let service = self.clone();
+        router.add(move |request: R| handler(service.clone(), request));
+    }
+
+    fn get_worker(&self) -> Result<&Worker> {
+        let (worker, _) = self.attachment.get().ok_or_else(|| Error::Unavailable {
+            reason: format!("{} has not joined the cluster yet", self.node),
+        })?;
+        Ok(worker)
+    }
+
+    async fn supervise_tasks(service: Weak<Self>, cluster: ClusterClient) {
+        while let Some(service) = service.upgrade() {
+            service.replace_planners(&cluster);
+            service.start_drive_checks(&cluster);
+            drop(service);
+            tokio::time::sleep(SUPERVISION_INTERVAL).await;
+        }
+    }
+
+    /// Keeps exactly one planner for each shard and term that this node leads.
+    fn replace_planners(&self, cluster: &ClusterClient) {
+        let leaders = self.metadata.list_led_shards();
+        let mut planners = self.planners.lock();
+        planners.retain(|shard, planner| {
+            leaders
+                .iter()
+                .any(|leader| (leader.shard(), leader.term()) == (*shard, planner.term))
+        });
+        for leader in leaders {
+            planners.entry(leader.shard()).or_insert_with(|| {
+                let (term, report) = (leader.term(), Arc::<Mutex<_>>::default());
+                let task =
+                    tokio::spawn(Planner::new(cluster.clone(), leader, report.clone()).run());
+                RunningPlanner {
+                    term,
+                    report,
+                    _task: AbortOnDropHandle::new(task),
+                }
+            });
+        }
+    }
+
+    fn start_drive_checks(&self, cluster: &ClusterClient) {
+        for drive in self.storage.list_drives() {
+            self.drive_checks
+                .lock()
+                .entry(drive.id())
+                .or_insert_with(|| {
+                    let scrubber = Arc::new(Scrubber::new(cluster.clone(), drive.clone()));
+                    let tasks = [
+                        tokio::spawn(scrubber.clone().run(self.config.scrub_period)),
+                        tokio::spawn(run_reconciliation(cluster.clone(), drive)),
+                    ];
+                    DriveChecks {
+                        scrubber,
+                        _tasks: tasks.map(AbortOnDropHandle::new),
+                    }
+                });
+        }
+    }
+}

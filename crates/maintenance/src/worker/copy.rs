@@ -1,0 +1,245 @@
+//! Copies extents to survivor segments, for cleaning and for defragmentation.
+//!
+//! Invariants:
+//! - An extent is remapped only after its copy is durable, and only where it still maps to the
+//!   source. So a crash at any step, or a concurrent overwrite, loses nothing.
+//! - A task returns its destinations to the pool when it ends, so the number of open survivor
+//!   segments follows the number of running tasks, not the number of nodes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use shinglefs_erasure::{BlockAddress, extract_payload};
+use shinglefs_protocol::drive::IoClass;
+use shinglefs_protocol::file::{GetExtents, MAX_EXTENT_COUNT};
+use shinglefs_protocol::maintenance::{ExtentMove, RelocateExtents};
+use shinglefs_protocol::segment::{Extent, SegmentLayout, Stream};
+use shinglefs_protocol::worker::{CleanSegment, DefragmentFile};
+use shinglefs_protocol::{
+    BLOCK_PAYLOAD_BYTES, Error, InodeId, MAX_DATA_COLUMN_COUNT, Result, SegmentId, ShardId,
+};
+use shinglefs_segment::{SegmentWriter, WriterConfig, WrittenPiece};
+
+use super::{STEP_TIMEOUT, Worker};
+use crate::policy::layout::{
+    ColumnRun, Fragment, Piece, StripePacker, plan_reads, select_short_extents,
+};
+use crate::query::{list_live_extents, query_shard, run_with_timeout};
+
+/// Bytes in memory per byte of a window: its payload, the previous window's remainder, and either
+/// the blocks being read or the stripes being written.
+pub const MEMORY_FACTOR: usize = 3;
+/// A victim with more extents takes several tasks.
+const MAX_TASK_EXTENT_COUNT: usize = 1 << 19;
+const READ_CONCURRENCY: usize = 8;
+const WRITE_CONCURRENCY: usize = 4;
+
+struct Copy<'a> {
+    worker: &'a Worker,
+    writer: SegmentWriter,
+    layouts: BTreeMap<SegmentId, SegmentLayout>,
+    shard: ShardId,
+    stream: Stream,
+    class: IoClass,
+}
+
+impl Worker {
+    pub async fn clean_segment(&self, request: CleanSegment) -> Result<()> {
+        let CleanSegment {
+            layout,
+            generation,
+            class,
+        } = request;
+        let mut extents =
+            list_live_extents(&self.cluster, layout.id, MAX_TASK_EXTENT_COUNT).await?;
+        // Each window is then one contiguous range of every column.
+        extents.sort_by_key(|(_, extent)| (extent.stripe.first_block, extent.stripe_offset));
+        self.copy_extents(layout.id.shard(), extents, vec![layout], generation, class)
+            .await
+    }
+
+    pub async fn defragment_file(&self, DefragmentFile { inode }: DefragmentFile) -> Result<()> {
+        let min_bytes = self.cluster.get_map().parameters.max_cell_payload_bytes() / 2;
+        let mut offset = 0;
+        while offset != u64::MAX {
+            let page = query_shard(&self.cluster, GetExtents { inode, offset }).await?;
+            let extents = select_short_extents(&page.extents, min_bytes);
+            let extents = extents.into_iter().map(|extent| (inode, extent)).collect();
+            self.copy_extents(inode.shard(), extents, page.layouts, 0, IoClass::Clean)
+                .await?;
+            offset = page.end_offset;
+        }
+        Ok(())
+    }
+
+    async fn copy_extents(
+        &self,
+        shard: ShardId,
+        extents: Vec<(InodeId, Extent)>,
+        layouts: Vec<SegmentLayout>,
+        generation: u8,
+        class: IoClass,
+    ) -> Result<()> {
+        let config = WriterConfig {
+            idle_timeout: STEP_TIMEOUT,
+            ..WriterConfig::default()
+        };
+        let copy = Copy {
+            worker: self,
+            writer: SegmentWriter::new(self.sessions.clone(), config),
+            layouts: layouts
+                .into_iter()
+                .map(|layout| (layout.id, layout))
+                .collect(),
+            shard,
+            stream: Stream::Survivor(generation),
+            class,
+        };
+        let result = copy.copy_windows(&extents).await;
+        copy.writer.release_segments().await;
+        result
+    }
+}
+
+impl Copy<'_> {
+    async fn copy_windows(&self, mut extents: &[(InodeId, Extent)]) -> Result<()> {
+        let parameters = self.worker.cluster.get_map().parameters;
+        let window_bytes = self
+            .worker
+            .window_bytes
+            .max(parameters.max_stripe_payload_bytes());
+        let total_bytes: usize = extents
+            .iter()
+            .map(|(_, extent)| extent.length_bytes as usize)
+            .sum();
+        let memory_bytes = MEMORY_FACTOR * total_bytes.min(window_bytes);
+        let _permit = self.worker.copy_memory.reserve_bytes(memory_bytes).await;
+        let mut packer = StripePacker::default();
+        while !extents.is_empty() {
+            let mut length_bytes = 0;
+            let last_index = extents.iter().position(|(_, extent)| {
+                length_bytes += extent.length_bytes as usize;
+                length_bytes >= window_bytes
+            });
+            let window;
+            (window, extents) =
+                extents.split_at(last_index.map_or(extents.len(), |index| index + 1));
+
+            let mut fragments: Vec<_> =
+                stream::iter(plan_reads(window, parameters.max_cell_block_count()))
+                    .map(|run| self.read_run(run))
+                    .buffer_unordered(READ_CONCURRENCY)
+                    .try_concat()
+                    .await?;
+            fragments.sort_by_key(|(fragment, _)| (fragment.inode, fragment.extent.file_offset));
+            for (fragment, data) in fragments {
+                packer.push_fragment(fragment, data);
+            }
+            let cell_bytes = parameters.max_cell_payload_bytes();
+            let pop_stripe =
+                || packer.pop_stripe(MAX_DATA_COLUMN_COUNT, cell_bytes, extents.is_empty());
+            let stripes: Vec<_> = std::iter::from_fn(pop_stripe).collect();
+            let written: Vec<_> = stream::iter(stripes)
+                .map(|pieces| self.write_stripe(pieces))
+                .buffered(WRITE_CONCURRENCY)
+                .try_concat()
+                .await?;
+            self.commit_moves(&written).await?;
+        }
+        Ok(())
+    }
+
+    async fn read_run(&self, run: ColumnRun) -> Result<Vec<(Fragment, Bytes)>> {
+        let ColumnRun {
+            segment,
+            column,
+            blocks,
+            fragments,
+        } = run;
+        let layout = self
+            .layouts
+            .get(&segment)
+            .ok_or(Error::UnknownSegment { segment })?;
+        let reader = &self.worker.reader;
+        let read = reader.read_column(
+            layout,
+            column,
+            blocks.start,
+            blocks.len() as u32,
+            self.class,
+        );
+        let data = run_with_timeout(STEP_TIMEOUT, "a column read", read).await?;
+        let first = BlockAddress {
+            segment,
+            column,
+            block: blocks.start,
+        };
+        let run_offset = u64::from(blocks.start) * BLOCK_PAYLOAD_BYTES as u64;
+        let extract_fragment = |fragment: Fragment| {
+            let skip_bytes = (fragment.get_column_offset() - run_offset) as usize;
+            let length_bytes = fragment.extent.length_bytes as usize;
+            let mut payload = Vec::with_capacity(length_bytes);
+            extract_payload(first, &data, skip_bytes, length_bytes, &mut payload).map_err(
+                |error| Error::Unavailable {
+                    reason: error.to_string(),
+                },
+            )?;
+            Ok((fragment, payload.into()))
+        };
+        fragments.into_iter().map(extract_fragment).collect()
+    }
+
+    async fn write_stripe(&self, pieces: Vec<Piece>) -> Result<Vec<(Fragment, WrittenPiece)>> {
+        let (sources, buffers): (Vec<_>, _) = pieces
+            .into_iter()
+            .map(|piece| (piece.source, piece.data))
+            .unzip();
+        let write = self
+            .writer
+            .write_pieces(self.shard, self.stream, self.class, buffers);
+        let written = run_with_timeout(STEP_TIMEOUT, "a stripe write", write).await?;
+        let pairs = sources.into_iter().zip(written);
+        Ok(pairs
+            .filter_map(|(source, piece)| Some((source?, piece)))
+            .collect())
+    }
+
+    async fn commit_moves(&self, written: &[(Fragment, WrittenPiece)]) -> Result<()> {
+        let moves = written
+            .iter()
+            .flat_map(|(Fragment { inode, extent }, piece)| {
+                let destinations = piece.to_extents(extent.file_offset).into_iter();
+                destinations
+                    .zip(piece.leases())
+                    .map(|(destination, lease)| {
+                        let source = extent.clip(destination.file_offset..destination.end_offset());
+                        let source = source.expect("a piece is as long as its source");
+                        (
+                            ExtentMove {
+                                inode: *inode,
+                                source,
+                                destination,
+                            },
+                            lease,
+                        )
+                    })
+            });
+        let moves: Vec<_> = moves.collect();
+        for batch in moves.chunks(MAX_EXTENT_COUNT) {
+            let (moves, leases): (_, BTreeSet<_>) = batch.iter().cloned().unzip();
+            let request = RelocateExtents {
+                shard: self.shard,
+                leases: leases.into_iter().collect(),
+                moves,
+            };
+            run_with_timeout(
+                STEP_TIMEOUT,
+                "a relocation",
+                self.worker.sessions.mutate(request),
+            )
+            .await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,48 @@
+//! Executes the tasks that planners send to this node.
+//!
+//! A worker keeps no state between tasks. A task that fails, runs twice or outlives its planner is
+//! harmless, because only a conditional commit on the shard makes its output visible.
+
+mod budget;
+mod copy;
+mod rebuild;
+
+use std::time::Duration;
+
+use shinglefs_cluster::ClusterClient;
+use shinglefs_segment::SegmentReader;
+use shinglefs_session::Sessions;
+
+use crate::MaintenanceConfig;
+use budget::{BandwidthBudget, MemoryBudget};
+
+/// A task fails when one read, write or commit takes this long.
+const STEP_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub struct Worker {
+    cluster: ClusterClient,
+    sessions: Sessions,
+    reader: SegmentReader,
+    /// The most live bytes that one copy task reads before it writes them.
+    window_bytes: usize,
+    copy_memory: MemoryBudget,
+    repair_memory: MemoryBudget,
+    /// Separate, so that an urgent repair never waits for a throttled one.
+    urgent_repair_memory: MemoryBudget,
+    repair_bandwidth: BandwidthBudget,
+}
+
+impl Worker {
+    pub fn new(cluster: ClusterClient, config: &MaintenanceConfig) -> Self {
+        Self {
+            sessions: Sessions::new(cluster.clone()),
+            reader: SegmentReader::new(cluster.clone()),
+            cluster,
+            window_bytes: config.cleaner_memory_bytes / (2 * copy::MEMORY_FACTOR),
+            copy_memory: MemoryBudget::new(config.cleaner_memory_bytes),
+            repair_memory: MemoryBudget::new(config.repair_memory_bytes / 2),
+            urgent_repair_memory: MemoryBudget::new(config.repair_memory_bytes / 2),
+            repair_bandwidth: BandwidthBudget::new(config.repair_bytes_per_second),
+        }
+    }
+}

@@ -1,0 +1,51 @@
+//! Rebuilds or moves one column into a zone of this node.
+
+use shinglefs_protocol::drive::{AppendBlocks, FinishZone, IoClass};
+use shinglefs_protocol::worker::RebuildColumn;
+use shinglefs_protocol::{BLOCK_SIZE_BYTES, LeaseEpoch, Result};
+use shinglefs_storage::DriveService;
+
+use super::{STEP_TIMEOUT, Worker};
+use crate::query::run_with_timeout;
+
+impl Worker {
+    /// Appends only blocks that passed their writer's hashes (I9).
+    pub async fn rebuild_column(&self, drive: &DriveService, request: RebuildColumn) -> Result<()> {
+        let RebuildColumn {
+            layout,
+            column,
+            block_count,
+            destination: location,
+            class,
+        } = request;
+        let cell_block_count = self.cluster.get_map().parameters.max_cell_block_count();
+        let source_count = usize::from(layout.data_column_count());
+        for first_block in (0..block_count).step_by(cell_block_count as usize) {
+            let block_count = cell_block_count.min(block_count - first_block);
+            let length_bytes = block_count as usize * BLOCK_SIZE_BYTES;
+            let memory = if class == IoClass::UrgentRepair {
+                &self.urgent_repair_memory
+            } else {
+                self.repair_bandwidth
+                    .pace_transfer(source_count * length_bytes)
+                    .await;
+                &self.repair_memory
+            };
+            let _permit = memory
+                .reserve_bytes((source_count + 1) * length_bytes)
+                .await;
+            let read = self
+                .reader
+                .read_column(&layout, column, first_block, block_count, class);
+            let blocks = run_with_timeout(STEP_TIMEOUT, "a column read", read).await?;
+            let append = AppendBlocks {
+                location,
+                epoch: LeaseEpoch(0),
+                first_block,
+                class,
+            };
+            drive.append_blocks(append, blocks).await?;
+        }
+        drive.finish_zone(FinishZone { location }).await
+    }
+}

@@ -22,7 +22,7 @@ use crate::state_machine::{Snapshot, SnapshotData};
 use crate::types::{Member, RaftTypes, ReplicaId, Vote};
 
 /// Unacknowledged append requests per follower. Entries accumulate into larger requests behind it.
-const PIPELINE_DEPTH: usize = 4;
+const PIPELINE_DEPTH: usize = 16;
 const APPEND_TIMEOUT: Duration = Duration::from_secs(5);
 pub(crate) const SNAPSHOT_STEP_TIMEOUT: Duration = Duration::from_secs(20);
 

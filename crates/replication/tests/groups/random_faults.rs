@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use tokio::time::{sleep, timeout};
+use shinglefs_zone::{DeviceStatistics, ZonedDevice};
+use tokio::runtime::RngSeed;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::fixture::*;
 
@@ -27,7 +29,9 @@ async fn write_for_random_duration(cluster: &mut Cluster, first_key: u64) {
     drop(timeout(duration, join_all(writers)).await);
 }
 
-async fn run_faults(seed: u64) {
+/// Returns the simulated duration and the counters of the drives.
+async fn run_faults(seed: u64) -> (Duration, Vec<DeviceStatistics>) {
+    let start_time = Instant::now();
     let mut cluster = Cluster::start(seed, 5).await;
     for round in 0..ROUND_COUNT {
         let old_images: Vec<_> = cluster
@@ -68,16 +72,28 @@ async fn run_faults(seed: u64) {
         // A replacement voter is promoted shortly after it has caught up.
         sleep(Duration::from_secs(2)).await;
     }
+    let statistics = cluster.drives.iter().map(|drive| drive.get_statistics());
+    (start_time.elapsed(), statistics.collect())
+}
+
+fn run_seed(seed: u64) -> (Duration, Vec<DeviceStatistics>) {
+    println!("seed {seed}");
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    builder
+        .enable_time()
+        .start_paused(true)
+        .rng_seed(RngSeed::from_bytes(&seed.to_le_bytes()));
+    builder.build().unwrap().block_on(run_faults(seed))
 }
 
 #[test]
 fn acknowledged_writes_survive_pairs_of_faults() {
     for seed in 0..SEED_COUNT {
-        println!("seed {seed}");
-        let runtime = tokio::runtime::Builder::new_current_thread()
-            .enable_time()
-            .start_paused(true)
-            .build();
-        runtime.unwrap().block_on(run_faults(seed));
+        run_seed(seed);
     }
+}
+
+#[test]
+fn equal_seeds_replay_exactly() {
+    assert_eq!(run_seed(SEED_COUNT), run_seed(SEED_COUNT));
 }

@@ -111,11 +111,15 @@ impl ShardLeader {
             reason = failures[0].1.to_string();
             tracing::debug!(shard = %self.shard, ?failures, "segment allocation failed");
             let map = self.cluster.get_map();
-            // A zone that refuses a hand-over says nothing about its node.
+            // A zone that refuses a hand-over says nothing about its node. Avoiding a node that is
+            // merely full would narrow the segment, so the writer waits instead.
             let at_fault = failures.iter().filter(|(_, error)| {
                 !matches!(
                     error,
-                    Error::AppendRefused { .. } | Error::AllocationMismatch { .. }
+                    Error::AppendRefused { .. }
+                        | Error::AllocationMismatch { .. }
+                        | Error::NoEmptyZone { .. }
+                        | Error::NoOpenZoneSlot { .. }
                 )
             });
             avoided_nodes

@@ -12,7 +12,7 @@ use crate::frame::{Frame, FrameKind};
 type Handler = dyn Fn(&[u8], Bytes) -> Result<BoxFuture<'static, Result<Frame>>> + Send + Sync;
 
 pub(crate) struct Route {
-    request_name: &'static str,
+    pub request_name: &'static str,
     role: Role,
     pub lane: Lane,
     /// Takes the body and the payload of a request.

@@ -172,6 +172,7 @@ impl Dispatcher<'_> {
             Err(refusal) => return reader.skip_content(&header).await.map(|()| Err(refusal)),
         };
         let (body, payload) = reader.read_content(&header).await?;
+        tracing::trace!(request_type = route.request_name);
         Ok((route.handler)(&body, payload).map(|handler| {
             let responses = self.responses.clone();
             let budget = self.budgets.responses.clone();

@@ -11,11 +11,11 @@ use shinglefs_protocol::{
 };
 use shinglefs_replication::{VOTER_COUNT, create_replicas, initialize_group};
 use shinglefs_rpc::RpcClient;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::ClusterClient;
 use crate::leader::{VoterPlanner, create_refusal};
-use crate::messages::{InitializeMap, InspectNode};
+use crate::messages::{InitializeMap, InspectNode, NodeInspection};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const CREATION_TIMEOUT: Duration = Duration::from_secs(60);
@@ -32,9 +32,7 @@ pub async fn create_cluster(
     shard_count: u16,
 ) -> Result<()> {
     check_arguments(parameters, nodes, shard_count)?;
-    let calls = nodes
-        .iter()
-        .map(|(_, address)| rpc.call(address, &InspectNode, CALL_TIMEOUT));
+    let calls = nodes.iter().map(|(_, address)| inspect_node(rpc, address));
     let inspections = try_join_all(calls).await?;
     for ((node, address), inspection) in nodes.iter().zip(&inspections) {
         let identity = &inspection.identity;
@@ -102,6 +100,19 @@ pub async fn create_cluster(
             reason: format!("the cluster is not ready after {CREATION_TIMEOUT:?}: {pending_step}"),
         })
     })
+}
+
+/// Retries for `CALL_TIMEOUT`, because the node may be starting.
+async fn inspect_node(rpc: &RpcClient, address: &Address) -> Result<NodeInspection> {
+    let deadline = Instant::now() + CALL_TIMEOUT;
+    loop {
+        match rpc.call(address, &InspectNode, CALL_TIMEOUT).await {
+            Err(error) if error.is_transient() && Instant::now() < deadline => {
+                sleep(POLL_INTERVAL).await
+            }
+            result => return result,
+        }
+    }
 }
 
 fn check_arguments(

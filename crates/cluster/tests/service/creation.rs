@@ -122,3 +122,14 @@ async fn creation_completes_after_caller_and_map_leader_stop_at_any_time() {
             .unwrap();
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn creation_balances_eighty_nodes_and_sixty_four_shards() {
+    let cluster = TestCluster::start(80, 64).await;
+    let groups = cluster.get_status().await.groups;
+    assert_eq!(
+        compute_spread(groups.iter().filter_map(|group| group.leader), 80),
+        1
+    );
+    assert!(compute_spread(groups.iter().flat_map(|group| group.voters.clone()), 80) <= 2);
+}

@@ -207,6 +207,9 @@ impl ShardState {
         for step in steps {
             match step {
                 Step::SetEntry {
+                    expected, target, ..
+                } if expected == target => {}
+                Step::SetEntry {
                     parent,
                     name,
                     target,

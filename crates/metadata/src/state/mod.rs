@@ -19,6 +19,8 @@ mod queries;
 mod segments;
 mod sessions;
 mod snapshot;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 

@@ -215,7 +215,13 @@ impl ShardState {
         )?;
         require(target.is_some() || !is_exchange, FileError::NotFound)?;
         if target == Some(source) {
-            return Ok(Vec::new());
+            // This changes nothing, but confirms the target that was read from another shard.
+            return Ok(vec![create_entry_step(
+                *target_parent,
+                target_name,
+                target,
+                target,
+            )]);
         }
         let exchanged = target.filter(|_| is_exchange);
         let mut steps = vec![

@@ -1,0 +1,311 @@
+//! Extents, segments and locks.
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use shinglefs_protocol::LeaseEpoch;
+use shinglefs_protocol::file::{ChangeRange, FileLock, LockMode, SetAttributes, SetLock};
+use shinglefs_protocol::maintenance::{ExtentMove, ListLiveExtents, RelocateExtents};
+use shinglefs_protocol::segment::ReleaseSegment;
+
+use super::*;
+
+/// The stripe and stripe offset of each byte of a file; `None` in a hole.
+type ByteMap = Vec<Option<(StripeAddress, u32)>>;
+
+fn list_bytes(extent: Extent) -> impl Iterator<Item = (usize, Option<(StripeAddress, u32)>)> {
+    (0..extent.length_bytes).map(move |index| {
+        (
+            extent.file_offset as usize + index as usize,
+            Some((extent.stripe, extent.stripe_offset + index)),
+        )
+    })
+}
+
+fn write_bytes(bytes: &mut ByteMap, extent: Extent) {
+    bytes.resize(bytes.len().max(extent.end_offset() as usize), None);
+    list_bytes(extent).for_each(|(offset, location)| bytes[offset] = location);
+}
+
+fn read_byte_map(state: &ShardState, inode: InodeId) -> ByteMap {
+    let page = state.read_extent_page(inode, 0).unwrap();
+    let mut bytes = vec![None; page.attributes.size_bytes as usize];
+    page.extents
+        .into_iter()
+        .for_each(|extent| write_bytes(&mut bytes, extent));
+    bytes
+}
+
+fn release_segment(shard: &mut TestShard, lease: SegmentLease, flushed_block_count: Option<u32>) {
+    shard
+        .mutate::<()>(Change::ReleaseSegment(ReleaseSegment {
+            lease,
+            flushed_block_count,
+        }))
+        .unwrap();
+}
+
+#[test]
+fn writes_holes_and_stale_relocations_match_byte_model() {
+    for seed in 0..20 {
+        println!("seed {seed}");
+        let mut generator = ChaCha8Rng::seed_from_u64(seed);
+        let mut shard = TestShard::new(ShardId::ROOT);
+        let mut files =
+            BTreeMap::from(["a", "b"].map(|name| (shard.create_file(name), ByteMap::new())));
+        let mut lease = shard.create_segment();
+        let mut listed_extents = Vec::new();
+        for step in 0..500 {
+            let inode = *files.keys().nth(generator.random_range(0..2)).unwrap();
+            let bytes = files.get_mut(&inode).unwrap();
+            let (offset, length) = (
+                generator.random_range(0..1000),
+                generator.random_range(1..30),
+            );
+            let mut extent = build_extent(lease.segment, step % 2, offset, length);
+            extent.stripe_offset = offset as u32;
+            match generator.random_range(0..60) {
+                0 => {
+                    let request = SetAttributes {
+                        inode,
+                        size_bytes: Some(offset),
+                        ..SetAttributes::default()
+                    };
+                    shard
+                        .mutate::<Attributes>(Change::SetAttributes {
+                            request,
+                            is_lease_expired: false,
+                        })
+                        .unwrap();
+                    bytes.resize(offset as usize, None);
+                }
+                1..4 => {
+                    let request = ChangeRange {
+                        inode,
+                        offset,
+                        length_bytes: length.into(),
+                        is_hole_punched: true,
+                        is_size_extended: false,
+                    };
+                    shard
+                        .mutate::<Attributes>(Change::ChangeRange(request))
+                        .unwrap();
+                    bytes
+                        .iter_mut()
+                        .skip(offset as usize)
+                        .take(length as usize)
+                        .for_each(|byte| *byte = None);
+                }
+                4..6 => {
+                    listed_extents = shard.state.list_live_extents(&ListLiveExtents {
+                        segment: lease.segment,
+                        after: None,
+                    });
+                    release_segment(&mut shard, lease, None);
+                    lease = shard.create_segment();
+                    shard.restore_from_snapshot();
+                }
+                6..20 if !listed_extents.is_empty() => {
+                    let (inode, source) = listed_extents.swap_remove(0);
+                    let destination =
+                        build_extent(lease.segment, 2, source.file_offset, source.length_bytes);
+                    let request = RelocateExtents {
+                        shard: ShardId::ROOT,
+                        leases: vec![lease],
+                        moves: vec![ExtentMove {
+                            inode,
+                            source,
+                            destination,
+                        }],
+                    };
+                    let bytes = files.get_mut(&inode).unwrap();
+                    let mut expected_bytes = 0;
+                    for ((offset, old), (_, new)) in list_bytes(source).zip(list_bytes(destination))
+                    {
+                        if bytes.get(offset) == Some(&old) {
+                            bytes[offset] = new;
+                            expected_bytes += 1;
+                        }
+                    }
+                    assert_eq!(
+                        shard.mutate::<u64>(Change::RelocateExtents(request)),
+                        Ok(expected_bytes)
+                    );
+                }
+                20..24 => {
+                    shard
+                        .commit_extent(
+                            lease,
+                            inode,
+                            Extent {
+                                file_offset: 0,
+                                ..extent
+                            },
+                            true,
+                        )
+                        .unwrap();
+                    write_bytes(
+                        bytes,
+                        Extent {
+                            file_offset: bytes.len() as u64,
+                            ..extent
+                        },
+                    );
+                }
+                _ => {
+                    shard.commit_extent(lease, inode, extent, false).unwrap();
+                    write_bytes(bytes, extent);
+                }
+            }
+            shard.check_invariants();
+            for (inode, bytes) in &files {
+                assert_eq!(read_byte_map(&shard.state, *inode), *bytes);
+            }
+        }
+        release_segment(&mut shard, lease, None);
+        for name in ["a", "b"] {
+            shard.remove_entry(InodeId::ROOT, name, false);
+        }
+        shard.delete_orphans();
+        assert!(shard.state.segments.is_empty());
+        assert!(
+            shard
+                .state
+                .zone_tasks
+                .values()
+                .all(|task| *task == ZoneTask::Reset)
+        );
+    }
+}
+
+#[test]
+fn commit_fails_after_hand_over_or_session_end() {
+    let mut shard = TestShard::new(ShardId::ROOT);
+    let inode = shard.create_file("file");
+    let old_lease = shard.create_segment();
+    let extent = build_extent(old_lease.segment, 0, 0, 10);
+    shard
+        .commit_extent(old_lease, inode, extent, false)
+        .unwrap();
+    release_segment(&mut shard, old_lease, Some(2));
+    let lease = SegmentLease {
+        epoch: get_next_epoch(old_lease.epoch, shard.term).unwrap(),
+        ..old_lease
+    };
+    let acquired: AcquiredSegment = shard.mutate(Change::ResumeSegment(lease)).unwrap();
+    assert_eq!(acquired.committed_block_count, 2);
+    let expected = Err(Error::LeaseLost {
+        segments: vec![lease.segment],
+    });
+    assert_eq!(
+        shard.commit_extent(old_lease, inode, extent, false),
+        expected
+    );
+
+    let holder = std::mem::replace(&mut shard.session, SessionId(0));
+    shard.session = shard.open_session();
+    assert_eq!(shard.commit_extent(lease, inode, extent, false), expected);
+    shard.apply(Action::EndSessions(vec![holder])).unwrap();
+    assert_eq!(
+        shard.state.segments[&lease.segment].state,
+        SegmentState::Sealed
+    );
+    assert!(shard.state.zone_tasks.values().eq(&[ZoneTask::Finish; 3]));
+}
+
+#[test]
+fn dead_pooled_segment_is_freed_only_if_mostly_written() {
+    let mut shard = TestShard::new(ShardId::ROOT);
+    for (flushed_block_count, is_kept) in [(10, true), (200, false)] {
+        let lease = shard.create_segment();
+        release_segment(&mut shard, lease, Some(flushed_block_count));
+        assert_eq!(shard.state.segments.contains_key(&lease.segment), is_kept);
+    }
+}
+
+#[test]
+fn epochs_of_different_terms_never_coincide() {
+    let list_epochs = |term| {
+        std::iter::successors(get_next_epoch(LeaseEpoch(0), term), move |epoch| {
+            get_next_epoch(*epoch, term)
+        })
+    };
+    assert_eq!(list_epochs(1).count(), 1024);
+    assert!(list_epochs(1).last() < list_epochs(2).next());
+}
+
+#[test]
+fn command_has_no_effect_in_another_term() {
+    let mut shard = TestShard::new(ShardId::ROOT);
+    let action = Action::EndSessions(vec![shard.session]);
+    let command = Command {
+        term: 1,
+        time: shard.time,
+        memory_cap_bytes: u64::MAX,
+        action,
+    };
+    assert!(matches!(
+        shard.state.apply(2, command),
+        Err(Refusal::Failed(Error::Unavailable { .. }))
+    ));
+    assert_eq!(shard.state.list_sessions(), [shard.session]);
+}
+
+#[test]
+fn random_locks_match_byte_model_and_end_with_their_session() {
+    let mut generator = ChaCha8Rng::seed_from_u64(1);
+    let mut shard = TestShard::new(ShardId::ROOT);
+    let inode = shard.create_file("file");
+    let sessions = [shard.session, shard.open_session(), shard.open_session()];
+    let mut modes = [[LockMode::Unlocked; 24]; 3];
+    for _ in 0..5000 {
+        let index = generator.random_range(0..3);
+        let first = generator.random_range(0..20);
+        let last = first + generator.random_range(0..5);
+        let mode = [
+            LockMode::Shared,
+            LockMode::Exclusive,
+            LockMode::Unlocked,
+            LockMode::Unlocked,
+        ][generator.random_range(0..4)];
+        let mut others = (0..3)
+            .filter(|other| *other != index)
+            .flat_map(|other| &modes[other][first..=last]);
+        let is_conflict = others.any(|held| {
+            ![*held, mode].contains(&LockMode::Unlocked)
+                && [*held, mode].contains(&LockMode::Exclusive)
+        });
+        let lock = FileLock {
+            is_flock: false,
+            owner: 1,
+            pid: 1,
+            mode,
+            first_offset: first as u64,
+            last_offset: last as u64,
+        };
+        shard.session = sessions[index];
+        let result = shard.mutate::<()>(Change::SetLock(SetLock { inode, lock }));
+        assert_eq!(
+            result.err(),
+            is_conflict.then_some(FileError::LockConflict.into())
+        );
+        if !is_conflict {
+            modes[index][first..=last].fill(mode);
+        }
+        assert_eq!(
+            shard.state.find_lock_conflict(
+                SessionId(0),
+                inode,
+                FileLock {
+                    is_flock: true,
+                    ..lock
+                }
+            ),
+            None
+        );
+    }
+    shard.restore_from_snapshot();
+    assert!(!shard.state.locks.is_empty());
+    shard.apply(Action::EndSessions(sessions.to_vec())).unwrap();
+    assert!(shard.state.locks.is_empty() && shard.state.results.is_empty());
+    assert_eq!(shard.state.variable_bytes, 0);
+}

@@ -1,0 +1,324 @@
+//! The fixture and the invariant checker that the state machine's tests share.
+
+mod data;
+mod lifetimes;
+mod limits;
+mod namespace_model;
+mod transactions;
+
+use std::collections::BTreeMap;
+
+use serde::de::DeserializeOwned;
+use shinglefs_protocol::file::{
+    Attributes, CommitWrites, CreateInode, CreatedEntry, FileKind, FileUpdate, RemoveEntry,
+};
+use shinglefs_protocol::segment::{
+    AcquiredSegment, Extent, SegmentLayout, SegmentLease, SegmentState, Stream, StripeAddress,
+};
+use shinglefs_protocol::session::RequestId;
+use shinglefs_protocol::{AllocationId, DriveId, ZoneId, codec};
+
+use super::*;
+
+const COLUMN_BLOCK_COUNT: u32 = 255;
+
+/// One shard with one session.
+struct TestShard {
+    state: ShardState,
+    term: u64,
+    time: Timestamp,
+    memory_cap_bytes: u64,
+    session: SessionId,
+    last_sequence: u64,
+}
+
+fn decode_result<T: DeserializeOwned>(result: RequestResult) -> Result<T> {
+    codec::decode(&result.response.map_err(|error| *error)?)
+}
+
+fn build_create(parent: InodeId, name: &str, kind: FileKind) -> CreateInode {
+    CreateInode {
+        parent,
+        name: Bytes::copy_from_slice(name.as_bytes()),
+        kind,
+        mode: 0o755,
+        uid: 1,
+        gid: 1,
+        device_number: 0,
+        symlink_target: if kind == FileKind::Symlink {
+            "target".into()
+        } else {
+            Bytes::new()
+        },
+        handle_sequence: None,
+        directory_shard: None,
+    }
+}
+
+fn build_extent(
+    segment: SegmentId,
+    first_block: u32,
+    file_offset: u64,
+    length_bytes: u32,
+) -> Extent {
+    let stripe = StripeAddress {
+        segment,
+        first_block,
+        cell_block_count: 1,
+    };
+    Extent {
+        file_offset,
+        length_bytes,
+        stripe,
+        stripe_offset: 0,
+    }
+}
+
+impl TestShard {
+    fn new(shard: ShardId) -> Self {
+        let mut test_shard = Self {
+            state: ShardState::new(GroupId::Shard(shard)),
+            term: 1,
+            time: Timestamp {
+                seconds: 1_800_000_000,
+                nanoseconds: 0,
+            },
+            memory_cap_bytes: u64::MAX,
+            session: SessionId(0),
+            last_sequence: 0,
+        };
+        test_shard.session = test_shard.open_session();
+        test_shard
+    }
+
+    fn open_session(&mut self) -> SessionId {
+        match self.apply(Action::OpenSession {
+            mount_id: 1,
+            hash_seed: 7,
+        }) {
+            Ok(Applied::SessionOpened(session)) => session,
+            response => panic!("unexpected response {response:?}"),
+        }
+    }
+
+    /// Applies `action` after a round trip through the log's encoding.
+    fn apply(&mut self, action: Action) -> Result<Applied, Refusal> {
+        let command = Command {
+            term: self.term,
+            time: self.time,
+            memory_cap_bytes: self.memory_cap_bytes,
+            action,
+        };
+        self.state
+            .apply(self.term, codec::decode(&codec::encode(&command)).unwrap())
+    }
+
+    fn create_request_id(&mut self) -> RequestId {
+        self.last_sequence += 1;
+        let completed_below = self.last_sequence.saturating_sub(500);
+        RequestId {
+            session: self.session,
+            sequence: self.last_sequence,
+            completed_below,
+        }
+    }
+
+    /// Applies `change` twice under one request id, and expects one result.
+    fn mutate<T: DeserializeOwned>(&mut self, change: Change) -> Result<T> {
+        let mut id = self.create_request_id();
+        id.completed_below = id.sequence;
+        let response = self.apply(Action::Mutate(id, change.clone()));
+        assert_eq!(self.apply(Action::Mutate(id, change)), response);
+        match response {
+            Ok(Applied::Recorded(result)) => decode_result(result),
+            Err(Refusal::Failed(error)) => Err(error),
+            response => panic!("unexpected response {response:?}"),
+        }
+    }
+
+    fn build_change(&self, operation: Operation) -> Box<NamespaceChange> {
+        Box::new(NamespaceChange {
+            operation,
+            creation_time: self.time,
+            hash_seed: self.last_sequence,
+            observed_entries: None,
+            expired_leases: Vec::new(),
+            transaction: TransactionId::default(),
+            participants: Vec::new(),
+        })
+    }
+
+    fn run_operation<T: DeserializeOwned>(&mut self, operation: Operation) -> Result<T> {
+        let mut change = self.build_change(operation);
+        change.expired_leases = self
+            .state
+            .plan_operation(&change)
+            .map_or(Vec::new(), |plan| plan.lease_keys);
+        self.mutate(Change::Namespace(change))
+    }
+
+    fn create_inode(
+        &mut self,
+        parent: InodeId,
+        name: &str,
+        kind: FileKind,
+    ) -> Result<CreatedEntry> {
+        self.run_operation(Operation::Create(build_create(parent, name, kind)))
+    }
+
+    fn create_file(&mut self, name: &str) -> InodeId {
+        self.create_inode(InodeId::ROOT, name, FileKind::Regular)
+            .unwrap()
+            .attributes
+            .inode
+    }
+
+    fn remove_entry(&mut self, parent: InodeId, name: &str, is_directory: bool) {
+        let name = Bytes::copy_from_slice(name.as_bytes());
+        self.run_operation::<Attributes>(Operation::Remove(RemoveEntry {
+            parent,
+            name,
+            is_directory,
+        }))
+        .unwrap();
+    }
+
+    fn delete_orphans(&mut self) {
+        let orphans = self.state.orphans.iter().copied().collect();
+        self.apply(Action::CollectGarbage(Garbage {
+            orphans,
+            ..Garbage::default()
+        }))
+        .unwrap();
+    }
+
+    /// Leases a new 1+2 segment.
+    fn create_segment(&mut self) -> SegmentLease {
+        let allocation = AllocationId::new(self.state.shard, self.term, self.last_sequence);
+        let columns = (0..3).map(|drive| ColumnLocation {
+            drive: DriveId(drive),
+            zone: ZoneId(1),
+            allocation,
+        });
+        let layout = SegmentLayout {
+            id: SegmentId(allocation.0),
+            columns: columns.collect(),
+        };
+        let change = Change::CreateSegment {
+            layout,
+            stream: Stream::Staging,
+            column_block_count: COLUMN_BLOCK_COUNT,
+        };
+        let acquired: AcquiredSegment = self.mutate(change).unwrap();
+        SegmentLease {
+            segment: acquired.layout.id,
+            epoch: acquired.epoch,
+        }
+    }
+
+    fn commit_extent(
+        &mut self,
+        lease: SegmentLease,
+        inode: InodeId,
+        extent: Extent,
+        is_append: bool,
+    ) -> Result<Attributes> {
+        let update = FileUpdate {
+            inode,
+            extents: vec![extent],
+            is_append,
+            modification_time: self.time,
+        };
+        let request = CommitWrites {
+            shard: self.state.shard,
+            leases: vec![lease],
+            updates: vec![update],
+        };
+        Ok(self.mutate::<Vec<Result<Attributes, FileError>>>(Change::CommitWrites(request))?[0]?)
+    }
+
+    /// Replaces the state with its snapshot, and checks that nothing changes, derived fields included.
+    fn restore_from_snapshot(&mut self) {
+        let chunks: Vec<_> = self.state.clone().encode_snapshot().collect();
+        let mut restored = ShardState::new(GroupId::Shard(self.state.shard));
+        for chunk in &chunks {
+            assert!(chunk.len() <= 1 << 20);
+            restored.restore_chunk(chunk).unwrap();
+        }
+        let state = &self.state;
+        assert!(restored.clone().encode_snapshot().eq(chunks));
+        assert!(
+            restored
+                .segment_index
+                .clone()
+                .into_items()
+                .eq(state.segment_index.clone().into_items())
+        );
+        assert_eq!(restored.intent_index, state.intent_index);
+        assert_eq!(restored.open_segments, state.open_segments);
+        assert_eq!(restored.orphans, state.orphans);
+        assert_eq!(restored.many_extent_inodes, state.many_extent_inodes);
+        assert_eq!(restored.get_report(), state.get_report());
+        self.state = restored;
+    }
+
+    /// Recomputes the counts that the state maintains incrementally.
+    fn check_invariants(&self) {
+        let state = &self.state;
+        let mut live_bytes = BTreeMap::<SegmentId, u64>::new();
+        let (mut extent_count, mut entry_count) = (0, 0);
+        for (id, inode) in state.inodes.clone().into_items() {
+            let extents: Vec<_> = state.list_extents(id, 0..u64::MAX).collect();
+            assert!(
+                extents
+                    .windows(2)
+                    .all(|pair| pair[0].end_offset() <= pair[1].file_offset)
+            );
+            assert_eq!(extents.len(), inode.extent_count as usize);
+            assert_eq!(
+                extents
+                    .iter()
+                    .map(|extent| u64::from(extent.length_bytes))
+                    .sum::<u64>(),
+                inode.allocated_bytes
+            );
+            for extent in &extents {
+                assert!(extent.end_offset() <= inode.size_bytes);
+                assert!(
+                    extent.stripe.end_block()
+                        <= state.segments[&extent.stripe.segment].committed_block_count
+                );
+                *live_bytes.entry(extent.stripe.segment).or_default() +=
+                    u64::from(extent.length_bytes);
+            }
+            extent_count += extents.len();
+            assert_eq!(
+                state.directories.contains_key(&id),
+                inode.kind == FileKind::Directory
+            );
+            if let Some(directory) = state.directories.get(&id) {
+                let entries = state
+                    .entries
+                    .iter_from((id, 0))
+                    .take_while(|((parent, _), _)| *parent == id);
+                let kinds: Vec<_> = entries.map(|(_, entry)| entry.target().kind).collect();
+                assert_eq!(kinds.len() as u64, directory.entry_count);
+                let subdirectory_count = kinds
+                    .iter()
+                    .filter(|kind| **kind == FileKind::Directory)
+                    .count();
+                let is_removed = inode.link_count == 0 && kinds.is_empty();
+                assert!(is_removed || inode.link_count as usize == 2 + subdirectory_count);
+                entry_count += kinds.len();
+            }
+        }
+        assert_eq!(
+            (extent_count, entry_count),
+            (state.extents.len(), state.entries.len())
+        );
+        for (id, segment) in &state.segments {
+            assert_eq!(segment.live_bytes, live_bytes.get(id).copied().unwrap_or(0));
+            assert!(segment.state != SegmentState::Sealed || segment.live_bytes > 0);
+        }
+    }
+}

@@ -1,0 +1,263 @@
+//! The list of scenarios. Each one starts under load and ends with its faults healed.
+
+use std::collections::BTreeSet;
+use std::process::Command;
+use std::thread::sleep;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use rand::Rng;
+use serde::Deserialize;
+use shinglefs_bench::DriveFault;
+
+use super::drives::Corruption;
+use super::harness::{
+    Harness, MOUNT_COUNT, ZONE_SIZE_BYTES, get_mount_scope, list_nodes, log_step,
+};
+use super::node_faults::{
+    DriveKind, NODE_FAULTS, NodeFault, blank_drives, list_drive_paths, run_fault_pair,
+    set_drive_faults,
+};
+use super::outage::run_outage;
+use crate::content::Source;
+use crate::history::{ExemptionScope, History, Outcome, get_time};
+use crate::workload::ROOT_NAME;
+
+pub const BEYOND_SESSION_TIMEOUT: Duration = Duration::from_secs(35);
+const LEADER_KILL_COUNT: usize = 20;
+
+type Script = fn(&mut Harness) -> Result<()>;
+
+#[derive(Clone, Copy)]
+pub enum Scenario {
+    Pair([NodeFault; 2]),
+    Script(Script),
+}
+
+impl Scenario {
+    pub fn uses_partitions(self) -> bool {
+        matches!(self, Self::Pair(faults) if faults.contains(&NodeFault::Partition))
+    }
+
+    pub fn run(self, harness: &mut Harness) -> Result<()> {
+        match self {
+            Self::Pair(faults) => run_fault_pair(harness, faults),
+            Self::Script(script) => script(harness),
+        }
+    }
+}
+
+pub fn list_scenarios() -> Vec<(String, Scenario)> {
+    let scripts: [(&str, Script); 9] = [
+        ("quick", run_quick_faults),
+        ("outage", run_outage),
+        ("mount-pause", pause_mount),
+        ("mount-kill", kill_mounts),
+        ("leader-kills", kill_leaders),
+        ("cluster-crash", crash_cluster),
+        ("cluster-crash-two-lost", crash_cluster_and_lose_two_nodes),
+        ("three-dead", lose_three_columns),
+        ("three-corrupt", corrupt_three_columns),
+    ];
+    let mut scenarios: Vec<_> = (scripts.into_iter())
+        .map(|(name, script)| (name.to_owned(), Scenario::Script(script)))
+        .collect();
+    for (index, &(first_name, first)) in NODE_FAULTS.iter().enumerate() {
+        for &(second_name, second) in &NODE_FAULTS[index..] {
+            let name = format!("{first_name}+{second_name}");
+            scenarios.push((name, Scenario::Pair([first, second])));
+        }
+    }
+    scenarios
+}
+
+fn run_quick_faults(harness: &mut Harness) -> Result<()> {
+    kill_mount(harness)?;
+    run_fault_pair(
+        harness,
+        [NodeFault::Pause, NodeFault::OldDrives(DriveKind::Metadata)],
+    )?;
+    harness.wait_until_healthy()?;
+    run_fault_pair(
+        harness,
+        [NodeFault::Kill, NodeFault::EmptyDrives(DriveKind::Data)],
+    )
+}
+
+fn kill_mount(harness: &mut Harness) -> Result<()> {
+    let mount = harness.random.random_range(0..MOUNT_COUNT);
+    let start_time = get_time();
+    harness.kill_mount(mount)?;
+    harness.sleep_randomly(0, 1000);
+    harness.cluster.start_missing_processes()?;
+    harness.record_exemption(get_mount_scope(mount), start_time)
+}
+
+/// Each kill happens while a node is paused, so that the mount's stripes are partly written.
+fn kill_mounts(harness: &mut Harness) -> Result<()> {
+    for _ in 0..4 {
+        let node = harness.choose_victim(&[])?;
+        let mount = harness.random.random_range(0..MOUNT_COUNT);
+        harness.cluster.pause_node(node)?;
+        harness.sleep_randomly(20, 200);
+        let start_time = get_time();
+        harness.kill_mount(mount)?;
+        harness.cluster.resume_node(node)?;
+        harness.cluster.start_missing_processes()?;
+        harness.record_exemption(get_mount_scope(mount), start_time)?;
+        harness.sleep_randomly(1000, 3000);
+    }
+    Ok(())
+}
+
+/// A short pause allows no error. After a long one the mount resumes with expired leases.
+fn pause_mount(harness: &mut Harness) -> Result<()> {
+    for duration in [Duration::from_secs(5), BEYOND_SESSION_TIMEOUT] {
+        let node = harness.choose_victim(&[])?;
+        harness.cluster.pause_node(node)?;
+        harness.sleep_randomly(20, 200);
+        log_step(format_args!("pausing mount 0 for {duration:?}"));
+        let start_time = get_time();
+        harness.cluster.pause_mount(0)?;
+        harness.cluster.resume_node(node)?;
+        harness.wait_for_threads(&["checkpoint-0.1", "churn-0.2", "names-0.1", "append-0.2"])?;
+        sleep(duration);
+        harness.cluster.resume_mount(0)?;
+        if duration == BEYOND_SESSION_TIMEOUT {
+            // The mount learns of the expiry only from its next request to each shard.
+            sleep(Duration::from_secs(1));
+            harness.record_exemption(get_mount_scope(0), start_time)?;
+        }
+        harness.wait_for_progress()?;
+    }
+    Ok(())
+}
+
+/// Interrupts two-phase commits and cleaning tasks at many random points.
+fn kill_leaders(harness: &mut Harness) -> Result<()> {
+    for _ in 0..LEADER_KILL_COUNT {
+        let node = harness.choose_victim(&[])?;
+        harness.kill_nodes(&[node])?;
+        harness.sleep_randomly(0, 500);
+        harness.start_nodes(&[node])?;
+        harness.sleep_randomly(1000, 2500);
+    }
+    Ok(())
+}
+
+/// The first crashes spare the mounts, whose applications must see no error.
+fn crash_cluster(harness: &mut Harness) -> Result<()> {
+    for _ in 0..2 {
+        harness.kill_nodes(&list_nodes())?;
+        harness.sleep_randomly(0, 3000);
+        harness.start_nodes(&list_nodes())?;
+        harness.wait_for_progress()?;
+    }
+    let start_time = get_time();
+    harness.kill_all_processes()?;
+    harness.start_all_processes()?;
+    (0..MOUNT_COUNT)
+        .try_for_each(|mount| harness.record_exemption(get_mount_scope(mount), start_time))
+}
+
+fn crash_cluster_and_lose_two_nodes(harness: &mut Harness) -> Result<()> {
+    let victims = harness.choose_victims(2)?;
+    harness.kill_nodes(&list_nodes())?;
+    for node in victims {
+        log_step(format_args!("blanking all drives of node {node}"));
+        blank_drives(harness, node, DriveKind::Data)?;
+        blank_drives(harness, node, DriveKind::Metadata)?;
+    }
+    harness.start_nodes(&list_nodes())
+}
+
+/// Reads everything back. Some ranges must fail and others must not. Returns the affected paths.
+fn read_back_with_losses(harness: &mut Harness) -> Result<BTreeSet<String>> {
+    let mount_prefix = harness.read_back_files()?;
+    let history = History::load(&[harness.get_history_directory()], 0)?;
+    let mut affected_paths = BTreeSet::new();
+    let (mut intact_count, mut partial_count) = (0, 0);
+    for operation in history.operations {
+        if let Outcome::Data(runs) = &operation.outcome
+            && operation.mount.starts_with(&mount_prefix)
+        {
+            if runs.iter().any(|run| run.source == Source::Unreadable) {
+                partial_count += usize::from(runs.len() > 1);
+                affected_paths.insert(format!("/{ROOT_NAME}/{}", operation.path));
+            } else {
+                intact_count += 1;
+            }
+        }
+    }
+    let counts = format!(
+        "{intact_count} files are intact; {} have unreadable ranges, {partial_count} of them \
+         readable ones too",
+        affected_paths.len()
+    );
+    log_step(&counts);
+    ensure!(intact_count > 0 && partial_count > 0, "{counts}");
+    Ok(affected_paths)
+}
+
+fn list_lost_paths(harness: &Harness) -> Result<BTreeSet<String>> {
+    #[derive(Deserialize)]
+    struct FsckReport {
+        lost_paths: BTreeSet<String>,
+    }
+    let admin = harness.cluster.admin();
+    let mut command = Command::new(&admin.binary);
+    let output = command
+        .args(["fsck", "--json", "--config"])
+        .arg(&admin.config)
+        .output()?;
+    ensure!(
+        !output.status.success(),
+        "fsck succeeded despite lost files"
+    );
+    let report: FsckReport =
+        serde_json::from_slice(&output.stdout).context("cannot parse the output of fsck")?;
+    Ok(report.lost_paths)
+}
+
+fn lose_three_columns(harness: &mut Harness) -> Result<()> {
+    let victims = harness.choose_victims(3)?;
+    let start_time = get_time();
+    log_step(format_args!("failing the data drives of nodes {victims:?}"));
+    for &node in &victims {
+        set_drive_faults(harness, node, DriveKind::Data, DriveFault::Dead)?;
+    }
+    harness.sleep_randomly(3000, 5000);
+    harness.wait_for_threads(&["checkpoint", "churn", "names"])?;
+    harness.stop_workload()?;
+    let affected_paths = read_back_with_losses(harness)?;
+    let lost_paths = list_lost_paths(harness)?;
+    let unlisted_paths: Vec<_> = affected_paths.difference(&lost_paths).collect();
+    ensure!(
+        unlisted_paths.is_empty(),
+        "fsck does not list {unlisted_paths:?}, which returned EIO"
+    );
+    for &node in &victims {
+        set_drive_faults(harness, node, DriveKind::Data, DriveFault::Clear)?;
+    }
+    harness.record_exemption(ExemptionScope::Reads, start_time)
+}
+
+fn corrupt_three_columns(harness: &mut Harness) -> Result<()> {
+    let victims = harness.choose_victims(3)?;
+    harness.stop_workload()?;
+    harness.kill_all_processes()?;
+    let start_time = get_time();
+    log_step(format_args!(
+        "corrupting the data drives of nodes {victims:?}"
+    ));
+    let corruptions = (victims.iter())
+        .flat_map(|&node| list_drive_paths(harness, node, DriveKind::Data))
+        .map(|path| Corruption::inject(path, ZONE_SIZE_BYTES))
+        .collect::<Result<Vec<_>>>()?;
+    harness.start_all_processes()?;
+    read_back_with_losses(harness)?;
+    harness.kill_nodes(&list_nodes())?;
+    corruptions.into_iter().try_for_each(Corruption::revert)?;
+    harness.record_exemption(ExemptionScope::Reads, start_time)?;
+    harness.start_nodes(&list_nodes())
+}

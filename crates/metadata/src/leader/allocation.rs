@@ -111,27 +111,17 @@ impl ShardLeader {
             reason = failures[0].1.to_string();
             tracing::debug!(shard = %self.shard, ?failures, "segment allocation failed");
             let map = self.cluster.get_map();
-            // A zone that refuses a hand-over says nothing about its node. Avoiding a node that is
-            // merely full would narrow the segment, so the writer waits instead.
-            let at_fault = failures.iter().filter(|(_, error)| {
-                !matches!(
-                    error,
-                    Error::AppendRefused { .. }
-                        | Error::AllocationMismatch { .. }
-                        | Error::NoEmptyZone { .. }
-                        | Error::NoOpenZoneSlot { .. }
-                )
+            // Avoiding a node can narrow the segment, so a mere refusal is no reason for it.
+            let faulty = failures.iter().filter(|(_, error)| {
+                error.is_transient() || matches!(error, Error::DriveFailed { .. })
             });
-            avoided_nodes
-                .extend(at_fault.filter_map(|(drive, _)| Some(map.drives.get(drive)?.node)));
-            if let Some((drive, _)) = failures
-                .iter()
-                .find(|(_, error)| matches!(error, Error::NoOpenZoneSlot { .. }))
-            {
-                self.free_open_zone_slot(*drive).await;
-            }
+            avoided_nodes.extend(faulty.filter_map(|(drive, _)| Some(map.drives.get(drive)?.node)));
             failed_attempt_count += 1;
-            if failed_attempt_count == MAX_FAILED_ATTEMPT_COUNT {
+            // Until a segment can be sealed, further placements would only add load.
+            let is_out_of_slots = failures
+                .iter()
+                .all(|(_, error)| matches!(error, Error::NoOpenZoneSlot { .. }));
+            if is_out_of_slots || failed_attempt_count == MAX_FAILED_ATTEMPT_COUNT {
                 break;
             }
         }
@@ -161,7 +151,7 @@ impl ShardLeader {
                 class,
             })
             .collect();
-        let locations = join_all(binds.iter().map(|bind| self.bind_zone(bind, timeout))).await;
+        let locations = self.bind_zones(&binds, timeout).await;
         let attempt = match locations.iter().cloned().collect() {
             Ok(columns) => {
                 let column_block_count = self.cluster.get_map().parameters.column_block_count();
@@ -196,6 +186,40 @@ impl ShardLeader {
             self.spawn_in_term(self.clone().release_zone(bind, location));
         }
         attempt
+    }
+
+    /// Binds all zones in parallel. If only open-zone slots are missing, it frees those and binds again.
+    async fn bind_zones(
+        &self,
+        binds: &[BindZone],
+        timeout: Duration,
+    ) -> Vec<Result<ColumnLocation>> {
+        let lacks_slot = |result: &Result<_>| matches!(result, Err(Error::NoOpenZoneSlot { .. }));
+        let mut results = join_all(binds.iter().map(|bind| self.bind_zone(bind, timeout))).await;
+        if results
+            .iter()
+            .all(|result| result.is_ok() || lacks_slot(result))
+        {
+            let mut is_slot_freed = false;
+            for (bind, result) in binds
+                .iter()
+                .zip(&mut results)
+                .filter(|(_, result)| result.is_err())
+            {
+                // A segment that was sealed for an earlier column may have had a zone here too.
+                if is_slot_freed {
+                    *result = self.bind_zone(bind, timeout).await;
+                }
+                if lacks_slot(result) && self.free_open_zone_slot(bind.drive, timeout).await {
+                    is_slot_freed = true;
+                    *result = self.bind_zone(bind, timeout).await;
+                }
+                if result.is_err() {
+                    break;
+                }
+            }
+        }
+        results
     }
 
     pub(super) async fn bind_zone(

@@ -108,7 +108,7 @@ impl ShardLeader {
             return Ok(false);
         }
         self.commit_action(Action::CollectGarbage(garbage)).await?;
-        self.zone_task_added.notify_one();
+        self.zone_tasks_changed.notify_one();
         let mut soft = self.soft_state.lock();
         soft.settled_proposal_count = doubtful_count;
         soft.finished_decisions.drain(..counts[1]);

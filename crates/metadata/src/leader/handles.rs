@@ -3,7 +3,7 @@
 //! Invariant: an orphan is deleted only if no session can have it open. Choosing an orphan and
 //! registering a handle exclude each other, and a chosen orphan can no longer be opened.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use imbl::OrdSet;
@@ -33,17 +33,14 @@ impl SessionHandles {
     }
 }
 
-enum OrphanState {
-    Seen(Instant),
-    Deleting,
-}
-
 #[derive(Default)]
 pub struct HandleTable {
     sessions: BTreeMap<SessionId, SessionHandles>,
     /// The number of sessions that have each inode open.
     holder_counts: FxHashMap<InodeId, u32>,
-    orphans: BTreeMap<InodeId, OrphanState>,
+    /// When each orphan that is not chosen yet was first seen.
+    orphan_times: FxHashMap<InodeId, Instant>,
+    chosen_orphans: BTreeSet<InodeId>,
 }
 
 fn release_holder(holder_counts: &mut FxHashMap<InodeId, u32>, inode: InodeId) {
@@ -72,7 +69,7 @@ impl HandleTable {
     }
 
     pub fn is_deleting(&self, inode: InodeId) -> bool {
-        matches!(self.orphans.get(&inode), Some(OrphanState::Deleting))
+        self.chosen_orphans.contains(&inode)
     }
 
     pub fn add_handle(&mut self, session: SessionId, sequence: u64, inode: InodeId) {
@@ -136,26 +133,24 @@ impl HandleTable {
 
     /// Returns up to `max_count` of `orphans` to delete, and refuses new handles on them.
     pub fn choose_orphans(&mut self, orphans: &OrdSet<InodeId>, max_count: usize) -> Vec<InodeId> {
-        self.orphans.retain(|inode, _| orphans.contains(inode));
+        self.chosen_orphans.retain(|inode| orphans.contains(inode));
         if orphans.is_empty() || self.sessions.values().any(|session| session.is_unasserted) {
             return Vec::new();
         }
         let now = Instant::now();
-        let mut chosen = Vec::new();
         for inode in orphans {
-            let state = self.orphans.entry(*inode).or_insert(OrphanState::Seen(now));
-            let is_deletable = match state {
-                OrphanState::Seen(time) => {
-                    now - *time >= ORPHAN_GRACE_PERIOD && !self.holder_counts.contains_key(inode)
-                }
-                OrphanState::Deleting => true,
-            };
-            if is_deletable && chosen.len() < max_count {
-                *state = OrphanState::Deleting;
-                chosen.push(*inode);
+            if self.chosen_orphans.len() >= max_count {
+                break;
+            }
+            if !self.is_deleting(*inode)
+                && now - *self.orphan_times.entry(*inode).or_insert(now) >= ORPHAN_GRACE_PERIOD
+                && !self.holder_counts.contains_key(inode)
+            {
+                self.orphan_times.remove(inode);
+                self.chosen_orphans.insert(*inode);
             }
         }
-        chosen
+        self.chosen_orphans.iter().copied().collect()
     }
 }
 

@@ -86,7 +86,7 @@ pub struct ShardLeader {
     soft_state: Mutex<SoftState>,
     intent_finished: Notify,
     lock_changed: Notify,
-    zone_task_added: Notify,
+    zone_tasks_changed: Notify,
     /// Makes a duplicate of a segment request wait for the first.
     request_mutex: KeyedMutex<(SessionId, u64)>,
     /// Makes transactions on one name queue here instead of aborting each other.
@@ -157,7 +157,7 @@ impl ShardLeader {
             soft_state: Mutex::new(soft_state),
             intent_finished: Notify::new(),
             lock_changed: Notify::new(),
-            zone_task_added: Notify::new(),
+            zone_tasks_changed: Notify::new(),
             request_mutex: KeyedMutex::default(),
             name_mutex: KeyedMutex::default(),
             segment_mutex: KeyedMutex::default(),

@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use shinglefs_protocol::cluster::{ClusterMap, DriveHealth};
+use shinglefs_protocol::drive::{ColumnLocation, FinishZone};
 use shinglefs_protocol::file::Timestamp;
 use shinglefs_protocol::maintenance::SealSegment;
 use shinglefs_protocol::segment::{Segment, SegmentLease, SegmentState, Stream};
@@ -41,6 +42,7 @@ pub struct SealCandidate {
     is_pooled: bool,
     age: Duration,
     segment: SegmentId,
+    columns: Vec<ColumnLocation>,
 }
 
 define_queries! {
@@ -142,7 +144,8 @@ impl ShardLeader {
                         .columns
                         .iter()
                         .any(|column| column.drive == request.drive);
-                is_eligible.then_some(SealCandidate {
+                is_eligible.then(|| SealCandidate {
+                    columns: segment.layout.columns.clone(),
                     is_pooled,
                     age,
                     segment: id,
@@ -152,11 +155,17 @@ impl ShardLeader {
         })
     }
 
-    /// Seals the best segment of any shard that has a column on `drive`, if there is one.
-    pub(super) async fn free_open_zone_slot(&self, drive: DriveId) {
+    /// Seals the best segment of any shard that has a column on `drive`, and finishes its zones.
+    /// Returns whether a bind may now succeed.
+    pub(super) async fn free_open_zone_slot(
+        &self,
+        drive: DriveId,
+        drive_timeout: Duration,
+    ) -> bool {
+        // One search per drive at a time bounds the requests that waiting writers cause.
         let guard = self.drive_mutex.lock(drive).await;
         if guard.was_contended {
-            return;
+            return true;
         }
         let queries = self
             .cluster
@@ -169,18 +178,26 @@ impl ShardLeader {
                     .ok()?
                     .ok()?
             });
-        if let Some(SealCandidate { segment, .. }) =
-            join_all(queries).await.into_iter().flatten().max()
-            && let Err(error) = self.call_shard(&SealSegment { segment }).await
-        {
-            tracing::debug!(%segment, %drive, %error, "sealing under open-zone pressure failed");
+        let Some(SealCandidate {
+            segment, columns, ..
+        }) = join_all(queries).await.into_iter().flatten().max()
+        else {
+            return false;
+        };
+        if self.call_shard(&SealSegment { segment }).await.is_err() {
+            return false;
         }
+        // The owner finishes them too, but the caller cannot wait for that.
+        let finishes = columns.into_iter().map(|location| async move {
+            self.call_drive(location.drive, &FinishZone { location }, drive_timeout)
+                .await
+        });
+        join_all(finishes).await;
+        true
     }
 
     pub(crate) async fn seal_segment(self: Arc<Self>, request: SealSegment) -> Result<()> {
         self.commit_action(Action::SealSegments(vec![request.segment]))
-            .await?;
-        self.zone_task_added.notify_one();
-        Ok(())
+            .await
     }
 }

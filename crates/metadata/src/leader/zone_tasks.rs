@@ -45,7 +45,7 @@ impl ShardLeader {
                     }
                     continue;
                 }
-                () = self.zone_task_added.notified() => {}
+                () = self.zone_tasks_changed.notified() => {}
                 _ = ticks.tick() => {}
             }
             let tasks = self.group.read(|state| state.zone_tasks().clone());

@@ -33,6 +33,15 @@ fn search_page<K: Ord, V>(page: &[(K, V)], key: &K) -> Result<usize, usize> {
     page.binary_search_by(|(item_key, _)| item_key.cmp(key))
 }
 
+/// Moves `page` to a new allocation with room for `item_count` items, rounded up to a step.
+///
+/// Resizing in place would leave fragments between live pages that are too small to reuse.
+fn reallocate_page<T>(page: &mut Vec<T>, item_count: usize) {
+    let mut resized = Vec::with_capacity(item_count.next_multiple_of(CAPACITY_STEP));
+    resized.append(page);
+    *page = resized;
+}
+
 impl<K: Ord + Copy + Default, V: Clone> PagedMap<K, V> {
     fn find_page(&self, key: &K) -> (&K, &Arc<Vec<(K, V)>>) {
         self.pages.get_prev(key).expect("the first page is kept")
@@ -98,12 +107,12 @@ impl<K: Ord + Copy + Default, V: Clone> PagedMap<K, V> {
             self.pages.insert(key, Arc::new(vec![(key, value)]));
         } else if page.len() == MAX_PAGE_LENGTH {
             let upper_half = page.split_off(MAX_PAGE_LENGTH / 2);
-            page.shrink_to_fit();
+            reallocate_page(page, page.len());
             self.pages.insert(upper_half[0].0, Arc::new(upper_half));
             return self.insert(key, value);
         } else {
             if page.len() == page.capacity() {
-                page.reserve_exact(CAPACITY_STEP - page.len() % CAPACITY_STEP);
+                reallocate_page(page, page.len() + 1);
             }
             page.insert(index, (key, value));
         }
@@ -115,12 +124,12 @@ impl<K: Ord + Copy + Default, V: Clone> PagedMap<K, V> {
         let (bound, page) = self.find_page_mut(key);
         let index = search_page(page, key).ok()?;
         let (_, value) = page.remove(index);
-        if page.capacity() - page.len() >= 2 * CAPACITY_STEP {
-            page.shrink_to_fit();
+        if page.capacity() - page.len() > CAPACITY_STEP {
+            reallocate_page(page, page.len());
         }
         let page_length = page.len();
         self.length -= 1;
-        if page_length < MAX_PAGE_LENGTH / 4 {
+        if page_length < MAX_PAGE_LENGTH / 2 {
             self.merge_into_previous_page(bound, page_length);
         }
         Some(value)
@@ -131,7 +140,7 @@ impl<K: Ord + Copy + Default, V: Clone> PagedMap<K, V> {
         if previous.is_some_and(|(_, page)| page.len() + page_length <= MAX_PAGE_LENGTH) {
             let items = self.pages.remove(&bound).expect("the page exists");
             let previous_page = self.find_page_mut(&bound).1;
-            previous_page.reserve_exact(page_length);
+            reallocate_page(previous_page, previous_page.len() + page_length);
             previous_page.extend(Arc::unwrap_or_clone(items));
         }
     }

@@ -1,0 +1,90 @@
+//! Unlinked files, locks and session expiry.
+
+use std::time::Duration;
+
+use shinglefs_protocol::file::{FileLock, FindLockConflict, LockMode, SetLock};
+use shinglefs_protocol::{FileError, InodeId, ShardId};
+use tokio::time::sleep;
+
+use crate::fixture::{TestCluster, build_create, wait_until};
+
+const ROOT: InodeId = InodeId::ROOT;
+
+#[tokio::test(start_paused = true)]
+async fn unlinked_files_live_across_a_failover_until_their_handles_close() {
+    let cluster = TestCluster::start(1).await;
+    let (mount, holder) = (
+        cluster.create_mount("mount").await,
+        cluster.create_mount("holder").await,
+    );
+    let (created_handle, created) = holder
+        .sessions
+        .create_file(build_create(ROOT, "created", None))
+        .await
+        .unwrap();
+    let opened = mount.create_file(ROOT, "opened").await;
+    for name in ["created", "opened"] {
+        mount.remove_entry(ROOT, name, false).await.unwrap();
+    }
+    sleep(Duration::from_millis(400)).await;
+    let (opened_handle, _) = holder.sessions.open_file(opened).await.unwrap();
+    cluster.network.isolate_host("holder");
+    cluster.replace_leader(ShardId::ROOT).await;
+    sleep(Duration::from_secs(5)).await;
+    cluster.network.heal_host("holder");
+    sleep(Duration::from_secs(10)).await;
+    for (handle, inode) in [
+        (created_handle, created.attributes.inode),
+        (opened_handle, opened),
+    ] {
+        assert_eq!(mount.get_attributes(inode).await.unwrap().link_count, 0);
+        drop(handle);
+        wait_until(async || mount.get_attributes(inode).await == Err(FileError::StaleInode.into()))
+            .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn lock_survives_a_failover_and_ends_with_its_silent_session() {
+    let cluster = TestCluster::start(2).await;
+    let (mount, holder) = (
+        cluster.create_mount("mount").await,
+        cluster.create_mount("holder").await,
+    );
+    let inode = mount.create_file(ROOT, "file").await;
+    let lock = FileLock {
+        is_flock: true,
+        owner: 1,
+        pid: 1,
+        mode: LockMode::Exclusive,
+        first_offset: 0,
+        last_offset: u64::MAX,
+    };
+    holder
+        .sessions
+        .mutate(SetLock { inode, lock })
+        .await
+        .unwrap();
+    let holder_session = holder.sessions.get_session(ShardId::ROOT).await.unwrap();
+    cluster.replace_leader(ShardId::ROOT).await;
+    assert_eq!(
+        mount.sessions.mutate(SetLock { inode, lock }).await,
+        Err(FileError::LockConflict.into())
+    );
+
+    cluster.network.isolate_host("holder");
+    let session = mount.sessions.get_session(ShardId::ROOT).await.unwrap();
+    let request = FindLockConflict {
+        session,
+        inode,
+        lock,
+        is_waiting: true,
+    };
+    wait_until(async || mount.cluster.call_shard(&request).await.unwrap().is_none()).await;
+    assert!(!holder.sessions.is_current(ShardId::ROOT, holder_session));
+    mount
+        .sessions
+        .mutate(SetLock { inode, lock })
+        .await
+        .unwrap();
+}

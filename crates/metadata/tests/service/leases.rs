@@ -1,0 +1,77 @@
+//! Directory leases. The clock is paused, so the durations are those of the protocol.
+
+use shinglefs_protocol::file::{DIRECTORY_LEASE_DURATION, SetAttributes};
+use shinglefs_protocol::{InodeId, ShardId};
+use tokio::time::{Instant, sleep};
+
+use crate::fixture::TestCluster;
+
+const ROOT: InodeId = InodeId::ROOT;
+
+#[tokio::test(start_paused = true)]
+async fn rmdir_waits_for_the_leases_of_other_mounts_only() {
+    let cluster = TestCluster::start(1).await;
+    let (mount, other) = (
+        cluster.create_mount("mount").await,
+        cluster.create_mount("other").await,
+    );
+    for (shard, is_entry_leased) in [(0, true), (1, true), (0, false), (1, false)] {
+        for (holder, is_waiting_expected) in [(&mount, false), (&other, true)] {
+            let directory = mount
+                .create_directory(ROOT, "directory", shard)
+                .await
+                .unwrap();
+            let start = Instant::now();
+            if is_entry_leased {
+                assert!(holder.look_up(ROOT, "directory").await.unwrap().is_leased);
+            } else {
+                holder.get_attributes(directory).await.unwrap();
+            }
+            mount.remove_entry(ROOT, "directory", true).await.unwrap();
+            assert_eq!(
+                start.elapsed() >= DIRECTORY_LEASE_DURATION,
+                is_waiting_expected
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn chmod_stops_new_leases_while_it_waits() {
+    let cluster = TestCluster::start(2).await;
+    let (mount, other) = (
+        cluster.create_mount("mount").await,
+        cluster.create_mount("other").await,
+    );
+    let inode = mount.create_directory(ROOT, "directory", 0).await.unwrap();
+    assert!(other.look_up(ROOT, "directory").await.unwrap().is_leased);
+    let chmod = mount.sessions.mutate(SetAttributes {
+        inode,
+        mode: Some(0o700),
+        ..SetAttributes::default()
+    });
+    let look_up = async {
+        sleep(DIRECTORY_LEASE_DURATION / 2).await;
+        other.look_up(ROOT, "directory").await.unwrap()
+    };
+    let (changed, response) = tokio::join!(chmod, look_up);
+    assert_eq!(
+        (response.is_leased, response.attributes.unwrap().mode),
+        (false, 0o755)
+    );
+    assert_eq!(changed.unwrap().mode, 0o700);
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_leader_waits_out_the_leases_of_its_predecessor() {
+    let cluster = TestCluster::start(3).await;
+    let mount = cluster.create_mount("mount").await;
+    mount.create_directory(ROOT, "old", 0).await.unwrap();
+    cluster.replace_leader(ShardId::ROOT).await;
+    let start = Instant::now();
+    mount
+        .rename_entry((ROOT, "old"), (ROOT, "new"))
+        .await
+        .unwrap();
+    assert!(start.elapsed() >= DIRECTORY_LEASE_DURATION);
+}

@@ -1,0 +1,7 @@
+//! The metadata service with real replication, placement and drives, on a paused clock.
+
+mod fixture;
+mod handles;
+mod leases;
+mod segments;
+mod transactions;

@@ -1,0 +1,190 @@
+//! One storage node: every service, wired to an injected network, drives and environment.
+//!
+//! The binary and the simulator both start nodes through [`Node::start`].
+//!
+//! Invariants:
+//! - Heartbeats start after all drives, because a drive that is not reported counts as failed.
+//! - Dropping a [`Node`] is a crash: nothing is flushed, and a restart recovers from the drives.
+
+pub mod admin;
+mod drives;
+
+use std::io;
+use std::sync::Arc;
+
+use shinglefs_cluster::{ClusterClient, ClusterConfig, ClusterService, NodeReport};
+use shinglefs_environment::Environment;
+use shinglefs_maintenance::{MaintenanceConfig, MaintenanceService};
+use shinglefs_metadata::{MetadataConfig, MetadataService};
+use shinglefs_protocol::Address;
+use shinglefs_protocol::cluster::ShardReport;
+use shinglefs_replication::{ReplicaHost, ReplicationConfig};
+use shinglefs_rpc::{Network, Router, RpcClient, RpcServer};
+use shinglefs_storage::{DriveConfig, StorageService};
+use tokio_util::task::AbortOnDropHandle;
+
+pub use drives::NodeDrive;
+
+#[derive(Clone, Debug)]
+pub struct NodeOptions {
+    /// The node's identity, with the address that it advertises.
+    pub cluster: ClusterConfig,
+    pub listen_address: Address,
+    /// The cluster's zone size. A data drive with another one is not used.
+    pub zone_size_bytes: u64,
+    pub drive: DriveConfig,
+    pub replication: ReplicationConfig,
+    pub metadata: MetadataConfig,
+    pub maintenance: MaintenanceConfig,
+}
+
+impl NodeOptions {
+    /// Listens on the advertised address, and uses the defaults of every layer.
+    pub fn new(cluster: ClusterConfig, zone_size_bytes: u64) -> Self {
+        Self {
+            listen_address: cluster.address.clone(),
+            cluster,
+            zone_size_bytes,
+            drive: DriveConfig::default(),
+            replication: ReplicationConfig::default(),
+            metadata: MetadataConfig::default(),
+            maintenance: MaintenanceConfig::default(),
+        }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error(transparent)]
+    Listen(io::Error),
+    #[error("cannot use {name}: {reason}")]
+    Drive { name: String, reason: String },
+}
+
+/// A running node.
+pub struct Node {
+    server: RpcServer,
+    host: Arc<ReplicaHost>,
+    storage: Arc<StorageService>,
+    cluster: Arc<ClusterService>,
+    metadata: Arc<MetadataService>,
+    _attachment: AbortOnDropHandle<()>,
+}
+
+impl Node {
+    /// Labels blank drives and starts all services. It does not wait for any other node.
+    ///
+    /// A data drive that has failed or is unusable is left out. An unusable metadata drive, a
+    /// drive of another cluster, a drive in use and a drive that is listed twice are errors.
+    pub async fn start(
+        options: NodeOptions,
+        network: Arc<dyn Network>,
+        metadata_drive: NodeDrive,
+        data_drives: Vec<NodeDrive>,
+        environment: Environment,
+    ) -> Result<Self, StartError> {
+        let drives =
+            drives::start_drives(&options, metadata_drive, data_drives, &environment).await?;
+        let (node, storage) = (options.cluster.node, drives.storage.clone());
+        let rpc = RpcClient::new(network.clone());
+        let host = ReplicaHost::open(
+            drives.metadata_device.clone(),
+            node,
+            options.cluster.address.clone(),
+            rpc.clone(),
+            environment.clone(),
+            options.replication,
+        )
+        .await
+        .map_err(|error| StartError::Drive {
+            name: drives.metadata_name.clone(),
+            reason: error.to_string(),
+        })?;
+        // Until here, peers get a refused connection at once instead of a timeout.
+        let listener = network.listen(&options.listen_address).await;
+        let listener = listener.map_err(StartError::Listen)?;
+
+        let cluster =
+            ClusterService::start(host.clone(), rpc, environment.clone(), options.cluster);
+        let metadata = MetadataService::start(host.clone(), environment, options.metadata);
+        let maintenance =
+            MaintenanceService::new(node, storage.clone(), metadata.clone(), options.maintenance);
+
+        let mut router = Router::new();
+        host.register_routes(&mut router);
+        storage.register_routes(&mut router);
+        cluster.register_routes(&mut router);
+        metadata.register_routes(&mut router);
+        maintenance.register_routes(&mut router);
+        admin::register_routes(Arc::new(drives), &mut router);
+
+        let sources = (storage.clone(), metadata.clone(), maintenance.clone());
+        cluster.start_heartbeats(
+            move || create_report(&sources.0, &sources.1, &sources.2),
+            storage.subscribe(),
+        );
+        let attachment = attach_services(cluster.clone(), metadata.clone(), maintenance);
+        Ok(Self {
+            server: RpcServer::start(listener, router),
+            host,
+            storage,
+            cluster,
+            metadata,
+            _attachment: AbortOnDropHandle::new(tokio::spawn(attachment)),
+        })
+    }
+
+    /// Waits until the node has joined the cluster.
+    pub async fn wait_for_client(&self) -> ClusterClient {
+        self.cluster.wait_for_client().await
+    }
+
+    pub fn local_address(&self) -> Address {
+        self.server.local_address()
+    }
+
+    pub fn replica_host(&self) -> &Arc<ReplicaHost> {
+        &self.host
+    }
+
+    pub fn storage(&self) -> &Arc<StorageService> {
+        &self.storage
+    }
+
+    pub fn metadata(&self) -> &Arc<MetadataService> {
+        &self.metadata
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        self.host.shutdown();
+    }
+}
+
+async fn attach_services(
+    cluster: Arc<ClusterService>,
+    metadata: Arc<MetadataService>,
+    maintenance: Arc<MaintenanceService>,
+) {
+    let client = cluster.wait_for_client().await;
+    tracing::info!(map_version = client.get_map().version, "joined the cluster");
+    metadata.attach_cluster(client.clone());
+    maintenance.attach_cluster(client);
+}
+
+fn create_report(
+    storage: &StorageService,
+    metadata: &MetadataService,
+    maintenance: &MaintenanceService,
+) -> NodeReport {
+    let leaders = metadata.list_led_shards();
+    let shards = leaders.iter().map(|leader| ShardReport {
+        maintenance: maintenance.get_report(leader.shard()),
+        ..leader.get_report()
+    });
+    NodeReport {
+        drives: storage.list_reports(),
+        shards: shards.collect(),
+    }
+}

@@ -1,0 +1,228 @@
+//! The connection of a command to its cluster, and the commands `create` and `fsck`.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use futures::future::try_join_all;
+use shinglefs_cluster::{ClusterClient, create_cluster};
+use shinglefs_environment::Environment;
+use shinglefs_node::admin::ListDataDrives;
+use shinglefs_protocol::cluster::{ClusterStatus, FindLeader, GetClusterStatus};
+use shinglefs_protocol::{Address, GroupId, NodeId, Role};
+use shinglefs_rpc::{CertificateSerial, RpcClient, TlsNetwork};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::config::{AdminConfig, ClusterAccess, ConfigFile, Creation};
+use crate::process::print_line;
+
+/// The timeout of an administrative request that needs no drive I/O.
+pub const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+pub const NODE_START_TIMEOUT: Duration = Duration::from_secs(120);
+const DIAGNOSIS_TIMEOUT: Duration = Duration::from_millis(500);
+const RETRY_DELAY: Duration = Duration::from_millis(30);
+
+#[derive(clap::Args)]
+pub struct AdminArguments {
+    /// The administrator's configuration file, admin.toml
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+}
+
+impl AdminArguments {
+    pub fn create_connector(&self) -> Result<Connector> {
+        Ok(load_admin_config(&self.config)?.0)
+    }
+}
+
+pub fn load_admin_config(path: &Path) -> Result<(Connector, Creation)> {
+    let config = AdminConfig::load(path)?;
+    Ok((
+        Connector::new(config.cluster, Role::Admin)?,
+        config.creation,
+    ))
+}
+
+pub struct Connector {
+    access: ClusterAccess,
+    pub network: TlsNetwork,
+    pub rpc: RpcClient,
+}
+
+impl Connector {
+    pub fn new(access: ClusterAccess, required_role: Role) -> Result<Self> {
+        let network = access.create_network(required_role)?;
+        let rpc = RpcClient::new(Arc::new(network.clone()));
+        Ok(Self {
+            access,
+            network,
+            rpc,
+        })
+    }
+
+    /// Waits for the cluster map.
+    pub async fn connect(&self, limit: Duration) -> Result<ClusterClient> {
+        let connection = ClusterClient::connect(
+            self.rpc.clone(),
+            self.access.list_seeds(),
+            Environment::from_system(),
+        );
+        let Ok(client) = timeout(limit, connection).await else {
+            return Err(self.diagnose_timeout(limit).await);
+        };
+        let (actual, expected) = (client.get_map().parameters.cluster, self.access.id.0);
+        ensure!(
+            actual == expected,
+            "the seeds belong to {actual}, expected {expected}"
+        );
+        Ok(client)
+    }
+
+    pub async fn fetch_status(&self, limit: Duration) -> Result<ClusterStatus> {
+        let deadline = Instant::now() + limit;
+        let client = self.connect(limit).await?;
+        match tokio::time::timeout_at(deadline, client.call_map_leader(&GetClusterStatus)).await {
+            Ok(result) => Ok(result?),
+            Err(_) => Err(self.diagnose_timeout(limit).await),
+        }
+    }
+
+    async fn diagnose_timeout(&self, limit: Duration) -> anyhow::Error {
+        let (seeds, request) = (
+            self.access.list_seeds(),
+            FindLeader {
+                group: GroupId::ClusterMap,
+            },
+        );
+        let calls = seeds
+            .iter()
+            .map(|seed| self.rpc.call(seed, &request, DIAGNOSIS_TIMEOUT));
+        let results = futures::future::join_all(calls).await;
+        let errors: Vec<_> = results.into_iter().filter_map(Result::err).collect();
+        let cause = match errors.first() {
+            Some(error) => format!("{} of {} nodes are unreachable, for example: {error}", errors.len(), seeds.len()),
+            None => "all nodes answer, but the cluster map has no leader; a new cluster needs `shinglefs create`".to_owned(),
+        };
+        anyhow!("the cluster did not answer within {limit:?}: {cause}")
+    }
+
+    /// Waits until the node at `address` has started, and prints the drives that it cannot use.
+    pub async fn wait_for_node(&self, address: &Address) -> Result<()> {
+        let deadline = Instant::now() + NODE_START_TIMEOUT;
+        let drives = loop {
+            match self.rpc.call(address, &ListDataDrives, CALL_TIMEOUT).await {
+                Err(error) if error.is_transient() && Instant::now() < deadline => {
+                    sleep(RETRY_DELAY).await
+                }
+                result => {
+                    break result
+                        .with_context(|| format!("the node at {address} has not started"))?;
+                }
+            }
+        };
+        for description in drives {
+            if let Err(reason) = description.drive {
+                eprintln!(
+                    "warning: the node at {address} runs without {}: {reason}",
+                    description.name
+                );
+            }
+        }
+        Ok(())
+    }
+
+    pub async fn create_cluster(&self, creation: &Creation) -> Result<()> {
+        let (ids, seeds) = (&creation.node_ids, self.access.list_seeds());
+        ensure!(
+            ids.len() == seeds.len(),
+            "creation.node_ids has {} entries, but cluster.seeds has {}",
+            ids.len(),
+            seeds.len()
+        );
+        try_join_all(seeds.iter().map(|seed| self.wait_for_node(seed))).await?;
+        let nodes: Vec<_> = ids.iter().copied().map(NodeId).zip(seeds).collect();
+        let result = create_cluster(
+            &self.rpc,
+            self.access.get_parameters(),
+            &nodes,
+            creation.shards,
+        )
+        .await;
+        result.context("cannot create the cluster")
+    }
+}
+
+/// Keeps the network's revocation list equal to the cluster map's. Never returns.
+pub async fn follow_revocations(cluster: ClusterClient, network: TlsNetwork) {
+    let mut maps = cluster.watch_map();
+    loop {
+        let map = maps.borrow_and_update().clone();
+        network.set_revoked_serials(
+            map.revoked_serials
+                .iter()
+                .copied()
+                .map(CertificateSerial)
+                .collect(),
+        );
+        maps.changed().await.expect("`cluster` owns the sender");
+    }
+}
+
+pub async fn run_create(arguments: AdminArguments) -> Result<()> {
+    let (connector, creation) = load_admin_config(&arguments.config)?;
+    connector.create_cluster(&creation).await?;
+    let (cluster, node_count) = (connector.access.id.0, creation.node_ids.len());
+    print_line(format!(
+        "Created {cluster} with {node_count} nodes and {} shards.",
+        creation.shards
+    ))
+}
+
+#[derive(clap::Args)]
+pub struct FsckArguments {
+    #[command(flatten)]
+    admin: AdminArguments,
+    /// Print the report as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub async fn run_fsck(arguments: FsckArguments) -> Result<()> {
+    let cluster = arguments
+        .admin
+        .create_connector()?
+        .connect(CALL_TIMEOUT)
+        .await?;
+    let report = shinglefs_maintenance::check_filesystem(&cluster).await;
+    let report = report.context("cannot complete the check")?;
+    if arguments.json {
+        print_line(serde_json::to_string_pretty(&report)?)?;
+    } else {
+        for error in &report.errors {
+            print_line(format!("inconsistent: {}", error.escape_debug()))?;
+        }
+        for path in &report.lost_paths {
+            print_line(format!("unreadable: {}", path.escape_debug()))?;
+        }
+        print_line(format!(
+            "{}: {} inodes, {} in {} segments, {} of them degraded",
+            if report.is_clean() {
+                "clean"
+            } else {
+                "damaged"
+            },
+            report.inode_count,
+            bytesize::ByteSize(report.live_bytes),
+            report.segment_count,
+            report.degraded_segment_count
+        ))?;
+    }
+    ensure!(
+        report.is_clean(),
+        "found {} inconsistencies and {} unreadable files",
+        report.errors.len(),
+        report.lost_paths.len()
+    );
+    Ok(())
+}

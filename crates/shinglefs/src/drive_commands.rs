@@ -1,0 +1,212 @@
+//! `zone-map`, `drive-model` and `drive-fault`: commands that call nodes directly.
+
+use std::num::NonZeroU16;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use futures::future::try_join_all;
+use shinglefs_cluster::ClusterClient;
+use shinglefs_node::admin::{
+    DriveSelector, GetZoneMap, ListDataDrives, SetDriveFault, SetDriveTiming,
+};
+use shinglefs_protocol::cluster::NodeLiveness;
+use shinglefs_protocol::{NodeId, Request, ZoneId};
+use shinglefs_storage::ZoneState;
+use shinglefs_zone::Fault;
+
+use crate::admin::{AdminArguments, CALL_TIMEOUT};
+use crate::process::print_line;
+
+const ZONES_PER_LINE: usize = 64;
+const FAULT_SYNTAX: &str = "dead, clear, slow:FACTOR, stall:MILLISECONDS, dead-zone:ZONE, \
+    read-only-zone:ZONE, unreadable:ZONE:BLOCK, bit-flip:ZONE:BLOCK:BIT or misdirect:ZONE:BLOCK";
+
+async fn call_node<R: Request>(
+    cluster: &ClusterClient,
+    node: NodeId,
+    request: &R,
+) -> Result<R::Response> {
+    let map = cluster.get_map();
+    let info = map
+        .nodes
+        .get(&node)
+        .with_context(|| format!("the cluster has no {node}"))?;
+    let result = cluster
+        .rpc()
+        .call(&info.address, request, CALL_TIMEOUT)
+        .await;
+    result.with_context(|| node.to_string())
+}
+
+#[derive(clap::Args)]
+pub struct ZoneMapArguments {
+    #[command(flatten)]
+    admin: AdminArguments,
+    /// The node's id
+    #[arg(long, value_name = "ID")]
+    node: u32,
+    /// Index in the node's data_drives
+    #[arg(long = "drive", value_name = "INDEX")]
+    drive_index: usize,
+    /// Print every zone as JSON, with its segment and column if the node has read its header
+    #[arg(long)]
+    json: bool,
+}
+
+pub async fn run_zone_map(arguments: ZoneMapArguments) -> Result<()> {
+    let cluster = arguments
+        .admin
+        .create_connector()?
+        .connect(CALL_TIMEOUT)
+        .await?;
+    let (node, index) = (NodeId(arguments.node), arguments.drive_index);
+    let descriptions = call_node(&cluster, node, &ListDataDrives).await?;
+    let description = (descriptions.get(index)).with_context(|| {
+        format!(
+            "--drive is {index}, but {node} has {} data drives",
+            descriptions.len()
+        )
+    })?;
+    let name = &description.name;
+    let drive = description
+        .drive
+        .clone()
+        .map_err(|reason| anyhow!("{node} runs without {name}: {reason}"))?;
+    let zones = call_node(&cluster, node, &GetZoneMap { drive }).await?;
+    if arguments.json {
+        return print_line(serde_json::to_string_pretty(&zones)?);
+    }
+    print_line(format!(
+        "{name}, {drive} (. empty, o open, # finished, X offline)"
+    ))?;
+    for row in zones.chunks(ZONES_PER_LINE) {
+        let symbols = row.iter().map(|summary| match summary.state {
+            ZoneState::Empty => '.',
+            ZoneState::Open => 'o',
+            ZoneState::Finished => '#',
+            ZoneState::Offline => 'X',
+        });
+        print_line(format!(
+            "{:>7} {}",
+            row[0].zone.0,
+            symbols.collect::<String>()
+        ))?;
+    }
+    Ok(())
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Switch {
+    On,
+    Off,
+}
+
+#[derive(clap::Args)]
+pub struct DriveModelArguments {
+    #[command(flatten)]
+    admin: AdminArguments,
+    /// It lasts until a node restarts. Drives without a drive_model are unaffected
+    state: Switch,
+}
+
+pub async fn run_drive_model(arguments: DriveModelArguments) -> Result<()> {
+    let cluster = arguments
+        .admin
+        .create_connector()?
+        .connect(CALL_TIMEOUT)
+        .await?;
+    let (map, request) = (
+        cluster.get_map(),
+        SetDriveTiming {
+            is_enabled: arguments.state == Switch::On,
+        },
+    );
+    let (up_nodes, down_nodes): (Vec<_>, Vec<_>) = map
+        .nodes
+        .iter()
+        .partition(|(_, info)| info.liveness == NodeLiveness::Up);
+    for (node, _) in down_nodes {
+        eprintln!("warning: skipped {node}, which is down");
+    }
+    let counts = try_join_all(
+        up_nodes
+            .into_iter()
+            .map(|(&node, _)| call_node(&cluster, node, &request)),
+    )
+    .await?;
+    let drive_count: usize = counts.into_iter().sum();
+    ensure!(drive_count > 0, "the cluster has no emulated drive");
+    print_line(format!("Switched {drive_count} emulated drives."))
+}
+
+#[derive(clap::Args)]
+pub struct DriveFaultArguments {
+    #[command(flatten)]
+    admin: AdminArguments,
+    /// The node's id
+    #[arg(long, value_name = "ID")]
+    node: u32,
+    /// Index in the node's data_drives, or `metadata`
+    #[arg(long, value_name = "INDEX", value_parser = parse_drive)]
+    drive: DriveSelector,
+    #[arg(help = FAULT_SYNTAX)]
+    fault: String,
+}
+
+fn parse_drive(text: &str) -> Result<DriveSelector> {
+    match text {
+        "metadata" => Ok(DriveSelector::Metadata),
+        _ => text
+            .parse()
+            .map(DriveSelector::Data)
+            .context("expected an index or `metadata`"),
+    }
+}
+
+/// Returns `None` for `clear`.
+fn parse_fault(text: &str) -> Result<Option<Fault>> {
+    let mut fields = text.split(':');
+    let name = fields.next().unwrap_or_default();
+    let numbers = fields.map(str::parse).collect::<Result<Vec<u32>, _>>();
+    Ok(Some(match (name, numbers.as_deref()) {
+        ("clear", Ok([])) => return Ok(None),
+        ("dead", Ok([])) => Fault::DeadDrive,
+        ("slow", Ok(&[factor])) => {
+            let factor = u16::try_from(factor).and_then(NonZeroU16::try_from);
+            let factor =
+                factor.map_err(|_| anyhow!("the factor in {text:?} must be from 1 to 65535"))?;
+            Fault::Slowdown {
+                factor: factor.get(),
+            }
+        }
+        ("stall", Ok(&[duration_ms])) => Fault::Stall { duration_ms },
+        ("dead-zone", Ok(&[zone])) => Fault::DeadZone { zone: ZoneId(zone) },
+        ("read-only-zone", Ok(&[zone])) => Fault::ReadOnlyZone { zone: ZoneId(zone) },
+        ("unreadable", Ok(&[zone, block])) => Fault::UnreadableBlock {
+            zone: ZoneId(zone),
+            block,
+        },
+        ("bit-flip", Ok(&[zone, block, bit])) => Fault::BitFlip {
+            zone: ZoneId(zone),
+            block,
+            bit,
+        },
+        ("misdirect", Ok(&[zone, block])) => Fault::MisdirectedWrite {
+            zone: ZoneId(zone),
+            block,
+        },
+        _ => bail!("the fault is {text:?}, expected {FAULT_SYNTAX}"),
+    }))
+}
+
+pub async fn run_drive_fault(arguments: DriveFaultArguments) -> Result<()> {
+    let request = SetDriveFault {
+        drive: arguments.drive,
+        fault: parse_fault(&arguments.fault)?,
+    };
+    let cluster = arguments
+        .admin
+        .create_connector()?
+        .connect(CALL_TIMEOUT)
+        .await?;
+    call_node(&cluster, NodeId(arguments.node), &request).await
+}

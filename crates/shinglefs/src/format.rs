@@ -1,0 +1,214 @@
+//! `format`: creates emulated drives and labels drives.
+//!
+//! Invariant: every selected drive is checked before any is changed, and none that holds data is
+//! changed without `--force`.
+
+use std::fs::{self, OpenOptions};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use shinglefs_environment::Environment;
+use shinglefs_zone::{
+    DriveKind, Emulator, LabelError, ZoneError, ZonedDevice, erase_drive, load_or_create_label,
+    open_device, read_label,
+};
+
+use crate::config::{ConfigFile, NodeConfig, Size, create_directory};
+use crate::process::print_line;
+
+/// The emulator accepts a conventional block device only if this many leading bytes are zero.
+const BLANK_PREFIX_BYTES: u64 = 2 << 20;
+
+#[derive(clap::Args)]
+pub struct FormatArguments {
+    /// The node's configuration file
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Erase drives that hold data
+    #[arg(long)]
+    force: bool,
+    /// Drives of the configuration [default: all]
+    #[arg(value_name = "DRIVE")]
+    drives: Vec<PathBuf>,
+}
+
+/// What a drive needs before it can be labelled.
+enum Preparation {
+    Nothing,
+    EraseZones,
+    CreateEmulator,
+}
+
+pub async fn run_format(arguments: FormatArguments) -> Result<()> {
+    let config = NodeConfig::load(&arguments.config)?;
+    let environment = Environment::from_system();
+    let mut plans = Vec::new();
+    for (path, kind) in select_drives(&config, &arguments.drives)? {
+        let (preparation, contents) = inspect_drive(&config, path, kind, &environment).await?;
+        if let Some(contents) = contents.filter(|_| !arguments.force) {
+            bail!(
+                "{} holds data ({contents}); name only the blank drives, or erase it with --force",
+                path.display()
+            );
+        }
+        plans.push((path, kind, preparation));
+    }
+    for (path, kind, preparation) in plans {
+        let format_drive = async {
+            if let Preparation::CreateEmulator = preparation {
+                discard_contents(path)?;
+                create_emulated_drive(&config, path, kind)?;
+            }
+            let device = open_device(path, None, environment.clone())?.device;
+            if let Preparation::EraseZones = preparation {
+                erase_drive(&*device).await?;
+            }
+            let label =
+                load_or_create_label(&*device, config.cluster.id.0, kind, &environment).await?;
+            anyhow::Ok((label.drive, device.geometry()))
+        };
+        let (drive, geometry) = format_drive
+            .await
+            .with_context(|| format!("cannot format {}", path.display()))?;
+        let (zone_count, zone_size) = (geometry.zone_count, Size(geometry.zone_size_bytes));
+        print_line(format!(
+            "{}: {kind:?} {drive}, {zone_count} zones of {zone_size}",
+            path.display()
+        ))?;
+    }
+    Ok(())
+}
+
+fn select_drives<'a>(
+    config: &'a NodeConfig,
+    selected: &[PathBuf],
+) -> Result<Vec<(&'a Path, DriveKind)>> {
+    let normalize_path = |path: &Path| {
+        path.canonicalize()
+            .or_else(|_| std::path::absolute(path))
+            .ok()
+    };
+    let is_same = |left: &Path, right: &Path| normalize_path(left) == normalize_path(right);
+    for path in selected {
+        let is_listed = config
+            .node
+            .list_drives()
+            .any(|(listed, _)| is_same(listed, path));
+        ensure!(
+            is_listed,
+            "{} is not a drive of node {}",
+            path.display(),
+            config.node.id
+        );
+    }
+    let is_selected =
+        |path| selected.is_empty() || selected.iter().any(|other| is_same(path, other));
+    Ok(config
+        .node
+        .list_drives()
+        .filter(|&(path, _)| is_selected(path))
+        .collect())
+}
+
+/// Also returns a description of the data that the preparation would destroy.
+async fn inspect_drive(
+    config: &NodeConfig,
+    path: &Path,
+    kind: DriveKind,
+    environment: &Environment,
+) -> Result<(Preparation, Option<String>)> {
+    let is_emulated = config.emulator.is_some();
+    if !path.try_exists()? {
+        ensure!(
+            is_emulated,
+            "{} does not exist; an emulated drive needs an [emulator] table",
+            path.display()
+        );
+        return Ok((Preparation::CreateEmulator, None));
+    }
+    let opened = match open_device(path, None, environment.clone()) {
+        Err(ZoneError::InvalidDrive { reason, .. }) if is_emulated => {
+            return Ok((
+                Preparation::CreateEmulator,
+                (!is_blank(path)?).then_some(reason),
+            ));
+        }
+        result => result?,
+    };
+    let contents = describe_contents(&*opened.device, config, kind).await;
+    let contents = contents.with_context(|| format!("cannot read {}", path.display()))?;
+    let geometry = opened.device.geometry();
+    if let (Some(settings), Some(_)) = (&config.emulator, &opened.emulator)
+        && geometry != settings.get_geometry(kind, config.cluster.zone_size)
+    {
+        return Ok((Preparation::CreateEmulator, contents));
+    }
+    ensure!(
+        kind == DriveKind::Metadata || geometry.zone_size_bytes == config.cluster.zone_size.0,
+        "{} has zones of {}, but the cluster's zone_size is {}",
+        path.display(),
+        Size(geometry.zone_size_bytes),
+        config.cluster.zone_size
+    );
+    let preparation = if contents.is_some() {
+        Preparation::EraseZones
+    } else {
+        Preparation::Nothing
+    };
+    Ok((preparation, contents))
+}
+
+/// Returns `None` for a drive that is blank, or holds nothing but the label that it would get.
+async fn describe_contents(
+    device: &dyn ZonedDevice,
+    config: &NodeConfig,
+    kind: DriveKind,
+) -> Result<Option<String>> {
+    let label = match read_label(device).await {
+        Ok(None) => return Ok(None),
+        Ok(Some(label)) => label,
+        Err(LabelError::Device(error)) => return Err(error.into()),
+        Err(error) => return Ok(Some(error.to_string())),
+    };
+    let reports = device.report_zones().await?;
+    let is_unused = (label.cluster, label.kind) == (config.cluster.id.0, kind)
+        && reports[1..]
+            .iter()
+            .all(|report| report.write_pointer_bytes == 0);
+    Ok((!is_unused).then(|| format!("{:?} {} of {}", label.kind, label.drive, label.cluster)))
+}
+
+/// Whether `path` is an empty file, or a block device that starts with zeros.
+fn is_blank(path: &Path) -> Result<bool> {
+    use std::io::Read;
+    let mut prefix = Vec::new();
+    fs::File::open(path)?
+        .take(BLANK_PREFIX_BYTES)
+        .read_to_end(&mut prefix)?;
+    Ok(prefix.is_empty() || (!path.is_file() && prefix.iter().all(|&byte| byte == 0)))
+}
+
+fn discard_contents(path: &Path) -> Result<()> {
+    if path.is_file() {
+        fs::remove_file(path)?;
+    } else if path.exists() {
+        let mut device = OpenOptions::new().write(true).open(path)?;
+        device.write_all(&vec![0; BLANK_PREFIX_BYTES as usize])?;
+        device.sync_all()?;
+    }
+    Ok(())
+}
+
+/// Creates a blank drive without a label.
+pub fn create_emulated_drive(config: &NodeConfig, path: &Path, kind: DriveKind) -> Result<()> {
+    let settings = config
+        .emulator
+        .as_ref()
+        .context("the configuration has no [emulator] table")?;
+    create_directory(&path.with_file_name(""))?;
+    Ok(Emulator::create_file(
+        path,
+        settings.get_geometry(kind, config.cluster.zone_size),
+    )?)
+}

@@ -1,0 +1,110 @@
+//! `mount`: serves one FUSE mount until it is unmounted or the process gets a signal.
+//!
+//! Shutdown takes bounded time also without a cluster. Buffered writes that cannot be committed in
+//! that time were never acknowledged by `fsync` or `close`; their loss is the process's error.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use shinglefs_client::{Client, ClientConfig};
+use shinglefs_fuse::MountOptions;
+use shinglefs_protocol::Role;
+use tokio::runtime::Handle;
+use tokio::time::timeout;
+
+use crate::admin::{Connector, follow_revocations};
+use crate::config::{Budgets, ConfigFile, MountConfig, Period};
+use crate::mount_point::{check_fuse_device, detach_mount};
+use crate::process::{count_cores, run_on_workers, watch_termination};
+
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(20);
+/// Sessions and segment leases that are not released in this time expire by themselves.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(3);
+pub const MAX_SHUTDOWN_TIME: Duration = FLUSH_TIMEOUT.saturating_add(CLOSE_TIMEOUT);
+pub const MAX_DEFAULT_WORKER_COUNT: usize = 16;
+
+#[derive(clap::Args)]
+pub struct MountArguments {
+    /// The mount's configuration file
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// How long to wait for the cluster before mounting
+    #[arg(long, value_name = "DURATION", default_value = "60s")]
+    timeout: Period,
+    /// An existing directory
+    mount_point: PathBuf,
+}
+
+pub fn run_mount(arguments: MountArguments) -> Result<()> {
+    let config = MountConfig::load(&arguments.config)?;
+    check_fuse_device()?;
+    let mount_point = resolve_mount_point(&arguments.mount_point)?;
+    let worker_count = (config.mount_settings.worker_threads)
+        .map_or(count_cores().min(MAX_DEFAULT_WORKER_COUNT), |count| {
+            count.get().into()
+        });
+    run_on_workers(
+        worker_count,
+        serve_mount(&config, &mount_point, arguments.timeout, worker_count),
+    )
+}
+
+/// Detaches the mount that a killed process has left at `path`.
+fn resolve_mount_point(path: &Path) -> Result<PathBuf> {
+    if rustix::fs::statfs(path).is_err_and(|errno| errno == rustix::io::Errno::NOTCONN) {
+        detach_mount(path)?;
+    }
+    let resolved = path
+        .canonicalize()
+        .with_context(|| format!("cannot mount at {}", path.display()))?;
+    ensure!(
+        resolved.is_dir(),
+        "cannot mount at {}: not a directory",
+        path.display()
+    );
+    Ok(resolved)
+}
+
+async fn serve_mount(
+    config: &MountConfig,
+    mount_point: &Path,
+    connect_timeout: Period,
+    worker_count: usize,
+) -> Result<()> {
+    let connector = Connector::new(config.cluster.clone(), Role::Client)?;
+    let cluster = connector.connect(connect_timeout.0).await?;
+    tokio::spawn(follow_revocations(cluster.clone(), connector.network));
+
+    let settings = &config.mount_settings;
+    let budgets = Budgets::new(config.cluster.zone_size, config.cluster.scale);
+    let client_config = ClientConfig {
+        write_buffer_bytes: budgets.write_buffer.resolve_bytes(settings.write_buffer) as usize,
+        read_buffer_bytes: budgets.read_buffer.resolve_bytes(settings.read_buffer) as usize,
+    };
+    let client = Client::new(cluster, client_config);
+    let mut options = MountOptions::default();
+    options.thread_count = options.thread_count.min(worker_count);
+    options.is_privileged_content_allowed = settings.allow_setuid.unwrap_or(false);
+
+    let termination = watch_termination()?;
+    let mount = shinglefs_fuse::mount(client.clone(), mount_point, options, Handle::current())
+        .with_context(|| format!("cannot mount at {}", mount_point.display()))?;
+    tracing::info!(mount_point = %mount_point.display(), "mounted");
+    let unmount_result = tokio::select! {
+        result = mount.wait() => result.context("the FUSE session failed"),
+        () = termination => mount.unmount().or_else(|_| detach_mount(mount_point)),
+    };
+
+    let flush_result = timeout(FLUSH_TIMEOUT, client.flush_all()).await;
+    let close_result = timeout(CLOSE_TIMEOUT, client.close()).await;
+    if close_result.is_err() {
+        tracing::warn!("the sessions were not closed within {CLOSE_TIMEOUT:?}");
+    }
+    flush_result
+        .with_context(|| format!("buffered writes were not committed within {FLUSH_TIMEOUT:?}"))?
+        .and(close_result.unwrap_or(Ok(())))
+        .context("cannot commit buffered writes")?;
+    tracing::info!("unmounted");
+    unmount_result
+}

@@ -1,0 +1,112 @@
+//! `node`: runs one storage node on real sockets and drives.
+//!
+//! Everything that a node has acknowledged is durable, so it exits on SIGTERM without flushing.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::Result;
+use shinglefs_cluster::ClusterConfig;
+use shinglefs_environment::Environment;
+use shinglefs_node::{Node, NodeDrive, NodeOptions};
+use shinglefs_protocol::{NodeId, Role};
+use shinglefs_storage::ReadCache;
+use shinglefs_zone::{DriveKind, open_device};
+
+use crate::admin::follow_revocations;
+use crate::config::{Budgets, ConfigFile, NodeConfig};
+use crate::process::{count_cores, run_on_workers, watch_termination};
+
+#[derive(clap::Args)]
+pub struct NodeArguments {
+    /// The node's configuration file
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+}
+
+pub fn run_node(arguments: NodeArguments) -> Result<()> {
+    let config = NodeConfig::load(&arguments.config)?;
+    let worker_threads = config.node_settings.worker_threads;
+    let worker_count = worker_threads.map_or(count_cores(), |count| count.get().into());
+    run_on_workers(worker_count, async {
+        tokio::select! {
+            () = watch_termination()? => tracing::info!("stopping"),
+            result = serve_node(&config) => result?,
+        }
+        Ok(())
+    })
+}
+
+async fn serve_node(config: &NodeConfig) -> Result<()> {
+    let network = config.cluster.create_network(Role::Node)?;
+    let environment = Environment::from_system();
+    let open_drive = |path: &Path, kind| {
+        let emulator = config.emulator.as_ref();
+        let timing_model =
+            emulator.and_then(|settings| settings.get_timing_model(kind, config.cluster.scale));
+        NodeDrive {
+            name: path.display().to_string(),
+            opened: open_device(path, timing_model, environment.clone()),
+        }
+    };
+    let metadata_drive = open_drive(&config.node.metadata_drive, DriveKind::Metadata);
+    let data_drives = config
+        .node
+        .data_drives
+        .iter()
+        .map(|path| open_drive(path, DriveKind::Data));
+    let node = Node::start(
+        create_options(config),
+        Arc::new(network.clone()),
+        metadata_drive,
+        data_drives.collect(),
+        environment.clone(),
+    )
+    .await?;
+    tracing::info!(node = config.node.id, address = %node.local_address(), "listening");
+    follow_revocations(node.wait_for_client().await, network).await;
+    Ok(())
+}
+
+fn create_options(config: &NodeConfig) -> NodeOptions {
+    let (node, cluster, settings) = (&config.node, &config.cluster, &config.node_settings);
+    let identity = ClusterConfig {
+        rack: node.rack.clone(),
+        ..ClusterConfig::new(
+            cluster.id.0,
+            NodeId(node.id),
+            node.address.0.clone(),
+            cluster.list_seeds(),
+        )
+    };
+    let mut options = NodeOptions::new(identity, cluster.zone_size.0);
+    if let Some(listen) = &node.listen {
+        options.listen_address = listen.0.clone();
+    }
+    if let Some(period) = settings.grace_period {
+        options.cluster.lost_timeout = period.0.max(options.cluster.down_timeout);
+        options.replication.replacement_grace = options.replication.replacement_grace.min(period.0);
+    }
+    if let Some(size) = settings.shard_memory {
+        options.metadata.shard_memory_cap_bytes = size.0;
+    }
+    let budgets = Budgets::new(cluster.zone_size, cluster.scale);
+    options.drive.read_cache =
+        ReadCache::new(budgets.read_cache.resolve_bytes(settings.read_cache));
+    let maintenance = &mut options.maintenance;
+    maintenance.cleaner_memory_bytes = budgets
+        .cleaner_memory
+        .resolve_bytes(settings.cleaner_memory) as usize;
+    maintenance.repair_memory_bytes =
+        budgets.repair_memory.resolve_bytes(settings.repair_memory) as usize;
+    let scaled_rate = maintenance
+        .repair_bytes_per_second
+        .div_ceil(cluster.scale.get().into());
+    maintenance.repair_bytes_per_second = settings
+        .repair_bytes_per_second
+        .map_or(scaled_rate, |size| size.0);
+    if let Some(period) = settings.scrub_period {
+        maintenance.scrub_period = period.0;
+    }
+    options
+}

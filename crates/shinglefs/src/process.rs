@@ -1,0 +1,116 @@
+//! Process-wide set-up: allocator, limits, logs, panics, signals and the async runtime.
+
+use std::io::{self, IsTerminal, Write};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use mimalloc::sys::{mi_option_arena_purge_immediate_size, mi_option_purge_delay};
+use rustix::process::{Resource, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::Instant;
+use tracing_subscriber::EnvFilter;
+
+/// Starts the last message of a process that fails.
+pub const ERROR_PREFIX: &str = "error: ";
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum LogFormat {
+    Text,
+    Json,
+}
+
+pub fn initialize_process(log_format: LogFormat, is_server: bool) -> Result<()> {
+    // Freed stripe buffers stay mapped for four times the delay, so reuse takes no page faults.
+    mimalloc::option_set(mi_option_purge_delay, 8_000); // milliseconds
+    mimalloc::option_set(mi_option_arena_purge_immediate_size, 256 << 10); // KiB
+
+    let mut file_limit = getrlimit(Resource::Nofile);
+    file_limit.current = file_limit.maximum;
+    setrlimit(Resource::Nofile, file_limit).context("cannot raise the open-file limit")?;
+
+    // A task that panicked may have left shared state inconsistent. A crash is always safe.
+    let print_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        print_panic(panic);
+        std::process::abort();
+    }));
+
+    let level = if is_server { "info" } else { "error" };
+    let overrides = std::env::var(EnvFilter::DEFAULT_ENV).unwrap_or_default();
+    let filter = EnvFilter::builder()
+        .parse(format!("{level},openraft=off,fuser=error,{overrides}"))
+        .with_context(|| format!("RUST_LOG={overrides:?} is invalid"))?;
+    let logger = tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_ansi(io::stderr().is_terminal())
+        // Reporting a failed write to stderr, on stderr, would panic when the log's disk is full.
+        .log_internal_errors(false)
+        .with_writer(io::stderr);
+    match log_format {
+        LogFormat::Text => logger.init(),
+        LogFormat::Json => logger.json().init(),
+    }
+    Ok(())
+}
+
+pub fn count_cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// Runs an administrative command.
+pub fn run_async(command: impl Future<Output = Result<()>>) -> Result<()> {
+    run_on_workers(2, command)
+}
+
+/// Runs `command`, and abandons the tasks and blocking calls that outlive it.
+pub fn run_on_workers(
+    worker_count: usize,
+    command: impl Future<Output = Result<()>>,
+) -> Result<()> {
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(worker_count)
+        .enable_all()
+        .build()
+        .context("cannot start the async runtime")?;
+    let result = runtime.block_on(command);
+    runtime.shutdown_background();
+    result
+}
+
+/// Installs the handlers now, and returns a future that completes on SIGTERM, SIGINT or SIGHUP.
+pub fn watch_termination() -> Result<impl Future<Output = ()>> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut hangup = signal(SignalKind::hangup())?;
+    Ok(async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+            _ = hangup.recv() => {}
+        }
+    })
+}
+
+/// Polls `condition`, and returns whether it held within `timeout`.
+pub async fn wait_until(timeout: Duration, mut condition: impl FnMut() -> bool) -> bool {
+    let deadline = Instant::now() + timeout;
+    while !condition() {
+        if Instant::now() >= deadline {
+            return false;
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    true
+}
+
+/// Prints a line to stdout. A reader that has closed the pipe is no error.
+pub fn print_line(text: impl std::fmt::Display) -> Result<()> {
+    match writeln!(io::stdout(), "{text}") {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        result => result.context("cannot write to stdout"),
+    }
+}

@@ -54,6 +54,7 @@ impl Client {
     }
 
     /// Creates and opens a regular file. Fails with `AlreadyExists` if the name exists.
+    /// An empty name creates a file with no link, to which [`Client::create_link`] can add one.
     pub async fn create_file(&self, new_inode: NewInode, access: Access) -> Result<File> {
         let request = new_inode.into_request(FileKind::Regular)?;
         let (handle, created) = self.state.sessions.create_file(request).await?;

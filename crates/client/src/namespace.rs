@@ -183,8 +183,8 @@ impl Client {
         Ok(())
     }
 
-    /// Commits the moved file's buffered writes first, so the new name never shows an incomplete
-    /// file (P2).
+    /// Commits the buffered writes of the moved file or tree first, so the new name never shows an
+    /// incomplete file (P2).
     pub async fn rename_entry(&self, request: RenameEntry) -> Result<()> {
         check_name(&request.source_name)?;
         check_name(&request.target_name)?;
@@ -214,6 +214,12 @@ impl Client {
             name: name.clone(),
         };
         let response = self.call_in_session(parent.shard(), create_request).await?;
+        if response.target.kind == FileKind::Directory {
+            // A mount does not know the paths of its open files, so it commits them all. An error
+            // may belong to an unrelated file, and reaches that file's writer because it is sticky.
+            let _ = self.flush_all().await;
+            return Ok(());
+        }
         match inodes
             .iter()
             .find(|inode| inode.id == response.target.inode)

@@ -80,6 +80,15 @@ impl Client {
         self.state.open_inodes.lock().inodes.contains_key(&id)
     }
 
+    /// Whether `id` is open, and has been opened for writing since it was last fully closed.
+    pub fn is_writable(&self, id: InodeId) -> bool {
+        self.state
+            .open_inodes
+            .lock()
+            .writable_inodes
+            .contains_key(&id)
+    }
+
     pub(crate) fn find_open_inode(&self, id: InodeId) -> Option<Arc<OpenInode>> {
         self.state.open_inodes.lock().inodes.get(&id)?.upgrade()
     }

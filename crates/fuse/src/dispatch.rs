@@ -25,6 +25,7 @@ use crate::caller::wait_until_killed;
 use crate::convert::RequestResult;
 use crate::files::OpenFile;
 use crate::lookup_results::LookupResults;
+use crate::stale_retries::StaleRetry;
 
 pub struct MountState {
     pub client: Client,
@@ -38,6 +39,8 @@ pub struct MountState {
     /// Blocking lock requests, which any signal interrupts.
     pub lock_waits: Mutex<FxHashMap<RequestId, CancellationToken>>,
     pub lookup_results: LookupResults,
+    /// By thread id.
+    pub stale_retries: Mutex<FxHashMap<u32, StaleRetry>>,
 }
 
 pub trait ErrorReply: Send + 'static {
@@ -83,6 +86,7 @@ impl MountState {
             page_cache_versions: Mutex::default(),
             lock_waits: Mutex::default(),
             lookup_results: LookupResults::new(),
+            stale_retries: Mutex::default(),
         }
     }
 
@@ -95,20 +99,27 @@ impl MountState {
     {
         let _context = self.runtime.enter();
         self.lookup_results.discard_result(thread_id);
-        let send_result = |result: RequestResult<T>| match result {
+        let send_result = move |state: &Arc<Self>, result: RequestResult<T>| match result {
             Ok(value) => respond(reply, value),
-            Err(error) => reply.send_error(error.0),
+            Err(error) => {
+                if error.0 == Errno::ESTALE {
+                    state.begin_stale_retry(thread_id);
+                }
+                reply.send_error(error.0)
+            }
         };
         let mut future = Box::pin(operation(self.clone()));
         if let Some(result) = future.as_mut().now_or_never() {
-            return send_result(result);
+            return send_result(self, result);
         }
+        let state = self.clone();
         self.runtime.spawn(async move {
-            send_result(tokio::select! {
+            let result = tokio::select! {
                 biased;
                 result = future => result,
                 () = wait_until_killed(thread_id) => Err(Errno::EINTR.into()),
-            });
+            };
+            send_result(&state, result);
         });
     }
 }

@@ -81,11 +81,12 @@ impl MountState {
     }
 
     pub async fn open_file(
-        &self, inode: InodeId, flags: OpenFlags, is_unprivileged: bool,
+        &self, thread_id: u32, inode: InodeId, flags: OpenFlags, is_unprivileged: bool,
     ) -> RequestResult<(FileHandle, FopenFlags)> {
         let file = self
             .open_and_truncate(inode, flags, is_unprivileged)
             .await?;
+        self.end_stale_retry(thread_id);
         Ok(self.register_file(file, flags))
     }
 
@@ -231,14 +232,14 @@ impl MountState {
             WritePosition::At(offset)
         };
         let attributes = open.file.get_cached_attributes();
-        let new_mode = clear_privilege_bits(attributes.mode)
-            .filter(|_| write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID));
+        let is_privilege_cleared = write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID)
+            && clear_privilege_bits(attributes.mode).is_some();
         let length_bytes = data.len() as u32;
         let thread_id = if is_system_call { request.pid() } else { 0 };
 
         let _context = self.runtime.enter();
         self.lookup_results.discard_result(thread_id);
-        if !is_synchronous && new_mode.is_none() {
+        if !is_synchronous && !is_privilege_cleared {
             match open.file.try_write(position, data) {
                 Some(Ok(())) => return reply.written(length_bytes),
                 Some(Err(error)) => return reply.error(RequestError::from(error).0),
@@ -247,10 +248,10 @@ impl MountState {
         }
         let data = Bytes::copy_from_slice(data);
         let operation = move |state: Arc<Self>| async move {
-            if new_mode.is_some() {
+            if is_privilege_cleared {
                 let changes = SetAttributes {
                     inode: attributes.inode,
-                    mode: new_mode,
+                    mode: state.fetch_unprivileged_mode(attributes.inode).await?,
                     ..SetAttributes::default()
                 };
                 state.client.set_attributes(changes).await?;
@@ -306,19 +307,21 @@ impl MountState {
         });
     }
 
-    async fn invalidate_stale_pages(self: Arc<Self>, attributes: Attributes) -> RequestResult<()> {
-        if self.is_page_cache_current(&attributes) {
-            return Ok(());
-        }
-        // The kernel waits for reads and write-backs of the pages, which need the runtime.
-        let invalidation = tokio::task::spawn_blocking(move || {
-            self.notifier
-                .wait()
-                .inval_inode(INodeNo(attributes.inode.0), 0, 0)?;
+    async fn invalidate_stale_pages(&self, attributes: Attributes) -> RequestResult<()> {
+        if !self.is_page_cache_current(&attributes) {
+            self.invalidate_pages(attributes.inode).await?;
             let mut versions = self.page_cache_versions.lock();
             versions.insert(attributes.inode, attributes.data_version);
-            Ok::<_, std::io::Error>(())
-        });
+        }
+        Ok(())
+    }
+
+    /// Makes the kernel write back the file's modified pages and drop all of its pages.
+    pub async fn invalidate_pages(&self, inode: InodeId) -> RequestResult<()> {
+        let notifier = self.notifier.wait().clone();
+        // The kernel waits for reads and write-backs of the pages, which need the runtime.
+        let invalidation =
+            tokio::task::spawn_blocking(move || notifier.inval_inode(INodeNo(inode.0), 0, 0));
         Ok(invalidation
             .await
             .map_err(|_| Errno::EIO)?

@@ -5,22 +5,21 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{
-    Errno, FallocateFlags, FileHandle, FileType, Filesystem, FopenFlags, Generation, INodeNo,
-    InitFlags, KernelConfig, LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr,
-    ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyLock, ReplyLseek,
-    ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, Request, RequestId, SecurityContext, SetAttr,
-    Whence, WriteFlags, XattrFlags,
+    Errno, FallocateFlags, FileHandle, FileType, Filesystem, FopenFlags, INodeNo, InitFlags,
+    KernelConfig, LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate,
+    ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyLock, ReplyLseek, ReplyOpen,
+    ReplyStatfs, ReplyWrite, ReplyXattr, Request, RequestId, SecurityContext, SetAttr, Whence,
+    WriteFlags, XattrFlags,
 };
-use shinglefs_client::{Access, Entry, LeasedAttributes, SeekTarget, SpaceStatistics};
+use shinglefs_client::{Access, Entry, LeasedAttributes, SeekTarget};
+use shinglefs_protocol::InodeId;
 use shinglefs_protocol::file::{
-    Attributes, CreateLink, FileLock, MAX_NAME_BYTES, RemoveEntry, RenameEntry, RenameMode,
-    SetXattr, XattrPrecondition,
+    Attributes, CreateLink, FileLock, RemoveEntry, RenameEntry, RenameMode, SetXattr,
+    XattrPrecondition,
 };
-use shinglefs_protocol::{BLOCK_SIZE_BYTES, InodeId};
 
 use crate::convert::{
     MAX_REQUEST_BYTES, to_bytes, to_file_attr, to_file_kind, to_lock_mode, to_lock_type,
@@ -28,14 +27,13 @@ use crate::convert::{
 };
 use crate::dispatch::MountState;
 use crate::metadata::{is_xattr_supported, join_xattr_names, send_entries, send_xattr};
+use crate::replies::{
+    GENERATION, send_attributes, send_created_file, send_empty, send_new_entry, send_statistics,
+};
 
-/// Inode ids are never reused.
-const GENERATION: Generation = Generation(0);
 const MAX_BACKGROUND_REQUEST_COUNT: u16 = 1024;
 /// The size of the shortest entry in a `READDIR` reply.
 const MIN_DIRECTORY_ENTRY_BYTES: usize = 32;
-/// Inodes are limited by the shards' memory, not by a count.
-const REPORTED_FREE_INODE_COUNT: u64 = 1 << 32;
 /// `OFFSET_MAX`, which stands for the end of the file in a lock range.
 const MAX_LOCK_OFFSET: u64 = i64::MAX as u64;
 
@@ -72,37 +70,6 @@ macro_rules! dispatch {
             $respond,
         )
     };
-}
-
-fn send_empty(reply: ReplyEmpty, (): ()) {
-    reply.ok();
-}
-
-fn send_new_entry(reply: ReplyEntry, attributes: Attributes) {
-    reply.entry(&Duration::ZERO, &to_file_attr(&attributes), GENERATION);
-}
-
-fn send_attributes(reply: ReplyAttr, record: impl Into<LeasedAttributes>) {
-    let record = record.into();
-    reply.attr(
-        &to_ttl(record.lease_expiry),
-        &to_file_attr(&record.attributes),
-    );
-}
-
-fn send_statistics(reply: ReplyStatfs, statistics: SpaceStatistics) {
-    let block_bytes = BLOCK_SIZE_BYTES as u32;
-    let to_block_count = |size_bytes| size_bytes / u64::from(block_bytes);
-    reply.statfs(
-        to_block_count(statistics.capacity_bytes),
-        to_block_count(statistics.free_bytes),
-        to_block_count(statistics.available_bytes),
-        statistics.inode_count + REPORTED_FREE_INODE_COUNT,
-        REPORTED_FREE_INODE_COUNT,
-        block_bytes,
-        MAX_NAME_BYTES as u32,
-        block_bytes,
-    );
 }
 
 fn create_range_lock(
@@ -201,7 +168,7 @@ impl Filesystem for FuseFilesystem {
             self,
             request,
             reply,
-            |state| state.client.look_up(InodeId(parent.0), name).await,
+            |state| state.look_up(thread_id, InodeId(parent.0), name).await,
             respond
         );
     }
@@ -359,13 +326,15 @@ impl Filesystem for FuseFilesystem {
         &self, request: &Request, inode: INodeNo, flags: OpenFlags, is_unprivileged: bool,
         reply: ReplyOpen,
     ) {
-        let inode = InodeId(inode.0);
+        let (inode, thread_id) = (InodeId(inode.0), request.pid());
         let respond = |reply: ReplyOpen, (handle, flags)| reply.opened(handle, flags);
         dispatch!(
             self,
             request,
             reply,
-            |state| state.open_file(inode, flags, is_unprivileged).await,
+            |state| state
+                .open_file(thread_id, inode, flags, is_unprivileged)
+                .await,
             respond
         );
     }
@@ -376,20 +345,38 @@ impl Filesystem for FuseFilesystem {
         reply: ReplyCreate,
     ) {
         let new_inode = to_new_inode(parent, name, mode, owner);
-        let respond = |reply: ReplyCreate, (attributes, (handle, flags))| {
-            reply.created(
-                &Duration::ZERO,
-                &to_file_attr(&attributes),
-                GENERATION,
-                handle,
-                flags,
+        dispatch!(
+            self,
+            request,
+            reply,
+            |state| state.create_file(new_inode, flags, is_unprivileged).await,
+            send_created_file
+        );
+    }
+
+    fn tmpfile(
+        &self, request: &Request, parent: INodeNo, mode: Mode, _: Mode, flags: OpenFlags, _: bool,
+        owner: Owner, _: &[SecurityContext<'_>], reply: ReplyCreate,
+    ) {
+        let new_inode = to_new_inode(parent, OsStr::new(""), mode, owner);
+        // The kernel decrements the link count of this reply.
+        let respond = |reply, (attributes, handle)| {
+            send_created_file(
+                reply,
+                (
+                    Attributes {
+                        link_count: 1,
+                        ..attributes
+                    },
+                    handle,
+                ),
             );
         };
         dispatch!(
             self,
             request,
             reply,
-            |state| state.create_file(new_inode, flags, is_unprivileged).await,
+            |state| state.create_file(new_inode, flags, false).await,
             respond
         );
     }

@@ -10,6 +10,8 @@ mod files;
 mod filesystem;
 mod lookup_results;
 mod metadata;
+mod replies;
+mod stale_retries;
 
 use std::io;
 use std::path::Path;

@@ -73,12 +73,23 @@ pub fn send_entries(
 }
 
 impl MountState {
+    /// Applies [`clear_privilege_bits`] to the current mode, which another mount may have changed.
+    pub async fn fetch_unprivileged_mode(&self, inode: InodeId) -> RequestResult<Option<u16>> {
+        let attributes = self.client.get_attributes(inode).await?.attributes;
+        Ok(clear_privilege_bits(attributes.mode))
+    }
+
     pub async fn set_attributes(
         &self, inode: InodeId, changes: SetAttr, is_privilege_cleared: bool,
     ) -> RequestResult<Attributes> {
         let mut mode = changes.mode.map(|mode| mode.bits());
         if is_privilege_cleared && mode.is_none() {
-            mode = clear_privilege_bits(self.client.get_attributes(inode).await?.attributes.mode);
+            mode = self.fetch_unprivileged_mode(inode).await?;
+        }
+        // A later write-back of mapped pages would replace the modification time. The kernel
+        // suspends write-back during a change of size, so waiting for it then would deadlock.
+        if changes.mtime.is_some() && changes.size.is_none() && self.client.is_writable(inode) {
+            self.invalidate_pages(inode).await?;
         }
         let now = self.client.get_time();
         let to_timestamp = |time| match time {

@@ -176,6 +176,8 @@ pub struct ExtentPage {
 }
 
 /// Creates an inode of any kind. Fails with `AlreadyExists` if the name exists.
+///
+/// An empty name with a `handle_sequence` creates a regular file with no link (`O_TMPFILE`).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CreateInode {
     pub parent: InodeId,

@@ -67,7 +67,7 @@ impl ShardState {
             inode.data_version += 1;
             inode.modification_time_ns = inode.change_time_ns;
         }
-        inode.mode = request.mode.unwrap_or(inode.mode) & MODE_MASK;
+        inode.mode = request.mode.unwrap_or(inode.mode) & MODE_MASK | inode.mode & !MODE_MASK;
         inode.uid = request.uid.unwrap_or(inode.uid);
         inode.gid = request.gid.unwrap_or(inode.gid);
         if let Some(time) = request.access_time {

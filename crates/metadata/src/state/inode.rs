@@ -9,12 +9,15 @@ use shinglefs_protocol::{FileError, InodeId, ShardId};
 
 use super::entries::Directory;
 use super::lifetime::LifetimeHistory;
-use super::{ShardState, require};
+use super::{ReadScope, ShardState, require};
 use crate::transaction::NewInode;
 
 pub const NANOSECONDS_PER_SECOND: i64 = 1_000_000_000;
 /// The extent count from which a file is a candidate for defragmentation.
 pub const MANY_EXTENTS_COUNT: u32 = 64;
+
+/// Marks a file that has never had a link. No other orphan can be linked.
+pub const ANONYMOUS_BIT: u16 = 1 << 15;
 
 /// Clamps `time` to the years 1677 to 2262.
 pub fn convert_to_nanoseconds(time: Timestamp) -> i64 {
@@ -36,6 +39,7 @@ pub struct Inode {
     pub kind: FileKind,
     /// The lifetime of the parent directory's files when this inode was created.
     pub lifetime: Lifetime,
+    /// The permission bits, and [`ANONYMOUS_BIT`].
     pub mode: u16,
     pub uid: u32,
     pub gid: u32,
@@ -62,7 +66,7 @@ impl Inode {
             mode: template.mode,
             uid: template.uid,
             gid: template.gid,
-            link_count: if is_directory { 2 } else { 1 },
+            link_count: u32::from(template.mode & ANONYMOUS_BIT == 0) + u32::from(is_directory),
             device_number: template.device_number,
             extent_count: 0,
             size_bytes: if is_directory {
@@ -82,7 +86,7 @@ impl Inode {
         Attributes {
             inode,
             kind: self.kind,
-            mode: self.mode,
+            mode: self.mode & !ANONYMOUS_BIT,
             uid: self.uid,
             gid: self.gid,
             link_count: self.link_count,
@@ -144,6 +148,9 @@ impl ShardState {
 
     pub(super) fn create_inode(&mut self, inode: InodeId, template: &NewInode) {
         self.inodes.insert(inode, Inode::new(template));
+        if template.mode & ANONYMOUS_BIT != 0 {
+            self.orphans.insert(inode);
+        }
         if template.kind == FileKind::Directory {
             let directory = Directory {
                 parent: template.parent,
@@ -165,9 +172,11 @@ impl ShardState {
         self.symlinks.insert(inode, target);
     }
 
-    /// Does nothing unless `inode` is an orphan.
+    /// Does nothing unless `inode` is an orphan that no intent is about to link.
     pub(super) fn delete_orphan(&mut self, inode: InodeId) {
-        if self.orphans.remove(&inode).is_none() {
+        if self.is_blocked(ReadScope::Inode(inode), u64::MAX)
+            || self.orphans.remove(&inode).is_none()
+        {
             return;
         }
         self.unmap_range(inode, 0..u64::MAX);

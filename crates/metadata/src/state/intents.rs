@@ -10,7 +10,7 @@ use shinglefs_protocol::file::{FileKind, MAX_LINK_COUNT, Timestamp};
 use shinglefs_protocol::{Error, FileError, InodeId};
 
 use super::entries::is_directory;
-use super::inode::convert_to_nanoseconds;
+use super::inode::{ANONYMOUS_BIT, convert_to_nanoseconds};
 use super::{Context, Refusal, ShardState, require};
 use crate::transaction::{
     FinishTransaction, LeaseKey, PrepareTransaction, Step, TransactionId, Vote,
@@ -136,7 +136,8 @@ impl ShardState {
                 self.check_unblocked(ReadScope::Inode(*id))?;
                 let inode = self.get_inode(*id)?;
                 require(inode.kind != FileKind::Directory, FileError::NotPermitted)?;
-                require(inode.link_count > 0, FileError::NotFound)?;
+                let is_linkable = inode.link_count > 0 || inode.mode & ANONYMOUS_BIT != 0;
+                require(is_linkable, FileError::NotFound)?;
                 require(inode.link_count < MAX_LINK_COUNT, FileError::TooManyLinks)?;
             }
             Step::DropLink { inode, .. } => {
@@ -220,7 +221,12 @@ impl ShardState {
                 Step::CreateInode(template) => {
                     self.create_inode(InodeId::new(self.shard, new_inode_sequence), template);
                 }
-                Step::AddLink(inode) => self.touch_inode(*inode, time).link_count += 1,
+                Step::AddLink(id) => {
+                    self.orphans.remove(id);
+                    let inode = self.touch_inode(*id, time);
+                    inode.link_count += 1;
+                    inode.mode &= !ANONYMOUS_BIT;
+                }
                 Step::DropLink { inode, parent } => self.drop_link(*inode, *parent, time),
                 Step::MoveInode { inode, new_parent } => {
                     self.touch_inode(*inode, time);

@@ -14,7 +14,7 @@ use shinglefs_protocol::{FileError, InodeId, MAX_SHARD_COUNT, ShardId};
 
 use super::entries::{is_directory, validate_name};
 use super::files::MODE_MASK;
-use super::inode::Inode;
+use super::inode::{ANONYMOUS_BIT, Inode};
 use super::{
     Context, NamespaceChange, Operation, ReadScope, Refusal, RequestResult, ShardState, require,
 };
@@ -43,6 +43,12 @@ fn create_entry_step(
         expected,
         target,
     }
+}
+
+fn is_anonymous(request: &CreateInode) -> bool {
+    request.name.is_empty()
+        && request.handle_sequence.is_some()
+        && request.kind == FileKind::Regular
 }
 
 /// Checks that `victim` may be removed by, or replaced with, a directory or a non-directory.
@@ -93,8 +99,10 @@ impl ShardState {
         change: &NamespaceChange,
         request: &CreateInode,
     ) -> Result<Vec<Step>, Refusal> {
-        let existing = self.read_entry(request.parent, &request.name)?;
-        require(existing.is_none(), FileError::AlreadyExists)?;
+        if !is_anonymous(request) {
+            let existing = self.read_entry(request.parent, &request.name)?;
+            require(existing.is_none(), FileError::AlreadyExists)?;
+        }
         let has_target = !request.symlink_target.is_empty();
         require(
             has_target == (request.kind == FileKind::Symlink),
@@ -121,6 +129,11 @@ impl ShardState {
         let parent = self.get_inode(request.parent)?;
         if parent.mode & SETGID_BIT != 0 {
             template.gid = parent.gid;
+        }
+        if is_anonymous(request) {
+            self.get_directory(request.parent)?;
+            template.mode |= ANONYMOUS_BIT;
+            return Ok(vec![Step::CreateInode(template)]);
         }
         if request.kind == FileKind::Directory {
             template.shard = request.directory_shard.unwrap_or(self.shard);
@@ -328,10 +341,13 @@ impl ShardState {
         parent: InodeId,
         name: &[u8],
     ) -> Result<CreatedEntry, FileError> {
-        let inode = self
-            .find_entry(parent, name)?
-            .ok_or(FileError::NotFound)?
-            .inode;
+        let inode = if name.is_empty() {
+            InodeId::new(self.shard, self.counters.last_sequence)
+        } else {
+            self.find_entry(parent, name)?
+                .ok_or(FileError::NotFound)?
+                .inode
+        };
         let attributes = match plan.prepared_steps.values().flatten().next() {
             None => self.get_attributes(inode)?,
             Some(Step::CreateInode(template)) => Inode::new(template).to_attributes(inode),

@@ -66,6 +66,9 @@ enum Command {
     /// Run a benchmark through the mounts
     #[command(subcommand)]
     Bench(Box<shinglefs_bench::BenchCommand>),
+    /// Inject faults under load, and check the recorded history against the promises
+    #[command(subcommand)]
+    FaultTest(shinglefs_faults::FaultTestCommand),
 }
 
 fn run_command(command: Command) -> Result<()> {
@@ -83,6 +86,7 @@ fn run_command(command: Command) -> Result<()> {
         Command::DriveModel(arguments) => run_async(drive_commands::run_drive_model(arguments)),
         Command::DriveFault(arguments) => run_async(drive_commands::run_drive_fault(arguments)),
         Command::Bench(command) => shinglefs_bench::run_bench(*command),
+        Command::FaultTest(command) => shinglefs_faults::run_fault_test(command),
     }
 }
 

@@ -225,8 +225,11 @@ fn find_shared_zones(segments: &[Segment]) -> Vec<String> {
     let mut owners = BTreeMap::<_, SegmentId>::new();
     let references = segments.iter().flat_map(|segment| {
         let columns = segment.list_columns();
-        // A zone that an old drive has forgotten is bound again before its column is replaced.
-        columns.filter(|reference| !segment.is_column_damaged(reference.column))
+        // A zone is bound again if a restart dropped its unwritten binding, or if an old drive has
+        // forgotten it and its column is not replaced yet.
+        columns.filter(|reference| {
+            reference.committed_block_count > 0 && !segment.is_column_damaged(reference.column)
+        })
     });
     references
         .filter_map(

@@ -25,6 +25,7 @@ const MAX_BIND_ATTEMPT_COUNT: u32 = 3;
 pub struct PendingColumn {
     segment: SegmentId,
     column: u8,
+    source: ColumnLocation,
     location: ColumnLocation,
     deadline: Instant,
 }
@@ -128,6 +129,7 @@ impl ShardLeader {
                     let pending = PendingColumn {
                         segment,
                         column,
+                        source: row.layout.columns[usize::from(column)],
                         location,
                         deadline,
                     };
@@ -221,13 +223,18 @@ impl ShardLeader {
         });
     }
 
+    /// Releases the zones that are overdue, or whose source column was replaced or freed. A repeated
+    /// `AllocateColumn` leaves such a zone, which holds an open-zone slot and the repair reserve.
     pub(super) fn expire_pending_columns(self: &Arc<Self>) {
         let now = Instant::now();
         self.soft_state.lock().pending_columns.retain(|_, pending| {
-            if pending.deadline <= now {
+            let find_source =
+                |state: &ShardState| state.find_column(pending.segment, pending.source);
+            let is_kept = pending.deadline > now && self.group.read(find_source).is_some();
+            if !is_kept {
                 self.start_reset(pending.location);
             }
-            pending.deadline > now
+            is_kept
         });
     }
 }

@@ -14,8 +14,10 @@ use crate::writer::WriterContext;
 
 /// Stripes that may be pending on one segment. Further ones wait for the first segment with room.
 const MAX_BACKLOG: usize = 4;
-/// The pause after a refused acquisition.
-const ACQUIRE_RETRY_INTERVAL: Duration = Duration::from_millis(25);
+/// The pause after a refused acquisition grows by this much with each consecutive refusal, because
+/// every refusal costs the shard a log entry.
+const ACQUIRE_RETRY_STEP: Duration = Duration::from_millis(25);
+const MAX_ACQUIRE_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(crate) struct StreamWriter {
     context: Arc<WriterContext>,
@@ -33,6 +35,8 @@ struct State {
     acquisition_count: usize,
     /// When the latest acquisition that ended with `NoSpace` was refused.
     no_space_time: Option<Instant>,
+    /// Refused acquisitions since the last successful one.
+    refusal_count: u32,
 }
 
 impl StreamWriter {
@@ -148,18 +152,21 @@ impl StreamWriter {
         let is_no_space = matches!(result, Err(Error::File(FileError::NoSpace)));
         if let Err(error) = &result {
             tracing::debug!(shard = %self.shard, stream = ?self.stream, %error, "cannot acquire a segment");
+            let refusal_count = self.state.lock().refusal_count;
+            let interval = MAX_ACQUIRE_RETRY_INTERVAL.min(ACQUIRE_RETRY_STEP * (refusal_count + 1));
             sleep(
                 self.context
                     .sessions
                     .cluster()
                     .environment()
-                    .add_jitter(ACQUIRE_RETRY_INTERVAL),
+                    .add_jitter(interval),
             )
             .await;
         }
         {
             let mut state = self.state.lock();
             state.acquisition_count -= 1;
+            state.refusal_count = result.as_ref().map_or(state.refusal_count + 1, |_| 0);
             state.no_space_time = is_no_space.then(Instant::now);
             state.segments.extend(result.iter().cloned());
         }

@@ -1,0 +1,304 @@
+//! Compares the shards' committed state with the history of the drives.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use shinglefs_cluster::ClusterClient;
+use shinglefs_erasure::{BlockAddress, reconstruct_column, verify_block};
+use shinglefs_maintenance::{FsckReport, check_filesystem};
+use shinglefs_protocol::BLOCK_SIZE_BYTES;
+use shinglefs_protocol::cluster::{ClusterStatus, GetClusterStatus, Health};
+use shinglefs_protocol::drive::ColumnLocation;
+use shinglefs_protocol::maintenance::ListSegments;
+use shinglefs_protocol::segment::{Segment, SegmentState};
+use shinglefs_protocol::worker::{GetScrubStatus, StartScrub};
+use shinglefs_zone::ZonedDevice;
+use tokio::time::{Instant, sleep};
+
+use crate::platform::observer::Observer;
+use crate::platform::write_history::WriteHistory;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(200);
+
+/// The administrator's view of the cluster. Its methods run in the administrator's process.
+#[derive(Clone)]
+pub struct Auditor {
+    pub cluster: ClusterClient,
+    history: Arc<Mutex<WriteHistory>>,
+    observer: Arc<Observer>,
+    /// For each set of columns, the number of leading codewords that have been verified.
+    verified_block_counts: Arc<Mutex<BTreeMap<Vec<ColumnLocation>, u32>>>,
+}
+
+impl Auditor {
+    pub(crate) fn new(
+        cluster: ClusterClient,
+        history: Arc<Mutex<WriteHistory>>,
+        observer: Arc<Observer>,
+    ) -> Self {
+        Self {
+            cluster,
+            history,
+            observer,
+            verified_block_counts: Arc::default(),
+        }
+    }
+
+    pub async fn get_status(&self) -> ClusterStatus {
+        self.cluster
+            .call_map_leader(&GetClusterStatus)
+            .await
+            .expect("status")
+    }
+
+    /// Returns the index of the node whose drive holds a written column.
+    pub fn get_node_index(&self, location: ColumnLocation) -> usize {
+        self.history.lock()[&location].node_index
+    }
+
+    /// Lists the segments of all shards, and checks I2, I3, I6, I7 and I8 on each.
+    pub async fn audit_segments(&self) -> Vec<Segment> {
+        let mut segments = Vec::new();
+        for shard in self.cluster.get_map().list_shards() {
+            let mut after = None;
+            loop {
+                let query_id = self.observer.generate_id();
+                let request = ListSegments {
+                    shard,
+                    drive: None,
+                    after,
+                };
+                let page = self
+                    .cluster
+                    .call_shard(&request)
+                    .await
+                    .expect("segment listing");
+                page.iter()
+                    .for_each(|segment| self.audit_segment(segment, query_id));
+                let Some(last) = page.last() else { break };
+                after = Some(last.layout.id);
+                segments.extend(page);
+            }
+        }
+        segments
+    }
+
+    /// Audits until it is dropped, and checks that no sealed segment changes its length (I6).
+    pub(crate) async fn audit_continuously(self) {
+        let mut sealed_lengths = BTreeMap::new();
+        loop {
+            for segment in self.audit_segments().await {
+                let (id, length) = (segment.layout.id, segment.committed_block_count);
+                if segment.state == SegmentState::Sealed {
+                    sealed_lengths.entry(id).or_insert(length);
+                }
+                let is_unchanged = |sealed_length: &u32| {
+                    (segment.state, length) == (SegmentState::Sealed, *sealed_length)
+                };
+                assert!(
+                    sealed_lengths.get(&id).is_none_or(is_unchanged),
+                    "I6: resumed after sealing: {segment:?}"
+                );
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    fn audit_segment(&self, segment: &Segment, query_id: u64) {
+        let (id, block_count) = (segment.layout.id, segment.committed_block_count);
+        if block_count == 0 {
+            return;
+        }
+        let history = self.history.lock();
+        let mut node_indexes = BTreeSet::new();
+        let mut columns = Vec::new();
+        for (index, location) in (0..).zip(&segment.layout.columns) {
+            let column = history
+                .get(location)
+                .filter(|column| column.flushed_block_count >= block_count);
+            let column = column.unwrap_or_else(|| {
+                panic!("I3: column {index} has not flushed the committed blocks of {segment:?}")
+            });
+            assert_eq!(
+                (column.header.segment, column.header.column),
+                (id, index),
+                "I7: the header of {location:?}"
+            );
+            assert!(
+                column.reset_id.is_none_or(|reset_id| reset_id > query_id),
+                "I8: column {index} of {segment:?} was reset"
+            );
+            assert!(
+                node_indexes.insert(column.node_index),
+                "P1: two columns of {segment:?} share a node"
+            );
+            columns.push(column);
+        }
+        let mut verified_block_counts = self.verified_block_counts.lock();
+        let first_block = verified_block_counts
+            .entry(segment.layout.columns.clone())
+            .or_default();
+        if *first_block >= block_count || columns.iter().any(|column| column.reset_id.is_some()) {
+            return;
+        }
+        let range =
+            *first_block as usize * BLOCK_SIZE_BYTES..block_count as usize * BLOCK_SIZE_BYTES;
+        let blocks: Vec<_> = columns
+            .iter()
+            .map(|column| &column.blocks[range.clone()])
+            .collect();
+        check_codewords(segment, *first_block, &blocks);
+        *first_block = block_count;
+    }
+
+    /// Returns a column whose drive no longer holds the committed blocks that were written to it.
+    async fn find_damaged_column(&self) -> Option<String> {
+        for segment in self.audit_segments().await {
+            let length_bytes = segment.committed_block_count as usize * BLOCK_SIZE_BYTES;
+            for location in segment.layout.columns.iter().filter(|_| length_bytes > 0) {
+                let emulator = self.history.lock()[location].emulator.clone();
+                let stored = emulator
+                    .read(location.zone, BLOCK_SIZE_BYTES as u64, length_bytes)
+                    .await;
+                let column = &self.history.lock()[location];
+                if column.reset_id.is_none()
+                    && !stored.is_ok_and(|stored| stored == column.blocks[..length_bytes])
+                {
+                    return Some(format!("{location:?} of {segment:?} is damaged"));
+                }
+            }
+        }
+        None
+    }
+
+    async fn scrub_drives(&self) {
+        let rpc = self.cluster.rpc();
+        let map = self.cluster.get_map();
+        let scrub_node = async |address| {
+            let _ = rpc.call(address, &StartScrub, CALL_TIMEOUT).await;
+            let deadline = Instant::now() + 10 * CALL_TIMEOUT;
+            while let Ok(status) = rpc.call(address, &GetScrubStatus, CALL_TIMEOUT).await
+                && status.pending_drive_count > 0
+                && Instant::now() < deadline
+            {
+                sleep(POLL_INTERVAL).await;
+            }
+        };
+        futures::future::join_all(map.nodes.values().map(|node| scrub_node(&node.address))).await;
+    }
+
+    /// Waits until the cluster reports itself healthy and every committed block is intact on its
+    /// drive. Damage that the cluster does not know of starts a scrub.
+    pub async fn wait_until_repaired(self) {
+        let deadline = Instant::now() + RECOVERY_TIMEOUT;
+        let mut healthy_count = 0;
+        // A status can be as old as the last heartbeats, so one healthy status shows too little.
+        while healthy_count < 4 {
+            sleep(POLL_INTERVAL).await;
+            let status = self.get_status().await;
+            healthy_count += 1;
+            let problem = if status.health != Health::Healthy {
+                Some(format!("{:?}", status.problems))
+            } else if healthy_count == 1
+                && let Some(damage) = self.find_damaged_column().await
+            {
+                self.scrub_drives().await;
+                Some(damage)
+            } else {
+                None
+            };
+            if let Some(problem) = problem {
+                tracing::debug!(problem, "waiting for repair");
+                assert!(
+                    Instant::now() < deadline,
+                    "not repaired after {RECOVERY_TIMEOUT:?}: {problem}"
+                );
+                healthy_count = 0;
+            }
+        }
+    }
+
+    pub async fn check_filesystem(self) -> FsckReport {
+        check_filesystem(&self.cluster).await.expect("fsck")
+    }
+
+    /// After every file was deleted: waits until only open segments hold zones.
+    pub(crate) async fn wait_until_reclaimed(self) {
+        let deadline = Instant::now() + RECOVERY_TIMEOUT;
+        loop {
+            let (segments, status) = (self.audit_segments().await, self.get_status().await);
+            let column_count: usize = segments
+                .iter()
+                .map(|segment| segment.layout.columns.len())
+                .sum();
+            let drives = status
+                .drives
+                .iter()
+                .filter(|drive| !status.map.drives[&drive.drive].is_failed);
+            let used_zone_count: u32 = drives
+                .map(|drive| drive.zone_count - drive.empty_zone_count)
+                .sum();
+            let inode_count = status.usage.sum_shards(|shard| shard.inode_count);
+            let kept_segment = segments
+                .iter()
+                .find(|segment| segment.live_bytes > 0 || segment.state == SegmentState::Sealed);
+            if kept_segment.is_none()
+                && used_zone_count as usize <= column_count
+                && inode_count == 1
+            {
+                return;
+            }
+            assert!(
+                Instant::now() < deadline,
+                "space is not reclaimed: inode_count={inode_count}, used_zone_count={used_zone_count}, \
+                 column_count={column_count}, {kept_segment:?}"
+            );
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+}
+
+/// Checks that `columns`, which start at `first_block`, are verified data and its parity (I2).
+fn check_codewords(segment: &Segment, first_block: u32, columns: &[&[u8]]) {
+    let (id, data_column_count) = (segment.layout.id, segment.layout.data_column_count());
+    let mut data_columns = vec![None; columns.len()];
+    for (column, &blocks) in (0..).zip(columns) {
+        let is_valid = if column < data_column_count {
+            data_columns[usize::from(column)] = Some(Bytes::copy_from_slice(blocks));
+            let verify = |(block, bytes)| {
+                verify_block(
+                    BlockAddress {
+                        segment: id,
+                        column,
+                        block,
+                    },
+                    data_column_count,
+                    bytes,
+                )
+            };
+            (first_block..)
+                .zip(blocks.chunks(BLOCK_SIZE_BYTES))
+                .all(verify)
+        } else {
+            let block_count = (blocks.len() / BLOCK_SIZE_BYTES) as u32;
+            reconstruct_column(
+                id,
+                first_block,
+                block_count,
+                data_column_count,
+                &data_columns,
+                column,
+            )
+            .is_ok_and(|parity| parity == blocks)
+        };
+        assert!(
+            is_valid,
+            "I2: column {column} was written outside the codewords of {segment:?}"
+        );
+    }
+}

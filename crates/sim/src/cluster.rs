@@ -1,0 +1,385 @@
+//! A cluster of production nodes and clients in one thread, with the controls to break it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
+use std::time::{Duration, UNIX_EPOCH};
+
+use futures::FutureExt;
+use parking_lot::Mutex;
+use shinglefs_client::{Client, ClientConfig};
+use shinglefs_cluster::{ClusterClient, ClusterConfig, create_cluster};
+use shinglefs_environment::Environment;
+use shinglefs_node::{Node, NodeDrive, NodeOptions};
+use shinglefs_protocol::cluster::ClusterParameters;
+use shinglefs_protocol::{Address, ClusterId, NodeId, Role};
+use shinglefs_rpc::{MemoryNetwork, RpcClient};
+use shinglefs_zone::{DeviceGeometry, OpenedDevice};
+use tokio::task::JoinHandle;
+use tracing::Level;
+use tracing::dispatcher::{DefaultGuard, Dispatch};
+
+use crate::audit::Auditor;
+use crate::platform::drive::SimulatedDrive;
+use crate::platform::executor::Process;
+use crate::platform::network::ProcessNetwork;
+use crate::platform::observer::Observer;
+use crate::platform::write_history::WriteHistory;
+
+const CLUSTER_ID: ClusterId = ClusterId(1);
+const START_TIME_MS: u64 = 1_800_000_000_000;
+/// How long a task may take that is awaited while the cluster is within its fault tolerance.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(300);
+
+#[derive(Clone, Debug)]
+pub struct ClusterOptions {
+    pub node_count: usize,
+    pub data_drives_per_node: usize,
+    pub client_count: usize,
+    pub shard_count: u16,
+    pub data_geometry: DeviceGeometry,
+    pub metadata_geometry: DeviceGeometry,
+    pub max_network_latency_ms: u64,
+    pub max_drive_latency_ms: u64,
+    /// After this long, the columns and the voters of a silent node are replaced.
+    pub lost_timeout: Duration,
+    pub client: ClientConfig,
+    pub log_level: Option<Level>,
+}
+
+impl Default for ClusterOptions {
+    fn default() -> Self {
+        Self {
+            node_count: 12,
+            data_drives_per_node: 1,
+            client_count: 2,
+            shard_count: 2,
+            data_geometry: DeviceGeometry {
+                zone_count: 64,
+                zone_size_bytes: 512 << 10,
+                max_open_zone_count: 32,
+            },
+            metadata_geometry: DeviceGeometry {
+                zone_count: 64,
+                zone_size_bytes: 128 << 10,
+                max_open_zone_count: 8,
+            },
+            max_network_latency_ms: 1,
+            max_drive_latency_ms: 2,
+            lost_timeout: Duration::from_secs(600),
+            client: ClientConfig::default(),
+            log_level: None,
+        }
+    }
+}
+
+/// A machine: a storage node, a client or the administrator's.
+pub struct Host {
+    pub name: String,
+    /// A node's metadata drive, then its data drives.
+    pub drives: Vec<Arc<SimulatedDrive>>,
+    /// `None` after a crash.
+    pub process: Option<Process>,
+    pub wall_clock_offset_ms: Arc<AtomicI64>,
+    role: Role,
+    client: Option<Client>,
+}
+
+/// Hosts are named by index: first the nodes, then the clients, then the administrator.
+pub struct Cluster {
+    pub options: ClusterOptions,
+    pub hosts: Vec<Host>,
+    pub network: MemoryNetwork,
+    pub observer: Arc<Observer>,
+    environment: Environment,
+    history: Arc<Mutex<WriteHistory>>,
+    auditor: Option<Auditor>,
+    network_process: Process,
+    _subscriber_guard: DefaultGuard,
+}
+
+impl Cluster {
+    /// Returns once the cluster is healthy and every client is connected.
+    pub fn start(seed: u64, options: ClusterOptions) -> Self {
+        let observer = Arc::new(Observer::new(options.log_level));
+        let network = MemoryNetwork::new(seed);
+        network.set_latency(Duration::ZERO..=Duration::from_millis(options.max_network_latency_ms));
+        let mut cluster = Self {
+            _subscriber_guard: tracing::dispatcher::set_default(&Dispatch::new(observer.clone())),
+            network_process: Process::new("network".to_owned(), seed, observer.clone()),
+            environment: Environment::new(seed, || UNIX_EPOCH),
+            hosts: Vec::new(),
+            history: Arc::default(),
+            auditor: None,
+            options,
+            network,
+            observer,
+        };
+        for index in 0..cluster.options.node_count {
+            cluster.add_host(format!("node-{index}"), Role::Node);
+            let drive_indexes = 0..=cluster.options.data_drives_per_node;
+            cluster.hosts[index].drives = drive_indexes
+                .map(|drive_index| cluster.create_drive(index, drive_index))
+                .collect();
+            cluster.start_node(index);
+        }
+        for index in 0..cluster.options.client_count {
+            cluster.add_host(format!("client-{index}"), Role::Client);
+        }
+        cluster.add_host("admin".to_owned(), Role::Admin);
+        cluster.create_filesystem();
+        for index in cluster.options.node_count..cluster.get_admin_index() {
+            let task = cluster.start_client(index, async |client| client);
+            cluster.hosts[index].client = Some(cluster.wait_for_task("connecting a client", task));
+        }
+        cluster
+    }
+
+    fn add_host(&mut self, name: String, role: Role) {
+        let wall_clock_offset_ms = Arc::default();
+        self.hosts.push(Host {
+            name,
+            role,
+            wall_clock_offset_ms,
+            drives: Vec::new(),
+            process: None,
+            client: None,
+        });
+    }
+
+    fn create_filesystem(&mut self) {
+        self.run_for(Duration::from_secs(1));
+        let admin_index = self.get_admin_index();
+        let (network, environment) = self.start_process(admin_index);
+        let (seeds, shard_count) = (self.list_addresses(), self.options.shard_count);
+        let parameters = self.get_parameters();
+        let task = self.spawn_task(admin_index, async move {
+            let nodes: Vec<_> = (0..).map(NodeId).zip(seeds.clone()).collect();
+            let rpc = RpcClient::new(network);
+            create_cluster(&rpc, parameters, &nodes, shard_count)
+                .await
+                .expect("cluster creation");
+            ClusterClient::connect(rpc, seeds, environment).await
+        });
+        let admin = self.wait_for_task("creating the cluster", task);
+        self.auditor = Some(Auditor::new(
+            admin,
+            self.history.clone(),
+            self.observer.clone(),
+        ));
+    }
+
+    pub fn get_parameters(&self) -> ClusterParameters {
+        ClusterParameters {
+            cluster: CLUSTER_ID,
+            zone_size_bytes: self.options.data_geometry.zone_size_bytes,
+        }
+    }
+
+    pub fn get_admin_index(&self) -> usize {
+        self.hosts.len() - 1
+    }
+
+    fn list_addresses(&self) -> Vec<Address> {
+        (0..self.options.node_count)
+            .map(|index| format!("node-{index}:1").into())
+            .collect()
+    }
+
+    /// Returns a blank drive for `Host::drives[drive_index]` of a node.
+    pub fn create_drive(&self, node_index: usize, drive_index: usize) -> Arc<SimulatedDrive> {
+        let options = &self.options;
+        let geometry = if drive_index == 0 {
+            options.metadata_geometry
+        } else {
+            options.data_geometry
+        };
+        let environment = Environment::new(self.environment.generate_u64(), || UNIX_EPOCH);
+        SimulatedDrive::new(
+            geometry,
+            node_index,
+            options.max_drive_latency_ms,
+            environment,
+            self.history.clone(),
+        )
+    }
+
+    /// Replaces the host's process with an empty one, and reconnects the host to the network.
+    fn start_process(&mut self, index: usize) -> (Arc<ProcessNetwork>, Environment) {
+        let (host, observer) = (&mut self.hosts[index], self.observer.clone());
+        tracing::info!(host = host.name, "starting a process");
+        (host.process, host.client) = (None, None);
+        self.network.reset_connections(&host.name);
+        self.network.heal_host(&host.name);
+        let process = Process::new(
+            host.name.clone(),
+            self.environment.generate_u64(),
+            observer.clone(),
+        );
+        let network = Arc::new(ProcessNetwork {
+            host: self.network.create_host(&host.name, host.role),
+            network_runtime: self.network_process.handle().clone(),
+            process: process.state.clone(),
+        });
+        host.process = Some(process);
+        let offset_ms = host.wall_clock_offset_ms.clone();
+        let get_wall_time = move || {
+            let time_ms = START_TIME_MS + observer.get_time_ms();
+            UNIX_EPOCH
+                + Duration::from_millis(
+                    time_ms.saturating_add_signed(offset_ms.load(Ordering::Relaxed)),
+                )
+        };
+        (
+            network,
+            Environment::new(self.environment.generate_u64(), get_wall_time),
+        )
+    }
+
+    /// Starts the node on its current drives. A node that cannot start halts.
+    pub fn start_node(&mut self, index: usize) {
+        let (network, environment) = self.start_process(index);
+        let seeds = self.list_addresses();
+        let config = ClusterConfig::new(
+            CLUSTER_ID,
+            NodeId(index as u32),
+            seeds[index].clone(),
+            seeds,
+        );
+        let mut options = NodeOptions::new(config, self.options.data_geometry.zone_size_bytes);
+        options.cluster.lost_timeout = self.options.lost_timeout;
+        options.replication.replacement_grace = self.options.lost_timeout;
+        let process = network.process.clone();
+        let attach_drive = |(drive_index, drive): (usize, &Arc<SimulatedDrive>)| NodeDrive {
+            name: format!("drive-{drive_index}"),
+            opened: Ok(OpenedDevice {
+                device: drive.attach_process(process.clone()),
+                emulator: None,
+            }),
+        };
+        let mut drives: Vec<_> = self.hosts[index]
+            .drives
+            .iter()
+            .enumerate()
+            .map(attach_drive)
+            .collect();
+        self.spawn_task(index, async move {
+            match Node::start(options, network, drives.remove(0), drives, environment).await {
+                Ok(_node) => std::future::pending().await,
+                Err(error) => tracing::warn!(%error, "the node cannot start"),
+            }
+            process.halt_after(0);
+        });
+    }
+
+    /// Starts a new client process on the host, which connects and then calls `run`.
+    pub fn start_client<F>(
+        &mut self,
+        index: usize,
+        run: impl FnOnce(Client) -> F + Send + 'static,
+    ) -> JoinHandle<F::Output>
+    where
+        F: Future<Output: Send + 'static> + Send,
+    {
+        let (network, environment) = self.start_process(index);
+        let (seeds, config) = (self.list_addresses(), self.options.client);
+        self.spawn_task(index, async move {
+            let cluster = ClusterClient::connect(RpcClient::new(network), seeds, environment).await;
+            run(Client::new(cluster, config)).await
+        })
+    }
+
+    /// Ends the process. The drives keep their write caches, and peers see connections close.
+    pub fn kill_process(&mut self, index: usize) {
+        tracing::info!(host = self.hosts[index].name, "killing a process");
+        self.hosts[index].process = None;
+    }
+
+    /// Ends the process, tears the drives' unflushed writes, and leaves the host silent.
+    pub fn cut_power(&mut self, index: usize) {
+        let host = &mut self.hosts[index];
+        tracing::info!(host = host.name, "cutting the power");
+        self.network.isolate_host(&host.name);
+        host.process = None;
+        host.drives.iter().for_each(|drive| drive.cut_power());
+    }
+
+    pub fn set_paused(&mut self, index: usize, is_paused: bool) {
+        if let Some(process) = &mut self.hosts[index].process {
+            process.is_paused = is_paused;
+        }
+    }
+
+    /// Advances time by a millisecond. A process that has halted loses power.
+    pub fn step(&mut self) {
+        self.observer.advance_time();
+        self.network_process.step();
+        for index in 0..self.hosts.len() {
+            if let Some(process) = &mut self.hosts[index].process {
+                process.step_if_due();
+                if process.state.is_halted() {
+                    self.cut_power(index);
+                }
+            }
+        }
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        (0..duration.as_millis()).for_each(|_| self.step());
+    }
+
+    /// Panics unless `is_done` holds within [`PROGRESS_TIMEOUT`].
+    pub fn wait_until(&mut self, description: &str, mut is_done: impl FnMut() -> bool) {
+        for _ in 0..PROGRESS_TIMEOUT.as_millis() {
+            if is_done() {
+                return;
+            }
+            self.step();
+        }
+        panic!("no progress: {description} did not finish within {PROGRESS_TIMEOUT:?}");
+    }
+
+    pub fn spawn_task<F>(&self, index: usize, future: F) -> JoinHandle<F::Output>
+    where
+        F: Future<Output: Send + 'static> + Send + 'static,
+    {
+        let process = self.hosts[index].process.as_ref();
+        process.expect("the host is running").handle().spawn(future)
+    }
+
+    pub fn wait_for_task<T>(&mut self, description: &str, task: JoinHandle<T>) -> T {
+        self.wait_until(description, || task.is_finished());
+        let result = task.now_or_never().expect("the task has finished");
+        result.expect("the task's process is running")
+    }
+
+    /// Runs `run` to completion on a client that [`Self::start`] connected. The first is 0.
+    pub fn run_on_client<F>(
+        &mut self,
+        client_index: usize,
+        run: impl FnOnce(Client) -> F,
+    ) -> F::Output
+    where
+        F: Future<Output: Send + 'static> + Send + 'static,
+    {
+        let index = self.options.node_count + client_index;
+        let client = self.hosts[index]
+            .client
+            .clone()
+            .expect("the client was never restarted");
+        let task = self.spawn_task(index, run(client));
+        self.wait_for_task("a client's task", task)
+    }
+
+    pub fn get_auditor(&self) -> Auditor {
+        self.auditor.clone().expect("the cluster has started")
+    }
+
+    /// Runs `run` to completion in the administrator's process, which no fault touches.
+    pub fn run_on_admin<F>(&mut self, run: impl FnOnce(Auditor) -> F) -> F::Output
+    where
+        F: Future<Output: Send + 'static> + Send + 'static,
+    {
+        let task = self.spawn_task(self.get_admin_index(), run(self.get_auditor()));
+        self.wait_for_task("the administrator's task", task)
+    }
+}

@@ -1,0 +1,16 @@
+//! A seeded, deterministic simulation of a whole cluster. `docs/testing.md` describes its use.
+//!
+//! [`Cluster`] runs the production nodes and clients on one thread, and is also the fixture of the
+//! scenario tests. [`run_seed`] adds workloads, faults and checks. A violation is a panic.
+
+pub mod audit;
+mod cluster;
+pub mod files;
+mod injector;
+mod platform;
+mod profile;
+mod run;
+mod workload;
+
+pub use cluster::{Cluster, ClusterOptions, Host};
+pub use run::{Outcome, run_seed};

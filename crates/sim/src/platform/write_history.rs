@@ -1,0 +1,40 @@
+//! What the production code has written to, flushed on and reset on the data drives.
+//!
+//! No injected fault changes it, so the audit can tell a defect from damage.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use shinglefs_protocol::drive::ColumnLocation;
+use shinglefs_protocol::{BLOCK_SIZE_BYTES, ClusterId, DriveId, ZoneId};
+use shinglefs_storage::ZoneHeader;
+use shinglefs_zone::Emulator;
+use shinglefs_zone::record::decode_record;
+
+pub struct WrittenColumn {
+    pub header: ZoneHeader,
+    pub node_index: usize,
+    pub emulator: Emulator,
+    /// The blocks after the zone header. A reset discards them.
+    pub blocks: Vec<u8>,
+    pub flushed_block_count: u32,
+    /// The [`Observer::generate_id`](super::observer::Observer::generate_id) of the first reset.
+    pub reset_id: Option<u64>,
+}
+
+pub type WriteHistory = BTreeMap<ColumnLocation, WrittenColumn>;
+
+/// Returns `None` unless `data` starts with the header of a data zone.
+pub(super) fn decode_zone_header(data: &Bytes) -> Option<(ColumnLocation, ZoneHeader)> {
+    let (_, drive, zone, header): (ClusterId, DriveId, ZoneId, ZoneHeader) =
+        decode_record(b"SHGLZONE", &data[..BLOCK_SIZE_BYTES]).ok()?;
+    let allocation = header.allocation;
+    Some((
+        ColumnLocation {
+            drive,
+            zone,
+            allocation,
+        },
+        header,
+    ))
+}

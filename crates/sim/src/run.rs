@@ -1,0 +1,93 @@
+//! One seed's simulation: rounds of faults under load, then the final checks.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use serde::{Deserialize, Serialize};
+use tracing::Level;
+
+use crate::Cluster;
+use crate::audit::Auditor;
+use crate::injector::Injector;
+use crate::profile::Profile;
+use crate::workload::{Model, remove_tree};
+
+/// The result of a seed that passed.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outcome {
+    pub trace_hash: u64,
+    pub simulated_ms: u64,
+    pub event_counts: BTreeMap<String, u64>,
+}
+
+/// Panics on the first violation. With `log_level`, prints all processes' logs to standard error.
+pub fn run_seed(seed: u64, log_level: Option<Level>) -> Outcome {
+    let mut generator = ChaCha8Rng::seed_from_u64(seed);
+    let mut profile = Profile::generate(&mut generator);
+    profile.cluster.log_level = log_level;
+    let mut cluster = Cluster::start(seed, profile.cluster.clone());
+    tracing::info!(?profile, "the cluster has started");
+    let (model_profile, observer) = (profile.clone(), cluster.observer.clone());
+    let model = cluster.run_on_client(0, async |client| {
+        let model = Model::create(&client, model_profile, observer).await;
+        client
+            .close()
+            .await
+            .and(model)
+            .expect("creating the initial files")
+    });
+    cluster.spawn_task(
+        cluster.get_admin_index(),
+        cluster.get_auditor().audit_continuously(),
+    );
+
+    let mut injector = Injector::new(cluster, model.clone(), generator);
+    injector.cluster.run_for(Duration::from_secs(2));
+    for _ in 0..profile.round_count {
+        injector.run_round(&profile.faults);
+        injector.cluster.run_on_admin(Auditor::wait_until_repaired);
+    }
+    if profile.is_tolerance_exceeded {
+        model.conditions.lock().is_tolerance_exceeded = true;
+        injector.exceed_tolerance();
+    }
+    tracing::info!("stopping the workloads");
+    model.conditions.lock().is_stopping = true;
+    let Injector {
+        mut cluster,
+        workload_tasks,
+        ..
+    } = injector;
+    for task in workload_tasks.into_values() {
+        cluster.wait_for_task("a client's workloads", task);
+    }
+    cluster.run_on_admin(Auditor::wait_until_repaired);
+
+    tracing::info!("verifying and deleting all files");
+    let host_index = profile.cluster.node_count;
+    let task = cluster.start_client(host_index, async move |client| {
+        model
+            .verify_contents(client.clone(), host_index)
+            .await
+            .map(|()| client)
+    });
+    let client = cluster
+        .wait_for_task("the final verification", task)
+        .expect("the final verification");
+    let report = cluster.run_on_admin(Auditor::check_filesystem);
+    assert!(report.is_clean(), "fsck: {report:?}");
+    let task = cluster.spawn_task(host_index, async move {
+        remove_tree(&client).await.and(client.close().await)
+    });
+    cluster
+        .wait_for_task("deleting all files", task)
+        .expect("deleting all files");
+    cluster.run_on_admin(Auditor::wait_until_reclaimed);
+    Outcome {
+        trace_hash: cluster.observer.get_trace_hash(),
+        simulated_ms: cluster.observer.get_time_ms(),
+        event_counts: cluster.observer.get_event_counts(),
+    }
+}

@@ -1,0 +1,288 @@
+//! Files that clients overwrite, truncate and punch in turn, under an exclusive lock.
+//!
+//! Each holder must find the previous holder's flushed changes, then some prefix of its other
+//! changes (I4), and nothing from a holder whose session has expired.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rand::Rng;
+use shinglefs_client::{Access, File, WritePosition};
+use shinglefs_protocol::file::{FileLock, LockMode, SetAttributes};
+use shinglefs_protocol::{InodeId, Result};
+use tokio::time::{Instant, sleep};
+
+use super::Application;
+use crate::files::{generate_content, read_to_end};
+
+const MAX_OFFSET: usize = 100_000;
+const MAX_CHANGE_BYTES: usize = 40_000;
+
+#[derive(Clone, Copy, Debug)]
+enum Change {
+    Write {
+        offset: usize,
+        length_bytes: usize,
+        id: u64,
+    },
+    PunchHole {
+        offset: usize,
+        length_bytes: usize,
+    },
+    Truncate {
+        size_bytes: usize,
+    },
+}
+
+fn write_bytes(content: &mut Vec<u8>, offset: usize, data: &[u8]) {
+    content.resize(content.len().max(offset + data.len()), 0);
+    content[offset..][..data.len()].copy_from_slice(data);
+}
+
+impl Change {
+    fn apply(self, content: &mut Vec<u8>) {
+        match self {
+            Self::Write {
+                offset,
+                length_bytes,
+                id,
+            } => write_bytes(content, offset, &generate_content(id, length_bytes)),
+            Self::PunchHole {
+                offset,
+                length_bytes,
+            } => content
+                .iter_mut()
+                .skip(offset)
+                .take(length_bytes)
+                .for_each(|byte| *byte = 0),
+            Self::Truncate { size_bytes } => content.resize(size_bytes, 0),
+        }
+    }
+
+    /// Whether a leading part of this write turns `content` into `observed`.
+    fn is_partly_applied(self, content: &[u8], observed: &[u8]) -> bool {
+        let Self::Write {
+            offset,
+            length_bytes,
+            id,
+        } = self
+        else {
+            return false;
+        };
+        let data = generate_content(id, length_bytes);
+        let pairs = data.iter().zip(observed.iter().skip(offset));
+        let common_bytes = pairs
+            .take_while(|(expected, actual)| expected == actual)
+            .count();
+        let mut content = content.to_vec();
+        write_bytes(&mut content, offset, &data[..common_bytes]);
+        content == observed
+    }
+}
+
+#[derive(Default)]
+struct FileState {
+    flushed_content: Vec<u8>,
+    pending_changes: Vec<Change>,
+    /// The host of the latest holder. It dangles once that holder unlocks, fails or crashes.
+    holder: Weak<usize>,
+}
+
+impl FileState {
+    fn is_possible(&self, observed: &[u8]) -> bool {
+        let mut content = self.flushed_content.clone();
+        for change in &self.pending_changes {
+            if content == observed || change.is_partly_applied(&content, observed) {
+                return true;
+            }
+            change.apply(&mut content);
+        }
+        content == observed
+    }
+}
+
+pub struct LockedFile {
+    inode: InodeId,
+    is_flock: bool,
+    state: Mutex<FileState>,
+}
+
+impl LockedFile {
+    pub fn new(inode: InodeId, is_flock: bool) -> Self {
+        Self {
+            inode,
+            is_flock,
+            state: Mutex::default(),
+        }
+    }
+
+    /// Calls `update` unless a later holder has taken over. Returns whether it did.
+    fn update_state(&self, holder: &Arc<usize>, update: impl FnOnce(&mut FileState)) -> bool {
+        let mut state = self.state.lock();
+        let is_holder = state.holder.ptr_eq(&Arc::downgrade(holder));
+        if is_holder {
+            update(&mut state);
+        }
+        is_holder
+    }
+}
+
+/// Returns at a moment when the client is certain that it still holds its lock.
+async fn confirm_lock(file: &File) -> Result<()> {
+    loop {
+        let start_time = Instant::now();
+        file.flush().await?;
+        if start_time.elapsed().is_zero() {
+            return Ok(());
+        }
+        sleep(Duration::from_millis(100)).await;
+    }
+}
+
+impl Application {
+    pub(super) async fn run_locked_file(&mut self) -> Result<()> {
+        let model = self.model.clone();
+        let (file, change_count) = (
+            self.choose_item(&model.locked_files),
+            self.generator.random_range(1..=6),
+        );
+        self.modify_locked_file(file, change_count).await
+    }
+
+    pub(super) async fn modify_locked_file(
+        &mut self,
+        model: &LockedFile,
+        change_count: usize,
+    ) -> Result<()> {
+        let file = self
+            .client
+            .open_file(model.inode, Access::ReadWrite)
+            .await?;
+        let result = self.modify_open_file(model, &file, change_count).await;
+        result.and(file.close().await)
+    }
+
+    async fn modify_open_file(
+        &mut self,
+        model: &LockedFile,
+        file: &File,
+        change_count: usize,
+    ) -> Result<()> {
+        let inode = model.inode;
+        let lock = FileLock {
+            is_flock: model.is_flock,
+            owner: file.id(),
+            pid: 1,
+            mode: LockMode::Exclusive,
+            first_offset: 0,
+            last_offset: u64::MAX,
+        };
+        file.set_lock(lock, std::future::pending()).await?;
+        let mut content = read_to_end(file, 1 << 20).await?;
+        confirm_lock(file).await?;
+        let holder = Arc::new(self.host_index);
+        {
+            let mut state = model.state.lock();
+            if let Some(other_host) = state.holder.upgrade() {
+                let is_silenced = self
+                    .model
+                    .conditions
+                    .lock()
+                    .silenced_hosts
+                    .contains(&other_host);
+                assert!(
+                    is_silenced,
+                    "hosts {other_host} and {holder} both hold the exclusive lock of {inode}"
+                );
+            }
+            assert!(
+                state.is_possible(&content),
+                "P1, P3 or I4: {inode} is not its flushed content with a prefix of {:?}",
+                state.pending_changes
+            );
+            *state = FileState {
+                flushed_content: content.clone(),
+                pending_changes: Vec::new(),
+                holder: Arc::downgrade(&holder),
+            };
+        }
+        for remaining_count in (0..change_count).rev() {
+            let change = self.generate_change();
+            tracing::debug!(%inode, ?change, "changing a locked file");
+            let is_recorded =
+                model.update_state(&holder, |state| state.pending_changes.push(change));
+            change.apply(&mut content);
+            self.send_change(inode, file, change).await?;
+            if self.generator.random_bool(0.2) {
+                let observed = read_to_end(file, 1 << 20).await?;
+                confirm_lock(file).await?;
+                assert!(
+                    observed == content,
+                    "P5: {inode} differs from what its lock holder wrote"
+                );
+            }
+            if remaining_count == 0 || self.generator.random_bool(0.3) {
+                file.flush().await?;
+                assert!(
+                    is_recorded,
+                    "{inode} accepted {change:?} after its lock was lost"
+                );
+                model.update_state(&holder, |state| {
+                    state.flushed_content = content.clone();
+                    state.pending_changes.clear();
+                });
+            }
+        }
+        Ok(())
+    }
+
+    fn generate_change(&mut self) -> Change {
+        let offset = self.generator.random_range(0..MAX_OFFSET);
+        let length_bytes = self.generate_length(MAX_CHANGE_BYTES);
+        match self.generator.random_range(0..10) {
+            0 => Change::Truncate { size_bytes: offset },
+            1 => Change::PunchHole {
+                offset,
+                length_bytes,
+            },
+            _ => Change::Write {
+                offset,
+                length_bytes,
+                id: self.generate_id(),
+            },
+        }
+    }
+
+    async fn send_change(&self, inode: InodeId, file: &File, change: Change) -> Result<()> {
+        match change {
+            Change::Write {
+                offset,
+                length_bytes,
+                id,
+            } => {
+                file.write(
+                    WritePosition::At(offset as u64),
+                    &generate_content(id, length_bytes),
+                )
+                .await
+            }
+            Change::PunchHole {
+                offset,
+                length_bytes,
+            } => {
+                file.change_range(offset as u64, length_bytes as u64, true, false)
+                    .await
+            }
+            Change::Truncate { size_bytes } => {
+                let size_bytes = Some(size_bytes as u64);
+                let changes = SetAttributes {
+                    inode,
+                    size_bytes,
+                    ..SetAttributes::default()
+                };
+                self.client.set_attributes(changes).await.map(drop)
+            }
+        }
+    }
+}

@@ -1,0 +1,282 @@
+//! The applications that run on the clients, and the model of what they were promised.
+//!
+//! An operation enters the model before it is sent, and is marked as complete when it returns. An
+//! operation whose client crashes or that fails stays in doubt: it may take effect at any later
+//! time, or never.
+
+mod append_log;
+mod checkpoint;
+mod locked_file;
+mod namespace;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+use shinglefs_client::Client;
+use shinglefs_protocol::file::FileKind;
+use shinglefs_protocol::{Error, FileError, InodeId, Result};
+use tokio::time::sleep;
+
+use crate::files::{Path, create_path, describe_inode, list_directory, remove_path};
+use crate::platform::observer::Observer;
+use crate::profile::{Profile, choose_value};
+
+const DIRECTORY_COUNT: usize = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WorkloadKind {
+    Checkpoint,
+    SlowReader,
+    AppendLog,
+    LockedFile,
+    Rename,
+    Link,
+}
+
+impl WorkloadKind {
+    /// Checkpoints are listed twice, because they cause most of the cleaning.
+    pub const ALL: [Self; 7] = [
+        Self::Checkpoint,
+        Self::Checkpoint,
+        Self::SlowReader,
+        Self::AppendLog,
+        Self::LockedFile,
+        Self::Rename,
+        Self::Link,
+    ];
+}
+
+/// What the simulation tells the applications.
+#[derive(Default)]
+pub struct Conditions {
+    pub is_stopping: bool,
+    pub is_tolerance_exceeded: bool,
+    /// The hosts whose sessions may have expired since their process started.
+    pub silenced_hosts: BTreeSet<usize>,
+}
+
+pub struct Model {
+    pub conditions: Mutex<Conditions>,
+    profile: Profile,
+    observer: Arc<Observer>,
+    /// Directories that never move, on random shards.
+    directories: Vec<InodeId>,
+    slots: Vec<checkpoint::Slot>,
+    logs: Vec<append_log::Log>,
+    locked_files: Vec<locked_file::LockedFile>,
+    moving_entries: Vec<namespace::MovingEntry>,
+}
+
+/// One task of one client.
+pub struct Application {
+    client: Client,
+    host_index: usize,
+    generator: ChaCha8Rng,
+    model: Arc<Model>,
+}
+
+/// Waits long enough for the client to choose a shard again.
+async fn create_directory(client: &Client, path: &Path) -> Result<InodeId> {
+    sleep(Duration::from_millis(260)).await;
+    Ok(client.create_directory(describe_inode(path)).await?.inode)
+}
+
+impl Model {
+    pub async fn create(
+        client: &Client,
+        profile: Profile,
+        observer: Arc<Observer>,
+    ) -> Result<Arc<Self>> {
+        let mut directories = Vec::new();
+        for index in 0..DIRECTORY_COUNT {
+            let path = create_path(InodeId::ROOT, format!("directory-{index}"));
+            directories.push(create_directory(client, &path).await?);
+        }
+        let get_path = |prefix: &str, index: usize| {
+            create_path(
+                directories[index % DIRECTORY_COUNT],
+                format!("{prefix}-{index}"),
+            )
+        };
+        let create_file = async |path: Path| {
+            let attributes = client
+                .create_node(describe_inode(&path), FileKind::Regular, 0)
+                .await?;
+            Ok::<_, Error>(attributes.inode)
+        };
+        let (mut logs, mut locked_files, mut moving_entries) = (Vec::new(), Vec::new(), Vec::new());
+        for index in 0..2 {
+            logs.push(append_log::Log::new(
+                create_file(get_path("log", index)).await?,
+            ));
+            let inode = create_file(get_path("locked", index + 2)).await?;
+            locked_files.push(locked_file::LockedFile::new(inode, index == 0));
+        }
+        for index in 0..6 {
+            let (path, is_directory) = (get_path("moving", index), index < 4);
+            let inode = if is_directory {
+                create_directory(client, &path).await?
+            } else {
+                create_file(path.clone()).await?
+            };
+            moving_entries.push(namespace::MovingEntry::new(inode, is_directory, path));
+        }
+        let slots = (0..profile.slot_count)
+            .map(|index| checkpoint::Slot::new(get_path("slot", index)))
+            .collect();
+        Ok(Arc::new(Self {
+            conditions: Mutex::default(),
+            profile,
+            observer,
+            directories,
+            slots,
+            logs,
+            locked_files,
+            moving_entries,
+        }))
+    }
+
+    /// Runs the profile's workloads until `is_stopping` is set, and then closes the client.
+    pub async fn run_workloads(self: Arc<Self>, client: Client, host_index: usize) {
+        let create_application = || Application::new(client.clone(), host_index, self.clone());
+        let mut tasks = tokio::task::JoinSet::new();
+        for &kind in &self.profile.workloads {
+            tasks.spawn(create_application().repeat_workload(Some(kind)));
+        }
+        if self.profile.is_filling && host_index == self.profile.cluster.node_count {
+            tasks.spawn(create_application().repeat_workload(None));
+        }
+        tasks.join_all().await;
+        client.close().await.expect("no file is open");
+    }
+
+    /// On a quiet, healthy cluster: compares every file and name with the model.
+    pub async fn verify_contents(self: Arc<Self>, client: Client, host_index: usize) -> Result<()> {
+        let mut application = Application::new(client.clone(), host_index, self.clone());
+        for slot in &self.slots {
+            application.verify_slot(slot, Duration::ZERO).await?;
+        }
+        for log in &self.logs {
+            application.verify_log(log).await?;
+        }
+        for file in &self.locked_files {
+            application.modify_locked_file(file, 0).await?;
+        }
+        let entries = list_tree(&client).await?;
+        self.moving_entries
+            .iter()
+            .for_each(|entry| entry.verify_listing(&entries));
+        Ok(())
+    }
+}
+
+/// Lists every entry below the root, parents first.
+async fn list_tree(client: &Client) -> Result<Vec<(Path, InodeId, FileKind)>> {
+    let (mut entries, mut directories) = (Vec::new(), vec![InodeId::ROOT]);
+    while let Some(directory) = directories.pop() {
+        for entry in list_directory(client, directory).await? {
+            if entry.target.kind == FileKind::Directory {
+                directories.push(entry.target.inode);
+            }
+            entries.push((
+                (directory, entry.name),
+                entry.target.inode,
+                entry.target.kind,
+            ));
+        }
+    }
+    Ok(entries)
+}
+
+pub async fn remove_tree(client: &Client) -> Result<()> {
+    for (path, _, kind) in list_tree(client).await?.iter().rev() {
+        remove_path(client, path, *kind == FileKind::Directory).await?;
+    }
+    Ok(())
+}
+
+impl Application {
+    fn new(client: Client, host_index: usize, model: Arc<Model>) -> Self {
+        let generator = client.cluster().environment().create_generator();
+        Self {
+            client,
+            host_index,
+            generator,
+            model,
+        }
+    }
+
+    /// `None` fills the cluster.
+    async fn repeat_workload(mut self, kind: Option<WorkloadKind>) {
+        while !self.model.conditions.lock().is_stopping {
+            let result = match kind {
+                Some(WorkloadKind::Checkpoint) => self.run_checkpoint().await,
+                Some(WorkloadKind::SlowReader) => self.run_slow_reader().await,
+                Some(WorkloadKind::AppendLog) => self.run_append_log().await,
+                Some(WorkloadKind::LockedFile) => self.run_locked_file().await,
+                Some(WorkloadKind::Rename) => self.run_rename().await,
+                Some(WorkloadKind::Link) => self.run_link().await,
+                None => self.run_fill().await,
+            };
+            match result {
+                Ok(()) => self.model.observer.count_event("application operation"),
+                Err(error) => self.check_error(kind, &error),
+            }
+            sleep(self.generate_delay(self.model.profile.max_idle_ms)).await;
+        }
+    }
+
+    /// Panics unless the conditions permit `error`.
+    fn check_error(&self, kind: Option<WorkloadKind>, error: &Error) {
+        let conditions = self.model.conditions.lock();
+        let (event, is_permitted) = match error {
+            // An unlinked file ends with the session that held it open.
+            Error::SessionExpired { .. } | Error::File(FileError::StaleInode) => (
+                "application error: session expired",
+                conditions.silenced_hosts.contains(&self.host_index),
+            ),
+            Error::File(FileError::NoSpace) => (
+                "application error: no space",
+                self.model.profile.is_filling || conditions.is_tolerance_exceeded,
+            ),
+            Error::Undecodable { .. } => (
+                "application error: undecodable",
+                conditions.is_tolerance_exceeded,
+            ),
+            _ => ("", false),
+        };
+        assert!(
+            is_permitted,
+            "workload {kind:?} failed within the fault tolerance: {error}"
+        );
+        self.model.observer.count_event(event);
+    }
+
+    fn generate_id(&self) -> u64 {
+        self.model.observer.generate_id()
+    }
+
+    fn generate_delay(&mut self, max_delay_ms: u64) -> Duration {
+        Duration::from_millis(self.generator.random_range(0..=max_delay_ms))
+    }
+
+    /// Returns a length of at least 8 bytes, with more weight on short ones.
+    fn generate_length(&mut self, max_bytes: usize) -> usize {
+        let divisor = choose_value(&mut self.generator, &[1, 1, 4, 64]);
+        8 + self.generator.random_range(0..=max_bytes / divisor)
+    }
+
+    fn choose_item<'a, T>(&mut self, items: &'a [T]) -> &'a T {
+        &items[self.generator.random_range(0..items.len())]
+    }
+
+    /// Returns an unused name in a random directory.
+    fn generate_path(&mut self, prefix: &str) -> Path {
+        let parent = choose_value(&mut self.generator, &self.model.directories);
+        create_path(parent, format!("{prefix}-{}", self.generate_id()))
+    }
+}

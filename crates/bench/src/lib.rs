@@ -27,6 +27,7 @@ mod restore;
 mod settings;
 
 pub use admin::{Admin, ClusterStatus, DriveFault, DriveStatus, ShardStatus};
+pub use content::{FileSpec, mix_bits};
 pub use demo::{DemoArguments, run_demo};
 pub use local_cluster::{ClusterOptions, LocalCluster};
 pub use report::Report;

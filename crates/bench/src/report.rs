@@ -19,6 +19,15 @@ pub struct Report {
 }
 
 impl Report {
+    pub fn with_title(title: String, displays_json: bool) -> Self {
+        Self {
+            title,
+            rows: Vec::new(),
+            fields: Map::new(),
+            displays_json,
+        }
+    }
+
     pub(crate) fn new(
         benchmark: &str,
         settings: &Settings,
@@ -38,12 +47,7 @@ impl Report {
                 options.scale
             );
         }
-        let mut report = Self {
-            title,
-            rows: Vec::new(),
-            fields: Map::new(),
-            displays_json,
-        };
+        let mut report = Self::with_title(title, displays_json);
         let drives = if is_local_cluster {
             let timing = if options.has_timing_model {
                 "HDD timing"
@@ -76,11 +80,11 @@ impl Report {
         report
     }
 
-    pub(crate) fn add_row(&mut self, label: &str, text: String) {
+    pub fn add_row(&mut self, label: &str, text: String) {
         self.rows.push((label.to_owned(), text));
     }
 
-    pub(crate) fn add_field(&mut self, name: &str, value: impl Serialize) {
+    pub fn add_field(&mut self, name: &str, value: impl Serialize) {
         let value = serde_json::to_value(value).expect("report fields have string keys");
         self.fields.insert(name.to_owned(), value);
     }

@@ -1,6 +1,7 @@
 //! The `shinglefs` command line. `docs/configuration.md` describes the commands and their files.
 
 mod admin;
+mod bench;
 mod config;
 mod drive_commands;
 mod format;
@@ -63,9 +64,9 @@ enum Command {
     DriveModel(drive_commands::DriveModelArguments),
     /// Inject a fault into an emulated drive
     DriveFault(drive_commands::DriveFaultArguments),
-    /// Run a benchmark through the mounts
+    /// Run a benchmark
     #[command(subcommand)]
-    Bench(Box<shinglefs_bench::BenchCommand>),
+    Bench(Box<bench::BenchCommand>),
     /// Inject faults under load, and check the recorded history against the promises
     #[command(subcommand)]
     FaultTest(shinglefs_faults::FaultTestCommand),
@@ -85,7 +86,7 @@ fn run_command(command: Command) -> Result<()> {
         Command::ZoneMap(arguments) => run_async(drive_commands::run_zone_map(arguments)),
         Command::DriveModel(arguments) => run_async(drive_commands::run_drive_model(arguments)),
         Command::DriveFault(arguments) => run_async(drive_commands::run_drive_fault(arguments)),
-        Command::Bench(command) => shinglefs_bench::run_bench(*command),
+        Command::Bench(command) => bench::run_bench(*command),
         Command::FaultTest(command) => shinglefs_faults::run_fault_test(command),
     }
 }

@@ -1,0 +1,130 @@
+//! How a starting node treats its drives.
+
+use std::time::Duration;
+
+use shinglefs_cluster::ClusterConfig;
+use shinglefs_environment::Environment;
+use shinglefs_node::{Node, NodeDrive, NodeOptions, StartError};
+use shinglefs_protocol::{ClusterId, DriveId, NodeId, Role};
+use shinglefs_rpc::MemoryNetwork;
+use shinglefs_zone::{DeviceGeometry, Emulator, Fault, read_label};
+
+const ZONE_SIZE_BYTES: u64 = 1 << 20;
+
+struct Fixture {
+    environment: Environment,
+    /// The metadata drive, then the data drives.
+    drives: Vec<Emulator>,
+}
+
+impl Fixture {
+    fn new(zone_sizes_bytes: &[u64]) -> Self {
+        let environment = Environment::from_seed(1);
+        let create_drive = |&zone_size_bytes| {
+            let geometry = DeviceGeometry {
+                zone_count: 32,
+                zone_size_bytes,
+                max_open_zone_count: 128,
+            };
+            Emulator::create_in_memory(geometry, None, environment.clone())
+        };
+        Self {
+            drives: zone_sizes_bytes.iter().map(create_drive).collect(),
+            environment,
+        }
+    }
+
+    /// Starts a node on the drives at `indexes`, and returns the ids of the data drives that it serves.
+    async fn start_node(
+        &self,
+        cluster: u64,
+        indexes: &[usize],
+    ) -> Result<Vec<DriveId>, StartError> {
+        let mut drives = (indexes.iter()).map(|&index| {
+            NodeDrive::from_emulator(format!("path {index}"), self.drives[index].clone())
+        });
+        let identity = ClusterConfig::new(
+            ClusterId(cluster),
+            NodeId(0),
+            "node:1".into(),
+            vec!["node:1".into()],
+        );
+        let network = MemoryNetwork::new(1).create_host("node", Role::Node);
+        let options = NodeOptions::new(identity, ZONE_SIZE_BYTES);
+        let node = Node::start(
+            options,
+            network,
+            drives.next().unwrap(),
+            drives.collect(),
+            self.environment.clone(),
+        )
+        .await?;
+        Ok(node
+            .storage()
+            .list_drives()
+            .iter()
+            .map(|drive| drive.id())
+            .collect())
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn drives_are_identified_by_label_in_any_order() {
+    let fixture = Fixture::new(&[ZONE_SIZE_BYTES; 3]);
+    let expected = fixture.start_node(1, &[0, 1, 2]).await.unwrap();
+    assert_eq!(expected.len(), 2);
+    assert_eq!(fixture.start_node(1, &[2, 1, 0]).await.unwrap(), expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_starts_without_dead_hung_and_mismatched_data_drives() {
+    let fixture = Fixture::new(&[
+        ZONE_SIZE_BYTES,
+        ZONE_SIZE_BYTES,
+        ZONE_SIZE_BYTES,
+        2 * ZONE_SIZE_BYTES,
+        ZONE_SIZE_BYTES,
+    ]);
+    fixture.drives[1].inject_fault(Fault::DeadDrive).unwrap();
+    fixture.drives[2]
+        .inject_fault(Fault::Stall {
+            duration_ms: 3_600_000,
+        })
+        .unwrap();
+    let served = fixture.start_node(1, &[0, 1, 2, 3, 4]).await.unwrap();
+    assert_eq!(
+        served,
+        [read_label(&fixture.drives[4]).await.unwrap().unwrap().drive]
+    );
+    assert_eq!(read_label(&fixture.drives[3]).await.unwrap(), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn refused_start_labels_no_drive() {
+    let fixture = Fixture::new(&[ZONE_SIZE_BYTES; 4]);
+    fixture.start_node(1, &[0, 1]).await.unwrap();
+    for (cluster, indexes, expected) in [
+        (2, [2, 3, 1], "belongs to cluster 0000000000000001"),
+        (1, [2, 1, 1], "path 1 has the same label"),
+        (1, [1, 2, 3], "has kind Data, expected Metadata"),
+    ] {
+        let error = fixture.start_node(cluster, &indexes).await.unwrap_err();
+        assert!(error.to_string().contains(expected), "{error}");
+        for drive in &fixture.drives[2..] {
+            assert_eq!(read_label(drive).await.unwrap(), None);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn dropped_node_releases_all_tasks() {
+    let fixture = Fixture::new(&[ZONE_SIZE_BYTES; 2]);
+    fixture.start_node(1, &[0, 1]).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert_eq!(
+        tokio::runtime::Handle::current()
+            .metrics()
+            .num_alive_tasks(),
+        0
+    );
+}

@@ -1,0 +1,7 @@
+//! Tests of the `shinglefs` binary: separate processes, real sockets and FUSE mounts.
+
+mod bad_input;
+mod data_path;
+mod fixture;
+mod life_cycle;
+mod setup;

@@ -358,9 +358,10 @@ impl DriveService {
                 let read = self.queue_read(&mut state, zone, 0..BLOCK_BYTES, class);
                 (entry.generation, read)
             };
-            let header = match read.await? {
-                Some(block) => ZoneHeader::decode_block(self.shared.label, zone, &block)?,
-                None => None,
+            let header = match read.await {
+                Ok(Some(block)) => ZoneHeader::decode_block(self.shared.label, zone, &block)?,
+                Ok(None) | Err(Error::ZoneFailed { .. }) => None,
+                Err(error) => return Err(error),
             };
             let mut state = self.shared.state.lock();
             let entry = state.zones.get_entry_mut(zone);

@@ -153,8 +153,10 @@ impl Reconciler {
             self.drive.finish_zone(FinishZone { location }).await?;
         }
         let is_as_expected = !self.unverified_zones.contains(&location.zone)
-            && summary
-                .is_some_and(|summary| summary.header == Some(create_header(column.reference)));
+            && summary.is_some_and(|summary| {
+                summary.state != ZoneState::Offline
+                    && summary.header == Some(create_header(column.reference))
+            });
         if !is_as_expected
             && !column.is_damaged
             && !inspect_column(&self.drive, column.reference).await?

@@ -380,7 +380,12 @@ impl Placer {
             |_, _| Some(0.0),
         );
         let min_width = match request.stream {
-            Stream::Staging | Stream::Survivor(_) => MIN_COLUMN_COUNT,
+            Stream::Staging => MIN_COLUMN_COUNT,
+            // A victim that has lost two columns frees this many zones. Narrower destinations would
+            // use up the reserve before any victim is copied completely.
+            Stream::Survivor(_) => {
+                (self.compute_min_width() - PARITY_COLUMN_COUNT).max(MIN_COLUMN_COUNT)
+            }
             Stream::Packed(_) | Stream::Bulk(_) => self.compute_min_width(),
         };
         if candidates.len() < min_width {

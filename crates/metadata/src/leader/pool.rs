@@ -67,11 +67,19 @@ impl ShardLeader {
 
     pub(super) fn list_pooled_segments(&self, stream: Stream) -> Vec<(SegmentId, Vec<DriveId>)> {
         let is_reusable = self.create_reuse_filter();
+        // The cleaner's reserve may consist of the tail of another generation's segment.
+        let is_exhausted = self.cluster.get_usage().writable_segment_count == 0;
+        let is_suitable = |other: Stream| match (stream, other) {
+            (Stream::Survivor(_), Stream::Survivor(_)) if is_exhausted => true,
+            _ => other == stream,
+        };
         let soft = self.soft_state.lock();
         self.group.read(|state| {
             state
                 .list_open_segments()
-                .filter(|segment| segment.state == SegmentState::Pooled && segment.stream == stream)
+                .filter(|segment| {
+                    segment.state == SegmentState::Pooled && is_suitable(segment.stream)
+                })
                 .filter(|segment| {
                     !soft.reserved_segments.contains(&segment.layout.id) && is_reusable(segment)
                 })

@@ -66,7 +66,13 @@ impl Client {
         }
         let pending = self.sample_pending_writes(inode).await;
         let _guard = self.state.directory_cache.begin_mutation(&[], Some(inode));
-        let attributes = self.state.sessions.mutate(changes).await?;
+        let attributes = match self
+            .find_open_inode(inode)
+            .filter(|_| changes.size_bytes.is_some())
+        {
+            Some(inode) => inode.mutate_data(changes).await?,
+            None => self.state.sessions.mutate(changes).await?,
+        };
         Ok(self.observe_attributes(attributes, pending))
     }
 

@@ -151,7 +151,7 @@ impl File {
             is_hole_punched,
             is_size_extended,
         };
-        client.observe_attributes(client.state.sessions.mutate(request).await?, None);
+        client.observe_attributes(self.inode.mutate_data(request).await?, None);
         Ok(())
     }
 

@@ -15,6 +15,7 @@ use std::sync::atomic::Ordering;
 
 use parking_lot::Mutex;
 use shinglefs_protocol::file::{FileLock, FindLockConflict, LockMode, SetLock};
+use shinglefs_protocol::session::Mutation;
 use shinglefs_protocol::{Error, FileError, Result, SessionId};
 
 use crate::File;
@@ -91,6 +92,15 @@ impl OpenInode {
         let session = self.locks.held.lock().session?;
         let sessions = &self.client.state.sessions;
         (!sessions.is_current(self.id.shard(), session)).then_some(session)
+    }
+
+    /// Changes the inode's data. While a lock is held, only the session that holds it can do so.
+    pub(crate) async fn mutate_data<M: Mutation>(&self, mutation: M) -> Result<M::Response> {
+        let (sessions, session) = (&self.client.state.sessions, self.locks.held.lock().session);
+        match session {
+            Some(session) => sessions.mutate_in(session, mutation).await,
+            None => sessions.mutate(mutation).await,
+        }
     }
 
     /// Fails with `SessionExpired` if a lock on this inode has been lost.

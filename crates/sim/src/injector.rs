@@ -10,7 +10,8 @@ use std::sync::atomic::Ordering;
 use rand::Rng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
-use shinglefs_protocol::{BLOCK_SIZE_BYTES, ZoneId};
+use shinglefs_protocol::cluster::{AdminAction, ChangeCluster, NodeMode};
+use shinglefs_protocol::{BLOCK_SIZE_BYTES, NodeId, ZoneId};
 use shinglefs_zone::{Fault, ZonedDevice};
 use tokio::task::JoinHandle;
 
@@ -69,10 +70,12 @@ pub enum FaultKind {
     MisdirectedWrite,
     OldDrives,
     EmptyDrives,
+    Drain,
+    AddShard,
 }
 
 impl FaultKind {
-    pub const ALL: [Self; 20] = [
+    pub const ALL: [Self; 22] = [
         Self::NodeCrash,
         Self::NodePause,
         Self::CrashAtDriveCommand,
@@ -93,6 +96,8 @@ impl FaultKind {
         Self::MisdirectedWrite,
         Self::OldDrives,
         Self::EmptyDrives,
+        Self::Drain,
+        Self::AddShard,
     ];
 }
 
@@ -113,6 +118,7 @@ pub struct Injector {
     dead_drives: BTreeSet<(usize, usize)>,
     /// Nodes whose metadata drive has damage that only a restart finds.
     damaged_nodes: BTreeSet<usize>,
+    admin_tasks: Vec<JoinHandle<()>>,
 }
 
 impl Injector {
@@ -128,6 +134,7 @@ impl Injector {
             quiet_times_ms: BTreeMap::new(),
             dead_drives: BTreeSet::new(),
             damaged_nodes: BTreeSet::new(),
+            admin_tasks: Vec::new(),
         };
         for index in injector.cluster.options.node_count..injector.cluster.get_admin_index() {
             injector.start_host(index);
@@ -180,6 +187,39 @@ impl Injector {
             self.inject_fault(kind, &leaders);
         }
         self.end_faults();
+        self.wait_for_admin_tasks();
+        for node in self.victims.clone() {
+            self.start_admin_task(AdminAction::SetNodeMode(
+                NodeId(node as u32),
+                NodeMode::Active,
+            ));
+        }
+        self.wait_for_admin_tasks();
+    }
+
+    /// The cluster may refuse the action, for example a drain that leaves too few nodes.
+    fn start_admin_task(&mut self, action: AdminAction) {
+        let admin = self.cluster.get_auditor().cluster;
+        let task = self
+            .cluster
+            .spawn_task(self.cluster.get_admin_index(), async move {
+                if let Err(error) = admin
+                    .call_map_leader(&ChangeCluster {
+                        action,
+                        is_dry_run: false,
+                    })
+                    .await
+                {
+                    tracing::info!(%error, "an administrative action was refused");
+                }
+            });
+        self.admin_tasks.push(task);
+    }
+
+    fn wait_for_admin_tasks(&mut self) {
+        for task in std::mem::take(&mut self.admin_tasks) {
+            self.cluster.wait_for_task("an administrative action", task);
+        }
     }
 
     /// Takes away the data drives or the power of three to five nodes, and gives them back.
@@ -384,6 +424,13 @@ impl Injector {
                 };
                 (0..host_count).for_each(|index| self.cluster.cut_power(index));
             }
+            FaultKind::Drain => self.start_admin_task(AdminAction::SetNodeMode(
+                NodeId(victim as u32),
+                NodeMode::Draining,
+            )),
+            FaultKind::AddShard => self.start_admin_task(AdminAction::SetShardCount(
+                self.cluster.options.shard_count + 1,
+            )),
             FaultKind::ConnectionReset => network.reset_connections(&hosts[any_host].name),
             FaultKind::ClockStep => {
                 let offset_ms = self.generator.random_range(-100_000_000..100_000_000);

@@ -15,8 +15,8 @@ use shinglefs_environment::Environment;
 use shinglefs_protocol::drive::ColumnLocation;
 use shinglefs_protocol::{BLOCK_SIZE_BYTES, ZoneId};
 use shinglefs_zone::{
-    DeviceGeometry, DeviceStatistics, DriveImage, Emulator, Fault, ZoneError, ZoneReport,
-    ZonedDevice,
+    DeviceGeometry, DeviceStatistics, DriveImage, Emulator, Fault, LABEL_ZONE, ZoneError,
+    ZoneReport, ZonedDevice,
 };
 use tokio::time::sleep;
 
@@ -244,7 +244,13 @@ impl ZonedDevice for AttachedDrive {
             self.process
                 .observer
                 .record_transfer((zone, offset_bytes), &data);
-            if let Some(fault) = drive.pending_faults.lock().next_write_fault.take() {
+            // A drive without a valid label is refused, and only an operator can replace it.
+            if let Some(fault) = drive
+                .pending_faults
+                .lock()
+                .next_write_fault
+                .take_if(|_| zone != LABEL_ZONE)
+            {
                 drive.inject_fault(fault);
             }
             drive

@@ -14,8 +14,8 @@ use tokio::time::sleep;
 
 use super::Application;
 use crate::files::{
-    Path, describe_inode, generate_content, get_content_id, open_path, read_file, read_to_end,
-    remove_path, write_file,
+    Path, describe_inode, generate_content, get_content_id, list_directory, open_path, read_file,
+    read_to_end, remove_path, write_file,
 };
 use crate::profile::choose_value;
 
@@ -111,13 +111,15 @@ impl Application {
     }
 
     async fn remove_slot(&self, slot: &Slot) -> Result<()> {
-        let remove = async {
-            match remove_path(&self.client, &slot.path, false).await {
-                Err(Error::File(FileError::NotFound)) => Ok(()),
-                result => result,
-            }
-        };
-        self.record_version(slot, None, remove).await
+        self.record_version(slot, None, self.remove_if_present(&slot.path))
+            .await
+    }
+
+    async fn remove_if_present(&self, path: &Path) -> Result<()> {
+        match remove_path(&self.client, path, false).await {
+            Err(Error::File(FileError::NotFound)) => Ok(()),
+            result => result,
+        }
     }
 
     async fn replace_slot(&mut self, slot: &Slot) -> Result<()> {
@@ -204,6 +206,14 @@ impl Application {
     /// Writes files until the cluster is full, and then verifies and deletes them.
     pub(super) async fn run_fill(&mut self) -> Result<()> {
         let zone_size_bytes = self.model.profile.cluster.data_geometry.zone_size_bytes as usize;
+        // The files of a crashed predecessor would keep the cluster full.
+        for &directory in &self.model.directories {
+            for entry in list_directory(&self.client, directory).await? {
+                if entry.name.starts_with(b"fill") {
+                    self.remove_if_present(&(directory, entry.name)).await?;
+                }
+            }
+        }
         let mut files = Vec::new();
         let mut result = Ok(());
         while result.is_ok() && !self.model.conditions.lock().is_stopping {

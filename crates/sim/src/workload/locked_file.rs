@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use super::Application;
 use crate::files::{generate_content, read_to_end};
+use crate::profile::choose_value;
 
 const MAX_OFFSET: usize = 100_000;
 const MAX_CHANGE_BYTES: usize = 40_000;
@@ -145,7 +146,7 @@ impl Application {
         let model = self.model.clone();
         let (file, change_count) = (
             self.choose_item(&model.locked_files),
-            self.generator.random_range(1..=6),
+            choose_value(&mut self.generator, &[1, 2, 3, 4, 6, 100]),
         );
         self.modify_locked_file(file, change_count).await
     }
@@ -207,14 +208,24 @@ impl Application {
                 holder: Arc::downgrade(&holder),
             };
         }
+        // Many changes are small and mostly buffered, which fragments the file.
+        let is_fragmenting = change_count > 10;
+        let (max_bytes, flush_probability) = if is_fragmenting {
+            (40, 0.02)
+        } else {
+            (MAX_CHANGE_BYTES, 0.3)
+        };
         for remaining_count in (0..change_count).rev() {
-            let change = self.generate_change();
+            if self.generator.random_bool(flush_probability / 10.0) {
+                sleep(self.generate_delay(4000)).await;
+            }
+            let change = self.generate_change(max_bytes, flush_probability);
             tracing::debug!(%inode, ?change, "changing a locked file");
             let is_recorded =
                 model.update_state(&holder, |state| state.pending_changes.push(change));
             change.apply(&mut content);
             self.send_change(inode, file, change).await?;
-            if self.generator.random_bool(0.2) {
+            if self.generator.random_bool(flush_probability) {
                 let observed = read_to_end(file, 1 << 20).await?;
                 confirm_lock(file).await?;
                 assert!(
@@ -222,7 +233,7 @@ impl Application {
                     "P5: {inode} differs from what its lock holder wrote"
                 );
             }
-            if remaining_count == 0 || self.generator.random_bool(0.3) {
+            if remaining_count == 0 || self.generator.random_bool(flush_probability) {
                 file.flush().await?;
                 assert!(
                     is_recorded,
@@ -237,12 +248,15 @@ impl Application {
         Ok(())
     }
 
-    fn generate_change(&mut self) -> Change {
+    fn generate_change(&mut self, max_bytes: usize, flush_probability: f64) -> Change {
         let offset = self.generator.random_range(0..MAX_OFFSET);
-        let length_bytes = self.generate_length(MAX_CHANGE_BYTES);
-        match self.generator.random_range(0..10) {
-            0 => Change::Truncate { size_bytes: offset },
-            1 => Change::PunchHole {
+        let length_bytes = self.generate_length(max_bytes);
+        match (
+            self.generator.random_bool(flush_probability),
+            self.generator.random(),
+        ) {
+            (true, true) => Change::Truncate { size_bytes: offset },
+            (true, false) => Change::PunchHole {
                 offset,
                 length_bytes,
             },

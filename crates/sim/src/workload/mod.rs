@@ -1,8 +1,8 @@
 //! The applications that run on the clients, and the model of what they were promised.
 //!
 //! An operation enters the model before it is sent, and is marked as complete when it returns. An
-//! operation whose client crashes or that fails stays in doubt: it may take effect at any later
-//! time, or never.
+//! operation that fails, is cancelled or loses its client stays in doubt: it may take effect at any
+//! later time, or never.
 
 mod append_log;
 mod checkpoint;
@@ -213,18 +213,31 @@ impl Application {
     /// `None` fills the cluster.
     async fn repeat_workload(mut self, kind: Option<WorkloadKind>) {
         while !self.model.conditions.lock().is_stopping {
-            let result = match kind {
-                Some(WorkloadKind::Checkpoint) => self.run_checkpoint().await,
-                Some(WorkloadKind::SlowReader) => self.run_slow_reader().await,
-                Some(WorkloadKind::AppendLog) => self.run_append_log().await,
-                Some(WorkloadKind::LockedFile) => self.run_locked_file().await,
-                Some(WorkloadKind::Rename) => self.run_rename().await,
-                Some(WorkloadKind::Link) => self.run_link().await,
-                None => self.run_fill().await,
+            // A dropped lock holder would keep its lock, and a dropped filler its files.
+            let is_cancellable = kind.is_some_and(|kind| kind != WorkloadKind::LockedFile);
+            let timeout = if is_cancellable && self.generator.random_bool(0.04) {
+                self.generate_delay(200)
+            } else {
+                Duration::MAX
             };
-            match result {
-                Ok(()) => self.model.observer.count_event("application operation"),
-                Err(error) => self.check_error(kind, &error),
+            let operation = async {
+                match kind {
+                    Some(WorkloadKind::Checkpoint) => self.run_checkpoint().await,
+                    Some(WorkloadKind::SlowReader) => self.run_slow_reader().await,
+                    Some(WorkloadKind::AppendLog) => self.run_append_log().await,
+                    Some(WorkloadKind::LockedFile) => self.run_locked_file().await,
+                    Some(WorkloadKind::Rename) => self.run_rename().await,
+                    Some(WorkloadKind::Link) => self.run_link().await,
+                    None => self.run_fill().await,
+                }
+            };
+            match tokio::time::timeout(timeout, operation).await {
+                Ok(Ok(())) => self.model.observer.count_event("application operation"),
+                Ok(Err(error)) => self.check_error(kind, &error),
+                Err(_) => self
+                    .model
+                    .observer
+                    .count_event("application operation cancelled"),
             }
             sleep(self.generate_delay(self.model.profile.max_idle_ms)).await;
         }

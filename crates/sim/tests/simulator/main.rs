@@ -1,0 +1,3 @@
+mod hand_over_model;
+mod scenarios;
+mod seeds;

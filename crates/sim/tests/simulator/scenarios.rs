@@ -1,0 +1,346 @@
+//! Directed tests of the client, session and segment layers on a simulated cluster.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use shinglefs_client::Access;
+use shinglefs_protocol::file::{FileLock, LockMode, SetAttributes};
+use shinglefs_protocol::segment::{Segment, Stream};
+use shinglefs_protocol::session::SESSION_TIMEOUT;
+use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, Error, InodeId};
+use shinglefs_sim::audit::Auditor;
+use shinglefs_sim::files::{
+    Path, create_path, find_inode, generate_content, read_file, write_file,
+};
+use shinglefs_sim::{Cluster, ClusterOptions};
+use shinglefs_zone::Fault;
+
+/// A file in the root directory is named by its length, which also selects its content.
+fn get_path(length_bytes: usize) -> Path {
+    create_path(InodeId::ROOT, length_bytes)
+}
+
+fn write_files(cluster: &mut Cluster, lengths: &[usize]) {
+    for &length_bytes in lengths {
+        let content = generate_content(length_bytes as u64, length_bytes);
+        let result = cluster.run_on_client(0, async move |client| {
+            write_file(&client, &get_path(length_bytes), &content).await
+        });
+        assert_eq!(result, Ok(()), "length_bytes={length_bytes}");
+    }
+}
+
+/// Reads on a client that did not write the file. Panics on wrong bytes.
+fn verify_file(cluster: &mut Cluster, length_bytes: usize) -> Result<(), Error> {
+    let content = cluster.run_on_client(1, async move |client| {
+        read_file(&client, &get_path(length_bytes)).await
+    })?;
+    assert!(
+        content == generate_content(length_bytes as u64, length_bytes),
+        "length_bytes={length_bytes}"
+    );
+    Ok(())
+}
+
+fn verify_files(cluster: &mut Cluster, lengths: &[usize]) {
+    for &length_bytes in lengths {
+        assert_eq!(
+            verify_file(cluster, length_bytes),
+            Ok(()),
+            "length_bytes={length_bytes}"
+        );
+    }
+}
+
+fn list_live_segments(cluster: &mut Cluster) -> Vec<Segment> {
+    let mut segments = cluster.run_on_admin(async |auditor| auditor.audit_segments().await);
+    segments.retain(|segment| segment.live_bytes > 0);
+    segments
+}
+
+/// Returns the node of each column of the segment with the most live bytes.
+fn list_column_nodes(cluster: &mut Cluster) -> Vec<usize> {
+    let segment = list_live_segments(cluster)
+        .into_iter()
+        .max_by_key(|segment| segment.live_bytes)
+        .unwrap();
+    let auditor = cluster.get_auditor();
+    segment
+        .layout
+        .columns
+        .iter()
+        .map(|location| auditor.get_node_index(*location))
+        .collect()
+}
+
+fn measure_duration(cluster: &mut Cluster, run: impl FnOnce(&mut Cluster)) -> Duration {
+    let start_time_ms = cluster.observer.get_time_ms();
+    run(cluster);
+    Duration::from_millis(cluster.observer.get_time_ms() - start_time_ms)
+}
+
+fn stall_data_drive(cluster: &Cluster, node: usize) {
+    cluster.hosts[node].drives[1]
+        .pending_faults
+        .lock()
+        .stall_end_ms = cluster.observer.get_time_ms() + 60_000;
+}
+
+/// Lengths at and beside every block boundary of a stripe: each cell height and each last column.
+fn list_stripe_shapes(cluster: &Cluster) -> Vec<usize> {
+    let stripe_bytes = cluster.get_parameters().max_stripe_payload_bytes();
+    let boundaries = (0..=stripe_bytes).step_by(BLOCK_PAYLOAD_BYTES);
+    boundaries
+        .flat_map(|length| [length.saturating_sub(1), length, length + 1])
+        .skip(2)
+        .collect()
+}
+
+#[test]
+fn every_partial_stripe_survives_two_more_lost_nodes_after_a_rebuild() {
+    for (seed, [first, second, third, fourth]) in
+        (0..).zip([[0, 1, 2, 3], [8, 9, 0, 7], [0, 9, 1, 8], [7, 8, 6, 9]])
+    {
+        let options = ClusterOptions {
+            node_count: 14,
+            lost_timeout: Duration::from_secs(4),
+            ..ClusterOptions::default()
+        };
+        let mut cluster = Cluster::start(seed, options);
+        let lengths = list_stripe_shapes(&cluster);
+        write_files(&mut cluster, &lengths);
+        let nodes = list_column_nodes(&mut cluster);
+        cluster.cut_power(nodes[first]);
+        cluster.cut_power(nodes[second]);
+        cluster.run_for(Duration::from_secs(20));
+        let status = cluster.run_on_admin(async |auditor| auditor.get_status().await);
+        assert_eq!(status.degraded_segment_count, 0);
+        assert!(cluster.observer.get_event_count("ReplaceColumn") >= 2);
+        cluster.cut_power(nodes[third]);
+        cluster.cut_power(nodes[fourth]);
+        // All reads run at once, so that they do not wait for a second rebuild.
+        let contents = cluster.run_on_client(1, async move |client| {
+            let reads = lengths.iter().map(async |&length_bytes| {
+                (
+                    length_bytes,
+                    read_file(&client, &get_path(length_bytes)).await,
+                )
+            });
+            futures::future::join_all(reads).await
+        });
+        for (length_bytes, content) in contents {
+            assert!(
+                content.unwrap() == generate_content(length_bytes as u64, length_bytes),
+                "length_bytes={length_bytes}"
+            );
+        }
+    }
+}
+
+#[test]
+fn segments_are_narrow_with_eight_nodes_and_are_widened_when_two_return() {
+    let mut cluster = Cluster::start(
+        1,
+        ClusterOptions {
+            node_count: 10,
+            ..ClusterOptions::default()
+        },
+    );
+    let list_widths = |cluster: &mut Cluster| {
+        let mut widths: Vec<_> = list_live_segments(cluster)
+            .iter()
+            .map(|segment| segment.layout.data_column_count())
+            .collect();
+        widths.dedup();
+        widths
+    };
+    cluster.cut_power(0);
+    cluster.cut_power(1);
+    cluster.run_for(Duration::from_secs(5));
+    let lengths = [100_000, 5_000_000];
+    write_files(&mut cluster, &lengths);
+    assert_eq!(list_widths(&mut cluster), [6]);
+    cluster.start_node(0);
+    cluster.start_node(1);
+    // A pooled segment is sealed at its age limit, and only a sealed one is widened.
+    for host in &cluster.hosts {
+        host.wall_clock_offset_ms
+            .store(3_600_000, Ordering::Relaxed);
+    }
+    cluster.run_for(Duration::from_secs(30));
+    assert_eq!(list_widths(&mut cluster), [8]);
+    cluster.cut_power(2);
+    cluster.cut_power(3);
+    verify_files(&mut cluster, &lengths);
+}
+
+#[test]
+fn staged_small_files_are_converted_to_full_width() {
+    let mut cluster = Cluster::start(2, ClusterOptions::default());
+    let lengths = [1, 100, 5000];
+    write_files(&mut cluster, &lengths);
+    assert!(
+        list_live_segments(&mut cluster)
+            .iter()
+            .all(|segment| segment.stream == Stream::Staging)
+    );
+    cluster.run_for(Duration::from_secs(40));
+    assert!(
+        list_live_segments(&mut cluster)
+            .iter()
+            .all(|segment| segment.layout.data_column_count() == 8)
+    );
+    verify_files(&mut cluster, &lengths);
+}
+
+#[test]
+fn read_is_hedged_around_a_stalled_drive() {
+    let mut cluster = Cluster::start(3, ClusterOptions::default());
+    write_files(&mut cluster, &[100_000]);
+    let node = list_column_nodes(&mut cluster)[0];
+    stall_data_drive(&cluster, node);
+    let duration = measure_duration(&mut cluster, |cluster| verify_files(cluster, &[100_000]));
+    assert!(duration < Duration::from_secs(2), "{duration:?}");
+}
+
+#[test]
+fn write_is_hedged_around_a_stalled_drive() {
+    let mut cluster = Cluster::start(4, ClusterOptions::default());
+    write_files(&mut cluster, &[100_000]);
+    let node = list_column_nodes(&mut cluster)[0];
+    stall_data_drive(&cluster, node);
+    let duration = measure_duration(&mut cluster, |cluster| write_files(cluster, &[100_001]));
+    assert!(duration < Duration::from_secs(2), "{duration:?}");
+    verify_files(&mut cluster, &[100_000, 100_001]);
+}
+
+#[test]
+fn writes_and_reads_continue_when_two_nodes_of_the_open_segment_go_silent() {
+    let mut cluster = Cluster::start(5, ClusterOptions::default());
+    write_files(&mut cluster, &[100_000]);
+    let nodes = list_column_nodes(&mut cluster);
+    cluster.set_paused(nodes[0], true);
+    cluster.cut_power(nodes[1]);
+    let duration = measure_duration(&mut cluster, |cluster| write_files(cluster, &[100_001]));
+    assert!(duration < Duration::from_secs(5), "{duration:?}");
+    verify_files(&mut cluster, &[100_000, 100_001]);
+}
+
+#[test]
+fn read_fails_with_three_dead_drives_and_succeeds_when_they_return() {
+    let mut cluster = Cluster::start(6, ClusterOptions::default());
+    write_files(&mut cluster, &[100_000]);
+    let nodes = list_column_nodes(&mut cluster);
+    for &node in &nodes[..3] {
+        cluster.hosts[node].drives[1].inject_fault(Fault::DeadDrive);
+    }
+    assert!(matches!(
+        verify_file(&mut cluster, 100_000),
+        Err(Error::Undecodable { .. })
+    ));
+    write_files(&mut cluster, &[200_000]);
+    verify_files(&mut cluster, &[200_000]);
+    for &node in &nodes[..3] {
+        cluster.hosts[node].drives[1].emulator.clear_faults();
+    }
+    cluster.run_on_admin(Auditor::wait_until_repaired);
+    verify_files(&mut cluster, &[100_000, 200_000]);
+    assert!(cluster.run_on_admin(Auditor::check_filesystem).is_clean());
+}
+
+#[test]
+fn three_corrupt_blocks_fail_only_the_file_in_their_codeword() {
+    let mut cluster = Cluster::start(7, ClusterOptions::default());
+    let lengths = [30_000, 30_001];
+    write_files(&mut cluster, &lengths);
+    let [segment] = &list_live_segments(&mut cluster)[..] else {
+        panic!("the files share one segment");
+    };
+    // Equal errors would cancel in the parity, and the decode would succeed.
+    for (bit, location) in (0..).step_by(9).zip(&segment.layout.columns[..3]) {
+        let node = cluster.get_auditor().get_node_index(*location);
+        // Block 0 of the zone is its header.
+        cluster.hosts[node].drives[1].inject_fault(Fault::BitFlip {
+            zone: location.zone,
+            block: 1,
+            bit,
+        });
+    }
+    let result = verify_file(&mut cluster, lengths[0]);
+    assert!(
+        matches!(result, Err(Error::Undecodable { .. })),
+        "{result:?}"
+    );
+    verify_files(&mut cluster, &lengths[1..]);
+}
+
+#[test]
+fn truncate_fails_when_its_lock_expires_before_the_request_arrives() {
+    let mut cluster = Cluster::start(
+        8,
+        ClusterOptions {
+            shard_count: 1,
+            ..ClusterOptions::default()
+        },
+    );
+    write_files(&mut cluster, &[100_000]);
+    let (client, inode, _file) = cluster.run_on_client(0, async |client| {
+        let inode = find_inode(&client, &get_path(100_000))
+            .await
+            .unwrap()
+            .unwrap();
+        let file = client.open_file(inode, Access::ReadWrite).await.unwrap();
+        let lock = FileLock {
+            is_flock: true,
+            owner: 1,
+            pid: 1,
+            mode: LockMode::Exclusive,
+            first_offset: 0,
+            last_offset: u64::MAX,
+        };
+        file.set_lock(lock, std::future::pending()).await.unwrap();
+        (client, inode, file)
+    });
+    cluster.network.isolate_host("client-0");
+    cluster.run_for(SESSION_TIMEOUT - Duration::from_secs(2));
+    let task = cluster.spawn_task(cluster.options.node_count, async move {
+        client
+            .set_attributes(SetAttributes {
+                inode,
+                size_bytes: Some(0),
+                ..SetAttributes::default()
+            })
+            .await
+    });
+    let observer = cluster.observer.clone();
+    cluster.wait_until("the session's expiry", || {
+        observer.get_event_count("sessions expired") > 0
+    });
+    cluster.run_for(Duration::from_millis(50));
+    cluster.network.heal_partitions();
+    let result = cluster.wait_for_task("the truncation", task);
+    assert!(
+        matches!(result, Err(Error::SessionExpired { .. })),
+        "{result:?}"
+    );
+    verify_files(&mut cluster, &[100_000]);
+}
+
+#[test]
+fn column_in_a_dead_zone_is_rebuilt_after_a_restart() {
+    let mut cluster = Cluster::start(9, ClusterOptions::default());
+    write_files(&mut cluster, &[100_000]);
+    let location = list_live_segments(&mut cluster)[0].layout.columns[0];
+    let node = cluster.get_auditor().get_node_index(location);
+    cluster.hosts[node].drives[1].inject_fault(Fault::DeadZone {
+        zone: location.zone,
+    });
+    cluster.start_node(node);
+    cluster.run_for(Duration::from_secs(10));
+    assert!(
+        list_live_segments(&mut cluster)
+            .iter()
+            .all(|segment| !segment.layout.columns.contains(&location))
+    );
+    verify_files(&mut cluster, &[100_000]);
+}

@@ -65,7 +65,8 @@ pub async fn create_cluster(
         initialize_group(rpc, GroupId::ClusterMap, &members).await?;
     }
 
-    let seeds = nodes.iter().map(|(_, address)| address.clone()).collect();
+    // Until the first map exists, only the leader knows its own address, so every probe must reach it.
+    let seeds = voters.into_iter().map(|(_, address)| address).collect();
     // The environment only varies the retry delays and the order of the seeds.
     let environment = Environment::from_seed(parameters.cluster.0);
     let client = ClusterClient::create_detached(rpc.clone(), seeds, environment);

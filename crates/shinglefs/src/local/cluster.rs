@@ -26,6 +26,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct LocalProcesses {
     directory: PathBuf,
+    /// False in a scale model, whose buffers are small: huge pages would add about 45 MiB per node.
+    uses_huge_pages: bool,
     nodes: Vec<Daemon>,
     mounts: Vec<(Daemon, PathBuf)>,
 }
@@ -55,6 +57,7 @@ impl LocalProcesses {
         });
         Self {
             directory: directory.to_owned(),
+            uses_huge_pages: !flags.is_scaled(),
             nodes: nodes.collect(),
             mounts: mounts.collect(),
         }
@@ -105,7 +108,7 @@ impl LocalProcesses {
         }
         let mut started_nodes = Vec::new();
         for (daemon, config) in stopped_nodes {
-            daemon.start()?;
+            daemon.start(self.uses_huge_pages)?;
             started_nodes.push((NodeId(config.node.id), config.node.address.0));
         }
         Ok(started_nodes)
@@ -118,7 +121,7 @@ impl LocalProcesses {
             if !(daemon.is_running().await && is_mounted(mount_point)) {
                 stop_mount(daemon, mount_point).await?;
                 create_directory(mount_point)?;
-                daemon.start()?;
+                daemon.start(self.uses_huge_pages)?;
                 mount_points.push(mount_point.clone());
             }
         }

@@ -105,7 +105,7 @@ impl Daemon {
     }
 
     /// Starts the process in its own session, so that it outlives this command and its terminal.
-    pub fn start(&mut self) -> Result<()> {
+    pub fn start(&mut self, uses_huge_pages: bool) -> Result<()> {
         let log = OpenOptions::new()
             .create(true)
             .append(true)
@@ -118,6 +118,9 @@ impl Daemon {
             .stdin(Stdio::null())
             .stdout(log.try_clone()?)
             .stderr(log);
+        if !uses_huge_pages {
+            command.env("MIMALLOC_ALLOW_THP", "0");
+        }
         // SAFETY: the closure makes one async-signal-safe system call and does not allocate.
         unsafe { command.pre_exec(|| Ok(rustix::process::setsid().map(drop)?)) };
         let mut child = command

@@ -90,6 +90,10 @@ impl LocalFlags {
         self.mounts.unwrap_or(2)
     }
 
+    pub fn is_scaled(&self) -> bool {
+        self.scale.is_some_and(|scale| scale.get() > 1)
+    }
+
     /// Fails if a flag that is present differs from its stored value.
     pub fn check_against(&self, stored: &Self) -> Result<()> {
         let list_values = |flags| toml::Table::try_from(flags).map(BTreeMap::from_iter);

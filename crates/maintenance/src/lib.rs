@@ -18,4 +18,5 @@ mod service;
 mod worker;
 
 pub use fsck::{FsckReport, check_filesystem};
+pub use query::list_segments;
 pub use service::{MaintenanceConfig, MaintenanceService};

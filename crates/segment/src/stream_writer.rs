@@ -93,7 +93,7 @@ impl StreamWriter {
         // One segment serves a writer that it keeps up with; a backlog calls for all of them.
         let needed_count = match best {
             None => 1,
-            Some((0, _)) => 0,
+            Some((0 | 1, _)) => 0,
             Some(_) => max_segment_count,
         };
         while writable_count + state.acquisition_count < needed_count {

@@ -11,6 +11,7 @@ mod mount;
 mod mount_point;
 mod node;
 mod process;
+mod space;
 mod status;
 
 use std::process::ExitCode;
@@ -56,6 +57,8 @@ enum Command {
     Mount(mount::MountArguments),
     /// Show health, capacity and repair progress
     Status(status::StatusArguments),
+    /// Show what occupies the zones, by stream and segment state
+    Space(admin::AdminArguments),
     /// Check that the namespace, the extents and the zones agree
     Fsck(admin::FsckArguments),
     /// Show the state of every zone of a data drive
@@ -82,6 +85,7 @@ fn run_command(command: Command) -> Result<()> {
         Command::Create(arguments) => run_async(admin::run_create(arguments)),
         Command::Mount(arguments) => mount::run_mount(arguments),
         Command::Status(arguments) => run_async(status::run_status(arguments)),
+        Command::Space(arguments) => run_async(space::run_space(arguments)),
         Command::Fsck(arguments) => run_async(admin::run_fsck(arguments)),
         Command::ZoneMap(arguments) => run_async(drive_commands::run_zone_map(arguments)),
         Command::DriveModel(arguments) => run_async(drive_commands::run_drive_model(arguments)),

@@ -35,7 +35,12 @@ pub(super) struct Batch {
 pub(super) type BatchCounts = BTreeMap<(Stream, bool), usize>;
 
 pub(super) fn select_queue(file: &FileState, parameters: &ClusterParameters) -> Stream {
-    if file.burst_bytes >= BULK_CELL_COUNT * parameters.max_cell_payload_bytes() {
+    // A file that is flushed before any of it left in a stripe was no burst.
+    let is_small_flush = file.has_queued_flush()
+        && file.burst_bytes == file.queued_bytes
+        && file.burst_bytes < parameters.max_stripe_payload_bytes();
+    if file.burst_bytes >= BULK_CELL_COUNT * parameters.max_cell_payload_bytes() && !is_small_flush
+    {
         Stream::Bulk(file.lifetime)
     } else {
         Stream::Packed(file.lifetime)

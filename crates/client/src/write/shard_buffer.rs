@@ -106,7 +106,7 @@ impl ShardBuffer {
         }
         let previous_bytes = count_bulk_bytes(file);
         push(file);
-        state.bulk_bytes += count_bulk_bytes(file) - previous_bytes;
+        state.bulk_bytes += count_bulk_bytes(file).saturating_sub(previous_bytes);
         let was_clean = state.dirty_inodes.is_empty();
         state.dirty_inodes.insert(inode);
         if was_clean

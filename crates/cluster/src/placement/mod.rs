@@ -248,7 +248,10 @@ impl Placer {
         let pooled = self.choose_pooled_segment(request, load_weight, now);
         let new_drives = self.choose_new_drives(request, load_weight, now);
         if let Some((segment, drives, pooled_cost)) = pooled {
+            // A burst cannot use more segments at once than there are disjoint drive sets.
             let is_new_better = is_bulk
+                && request.pooled_segments.len() < self.drives.len() / MAX_COLUMN_COUNT
+                && self.has_room_for_open_segment()
                 && new_drives.as_ref().is_ok_and(|indexes| {
                     // An open-zone budget that is half used is worth more than an idle drive.
                     indexes
@@ -333,6 +336,9 @@ impl Placer {
         load_weight: f32,
         now: Instant,
     ) -> Option<(SegmentId, &'a [DriveId], f32)> {
+        // Other writers, the cleaner above all, return a segment sooner than `CLAIM_DELAY`. Skipping
+        // it would open a new segment for each of them; a conflict only costs the shard a retry.
+        let is_bulk = matches!(request.stream, Stream::Bulk(_));
         let mut best: Option<(SegmentId, &[DriveId], f32)> = None;
         for (segment, drives) in &request.pooled_segments {
             if let Some(index) = self
@@ -340,7 +346,7 @@ impl Placer {
                 .iter()
                 .rposition(|grant| grant.drives == *drives)
             {
-                if now < self.grants[index].time + CLAIM_DELAY {
+                if is_bulk && now < self.grants[index].time + CLAIM_DELAY {
                     // A concurrent request of the same shard was probably granted this segment.
                     continue;
                 }
@@ -419,6 +425,14 @@ impl Placer {
             .min(MAX_COLUMN_COUNT)
             .saturating_sub(self.absent_node_count)
             .max(MIN_COLUMN_COUNT)
+    }
+
+    /// Whether open segments, whose tails the cleaner cannot use, take under half of the free space.
+    fn has_room_for_open_segment(&self) -> bool {
+        let segment_bytes =
+            self.map.parameters.column_payload_bytes() * MAX_DATA_COLUMN_COUNT as u64;
+        let open_segment_count = self.usage.sum_shards(|shard| shard.open_segment_count);
+        2 * open_segment_count * segment_bytes <= self.usage.available_bytes()
     }
 
     fn count_writable_segments(&self) -> u64 {

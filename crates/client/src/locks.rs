@@ -103,7 +103,8 @@ impl OpenInode {
         }
     }
 
-    /// Fails with `SessionExpired` if a lock on this inode has been lost.
+    /// If a lock on this inode has been lost, drops its buffered writes and fails with
+    /// `SessionExpired`.
     pub(crate) async fn confirm_locks(&self) -> Result<()> {
         let Some(session) = self.find_doubtful_session() else {
             return Ok(());
@@ -112,7 +113,9 @@ impl OpenInode {
             inode: self.id,
             lock: PROBE_LOCK,
         };
-        Box::pin(self.client.state.sessions.mutate_in(session, request)).await
+        let result = Box::pin(self.client.state.sessions.mutate_in(session, request)).await;
+        // Buffered writes would outlive the last handle, and commit under a later lock.
+        result.inspect_err(|error| self.buffer.discard_writes(error.clone()))
     }
 
     /// The caller holds `request_order`.

@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use shinglefs_protocol::cluster::ClusterParameters;
 use shinglefs_protocol::file::Timestamp;
 use shinglefs_protocol::segment::Lifetime;
-use shinglefs_protocol::{InodeId, Result, SessionId, ShardId};
+use shinglefs_protocol::{Error, InodeId, Result, SessionId, ShardId};
 use shinglefs_segment::SegmentWriter;
 use shinglefs_session::Sessions;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
@@ -200,6 +200,13 @@ impl FileBuffer {
         self.0
             .shard
             .access_file(self.0.inode, |file| file.required_session = session);
+    }
+
+    /// Drops every uncommitted write, and makes `error` the file's sticky error.
+    pub fn discard_writes(&self, error: Error) {
+        self.0
+            .shard
+            .access_file(self.0.inode, |file| file.fail(error));
     }
 
     fn calculate_charge(&self, data: &[u8]) -> u32 {

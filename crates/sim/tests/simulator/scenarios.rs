@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use shinglefs_client::Access;
+use shinglefs_client::{Access, Client, File, WritePosition};
 use shinglefs_protocol::file::{FileLock, LockMode, SetAttributes};
 use shinglefs_protocol::segment::{Segment, Stream};
 use shinglefs_protocol::session::SESSION_TIMEOUT;
@@ -50,6 +50,24 @@ fn verify_files(cluster: &mut Cluster, lengths: &[usize]) {
             "length_bytes={length_bytes}"
         );
     }
+}
+
+async fn lock_file(client: &Client, length_bytes: usize) -> File {
+    let inode = find_inode(client, &get_path(length_bytes))
+        .await
+        .unwrap()
+        .unwrap();
+    let file = client.open_file(inode, Access::ReadWrite).await.unwrap();
+    let lock = FileLock {
+        is_flock: true,
+        owner: 1,
+        pid: 1,
+        mode: LockMode::Exclusive,
+        first_offset: 0,
+        last_offset: u64::MAX,
+    };
+    file.set_lock(lock, std::future::pending()).await.unwrap();
+    file
 }
 
 fn list_live_segments(cluster: &mut Cluster) -> Vec<Segment> {
@@ -285,21 +303,8 @@ fn truncate_fails_when_its_lock_expires_before_the_request_arrives() {
     );
     write_files(&mut cluster, &[100_000]);
     let (client, inode, _file) = cluster.run_on_client(0, async |client| {
-        let inode = find_inode(&client, &get_path(100_000))
-            .await
-            .unwrap()
-            .unwrap();
-        let file = client.open_file(inode, Access::ReadWrite).await.unwrap();
-        let lock = FileLock {
-            is_flock: true,
-            owner: 1,
-            pid: 1,
-            mode: LockMode::Exclusive,
-            first_offset: 0,
-            last_offset: u64::MAX,
-        };
-        file.set_lock(lock, std::future::pending()).await.unwrap();
-        (client, inode, file)
+        let file = lock_file(&client, 100_000).await;
+        (client, file.get_cached_attributes().inode, file)
     });
     cluster.network.isolate_host("client-0");
     cluster.run_for(SESSION_TIMEOUT - Duration::from_secs(2));
@@ -342,5 +347,31 @@ fn column_in_a_dead_zone_is_rebuilt_after_a_restart() {
             .iter()
             .all(|segment| !segment.layout.columns.contains(&location))
     );
+    verify_files(&mut cluster, &[100_000]);
+}
+
+#[test]
+fn writes_buffered_under_a_lost_lock_are_not_committed_under_the_next_lock() {
+    let mut cluster = Cluster::start(10, ClusterOptions::default());
+    write_files(&mut cluster, &[100_000]);
+    let file = cluster.run_on_client(0, async |client| {
+        let file = lock_file(&client, 100_000).await;
+        file.write(WritePosition::At(0), b"stale").await.unwrap();
+        file
+    });
+    let host_index = cluster.options.node_count;
+    cluster.set_paused(host_index, true);
+    cluster.run_for(SESSION_TIMEOUT + Duration::from_secs(5));
+    cluster.set_paused(host_index, false);
+    cluster.run_on_client(0, async |client| {
+        assert!(matches!(
+            file.close().await,
+            Err(Error::SessionExpired { .. })
+        ));
+        drop(file);
+        // The next handle inherits the sticky error while a write of the last one is in flight.
+        let _ = lock_file(&client, 100_000).await.close().await;
+    });
+    cluster.run_for(Duration::from_secs(5));
     verify_files(&mut cluster, &[100_000]);
 }

@@ -9,8 +9,10 @@ use bytes::Bytes;
 use fuser::{Errno, FileAttr, FileType, INodeNo, LockType, Mode, Owner};
 use shinglefs_client::NewInode;
 use shinglefs_protocol::file::{Attributes, FileKind, LockMode};
-use shinglefs_protocol::{Error, FileError, InodeId};
+use shinglefs_protocol::{Error, FileError};
 use tokio::time::Instant;
+
+use crate::directory_nodes::to_inode_id;
 
 /// The largest read or write request. Also `st_blksize`, by which libraries size their buffers.
 pub const MAX_REQUEST_BYTES: u32 = 1 << 20;
@@ -61,7 +63,7 @@ pub fn to_bytes(name: &OsStr) -> Bytes {
 
 pub fn to_new_inode(parent: INodeNo, name: &OsStr, mode: Mode, owner: Owner) -> NewInode {
     NewInode {
-        parent: InodeId(parent.0),
+        parent: to_inode_id(parent),
         name: to_bytes(name),
         mode: mode.bits(),
         uid: owner.uid,

@@ -23,6 +23,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::caller::wait_until_killed;
 use crate::convert::RequestResult;
+use crate::directory_nodes::DirectoryNodes;
 use crate::files::OpenFile;
 use crate::lookup_results::LookupResults;
 use crate::stale_retries::StaleRetry;
@@ -33,6 +34,7 @@ pub struct MountState {
     pub notifier: OnceLock<Notifier>,
     pub files: RwLock<FxHashMap<u64, Arc<OpenFile>>>,
     pub directories: Mutex<FxHashMap<u64, Arc<Directory>>>,
+    pub directory_nodes: Mutex<DirectoryNodes>,
     pub next_directory_handle: AtomicU64,
     /// For inodes that the kernel holds: a data version that none of its cached pages precede.
     pub page_cache_versions: Mutex<FxHashMap<InodeId, u64>>,
@@ -82,6 +84,7 @@ impl MountState {
             notifier: OnceLock::new(),
             files: RwLock::default(),
             directories: Mutex::default(),
+            directory_nodes: Mutex::default(),
             next_directory_handle: AtomicU64::new(0),
             page_cache_versions: Mutex::default(),
             lock_waits: Mutex::default(),

@@ -14,21 +14,20 @@ use fuser::{
     ReplyStatfs, ReplyWrite, ReplyXattr, Request, RequestId, SecurityContext, SetAttr, Whence,
     WriteFlags, XattrFlags,
 };
-use shinglefs_client::{Access, Entry, LeasedAttributes, SeekTarget};
-use shinglefs_protocol::InodeId;
+use shinglefs_client::{Access, Entry, SeekTarget};
 use shinglefs_protocol::file::{
     Attributes, CreateLink, FileLock, RemoveEntry, RenameEntry, RenameMode, SetXattr,
     XattrPrecondition,
 };
 
 use crate::convert::{
-    MAX_REQUEST_BYTES, to_bytes, to_file_attr, to_file_kind, to_lock_mode, to_lock_type,
-    to_new_inode, to_ttl,
+    MAX_REQUEST_BYTES, to_bytes, to_file_kind, to_lock_mode, to_lock_type, to_new_inode,
 };
+use crate::directory_nodes::to_inode_id;
 use crate::dispatch::MountState;
 use crate::metadata::{is_xattr_supported, join_xattr_names, send_entries, send_xattr};
 use crate::replies::{
-    GENERATION, send_attributes, send_created_file, send_empty, send_new_entry, send_statistics,
+    send_attributes, send_created_file, send_empty, send_entry, send_new_entry, send_statistics,
 };
 
 const MAX_BACKGROUND_REQUEST_COUNT: u16 = 1024;
@@ -91,7 +90,7 @@ impl FuseFilesystem {
         reply: ReplyEmpty,
     ) {
         let removal = RemoveEntry {
-            parent: InodeId(parent.0),
+            parent: to_inode_id(parent),
             name: to_bytes(name),
             is_directory,
         };
@@ -146,39 +145,32 @@ impl Filesystem for FuseFilesystem {
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let (name, thread_id, mount_state) = (to_bytes(name), request.pid(), self.0.clone());
-        let respond = move |reply: ReplyEntry, entry: Entry| {
-            let LeasedAttributes {
-                attributes,
-                lease_expiry,
-            } = entry.target;
-            if lease_expiry.is_none() {
-                mount_state
-                    .lookup_results
-                    .insert_result(thread_id, attributes);
+        let location = (parent, name.clone());
+        let respond = move |reply, entry: Entry| {
+            if entry.target.lease_expiry.is_none() {
+                (mount_state.lookup_results).insert_result(thread_id, entry.target.attributes);
             }
-            let (attribute_ttl, entry_ttl) = (to_ttl(lease_expiry), to_ttl(entry.lease_expiry));
-            reply.entry_with_ttls(
-                &attribute_ttl,
-                &entry_ttl,
-                &to_file_attr(&attributes),
-                GENERATION,
-            );
+            send_entry(reply, &mount_state.directory_nodes, location, entry);
         };
         dispatch!(
             self,
             request,
             reply,
-            |state| state.look_up(thread_id, InodeId(parent.0), name).await,
+            |state| state.look_up(thread_id, to_inode_id(parent), name).await,
             respond
         );
     }
 
-    fn forget(&self, _: &Request, inode: INodeNo, _: u64) {
-        self.0.page_cache_versions.lock().remove(&InodeId(inode.0));
+    fn forget(&self, _: &Request, inode: INodeNo, lookup_count: u64) {
+        (self.0.directory_nodes.lock()).forget_node(inode, lookup_count);
+        self.0
+            .page_cache_versions
+            .lock()
+            .remove(&to_inode_id(inode));
     }
 
     fn getattr(&self, request: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        let inode = InodeId(inode.0);
+        let inode = to_inode_id(inode);
         // An open file may have grown since the lookup, and the kernel would truncate its mappings.
         if let Some(attributes) = self.0.lookup_results.take_result(request.pid(), inode)
             && !self.0.client.is_open(inode)
@@ -198,7 +190,7 @@ impl Filesystem for FuseFilesystem {
         &self, request: &Request, inode: INodeNo, changes: SetAttr, _: Option<FileHandle>,
         is_privilege_cleared: bool, reply: ReplyAttr,
     ) {
-        let inode = InodeId(inode.0);
+        let inode = to_inode_id(inode);
         dispatch!(
             self,
             request,
@@ -216,7 +208,7 @@ impl Filesystem for FuseFilesystem {
             self,
             request,
             reply,
-            |state| state.client.read_symlink(InodeId(inode.0)).await,
+            |state| state.client.read_symlink(to_inode_id(inode)).await,
             respond
         );
     }
@@ -246,12 +238,20 @@ impl Filesystem for FuseFilesystem {
         _: &[SecurityContext<'_>], reply: ReplyEntry,
     ) {
         let new_inode = to_new_inode(parent, name, mode, owner);
+        let (location, mount_state) = ((parent, to_bytes(name)), self.0.clone());
+        let respond = move |reply, attributes: Attributes| {
+            let entry = Entry {
+                target: attributes.into(),
+                lease_expiry: None,
+            };
+            send_entry(reply, &mount_state.directory_nodes, location, entry);
+        };
         dispatch!(
             self,
             request,
             reply,
             |state| state.client.create_directory(new_inode).await,
-            send_new_entry
+            respond
         );
     }
 
@@ -290,18 +290,25 @@ impl Filesystem for FuseFilesystem {
             _ => return reply.error(Errno::EINVAL),
         };
         let rename = RenameEntry {
-            source_parent: InodeId(source_parent.0),
+            source_parent: to_inode_id(source_parent),
             source_name: to_bytes(source_name),
-            target_parent: InodeId(target_parent.0),
+            target_parent: to_inode_id(target_parent),
             target_name: to_bytes(target_name),
             mode,
+        };
+        let source = (source_parent, rename.source_name.clone());
+        let (target, mount_state) = ((target_parent, rename.target_name.clone()), self.0.clone());
+        let respond = move |reply: ReplyEmpty, ()| {
+            let is_exchange = mode == RenameMode::Exchange;
+            (mount_state.directory_nodes.lock()).record_rename(source, target, is_exchange);
+            reply.ok();
         };
         dispatch!(
             self,
             request,
             reply,
             |state| state.client.rename_entry(rename).await,
-            send_empty
+            respond
         );
     }
 
@@ -309,9 +316,9 @@ impl Filesystem for FuseFilesystem {
         &self, request: &Request, inode: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry,
     ) {
         let link = CreateLink {
-            parent: InodeId(parent.0),
+            parent: to_inode_id(parent),
             name: to_bytes(name),
-            inode: InodeId(inode.0),
+            inode: to_inode_id(inode),
         };
         dispatch!(
             self,
@@ -326,7 +333,7 @@ impl Filesystem for FuseFilesystem {
         &self, request: &Request, inode: INodeNo, flags: OpenFlags, is_unprivileged: bool,
         reply: ReplyOpen,
     ) {
-        let (inode, thread_id) = (InodeId(inode.0), request.pid());
+        let (inode, thread_id) = (to_inode_id(inode), request.pid());
         let respond = |reply: ReplyOpen, (handle, flags)| reply.opened(handle, flags);
         dispatch!(
             self,
@@ -447,7 +454,7 @@ impl Filesystem for FuseFilesystem {
 
     fn opendir(&self, _: &Request, inode: INodeNo, _: OpenFlags, reply: ReplyOpen) {
         let handle = self.0.next_directory_handle.fetch_add(1, Ordering::Relaxed);
-        let directory = Arc::new(self.0.client.open_directory(InodeId(inode.0)));
+        let directory = Arc::new(self.0.client.open_directory(to_inode_id(inode)));
         self.0.directories.lock().insert(handle, directory);
         reply.opened(FileHandle(handle), FopenFlags::empty());
     }
@@ -500,7 +507,7 @@ impl Filesystem for FuseFilesystem {
             _ => return reply.error(Errno::EINVAL),
         };
         let change = SetXattr {
-            inode: InodeId(inode.0),
+            inode: to_inode_id(inode),
             name: to_bytes(name),
             value: Some(Bytes::copy_from_slice(value)),
             precondition,
@@ -510,7 +517,7 @@ impl Filesystem for FuseFilesystem {
 
     fn removexattr(&self, request: &Request, inode: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let change = SetXattr {
-            inode: InodeId(inode.0),
+            inode: to_inode_id(inode),
             name: to_bytes(name),
             value: None,
             precondition: XattrPrecondition::Present,
@@ -537,7 +544,7 @@ impl Filesystem for FuseFilesystem {
             self,
             request,
             reply,
-            |state| state.client.get_xattrs(InodeId(inode.0)).await,
+            |state| state.client.get_xattrs(to_inode_id(inode)).await,
             respond
         );
     }
@@ -551,7 +558,7 @@ impl Filesystem for FuseFilesystem {
             self,
             request,
             reply,
-            |state| state.client.get_xattrs(InodeId(inode.0)).await,
+            |state| state.client.get_xattrs(to_inode_id(inode)).await,
             respond
         );
     }

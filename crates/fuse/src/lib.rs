@@ -5,6 +5,7 @@
 
 mod caller;
 mod convert;
+mod directory_nodes;
 mod dispatch;
 mod files;
 mod filesystem;

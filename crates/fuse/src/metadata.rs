@@ -9,6 +9,7 @@ use shinglefs_protocol::InodeId;
 use shinglefs_protocol::file::{Attributes, DirectoryEntry, SetAttributes};
 
 use crate::convert::{RequestResult, to_file_type};
+use crate::directory_nodes::to_inode_id;
 use crate::dispatch::MountState;
 
 const SETUID: u16 = 0o4000;
@@ -55,8 +56,11 @@ pub fn send_entries(
     mut reply: ReplyDirectory, directory: INodeNo, after_cookie: u64,
     (parent, entries): (InodeId, Vec<DirectoryEntry>),
 ) {
-    let dot_entries = [(directory, 1, "."), (INodeNo(parent.0), 2, "..")]
-        .map(|(inode, cookie, name)| (inode, cookie, FileType::Directory, OsStr::new(name)));
+    let dot_entries = [
+        (INodeNo(to_inode_id(directory).0), 1, "."),
+        (INodeNo(parent.0), 2, ".."),
+    ]
+    .map(|(inode, cookie, name)| (inode, cookie, FileType::Directory, OsStr::new(name)));
     let stored_entries = entries.iter().map(|entry| {
         let (inode, kind) = (
             INodeNo(entry.target.inode.0),

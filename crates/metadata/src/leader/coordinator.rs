@@ -118,6 +118,9 @@ impl ShardLeader {
         };
         change.expired_leases.clone_from(&plan.lease_keys);
         let lease_block = self.block_leases(plan.lease_keys, mount_id);
+        if matches!(operation, Operation::Rename(_)) {
+            self.transfer_leases(&plan.local_steps, mount_id).await;
+        }
         if plan.prepared_steps.is_empty() {
             lease_block.wait_for_expiry().await;
             return self.try_change(id, Change::Namespace(change)).await;

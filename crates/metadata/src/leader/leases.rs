@@ -14,8 +14,8 @@ use shinglefs_protocol::session::RequestId;
 use tokio::time::Instant;
 
 use super::{ShardLeader, SoftGuard};
-use crate::state::{Change, ReadScope, RequestResult};
-use crate::transaction::LeaseKey;
+use crate::state::{Change, ReadScope, RequestResult, is_directory};
+use crate::transaction::{LeaseKey, Step};
 
 /// The leader's view of a lease. The margin covers a mount whose clock runs 2% slower.
 const LEASE_DURATION: Duration = DIRECTORY_LEASE_DURATION.saturating_add(Duration::from_millis(20));
@@ -122,6 +122,29 @@ impl ShardLeader {
         LeaseBlock {
             expiry,
             _guard: Some(guard),
+        }
+    }
+
+    /// Leases each entry to which the rename `steps` move a directory, because the kernel of the
+    /// renaming mount keeps the old entry's TTL for the new name. Waits out that TTL if it cannot.
+    pub(super) async fn transfer_leases(&self, steps: &[Step], mount_id: u64) {
+        let is_transferred = steps.iter().all(|step| match step {
+            Step::SetEntry {
+                parent,
+                name,
+                target,
+                ..
+            } if is_directory(*target) => {
+                let key = LeaseKey {
+                    directory: *parent,
+                    name: Some(name.clone()),
+                };
+                self.soft_state.lock().leases.grant_lease(key, mount_id)
+            }
+            _ => true,
+        });
+        if !is_transferred {
+            tokio::time::sleep(LEASE_DURATION).await;
         }
     }
 

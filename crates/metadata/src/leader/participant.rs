@@ -45,6 +45,7 @@ impl ShardLeader {
             Err(Refusal::Blocked | Refusal::Outdated) => return Ok(None),
         };
         let lease_block = self.block_leases(lease_keys, request.mount_id);
+        self.transfer_leases(&request.steps, request.mount_id).await;
         lease_block.wait_for_expiry().await;
         Ok(match self.propose(Action::Prepare(request)).await? {
             Ok(Applied::Prepared(vote)) => Some(vote),

@@ -37,6 +37,7 @@ use shinglefs_protocol::{
 use shinglefs_replication::StateMachine;
 
 pub use command::*;
+pub(crate) use entries::is_directory;
 use entries::{Directory, Entry};
 use extents::ExtentLocation;
 use inode::Inode;

@@ -24,7 +24,7 @@ const SETGID_BIT: u16 = 0o2000;
 
 /// The steps of an operation whose local preconditions hold.
 pub struct Plan {
-    local_steps: Vec<Step>,
+    pub local_steps: Vec<Step>,
     /// The steps that need an intent, by participant.
     pub prepared_steps: BTreeMap<ShardId, Vec<Step>>,
     /// The local leases that must expire first.

@@ -75,3 +75,26 @@ async fn new_leader_waits_out_the_leases_of_its_predecessor() {
         .unwrap();
     assert!(start.elapsed() >= DIRECTORY_LEASE_DURATION);
 }
+
+#[tokio::test(start_paused = true)]
+async fn renamed_directory_stays_leased_to_the_renaming_mount() {
+    let cluster = TestCluster::start(1).await;
+    let mount = cluster.create_mount("mount").await;
+    let other = cluster.create_mount("other").await;
+    for (shard, name) in [(0, "local"), (1, "remote")] {
+        let parent = mount.create_directory(ROOT, name, shard).await.unwrap();
+        mount.create_directory(ROOT, "old", 0).await.unwrap();
+        let start = Instant::now();
+        assert!(mount.look_up(ROOT, "old").await.unwrap().is_leased);
+        mount
+            .rename_entry((ROOT, "old"), (parent, "new"))
+            .await
+            .unwrap();
+        assert!(start.elapsed() < DIRECTORY_LEASE_DURATION);
+        other
+            .rename_entry((parent, "new"), (parent, "newer"))
+            .await
+            .unwrap();
+        assert!(start.elapsed() >= DIRECTORY_LEASE_DURATION);
+    }
+}

@@ -26,9 +26,7 @@ class Mutation(NamedTuple):
 
 MUTATIONS = {
     # A data drive acknowledges appends without a flush.
-    "data-flush": Mutation(
-        "crates/storage/src/worker.rs", "!self.flush_drive().await", "false"
-    ),
+    "data-flush": Mutation("crates/storage/src/worker.rs", "!self.flush_drive().await", "false"),
     # A shard accepts a commit to a segment whose lease the writer has lost.
     "lease-fence": Mutation(
         "crates/metadata/src/state/segments.rs",
@@ -69,9 +67,7 @@ def run_test(directory: Path, build: str, command: list[str]) -> bool:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument(
-        "--build", required=True, help="the shell command that builds the test"
-    )
+    parser.add_argument("--build", required=True, help="the shell command that builds the test")
     parser.add_argument(
         "--mutation",
         action="append",

@@ -356,7 +356,10 @@ impl Injector {
         let any_host = self
             .generator
             .random_range(0..self.cluster.get_admin_index());
-        let max_duration_ms = choose_value(&mut self.generator, &[500, 3000, 8000, 20_000]);
+        let max_duration_ms = choose_value(
+            &mut self.generator,
+            &[500, 500, 3000, 3000, 8000, 8000, 20_000, 50_000],
+        );
         let duration_ms = self.generator.random_range(1..max_duration_ms);
         tracing::info!(?kind, victim, any_host, duration_ms, "injecting a fault");
         self.cluster
@@ -470,7 +473,7 @@ impl Injector {
             return self.crash_host(index);
         }
         if duration_ms > MAX_HARMLESS_SILENCE_MS {
-            duration_ms += 20_000;
+            duration_ms = 28_000 + duration_ms % 10_000;
             self.model.conditions.lock().silenced_hosts.insert(index);
         }
         match kind {

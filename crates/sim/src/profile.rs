@@ -36,8 +36,8 @@ pub fn choose_value<T: Copy>(generator: &mut ChaCha8Rng, values: &[T]) -> T {
     *values.choose(generator).expect("there are values")
 }
 
-fn choose_subset<T: Copy>(generator: &mut ChaCha8Rng, values: &[T]) -> Vec<T> {
-    let count = generator.random_range(1..=values.len());
+fn choose_subset<T: Copy>(generator: &mut ChaCha8Rng, values: &[T], max_count: usize) -> Vec<T> {
+    let count = generator.random_range(1..=max_count);
     values.choose_multiple(generator, count).copied().collect()
 }
 
@@ -73,8 +73,8 @@ impl Profile {
         };
         Self {
             cluster,
-            workloads: choose_subset(generator, &WorkloadKind::ALL),
-            faults: choose_subset(generator, &FaultKind::ALL),
+            workloads: choose_subset(generator, &WorkloadKind::ALL, 6),
+            faults: choose_subset(generator, &FaultKind::ALL, 12),
             slot_count: choose_value(generator, &[2, 8, 30]),
             max_file_bytes: choose_value(
                 generator,

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rand::Rng;
-use shinglefs_client::{Access, WritePosition};
+use shinglefs_client::{Access, File, WritePosition};
 use shinglefs_protocol::file::{RenameEntry, RenameMode};
 use shinglefs_protocol::{Error, FileError, Result};
 use tokio::time::sleep;
@@ -136,6 +136,10 @@ impl Application {
             .create_file(describe_inode(&path), Access::ReadWrite)
             .await?;
         let request_bytes = choose_value(&mut self.generator, &[1000, 4096, 20_000, 1 << 20]);
+        let reread_offset = request_bytes
+            * self
+                .generator
+                .random_range(0..4 * length_bytes.div_ceil(request_bytes));
         // A rename flushes the file by itself.
         let is_synced = self.generator.random_bool(0.8);
         let replace = async {
@@ -144,7 +148,11 @@ impl Application {
                 .step_by(request_bytes)
                 .zip(content.chunks(request_bytes))
             {
-                file.write(WritePosition::At(offset), data).await?;
+                file.write(WritePosition::At(offset as u64), data).await?;
+                if offset == reread_offset {
+                    self.verify_buffered_file(&file, &content[..offset + data.len()])
+                        .await?;
+                }
             }
             if is_synced {
                 file.flush().await?;
@@ -164,6 +172,34 @@ impl Application {
             remove_path(&self.client, &path, false).await?;
         }
         result.and(file.close().await)
+    }
+
+    /// Opens and reads the file on its writer's client, repeatedly, while its writes commit.
+    async fn verify_buffered_file(&self, file: &File, expected: &[u8]) -> Result<()> {
+        let inode = file.get_cached_attributes().inode;
+        let verify = async {
+            for _ in 0..3 {
+                let size_bytes = self
+                    .client
+                    .get_attributes(inode)
+                    .await?
+                    .attributes
+                    .size_bytes;
+                let reader = self.client.open_file(inode, Access::ReadOnly).await?;
+                let content = read_to_end(&reader, 50_000).await?;
+                // Bytes may be missing only together with a sticky error.
+                if size_bytes != expected.len() as u64 || content != expected {
+                    file.flush().await?;
+                    panic!(
+                        "P5: the writer's client reads {} bytes of {inode} with size_bytes={size_bytes}, expected {} written bytes",
+                        content.len(),
+                        expected.len()
+                    );
+                }
+            }
+            Ok(())
+        };
+        tokio::try_join!(verify, file.flush()).map(drop)
     }
 
     pub(super) async fn verify_slot(&mut self, slot: &Slot, read_delay: Duration) -> Result<()> {

@@ -7,6 +7,7 @@
 mod append_log;
 mod checkpoint;
 mod locked_file;
+mod name_race;
 mod namespace;
 
 use std::collections::BTreeSet;
@@ -35,11 +36,16 @@ pub enum WorkloadKind {
     LockedFile,
     Rename,
     Link,
+    NameRace,
 }
 
 impl WorkloadKind {
-    /// Checkpoints are listed twice, because they cause most of the cleaning.
-    pub const ALL: [Self; 7] = [
+    /// A kind that is listed twice can race with itself within one client.
+    pub const ALL: [Self; 11] = [
+        Self::NameRace,
+        Self::NameRace,
+        Self::AppendLog,
+        Self::LockedFile,
         Self::Checkpoint,
         Self::Checkpoint,
         Self::SlowReader,
@@ -228,6 +234,7 @@ impl Application {
                     Some(WorkloadKind::LockedFile) => self.run_locked_file().await,
                     Some(WorkloadKind::Rename) => self.run_rename().await,
                     Some(WorkloadKind::Link) => self.run_link().await,
+                    Some(WorkloadKind::NameRace) => self.run_name_race().await,
                     None => self.run_fill().await,
                 }
             };

@@ -6,7 +6,7 @@ use std::any::Any;
 use std::io;
 use std::sync::Arc;
 
-use futures::{Stream, TryStreamExt};
+use futures::{Stream, StreamExt};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder};
 use parking_lot::{Mutex, RwLock};
@@ -14,11 +14,16 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use shinglefs_environment::Environment;
 use shinglefs_protocol::{GroupId, Result, codec};
+use tokio::time::Instant;
 
 use crate::store::{RaftLog, SnapshotFile, StoreError};
 use crate::types::{
     Entry, ErasedResponse, LogId, RaftTypes, SnapshotMeta, StoredMembership, get_entry_size_bytes,
 };
+
+/// Entries that are applied under one write lock. Each acquisition waits for the readers, and may
+/// park the only thread that applies.
+const APPLY_BATCH_SIZE: usize = 64;
 
 /// Replicated state. `apply` must be deterministic, and `clone` must take constant time.
 pub trait StateMachine: Clone + Send + Sync + 'static {
@@ -72,6 +77,15 @@ pub(crate) struct SnapshotData {
 
 pub(crate) type Snapshot = openraft::type_config::alias::SnapshotOf<RaftTypes, SnapshotData>;
 
+/// Logs only snapshots that are large enough to affect latency or restart time.
+fn log_snapshot(action: &str, file: &SnapshotFile, start_time: Instant) {
+    const MIN_LOGGED_BYTES: u64 = 64 << 20;
+    let size_bytes = file.get_layout().get_size_bytes();
+    if size_bytes >= MIN_LOGGED_BYTES {
+        tracing::info!(size_bytes, duration = ?start_time.elapsed(), "{action} a snapshot");
+    }
+}
+
 pub(crate) struct AppliedState {
     pub state: Box<dyn ErasedState>,
     meta: SnapshotMeta,
@@ -113,7 +127,9 @@ impl RaftAdapter {
     /// Sets the state to the stored snapshot, if there is one.
     pub async fn load_stored_snapshot(&self) -> Result<(), StoreError> {
         if let Some((meta, file)) = self.log.store.get_snapshot(self.log.replica)? {
+            let start_time = Instant::now();
             self.replace_state(self.decode_snapshot(&file).await?, meta);
+            log_snapshot("loaded", &file, start_time);
         }
         Ok(())
     }
@@ -161,36 +177,36 @@ impl RaftAdapter {
                 applied.log_bytes,
             )
         };
+        let start_time = Instant::now();
         for chunk in state.encode_chunks() {
             writer.write_chunk(&chunk).await?;
         }
-        store
-            .publish_snapshot(self.log.replica, meta, writer.finish_snapshot().await?)
-            .await?;
+        let file = writer.finish_snapshot().await?;
+        log_snapshot("wrote", &file, start_time);
+        store.publish_snapshot(self.log.replica, meta, file).await?;
         let mut applied = self.applied.write();
         applied.log_bytes = applied.log_bytes.saturating_sub(log_bytes);
         Ok(())
     }
+}
 
-    fn apply_entry(&self, entry: Entry) -> Result<ErasedResponse> {
-        let mut applied = self.applied.write();
-        applied.log_bytes += get_entry_size_bytes(&entry);
+impl AppliedState {
+    fn apply_entry(&mut self, entry: Entry) -> Result<ErasedResponse> {
+        self.log_bytes += get_entry_size_bytes(&entry);
         let mut response = None;
         match entry.payload {
             EntryPayload::Blank => {}
             EntryPayload::Normal(command) => {
                 response = Some(
-                    applied
-                        .state
+                    self.state
                         .apply_encoded(entry.log_id.leader_id.term, &command.0)?,
                 );
             }
             EntryPayload::Membership(membership) => {
-                applied.meta.last_membership =
-                    StoredMembership::new(Some(entry.log_id), membership);
+                self.meta.last_membership = StoredMembership::new(Some(entry.log_id), membership);
             }
         }
-        applied.meta.last_log_id = Some(entry.log_id);
+        self.meta.last_log_id = Some(entry.log_id);
         Ok(ErasedResponse {
             value: Mutex::new(response),
         })
@@ -206,13 +222,22 @@ impl RaftStateMachine<RaftTypes> for RaftAdapter {
         Ok((meta.last_log_id, meta.last_membership.clone()))
     }
 
-    async fn apply<E>(&mut self, mut entries: E) -> io::Result<()>
+    async fn apply<E>(&mut self, entries: E) -> io::Result<()>
     where
         E: Stream<Item = io::Result<EntryResponder<RaftTypes>>> + Unpin + Send,
     {
-        while let Some((entry, responder)) = entries.try_next().await? {
-            let response = self.apply_entry(entry).map_err(io::Error::other)?;
-            if let Some(responder) = responder {
+        let mut batches = entries.ready_chunks(APPLY_BATCH_SIZE);
+        while let Some(batch) = batches.next().await {
+            let mut replies = Vec::new();
+            {
+                let mut applied = self.applied.write();
+                for item in batch {
+                    let (entry, responder) = item?;
+                    let response = applied.apply_entry(entry).map_err(io::Error::other)?;
+                    replies.extend(responder.map(|responder| (responder, response)));
+                }
+            }
+            for (responder, response) in replies {
                 responder.send(response);
             }
             tokio::task::coop::consume_budget().await;

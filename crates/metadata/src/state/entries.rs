@@ -7,7 +7,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde_bytes::Bytes as ByteSlice;
 use shinglefs_protocol::file::{
     DirectoryEntry, DirectoryPage, EntryTarget, FileKind, MAX_NAME_BYTES, ReadDirectory, Timestamp,
 };
@@ -88,11 +89,24 @@ impl Entry {
         EntryTarget { inode, kind }
     }
 
-    fn estimate_heap_bytes(&self) -> u64 {
+    pub(super) fn estimate_heap_bytes(&self) -> u64 {
         match self {
             Self::Inline { .. } => 0,
             Self::Allocated { name, .. } => name.len() as u64 + 32,
         }
+    }
+}
+
+impl Serialize for Entry {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        (ByteSlice::new(self.name()), self.target()).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Entry {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (name, target) = <(&ByteSlice, EntryTarget)>::deserialize(deserializer)?;
+        Ok(Self::new(name, target))
     }
 }
 

@@ -58,6 +58,9 @@ impl ShardState {
         max_sequence: u64,
         is_conflict: impl Fn(TransactionId, &Step) -> bool,
     ) -> bool {
+        if self.intent_index.is_empty() {
+            return false;
+        }
         let following = self.intent_index.range((key, TransactionId::default())..);
         following
             .take_while(|(indexed, _)| *indexed == key)

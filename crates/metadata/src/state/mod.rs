@@ -2,7 +2,7 @@
 //!
 //! Invariants:
 //! - A command is validated completely before it changes anything, and no input causes a panic.
-//! - Fields marked as derived are functions of the others, and are rebuilt from a snapshot.
+//! - Fields marked as derived are functions of the others.
 //! - An inode with no link is in `orphans` until the leader finds that no session has it open.
 
 mod command;

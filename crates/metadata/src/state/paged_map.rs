@@ -5,9 +5,11 @@
 //!
 //! Invariant: a page's key is a lower bound of its items and exceeds all items of earlier pages.
 
+use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 
 use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
 
 const MAX_PAGE_LENGTH: usize = 64;
 /// A page's capacity changes in steps of this many items.
@@ -18,6 +20,13 @@ const CAPACITY_STEP: usize = 4;
 pub struct PagedMap<K, V> {
     pages: OrdMap<K, Arc<Vec<(K, V)>>>,
     length: usize,
+}
+
+/// The unit in which a snapshot stores a map. It shares its items with the map.
+#[derive(Serialize, Deserialize)]
+pub struct Page<K, V> {
+    bound: K,
+    pub items: Arc<Vec<(K, V)>>,
 }
 
 impl<K: Ord + Copy + Default, V: Clone> Default for PagedMap<K, V> {
@@ -77,23 +86,42 @@ impl<K: Ord + Copy + Default, V: Clone> PagedMap<K, V> {
 
     /// Returns the item with the highest key that is at most `key`.
     pub fn get_previous(&self, key: &K) -> Option<&(K, V)> {
-        self.pages.range(..=*key).rev().find_map(|(_, page)| {
-            page[..page.partition_point(|(item_key, _)| item_key <= key)].last()
+        let (&bound, page) = self.find_page(key);
+        let index = page.partition_point(|(item_key, _)| item_key <= key);
+        page[..index].last().or_else(|| {
+            let mut earlier_pages = self.pages.range(..bound).rev();
+            earlier_pages.find_map(|(_, page)| page.last())
         })
     }
 
     /// Iterates over the items whose keys are at least `start`.
     pub fn iter_from(&self, start: K) -> impl Iterator<Item = &(K, V)> {
-        let bound = *self.find_page(&start).0;
-        self.pages
-            .range(bound..)
-            .flat_map(move |(_, page)| &page[page.partition_point(|(key, _)| *key < start)..])
+        let (&bound, page) = self.find_page(&start);
+        // A range of `pages` allocates and searches twice, and most callers end in the first page.
+        let later_pages =
+            std::iter::once(bound).flat_map(|bound| self.pages.range((Excluded(bound), Unbounded)));
+        let items = &page[page.partition_point(|(key, _)| *key < start)..];
+        (items.iter()).chain(later_pages.flat_map(|(_, page)| page.iter()))
     }
 
-    pub fn into_items(self) -> impl Iterator<Item = (K, V)> {
-        self.pages
-            .into_iter()
-            .flat_map(|(_, page)| Arc::unwrap_or_clone(page))
+    pub fn into_pages(self) -> impl Iterator<Item = Page<K, V>> {
+        (self.pages.into_iter()).map(|(bound, items)| Page { bound, items })
+    }
+
+    /// Adds the next page of [`Self::into_pages`]. Returns false if it would break the invariant.
+    #[must_use]
+    pub fn append_page(&mut self, Page { bound, items }: Page<K, V>) -> bool {
+        let (last_bound, last_items) = self.pages.get_max().expect("the first page is kept");
+        let is_valid = *last_bound <= bound
+            && last_items.last().is_none_or(|(key, _)| *key < bound)
+            && items.first().is_none_or(|(key, _)| bound <= *key)
+            && items.len() <= MAX_PAGE_LENGTH
+            && items.is_sorted_by(|left, right| left.0 < right.0);
+        if is_valid {
+            self.length += items.len();
+            self.pages.insert(bound, items);
+        }
+        is_valid
     }
 
     pub fn insert(&mut self, key: K, value: V) -> Option<V> {
@@ -182,7 +210,24 @@ mod tests {
                 assert!(map.iter_from(key).take(3).copied().eq(following));
             }
             assert_eq!(map.len(), expected.len());
-            assert!(clone.into_items().eq(expected_clone));
+            let mut restored = PagedMap::default();
+            assert!(clone.into_pages().all(|page| restored.append_page(page)));
+            assert_eq!(restored.len(), expected_clone.len());
+            assert!(restored.iter_from(0).copied().eq(expected_clone));
         }
+    }
+
+    #[test]
+    fn append_page_rejects_keys_out_of_order() {
+        let create_page = |bound: u32, keys: &[u32]| Page {
+            bound,
+            items: Arc::new(keys.iter().map(|&key| (key, ())).collect()),
+        };
+        let mut map = PagedMap::default();
+        assert!(map.append_page(create_page(4, &[5, 6])));
+        for (bound, keys) in [(3, &[][..]), (6, &[7]), (8, &[7]), (7, &[8, 8])] {
+            assert!(!map.append_page(create_page(bound, keys)));
+        }
+        assert_eq!(map.len(), 2);
     }
 }

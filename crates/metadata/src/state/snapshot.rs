@@ -1,35 +1,38 @@
-//! Snapshots: a sequence of records, cut into chunks at record boundaries.
+//! Snapshots: a sequence of records, cut into chunks that are each an array of records.
 //!
-//! The encoder owns an O(1) clone of the state, so the shard keeps serving meanwhile. Derived
-//! fields are not stored; restoring a record rebuilds its part of them.
+//! The encoder owns an O(1) clone of the state, so the shard keeps serving meanwhile. The large
+//! tables are stored page by page, so restoring them searches nothing. For that reason the segment
+//! index is stored too. Restoring a record rebuilds its part of the other derived fields.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shinglefs_protocol::drive::ColumnLocation;
-use shinglefs_protocol::file::EntryTarget;
 use shinglefs_protocol::segment::Segment;
-use shinglefs_protocol::{Error, InodeId, Result, SessionId, ShardId, codec};
+use shinglefs_protocol::{Error, InodeId, Result, SegmentId, SessionId, ShardId, codec};
 
 use super::entries::{Directory, Entry};
 use super::extents::ExtentLocation;
 use super::inode::{Inode, MANY_EXTENTS_COUNT};
 use super::intents::Intent;
 use super::locks::HeldLock;
+use super::paged_map::Page;
 use super::sessions::Session;
 use super::{Counters, RequestResult, ShardState, ZoneTask};
 use crate::transaction::TransactionId;
 
 /// A chunk ends with the first record that takes it above this size.
 const CHUNK_SIZE_BYTES: usize = 896 << 10;
+const ARRAY_32_MARKER: u8 = 0xdd;
 
 #[derive(Serialize, Deserialize)]
 enum Record {
     Counters(Counters),
-    Inode(InodeId, Inode),
-    Entry(InodeId, u64, Bytes, EntryTarget),
-    Extent(InodeId, u64, ExtentLocation),
+    Inodes(Page<InodeId, Inode>),
+    Entries(Page<(InodeId, u64), Entry>),
+    Extents(Page<(InodeId, u64), ExtentLocation>),
+    SegmentIndex(Page<(SegmentId, InodeId, u64), ()>),
     Directory(InodeId, Arc<Directory>),
     Symlink(InodeId, Bytes),
     Xattrs(InodeId, Arc<Vec<(Bytes, Bytes)>>),
@@ -44,22 +47,13 @@ enum Record {
 
 impl ShardState {
     fn into_records(self) -> impl Iterator<Item = Record> + Send {
-        let inodes = self.inodes.into_items();
-        let entries = self.entries.into_items().map(|((parent, cookie), entry)| {
-            Record::Entry(
-                parent,
-                cookie,
-                Bytes::copy_from_slice(entry.name()),
-                entry.target(),
-            )
-        });
-        let extents = self.extents.into_items();
         let directories = self.directories.into_iter();
         let tasks = self.zone_tasks.into_iter();
         std::iter::once(Record::Counters(self.counters))
-            .chain(inodes.map(|(id, inode)| Record::Inode(id, inode)))
-            .chain(entries)
-            .chain(extents.map(|((id, offset), location)| Record::Extent(id, offset, location)))
+            .chain(self.inodes.into_pages().map(Record::Inodes))
+            .chain(self.entries.into_pages().map(Record::Entries))
+            .chain(self.extents.into_pages().map(Record::Extents))
+            .chain(self.segment_index.into_pages().map(Record::SegmentIndex))
             .chain(directories.map(|(id, directory)| Record::Directory(id, directory)))
             .chain(
                 self.symlinks
@@ -107,48 +101,61 @@ impl ShardState {
     pub(super) fn encode_chunks(self) -> impl Iterator<Item = Vec<u8>> + Send {
         let mut records = self.into_records();
         std::iter::from_fn(move || {
-            let mut chunk = Vec::new();
+            // The header of a MessagePack array, whose length is filled in below.
+            let mut chunk = vec![ARRAY_32_MARKER, 0, 0, 0, 0];
+            let mut record_count: u32 = 0;
             while chunk.len() < CHUNK_SIZE_BYTES
                 && let Some(record) = records.next()
             {
                 codec::encode_into(&mut chunk, &record);
+                record_count += 1;
             }
-            (!chunk.is_empty()).then_some(chunk)
+            chunk[1..5].copy_from_slice(&record_count.to_be_bytes());
+            (record_count > 0).then_some(chunk)
         })
     }
 
     pub(super) fn restore_records(&mut self, chunk: &[u8]) -> Result<()> {
-        let mut deserializer = rmp_serde::Deserializer::new(chunk);
-        while !deserializer.get_ref().is_empty() {
-            let record = Record::deserialize(&mut deserializer).map_err(|error| {
-                let reason = format!("cannot decode a snapshot record of {}: {error}", self.shard);
-                Error::InvalidRequest { reason }
-            })?;
-            self.restore_record(record);
+        let shard = self.shard;
+        let create_error = |cause: &dyn std::fmt::Display| Error::InvalidRequest {
+            reason: format!("cannot restore a snapshot record of {shard}: {cause}"),
+        };
+        let records: Vec<Record> = codec::decode(chunk).map_err(|error| create_error(&error))?;
+        for record in records {
+            if !self.restore_record(record) {
+                return Err(create_error(&"the keys of a page are out of order"));
+            }
         }
         Ok(())
     }
 
-    fn restore_record(&mut self, record: Record) {
+    /// Returns whether the record is valid.
+    fn restore_record(&mut self, record: Record) -> bool {
         match record {
-            Record::Counters(counters) => self.counters = counters,
-            Record::Inode(id, inode) => {
-                if inode.link_count == 0 {
-                    self.orphans.insert(id);
+            Record::Counters(counters) => {
+                // The root shard's initial state has the root directory.
+                self.inodes = Default::default();
+                self.counters = counters;
+            }
+            Record::Inodes(page) => {
+                for (id, inode) in page.items.iter() {
+                    if inode.link_count == 0 {
+                        self.orphans.insert(*id);
+                    }
+                    if inode.extent_count >= MANY_EXTENTS_COUNT {
+                        self.many_extent_inodes.insert(*id);
+                    }
                 }
-                if inode.extent_count >= MANY_EXTENTS_COUNT {
-                    self.many_extent_inodes.insert(id);
+                return self.inodes.append_page(page);
+            }
+            Record::Entries(page) => {
+                for (_, entry) in page.items.iter() {
+                    self.variable_bytes += entry.estimate_heap_bytes();
                 }
-                self.inodes.insert(id, inode);
+                return self.entries.append_page(page);
             }
-            Record::Entry(parent, cookie, name, target) => {
-                self.insert_entry(parent, cookie, Entry::new(&name, target));
-            }
-            Record::Extent(id, offset, location) => {
-                self.segment_index
-                    .insert((location.stripe.segment, id, offset), ());
-                self.extents.insert((id, offset), location);
-            }
+            Record::Extents(page) => return self.extents.append_page(page),
+            Record::SegmentIndex(page) => return self.segment_index.append_page(page),
             Record::Directory(id, directory) => _ = self.directories.insert(id, directory),
             Record::Symlink(id, target) => self.insert_symlink(id, target),
             Record::Xattrs(id, xattrs) => self.store_xattrs(id, Arc::unwrap_or_clone(xattrs)),
@@ -160,5 +167,6 @@ impl ShardState {
             Record::Intent(id, intent) => self.insert_intent(id, intent),
             Record::Decision(id, votes) => _ = self.decisions.insert(id, votes),
         }
+        true
     }
 }

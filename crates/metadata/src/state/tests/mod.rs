@@ -247,13 +247,13 @@ impl TestShard {
         }
         let state = &self.state;
         assert!(restored.clone().encode_snapshot().eq(chunks));
-        assert!(
-            restored
-                .segment_index
-                .clone()
-                .into_items()
-                .eq(state.segment_index.clone().into_items())
-        );
+        let extents = state.extents.iter_from(Default::default());
+        let mut expected_index: Vec<_> = extents
+            .map(|&((inode, offset), location)| ((location.stripe.segment, inode, offset), ()))
+            .collect();
+        expected_index.sort();
+        let index = restored.segment_index.iter_from(Default::default());
+        assert!(index.eq(&expected_index));
         assert_eq!(restored.intent_index, state.intent_index);
         assert_eq!(restored.open_segments, state.open_segments);
         assert_eq!(restored.orphans, state.orphans);
@@ -267,7 +267,7 @@ impl TestShard {
         let state = &self.state;
         let mut live_bytes = BTreeMap::<SegmentId, u64>::new();
         let (mut extent_count, mut entry_count) = (0, 0);
-        for (id, inode) in state.inodes.clone().into_items() {
+        for (id, inode) in state.inodes.iter_from(Default::default()).cloned() {
             let extents: Vec<_> = state.list_extents(id, 0..u64::MAX).collect();
             assert!(
                 extents

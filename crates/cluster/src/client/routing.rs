@@ -4,7 +4,8 @@
 //! - A request is resent only after an error, a change of leader or term, or a timeout that
 //!   doubles. So a slow leader gets few duplicates, and a silent one costs only its election.
 //! - All callers of a group share one route and one probe rate, so the probe traffic of a process
-//!   does not grow with its outstanding requests.
+//!   does not grow with its outstanding requests. A probe asks one voter, so a thousand mounts that
+//!   start, or wait for an overloaded leader, do not each connect to every voter at once.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -103,6 +104,8 @@ struct GroupRoute {
 #[derive(Default)]
 struct Probes {
     last_start_time: Option<Instant>,
+    /// Selects the voter that was probed last. It starts at a random value.
+    voter_cursor: Option<u32>,
     tasks: JoinSet<()>,
 }
 
@@ -218,7 +221,7 @@ impl LeaderRouter {
         }
     }
 
-    /// Asks the voters who leads, unless they were asked within `interval`.
+    /// Asks the next voter who leads, unless one was asked within `interval`.
     fn start_probes(&self, group: GroupId, group_route: &GroupRoute, interval: Duration) {
         let mut probes = group_route.probes.lock();
         if probes
@@ -229,7 +232,12 @@ impl LeaderRouter {
         }
         probes.last_start_time = Some(Instant::now());
         while probes.tasks.try_join_next().is_some() {}
-        for address in self.list_probe_targets(group) {
+        let cursor = (probes.voter_cursor).map_or_else(
+            || self.environment.generate_u64() as u32,
+            |cursor| cursor.wrapping_add(1),
+        );
+        probes.voter_cursor = Some(cursor);
+        for address in self.list_probe_targets(group, cursor as usize) {
             let (rpc, route) = (self.rpc.clone(), group_route.route.clone());
             probes.tasks.spawn(async move {
                 let reply = rpc
@@ -242,7 +250,7 @@ impl LeaderRouter {
         }
     }
 
-    fn list_probe_targets(&self, group: GroupId) -> Vec<Address> {
+    fn list_probe_targets(&self, group: GroupId, voter_cursor: usize) -> Vec<Address> {
         let map = self.map.borrow().clone();
         if map.version == 0 {
             let mut generator = self.environment.create_generator();
@@ -251,8 +259,8 @@ impl LeaderRouter {
                 .cloned()
                 .collect();
         }
-        map.get_voters(group)
-            .iter()
+        let voters = map.get_voters(group);
+        (voters.get(voter_cursor % voters.len().max(1)).into_iter())
             .filter_map(|node| Some(map.nodes.get(node)?.address.clone()))
             .collect()
     }

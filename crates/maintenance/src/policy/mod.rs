@@ -3,8 +3,8 @@
 pub mod cleaning;
 pub(crate) mod layout;
 pub(crate) mod rebalance;
-pub(crate) mod repair;
-pub(crate) mod survey;
+pub mod repair;
+pub mod survey;
 #[cfg(test)]
 pub(crate) mod test_fixture;
-pub(crate) mod topology;
+pub mod topology;

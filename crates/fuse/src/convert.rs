@@ -9,10 +9,8 @@ use bytes::Bytes;
 use fuser::{Errno, FileAttr, FileType, INodeNo, LockType, Mode, Owner};
 use shinglefs_client::NewInode;
 use shinglefs_protocol::file::{Attributes, FileKind, LockMode};
-use shinglefs_protocol::{Error, FileError};
+use shinglefs_protocol::{Error, FileError, InodeId};
 use tokio::time::Instant;
-
-use crate::directory_nodes::to_inode_id;
 
 /// The largest read or write request. Also `st_blksize`, by which libraries size their buffers.
 pub const MAX_REQUEST_BYTES: u32 = 1 << 20;
@@ -61,9 +59,9 @@ pub fn to_bytes(name: &OsStr) -> Bytes {
     Bytes::copy_from_slice(name.as_bytes())
 }
 
-pub fn to_new_inode(parent: INodeNo, name: &OsStr, mode: Mode, owner: Owner) -> NewInode {
+pub fn to_new_inode(parent: InodeId, name: &OsStr, mode: Mode, owner: Owner) -> NewInode {
     NewInode {
-        parent: to_inode_id(parent),
+        parent,
         name: to_bytes(name),
         mode: mode.bits(),
         uid: owner.uid,

@@ -1,93 +1,118 @@
-//! Gives a directory a new FUSE node id when another mount has moved it to another parent.
+//! The node ids under which the kernel holds directories.
 //!
-//! The kernel keeps one dentry per directory node. If a lookup finds that node under another parent,
-//! the kernel moves the dentry only if its rename mutex is free, and otherwise fails with `ESTALE`.
-//! That mutex is always held during a `rename` of the directory itself. A new node has no dentry.
+//! The kernel allows one dentry per directory node. If a lookup returns a known node under another
+//! parent, it moves the old dentry, and fails with `ESTALE` if any cross-directory rename is in
+//! progress on the mount, including the caller's own. So a directory that another mount has moved
+//! gets an alias: a new node id for the same inode. Every other node id is the inode id.
 //!
-//! A node id is the inode id with an alias number in its unused bits. Alias 0 is the usual one.
+//! Invariant: each node is returned under one parent only, until a rename on this mount moves it.
+//! The table holds only nodes that the kernel has not forgotten.
 
 use bytes::Bytes;
 use fuser::INodeNo;
 use rustc_hash::FxHashMap;
 use shinglefs_protocol::InodeId;
 
+/// The highest bit of an inode's sequence number, which no shard reaches.
+const ALIAS_BIT: u64 = 1 << 51;
+
 /// A parent node and a name.
 pub type Location = (INodeNo, Bytes);
 
-const ALIAS_MASK: u64 = (u8::MAX as u64) << InodeId::SEQUENCE_BITS;
-
-pub fn to_inode_id(node: INodeNo) -> InodeId {
-    InodeId(node.0 & !ALIAS_MASK)
-}
-
 struct Node {
+    inode: InodeId,
     location: Location,
     lookup_count: u64,
 }
 
-/// The directory nodes that the kernel holds, so the kernel's inode cache bounds it.
 #[derive(Default)]
 pub struct DirectoryNodes {
     nodes: FxHashMap<INodeNo, Node>,
-    nodes_by_location: FxHashMap<Location, INodeNo>,
+    ids_by_inode: FxHashMap<InodeId, Vec<INodeNo>>,
+    ids_by_location: FxHashMap<Location, INodeNo>,
+    alias_count: u64,
 }
 
 impl DirectoryNodes {
-    /// Returns the node id for a reply that names `inode` at `location`.
-    pub fn register_lookup(&mut self, inode: InodeId, location: Location) -> INodeNo {
-        let is_usable =
-            |id: &INodeNo| (self.nodes.get(id)).is_none_or(|node| node.location.0 == location.0);
-        let mut aliases = (0..=u8::MAX)
-            .map(|alias| INodeNo(inode.0 | u64::from(alias) << InodeId::SEQUENCE_BITS));
-        let id = (self.nodes_by_location.get(&location).copied())
-            .filter(|id| to_inode_id(*id) == inode)
-            .or_else(|| aliases.find(is_usable))
-            .unwrap_or(INodeNo(inode.0));
-        let lookup_count = self.remove_node(id).map_or(0, |node| node.lookup_count) + 1;
-        self.insert_node(id, location, lookup_count);
+    pub fn get_inode(&self, id: INodeNo) -> InodeId {
+        self.nodes.get(&id).map_or(InodeId(id.0), |node| node.inode)
+    }
+
+    /// The kernel must not cache an aliased directory, because a change through one node does not
+    /// invalidate the others.
+    pub fn has_alias(&self, inode: InodeId) -> bool {
+        (self.ids_by_inode.get(&inode)).is_some_and(|ids| ids[..] != [INodeNo(inode.0)])
+    }
+
+    /// Counts one lookup that found `inode` at `location`, and returns the node id for the reply.
+    pub fn add_lookup(&mut self, location: Location, inode: InodeId) -> INodeNo {
+        let ids = self.ids_by_inode.entry(inode).or_default();
+        let known_id = ids
+            .iter()
+            .find(|id| self.nodes[id].location.0 == location.0);
+        let id = known_id.copied().unwrap_or_else(|| {
+            let mut id = INodeNo(inode.0);
+            if ids.contains(&id) {
+                self.alias_count += 1;
+                id = INodeNo(ALIAS_BIT | self.alias_count);
+            }
+            ids.push(id);
+            id
+        });
+        let node = self.nodes.entry(id).or_insert_with(|| Node {
+            inode,
+            location: location.clone(),
+            lookup_count: 0,
+        });
+        node.lookup_count += 1;
+        self.move_node(id, location);
         id
     }
 
-    /// Follows a rename by this mount, after which the kernel moves its dentries itself.
+    /// Records that `location` does not name a directory.
+    pub fn clear_location(&mut self, location: &Location) {
+        self.ids_by_location.remove(location);
+    }
+
+    /// Follows the kernel, which moves its dentries after a successful rename.
     pub fn record_rename(&mut self, source: Location, target: Location, is_exchange: bool) {
-        let source_id = self.nodes_by_location.remove(&source);
-        let target_id = self
-            .nodes_by_location
-            .remove(&target)
-            .filter(|_| is_exchange);
-        for (id, location) in [(source_id, target), (target_id, source)] {
-            if let Some(id) = id
-                && let Some(node) = self.nodes.remove(&id)
-            {
-                self.insert_node(id, location, node.lookup_count);
-            }
+        let moved_id = self.ids_by_location.remove(&source);
+        if let Some(id) = self.ids_by_location.remove(&target).filter(|_| is_exchange) {
+            self.move_node(id, source);
+        }
+        if let Some(id) = moved_id {
+            self.move_node(id, target);
         }
     }
 
-    pub fn forget_node(&mut self, id: INodeNo, forgotten_count: u64) {
-        match self.nodes.get_mut(&id) {
-            Some(node) if node.lookup_count > forgotten_count => {
-                node.lookup_count -= forgotten_count;
-            }
-            _ => drop(self.remove_node(id)),
-        }
-    }
-
-    fn insert_node(&mut self, id: INodeNo, location: Location, lookup_count: u64) {
-        self.nodes_by_location.insert(location.clone(), id);
-        let node = Node {
-            location,
-            lookup_count,
+    pub fn forget_lookups(&mut self, id: INodeNo, lookup_count: u64) {
+        let Some(node) = self.nodes.get_mut(&id) else {
+            return;
         };
-        self.nodes.insert(id, node);
+        node.lookup_count = node.lookup_count.saturating_sub(lookup_count);
+        if node.lookup_count == 0 {
+            let inode = node.inode;
+            self.remove_location(id);
+            self.nodes.remove(&id);
+            let ids = self.ids_by_inode.entry(inode).or_default();
+            ids.retain(|other_id| *other_id != id);
+            if ids.is_empty() {
+                self.ids_by_inode.remove(&inode);
+            }
+        }
     }
 
-    fn remove_node(&mut self, id: INodeNo) -> Option<Node> {
-        let node = self.nodes.remove(&id)?;
-        if self.nodes_by_location.get(&node.location) == Some(&id) {
-            self.nodes_by_location.remove(&node.location);
+    fn move_node(&mut self, id: INodeNo, location: Location) {
+        self.remove_location(id);
+        self.ids_by_location.insert(location.clone(), id);
+        self.nodes.get_mut(&id).expect("the node is held").location = location;
+    }
+
+    fn remove_location(&mut self, id: INodeNo) {
+        let location = &self.nodes[&id].location;
+        if self.ids_by_location.get(location) == Some(&id) {
+            self.ids_by_location.remove(location);
         }
-        Some(node)
     }
 }
 
@@ -95,31 +120,27 @@ impl DirectoryNodes {
 mod tests {
     use super::*;
 
-    #[test]
-    fn node_id_changes_only_if_another_mount_changes_the_parent() {
-        let (inode, usual_id) = (InodeId(9), INodeNo(9));
-        let create_location = |parent, name| (INodeNo(parent), Bytes::from(name));
-        let mut nodes = DirectoryNodes::default();
-        assert_eq!(
-            nodes.register_lookup(inode, create_location(1, "a")),
-            usual_id
-        );
-        assert_eq!(
-            nodes.register_lookup(inode, create_location(1, "b")),
-            usual_id
-        );
-        nodes.record_rename(create_location(1, "b"), create_location(2, "c"), false);
-        assert_eq!(
-            nodes.register_lookup(inode, create_location(2, "c")),
-            usual_id
-        );
+    const INODE: InodeId = InodeId(7);
 
-        let alias = nodes.register_lookup(inode, create_location(3, "c"));
-        assert_ne!(alias, usual_id);
-        assert_eq!(to_inode_id(alias), inode);
-        nodes.forget_node(usual_id, 3);
-        assert_eq!(nodes.register_lookup(inode, create_location(3, "c")), alias);
-        nodes.forget_node(alias, 2);
-        assert!(nodes.nodes.is_empty() && nodes.nodes_by_location.is_empty());
+    fn create_location(parent: u64, name: &'static str) -> Location {
+        (INodeNo(parent), name.into())
+    }
+
+    #[test]
+    fn only_remote_move_to_other_parent_creates_alias() {
+        let mut nodes = DirectoryNodes::default();
+        assert_eq!(nodes.add_lookup(create_location(1, "a"), INODE), INodeNo(7));
+        assert_eq!(nodes.add_lookup(create_location(1, "b"), INODE), INodeNo(7));
+        nodes.record_rename(create_location(1, "b"), create_location(2, "c"), false);
+        assert_eq!(nodes.add_lookup(create_location(2, "c"), INODE), INodeNo(7));
+        assert!(!nodes.has_alias(INODE));
+
+        let alias = nodes.add_lookup(create_location(3, "c"), INODE);
+        assert!(alias != INodeNo(7) && nodes.has_alias(INODE));
+        assert_eq!(nodes.get_inode(alias), INODE);
+        nodes.forget_lookups(INodeNo(7), 3);
+        nodes.forget_lookups(alias, 1);
+        assert!(nodes.nodes.is_empty() && nodes.ids_by_inode.is_empty());
+        assert!(nodes.ids_by_location.is_empty());
     }
 }

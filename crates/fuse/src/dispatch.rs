@@ -26,6 +26,7 @@ use crate::convert::RequestResult;
 use crate::directory_nodes::DirectoryNodes;
 use crate::files::OpenFile;
 use crate::lookup_results::LookupResults;
+use crate::partial_pages::PartialPage;
 use crate::stale_retries::StaleRetry;
 
 pub struct MountState {
@@ -34,10 +35,12 @@ pub struct MountState {
     pub notifier: OnceLock<Notifier>,
     pub files: RwLock<FxHashMap<u64, Arc<OpenFile>>>,
     pub directories: Mutex<FxHashMap<u64, Arc<Directory>>>,
-    pub directory_nodes: Mutex<DirectoryNodes>,
     pub next_directory_handle: AtomicU64,
+    pub directory_nodes: RwLock<DirectoryNodes>,
     /// For inodes that the kernel holds: a data version that none of its cached pages precede.
     pub page_cache_versions: Mutex<FxHashMap<InodeId, u64>>,
+    /// For inodes that the kernel holds.
+    pub partial_pages: Mutex<FxHashMap<InodeId, PartialPage>>,
     /// Blocking lock requests, which any signal interrupts.
     pub lock_waits: Mutex<FxHashMap<RequestId, CancellationToken>>,
     pub lookup_results: LookupResults,
@@ -84,9 +87,10 @@ impl MountState {
             notifier: OnceLock::new(),
             files: RwLock::default(),
             directories: Mutex::default(),
-            directory_nodes: Mutex::default(),
             next_directory_handle: AtomicU64::new(0),
+            directory_nodes: RwLock::default(),
             page_cache_versions: Mutex::default(),
+            partial_pages: Mutex::default(),
             lock_waits: Mutex::default(),
             lookup_results: LookupResults::new(),
             stale_retries: Mutex::default(),

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{
-    Errno, FileHandle, FopenFlags, INodeNo, OpenAccMode, OpenFlags, ReplyData, ReplyEmpty,
-    ReplyWrite, Request, WriteFlags,
+    Errno, FileHandle, FopenFlags, OpenAccMode, OpenFlags, ReplyData, ReplyEmpty, ReplyWrite,
+    Request, WriteFlags,
 };
 use rustix::fs::OFlags;
 use shinglefs_client::{Access, File, NewInode, WritePosition};
@@ -198,6 +198,7 @@ impl MountState {
                         .lock()
                         .insert(inode, open.opened_version);
                 }
+                state.record_cached_read(&open.file, offset + length_bytes);
                 // The kernel has just refreshed the size, and rounds its reads up to whole pages.
                 length_bytes = open.file.clamp_to_known_size(offset, length_bytes);
             }
@@ -239,14 +240,28 @@ impl MountState {
 
         let _context = self.runtime.enter();
         self.lookup_results.discard_result(thread_id);
-        if !is_synchronous && !is_privilege_cleared {
-            match open.file.try_write(position, data) {
-                Some(Ok(())) => return reply.written(length_bytes),
-                Some(Err(error)) => return reply.error(RequestError::from(error).0),
-                None => {}
+        // The kernel raises its size to the end of a system call's write, and never in a write-back.
+        let end_offset = if is_system_call {
+            offset + u64::from(length_bytes)
+        } else {
+            0
+        };
+        let is_fast_path = !is_synchronous && !is_privilege_cleared;
+        let unbuffered_data = match is_fast_path
+            .then(|| open.file.try_write(position, data))
+            .flatten()
+        {
+            Some(Ok(()))
+                if self
+                    .find_exposed_page(attributes.inode, end_offset)
+                    .is_none() =>
+            {
+                return reply.written(length_bytes);
             }
-        }
-        let data = Bytes::copy_from_slice(data);
+            Some(Ok(())) => None,
+            Some(Err(error)) => return reply.error(RequestError::from(error).0),
+            None => Some(Bytes::copy_from_slice(data)),
+        };
         let operation = move |state: Arc<Self>| async move {
             if is_privilege_cleared {
                 let changes = SetAttributes {
@@ -256,7 +271,12 @@ impl MountState {
                 };
                 state.client.set_attributes(changes).await?;
             }
-            open.file.write_owned(position, data).await?;
+            if let Some(data) = unbuffered_data {
+                open.file.write_owned(position, data).await?;
+            }
+            state
+                .drop_exposed_page(attributes.inode, end_offset)
+                .await?;
             if is_synchronous {
                 open.file.flush().await?;
             }
@@ -308,24 +328,14 @@ impl MountState {
     }
 
     async fn invalidate_stale_pages(&self, attributes: Attributes) -> RequestResult<()> {
+        self.drop_exposed_page(attributes.inode, attributes.size_bytes)
+            .await?;
         if !self.is_page_cache_current(&attributes) {
-            self.invalidate_pages(attributes.inode).await?;
+            self.invalidate_pages(attributes.inode, 0).await?;
             let mut versions = self.page_cache_versions.lock();
             versions.insert(attributes.inode, attributes.data_version);
         }
         Ok(())
-    }
-
-    /// Makes the kernel write back the file's modified pages and drop all of its pages.
-    pub async fn invalidate_pages(&self, inode: InodeId) -> RequestResult<()> {
-        let notifier = self.notifier.wait().clone();
-        // The kernel waits for reads and write-backs of the pages, which need the runtime.
-        let invalidation =
-            tokio::task::spawn_blocking(move || notifier.inval_inode(INodeNo(inode.0), 0, 0));
-        Ok(invalidation
-            .await
-            .map_err(|_| Errno::EIO)?
-            .map_err(Errno::from)?)
     }
 }
 

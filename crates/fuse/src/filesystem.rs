@@ -14,7 +14,8 @@ use fuser::{
     ReplyStatfs, ReplyWrite, ReplyXattr, Request, RequestId, SecurityContext, SetAttr, Whence,
     WriteFlags, XattrFlags,
 };
-use shinglefs_client::{Access, Entry, SeekTarget};
+use shinglefs_client::{Access, SeekTarget};
+use shinglefs_protocol::InodeId;
 use shinglefs_protocol::file::{
     Attributes, CreateLink, FileLock, RemoveEntry, RenameEntry, RenameMode, SetXattr,
     XattrPrecondition,
@@ -23,11 +24,10 @@ use shinglefs_protocol::file::{
 use crate::convert::{
     MAX_REQUEST_BYTES, to_bytes, to_file_kind, to_lock_mode, to_lock_type, to_new_inode,
 };
-use crate::directory_nodes::to_inode_id;
 use crate::dispatch::MountState;
 use crate::metadata::{is_xattr_supported, join_xattr_names, send_entries, send_xattr};
 use crate::replies::{
-    send_attributes, send_created_file, send_empty, send_entry, send_new_entry, send_statistics,
+    send_attributes, send_created_file, send_empty, send_new_entry, send_statistics,
 };
 
 const MAX_BACKGROUND_REQUEST_COUNT: u16 = 1024;
@@ -90,7 +90,7 @@ impl FuseFilesystem {
         reply: ReplyEmpty,
     ) {
         let removal = RemoveEntry {
-            parent: to_inode_id(parent),
+            parent: self.0.get_inode(parent),
             name: to_bytes(name),
             is_directory,
         };
@@ -144,33 +144,21 @@ impl Filesystem for FuseFilesystem {
     }
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        let (name, thread_id, mount_state) = (to_bytes(name), request.pid(), self.0.clone());
-        let location = (parent, name.clone());
-        let respond = move |reply, entry: Entry| {
-            if entry.target.lease_expiry.is_none() {
-                (mount_state.lookup_results).insert_result(thread_id, entry.target.attributes);
-            }
-            send_entry(reply, &mount_state.directory_nodes, location, entry);
-        };
-        dispatch!(
-            self,
-            request,
-            reply,
-            |state| state.look_up(thread_id, to_inode_id(parent), name).await,
-            respond
-        );
+        let location = (parent, to_bytes(name));
+        self.0.look_up_entry(request.pid(), location, reply);
     }
 
-    fn forget(&self, _: &Request, inode: INodeNo, lookup_count: u64) {
-        (self.0.directory_nodes.lock()).forget_node(inode, lookup_count);
+    fn forget(&self, _: &Request, node: INodeNo, lookup_count: u64) {
+        self.0.page_cache_versions.lock().remove(&InodeId(node.0));
+        self.0.partial_pages.lock().remove(&InodeId(node.0));
         self.0
-            .page_cache_versions
-            .lock()
-            .remove(&to_inode_id(inode));
+            .directory_nodes
+            .write()
+            .forget_lookups(node, lookup_count);
     }
 
     fn getattr(&self, request: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        let inode = to_inode_id(inode);
+        let inode = self.0.get_inode(inode);
         // An open file may have grown since the lookup, and the kernel would truncate its mappings.
         if let Some(attributes) = self.0.lookup_results.take_result(request.pid(), inode)
             && !self.0.client.is_open(inode)
@@ -181,7 +169,7 @@ impl Filesystem for FuseFilesystem {
             self,
             request,
             reply,
-            |state| state.client.get_attributes(inode).await,
+            |state| state.get_cacheable_attributes(inode).await,
             send_attributes
         );
     }
@@ -190,7 +178,7 @@ impl Filesystem for FuseFilesystem {
         &self, request: &Request, inode: INodeNo, changes: SetAttr, _: Option<FileHandle>,
         is_privilege_cleared: bool, reply: ReplyAttr,
     ) {
-        let inode = to_inode_id(inode);
+        let inode = self.0.get_inode(inode);
         dispatch!(
             self,
             request,
@@ -208,7 +196,7 @@ impl Filesystem for FuseFilesystem {
             self,
             request,
             reply,
-            |state| state.client.read_symlink(to_inode_id(inode)).await,
+            |state| state.client.read_symlink(InodeId(inode.0)).await,
             respond
         );
     }
@@ -218,7 +206,7 @@ impl Filesystem for FuseFilesystem {
         _: Mode, device_number: u32, owner: Owner, _: &[SecurityContext<'_>], reply: ReplyEntry,
     ) {
         let (new_inode, kind) = (
-            to_new_inode(parent, name, mode, owner),
+            to_new_inode(self.0.get_inode(parent), name, mode, owner),
             to_file_kind(file_type),
         );
         dispatch!(
@@ -237,22 +225,9 @@ impl Filesystem for FuseFilesystem {
         &self, request: &Request, parent: INodeNo, name: &OsStr, mode: Mode, _: Mode, owner: Owner,
         _: &[SecurityContext<'_>], reply: ReplyEntry,
     ) {
-        let new_inode = to_new_inode(parent, name, mode, owner);
-        let (location, mount_state) = ((parent, to_bytes(name)), self.0.clone());
-        let respond = move |reply, attributes: Attributes| {
-            let entry = Entry {
-                target: attributes.into(),
-                lease_expiry: None,
-            };
-            send_entry(reply, &mount_state.directory_nodes, location, entry);
-        };
-        dispatch!(
-            self,
-            request,
-            reply,
-            |state| state.client.create_directory(new_inode).await,
-            respond
-        );
+        let new_inode = to_new_inode(self.0.get_inode(parent), name, mode, owner);
+        self.0
+            .create_directory(request.pid(), parent, new_inode, reply);
     }
 
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
@@ -267,7 +242,12 @@ impl Filesystem for FuseFilesystem {
         &self, request: &Request, parent: INodeNo, name: &OsStr, target: &Path, owner: Owner,
         _: &[SecurityContext<'_>], reply: ReplyEntry,
     ) {
-        let new_inode = to_new_inode(parent, name, Mode::from_bits_truncate(0o777), owner);
+        let new_inode = to_new_inode(
+            self.0.get_inode(parent),
+            name,
+            Mode::from_bits_truncate(0o777),
+            owner,
+        );
         let target = to_bytes(target.as_os_str());
         dispatch!(
             self,
@@ -290,25 +270,20 @@ impl Filesystem for FuseFilesystem {
             _ => return reply.error(Errno::EINVAL),
         };
         let rename = RenameEntry {
-            source_parent: to_inode_id(source_parent),
+            source_parent: self.0.get_inode(source_parent),
             source_name: to_bytes(source_name),
-            target_parent: to_inode_id(target_parent),
+            target_parent: self.0.get_inode(target_parent),
             target_name: to_bytes(target_name),
             mode,
-        };
-        let source = (source_parent, rename.source_name.clone());
-        let (target, mount_state) = ((target_parent, rename.target_name.clone()), self.0.clone());
-        let respond = move |reply: ReplyEmpty, ()| {
-            let is_exchange = mode == RenameMode::Exchange;
-            (mount_state.directory_nodes.lock()).record_rename(source, target, is_exchange);
-            reply.ok();
         };
         dispatch!(
             self,
             request,
             reply,
-            |state| state.client.rename_entry(rename).await,
-            respond
+            |state| state
+                .rename_entry(rename, (source_parent, target_parent))
+                .await,
+            send_empty
         );
     }
 
@@ -316,9 +291,9 @@ impl Filesystem for FuseFilesystem {
         &self, request: &Request, inode: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry,
     ) {
         let link = CreateLink {
-            parent: to_inode_id(parent),
+            parent: self.0.get_inode(parent),
             name: to_bytes(name),
-            inode: to_inode_id(inode),
+            inode: self.0.get_inode(inode),
         };
         dispatch!(
             self,
@@ -333,7 +308,7 @@ impl Filesystem for FuseFilesystem {
         &self, request: &Request, inode: INodeNo, flags: OpenFlags, is_unprivileged: bool,
         reply: ReplyOpen,
     ) {
-        let (inode, thread_id) = (to_inode_id(inode), request.pid());
+        let (inode, thread_id) = (InodeId(inode.0), request.pid());
         let respond = |reply: ReplyOpen, (handle, flags)| reply.opened(handle, flags);
         dispatch!(
             self,
@@ -351,7 +326,7 @@ impl Filesystem for FuseFilesystem {
         flags: OpenFlags, is_unprivileged: bool, owner: Owner, _: &[SecurityContext<'_>],
         reply: ReplyCreate,
     ) {
-        let new_inode = to_new_inode(parent, name, mode, owner);
+        let new_inode = to_new_inode(self.0.get_inode(parent), name, mode, owner);
         dispatch!(
             self,
             request,
@@ -365,7 +340,7 @@ impl Filesystem for FuseFilesystem {
         &self, request: &Request, parent: INodeNo, mode: Mode, _: Mode, flags: OpenFlags, _: bool,
         owner: Owner, _: &[SecurityContext<'_>], reply: ReplyCreate,
     ) {
-        let new_inode = to_new_inode(parent, OsStr::new(""), mode, owner);
+        let new_inode = to_new_inode(self.0.get_inode(parent), OsStr::new(""), mode, owner);
         // The kernel decrements the link count of this reply.
         let respond = |reply, (attributes, handle)| {
             send_created_file(
@@ -454,7 +429,7 @@ impl Filesystem for FuseFilesystem {
 
     fn opendir(&self, _: &Request, inode: INodeNo, _: OpenFlags, reply: ReplyOpen) {
         let handle = self.0.next_directory_handle.fetch_add(1, Ordering::Relaxed);
-        let directory = Arc::new(self.0.client.open_directory(to_inode_id(inode)));
+        let directory = Arc::new(self.0.client.open_directory(self.0.get_inode(inode)));
         self.0.directories.lock().insert(handle, directory);
         reply.opened(FileHandle(handle), FopenFlags::empty());
     }
@@ -467,6 +442,7 @@ impl Filesystem for FuseFilesystem {
             return reply.error(Errno::EBADF);
         };
         let max_count = reply.remaining_capacity() / MIN_DIRECTORY_ENTRY_BYTES;
+        let inode = self.0.get_inode(inode);
         let respond = move |reply, listing| send_entries(reply, inode, after_cookie, listing);
         dispatch!(
             self,
@@ -507,7 +483,7 @@ impl Filesystem for FuseFilesystem {
             _ => return reply.error(Errno::EINVAL),
         };
         let change = SetXattr {
-            inode: to_inode_id(inode),
+            inode: self.0.get_inode(inode),
             name: to_bytes(name),
             value: Some(Bytes::copy_from_slice(value)),
             precondition,
@@ -517,7 +493,7 @@ impl Filesystem for FuseFilesystem {
 
     fn removexattr(&self, request: &Request, inode: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let change = SetXattr {
-            inode: to_inode_id(inode),
+            inode: self.0.get_inode(inode),
             name: to_bytes(name),
             value: None,
             precondition: XattrPrecondition::Present,
@@ -544,7 +520,7 @@ impl Filesystem for FuseFilesystem {
             self,
             request,
             reply,
-            |state| state.client.get_xattrs(to_inode_id(inode)).await,
+            |state| state.client.get_xattrs(state.get_inode(inode)).await,
             respond
         );
     }
@@ -558,7 +534,7 @@ impl Filesystem for FuseFilesystem {
             self,
             request,
             reply,
-            |state| state.client.get_xattrs(to_inode_id(inode)).await,
+            |state| state.client.get_xattrs(state.get_inode(inode)).await,
             respond
         );
     }

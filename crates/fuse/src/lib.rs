@@ -7,10 +7,12 @@ mod caller;
 mod convert;
 mod directory_nodes;
 mod dispatch;
+mod entries;
 mod files;
 mod filesystem;
 mod lookup_results;
 mod metadata;
+mod partial_pages;
 mod replies;
 mod stale_retries;
 

@@ -9,7 +9,6 @@ use shinglefs_protocol::InodeId;
 use shinglefs_protocol::file::{Attributes, DirectoryEntry, SetAttributes};
 
 use crate::convert::{RequestResult, to_file_type};
-use crate::directory_nodes::to_inode_id;
 use crate::dispatch::MountState;
 
 const SETUID: u16 = 0o4000;
@@ -53,14 +52,11 @@ pub fn join_xattr_names(xattrs: &[(Bytes, Bytes)], is_root: bool) -> Vec<u8> {
 
 /// `.` and `..` have the cookies 1 and 2, which no stored entry has.
 pub fn send_entries(
-    mut reply: ReplyDirectory, directory: INodeNo, after_cookie: u64,
+    mut reply: ReplyDirectory, directory: InodeId, after_cookie: u64,
     (parent, entries): (InodeId, Vec<DirectoryEntry>),
 ) {
-    let dot_entries = [
-        (INodeNo(to_inode_id(directory).0), 1, "."),
-        (INodeNo(parent.0), 2, ".."),
-    ]
-    .map(|(inode, cookie, name)| (inode, cookie, FileType::Directory, OsStr::new(name)));
+    let dot_entries = [(INodeNo(directory.0), 1, "."), (INodeNo(parent.0), 2, "..")]
+        .map(|(inode, cookie, name)| (inode, cookie, FileType::Directory, OsStr::new(name)));
     let stored_entries = entries.iter().map(|entry| {
         let (inode, kind) = (
             INodeNo(entry.target.inode.0),
@@ -93,7 +89,7 @@ impl MountState {
         // A later write-back of mapped pages would replace the modification time. The kernel
         // suspends write-back during a change of size, so waiting for it then would deadlock.
         if changes.mtime.is_some() && changes.size.is_none() && self.client.is_writable(inode) {
-            self.invalidate_pages(inode).await?;
+            self.invalidate_pages(inode, 0).await?;
         }
         let now = self.client.get_time();
         let to_timestamp = |time| match time {

@@ -5,16 +5,14 @@ use std::time::Duration;
 use fuser::{
     FileHandle, FopenFlags, Generation, ReplyAttr, ReplyCreate, ReplyEmpty, ReplyEntry, ReplyStatfs,
 };
-use parking_lot::Mutex;
-use shinglefs_client::{Entry, LeasedAttributes, SpaceStatistics};
+use shinglefs_client::{LeasedAttributes, SpaceStatistics};
 use shinglefs_protocol::BLOCK_SIZE_BYTES;
-use shinglefs_protocol::file::{Attributes, FileKind, MAX_NAME_BYTES};
+use shinglefs_protocol::file::{Attributes, MAX_NAME_BYTES};
 
 use crate::convert::{to_file_attr, to_ttl};
-use crate::directory_nodes::{DirectoryNodes, Location};
 
 /// Inode ids are never reused.
-const GENERATION: Generation = Generation(0);
+pub const GENERATION: Generation = Generation(0);
 /// Inodes are limited by the shards' memory, not by a count.
 const REPORTED_FREE_INODE_COUNT: u64 = 1 << 32;
 
@@ -24,22 +22,6 @@ pub fn send_empty(reply: ReplyEmpty, (): ()) {
 
 pub fn send_new_entry(reply: ReplyEntry, attributes: Attributes) {
     reply.entry(&Duration::ZERO, &to_file_attr(&attributes), GENERATION);
-}
-
-/// Sends an entry that may be a directory.
-pub fn send_entry(
-    reply: ReplyEntry, nodes: &Mutex<DirectoryNodes>, location: Location, entry: Entry,
-) {
-    let attributes = entry.target.attributes;
-    let mut file_attr = to_file_attr(&attributes);
-    if attributes.kind == FileKind::Directory {
-        file_attr.ino = nodes.lock().register_lookup(attributes.inode, location);
-    }
-    // The reply has one field for the node id and `st_ino`, so `stat` of an alias must ask again.
-    let attribute_expiry =
-        (entry.target.lease_expiry).filter(|_| file_attr.ino.0 == attributes.inode.0);
-    let (attribute_ttl, entry_ttl) = (to_ttl(attribute_expiry), to_ttl(entry.lease_expiry));
-    reply.entry_with_ttls(&attribute_ttl, &entry_ttl, &file_attr, GENERATION);
 }
 
 pub fn send_attributes(reply: ReplyAttr, record: impl Into<LeasedAttributes>) {

@@ -40,7 +40,7 @@ impl MountState {
         self.stale_retries.lock().remove(&thread_id);
     }
 
-    pub async fn look_up(
+    pub async fn look_up_and_hold(
         &self, thread_id: u32, parent: InodeId, name: Bytes,
     ) -> Result<Entry, Error> {
         loop {

@@ -72,12 +72,10 @@ impl ShardId {
 
 impl InodeId {
     pub const ROOT: Self = Self(1);
-    /// The 8 bits between the sequence number and the shard are zero; mounts use them for aliases.
-    pub const SEQUENCE_BITS: u32 = SHARD_SHIFT - u8::BITS;
 
     pub fn new(shard: ShardId, sequence: u64) -> Self {
         assert!(
-            sequence < 1 << Self::SEQUENCE_BITS,
+            sequence < 1 << SHARD_SHIFT,
             "{shard}: inode sequence {sequence} overflows"
         );
         Self(u64::from(shard.0) << SHARD_SHIFT | sequence)

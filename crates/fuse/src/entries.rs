@@ -1,0 +1,116 @@
+//! Requests that give the kernel a directory node or move one.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use fuser::{FileAttr, INodeNo, ReplyEntry};
+use shinglefs_client::{Entry, LeasedAttributes, NewInode};
+use shinglefs_protocol::file::{Attributes, FileKind, RenameEntry, RenameMode};
+use shinglefs_protocol::{Error, FileError, InodeId};
+
+use crate::convert::{RequestResult, to_file_attr, to_ttl};
+use crate::directory_nodes::Location;
+use crate::dispatch::MountState;
+use crate::replies::GENERATION;
+
+impl MountState {
+    pub fn get_inode(&self, node: INodeNo) -> InodeId {
+        self.directory_nodes.read().get_inode(node)
+    }
+
+    pub fn look_up_entry(self: &Arc<Self>, thread_id: u32, location: Location, reply: ReplyEntry) {
+        let operation = move |state: Arc<Self>| async move {
+            let parent = state.get_inode(location.0);
+            let result = state
+                .look_up_and_hold(thread_id, parent, location.1.clone())
+                .await;
+            let is_location_cleared = match &result {
+                Ok(entry) => entry.target.attributes.kind != FileKind::Directory,
+                Err(error) => *error == FileError::NotFound.into(),
+            };
+            if is_location_cleared {
+                state.directory_nodes.write().clear_location(&location);
+            }
+            let entry = result?;
+            state.prepare_size_report(entry.target.attributes).await?;
+            Ok((state, location, entry))
+        };
+        self.dispatch(
+            thread_id,
+            reply,
+            operation,
+            move |reply, (state, location, entry)| {
+                if entry.target.lease_expiry.is_none() {
+                    state
+                        .lookup_results
+                        .insert_result(thread_id, entry.target.attributes);
+                }
+                state.send_entry(reply, location, entry);
+            },
+        );
+    }
+
+    pub fn create_directory(
+        self: &Arc<Self>, thread_id: u32, parent: INodeNo, new_inode: NewInode, reply: ReplyEntry,
+    ) {
+        let (state, location) = (self.clone(), (parent, new_inode.name.clone()));
+        let operation =
+            |state: Arc<Self>| async move { Ok(state.client.create_directory(new_inode).await?) };
+        self.dispatch(
+            thread_id,
+            reply,
+            operation,
+            move |reply, attributes: Attributes| {
+                let entry = Entry {
+                    target: attributes.into(),
+                    lease_expiry: None,
+                };
+                state.send_entry(reply, location, entry);
+            },
+        );
+    }
+
+    pub async fn rename_entry(
+        &self, rename: RenameEntry, (source_parent, target_parent): (INodeNo, INodeNo),
+    ) -> Result<(), Error> {
+        self.client.rename_entry(rename.clone()).await?;
+        self.directory_nodes.write().record_rename(
+            (source_parent, rename.source_name),
+            (target_parent, rename.target_name),
+            rename.mode == RenameMode::Exchange,
+        );
+        Ok(())
+    }
+
+    pub async fn get_cacheable_attributes(
+        &self, inode: InodeId,
+    ) -> RequestResult<LeasedAttributes> {
+        let mut record = self.client.get_attributes(inode).await?;
+        record
+            .lease_expiry
+            .take_if(|_| self.directory_nodes.read().has_alias(inode));
+        self.prepare_size_report(record.attributes).await?;
+        Ok(record)
+    }
+
+    /// fuser sends the node id as the inode number too. The attributes of an alias expire at once,
+    /// so `stat` gets the true number from a `GETATTR`.
+    fn send_entry(&self, reply: ReplyEntry, location: Location, entry: Entry) {
+        let attributes = entry.target.attributes;
+        let mut ttls = [entry.target.lease_expiry, entry.lease_expiry].map(to_ttl);
+        let mut ino = INodeNo(attributes.inode.0);
+        if attributes.kind == FileKind::Directory {
+            let mut nodes = self.directory_nodes.write();
+            let parent = nodes.get_inode(location.0);
+            ino = nodes.add_lookup(location, attributes.inode);
+            if nodes.has_alias(parent) || nodes.has_alias(attributes.inode) {
+                ttls = [Duration::ZERO; 2];
+            }
+        }
+        let file_attr = FileAttr {
+            ino,
+            ..to_file_attr(&attributes)
+        };
+        reply.entry_with_ttls(&ttls[0], &ttls[1], &file_attr, GENERATION);
+    }
+}

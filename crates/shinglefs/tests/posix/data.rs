@@ -1,0 +1,259 @@
+//! File data across mounts.
+
+use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Result, ensure};
+use memmap2::{Mmap, MmapMut, MmapOptions};
+use rustix::fs::{FallocateFlags, OFlags, SeekFrom, fallocate, seek};
+use rustix::io::Errno;
+
+use crate::fixture::{
+    MOUNT_COUNT, Workspace, assert_same_bytes, generate_bytes, read_all, run_threads, wait_until,
+};
+
+fn map_shared(file: &File) -> Result<MmapMut> {
+    // SAFETY: no test changes a file while it holds a reference into its mapping.
+    Ok(unsafe { MmapMut::map_mut(file) }?)
+}
+
+pub fn open_sees_overwrite_after_close_on_other_mount(workspace: &Workspace) -> Result<()> {
+    for seed in 0..30 {
+        let content = generate_bytes(seed, 70_000);
+        let writer = workspace.open_writable(seed as usize % MOUNT_COUNT, "a/file")?;
+        writer.write_all_at(&content, 0)?;
+        // Equal sizes and times leave only the data version to reveal the change.
+        writer.set_modified(UNIX_EPOCH)?;
+        drop(writer);
+        for mount in 0..MOUNT_COUNT {
+            assert_same_bytes(&fs::read(workspace.get_path(mount, "a/file"))?, &content);
+        }
+    }
+    Ok(())
+}
+
+pub fn removed_file_stays_usable_until_last_close(workspace: &Workspace) -> Result<()> {
+    const FILE_BYTES: usize = 16 << 20;
+    let content = generate_bytes(1, FILE_BYTES);
+    let mut handles = Vec::new();
+    for name in ["a/unlinked", "a/replaced"] {
+        fs::write(workspace.get_path(0, name), &content)?;
+        // SAFETY: the mapped range is not changed.
+        let mapping = unsafe { Mmap::map(&File::open(workspace.get_path(2, name))?) }?;
+        handles.push((workspace.open_writable(1, name)?, mapping));
+    }
+    fs::remove_file(workspace.get_path(0, "a/unlinked"))?;
+    fs::write(workspace.get_path(0, "b/new"), "new")?;
+    fs::rename(
+        workspace.get_path(0, "b/new"),
+        workspace.get_path(0, "a/replaced"),
+    )?;
+    // Several keep-alives and garbage collections pass.
+    std::thread::sleep(Duration::from_secs(3));
+    for (file, _) in &handles {
+        assert_eq!(file.metadata()?.nlink(), 0);
+        file.write_all_at(b"tail", FILE_BYTES as u64)?;
+        file.sync_all()?;
+        assert_same_bytes(&read_all(file)?, &[&content[..], b"tail"].concat());
+    }
+    let mappings: Vec<Mmap> = handles.into_iter().map(|(_, mapping)| mapping).collect();
+    std::thread::sleep(Duration::from_secs(2));
+    for mapping in &mappings {
+        assert_same_bytes(mapping, &content);
+    }
+    let live_bytes = workspace.get_live_bytes()?;
+    drop(mappings);
+    wait_until("the space of both files is released", || {
+        Ok(workspace.get_live_bytes()? + 2 * FILE_BYTES as u64 <= live_bytes)
+    })
+}
+
+pub fn tailing_readers_never_see_size_before_bytes(workspace: &Workspace) -> Result<()> {
+    let mut content = generate_bytes(2, 400 * 1237);
+    content.iter_mut().for_each(|byte| *byte |= 1);
+    let writer = workspace.open_writable(0, "a/log")?;
+    let is_finished = AtomicBool::new(false);
+    run_threads(8, |index| {
+        if index == 0 {
+            let result = content.chunks(1237).try_for_each(|record| {
+                (&writer).write_all(record)?;
+                writer.sync_data()
+            });
+            is_finished.store(true, Ordering::SeqCst);
+            return Ok(result?);
+        }
+        // One reader shares the writer's mount, and the others share a page cache.
+        let mut reader = File::open(workspace.get_path(usize::from(index > 1), "a/log"))?;
+        let (mut offset, mut buffer) = (0, vec![0; 512 << (index % 4)]);
+        loop {
+            let is_last_round = is_finished.load(Ordering::SeqCst);
+            let size_bytes = reader.metadata()?.len() as usize;
+            let length_bytes = reader.read(&mut buffer)?;
+            ensure!(
+                buffer[..length_bytes] == content[offset..offset + length_bytes],
+                "reader {index}: {length_bytes} bytes at offset {offset} are wrong"
+            );
+            ensure!(
+                length_bytes > 0 || offset >= size_bytes,
+                "reader {index}: end of file at offset {offset}, but the size was {size_bytes}"
+            );
+            offset += length_bytes;
+            if is_last_round && length_bytes == 0 {
+                assert_eq!(offset, content.len());
+                return Ok(());
+            }
+        }
+    })?;
+    Ok(())
+}
+
+pub fn concurrent_appends_lose_and_split_no_record(workspace: &Workspace) -> Result<()> {
+    const WRITER_COUNT: usize = 2 * MOUNT_COUNT;
+    const RECORD_COUNT: usize = 150;
+    let create_record = |writer: usize, index: usize| {
+        let length_bytes = if index == 70 {
+            1020 << 10
+        } else {
+            1 + index * 97
+        };
+        let mut record = generate_bytes((writer * RECORD_COUNT + index) as u64, length_bytes);
+        record[0] = writer as u8;
+        record
+    };
+    run_threads(WRITER_COUNT, |writer| {
+        let path = workspace.get_path(writer % MOUNT_COUNT, "a/log");
+        let mut file = File::options().append(true).create(true).open(path)?;
+        for index in 0..RECORD_COUNT {
+            let record = create_record(writer, index);
+            assert_eq!(file.write(&record)?, record.len());
+            if index % 7 == writer {
+                file.sync_data()?;
+            }
+        }
+        Ok(())
+    })?;
+    let content = fs::read(workspace.get_path(1, "a/log"))?;
+    let (mut offset, mut record_counts) = (0, [0; WRITER_COUNT]);
+    while offset < content.len() {
+        let writer = usize::from(content[offset]);
+        let record = create_record(writer, record_counts[writer]);
+        assert_same_bytes(&content[offset..offset + record.len()], &record);
+        record_counts[writer] += 1;
+        offset += record.len();
+    }
+    assert_eq!(record_counts, [RECORD_COUNT; WRITER_COUNT]);
+    Ok(())
+}
+
+pub fn unaligned_writers_keep_each_others_bytes(workspace: &Workspace) -> Result<()> {
+    const RANGE_BYTES: usize = 1001;
+    let content = generate_bytes(3, 900 * RANGE_BYTES);
+    fs::write(workspace.get_path(0, "a/file"), vec![0xff; 400_000])?;
+    run_threads(MOUNT_COUNT, |mount| {
+        let cached_reader = File::open(workspace.get_path(mount, "a/file"))?;
+        read_all(&cached_reader)?;
+        let file = workspace.open_writable(mount, "a/file")?;
+        let ranges = content.chunks(RANGE_BYTES).enumerate();
+        for (index, range) in ranges.skip(mount).step_by(MOUNT_COUNT) {
+            file.write_all_at(range, (index * RANGE_BYTES) as u64)?;
+            if index % 50 == 0 {
+                file.sync_data()?;
+            }
+        }
+        Ok(())
+    })?;
+    for mount in 0..MOUNT_COUNT {
+        assert_same_bytes(&fs::read(workspace.get_path(mount, "a/file"))?, &content);
+    }
+    Ok(())
+}
+
+pub fn late_flush_keeps_explicit_modification_time(workspace: &Workspace) -> Result<()> {
+    let expected = UNIX_EPOCH + Duration::new(1_000_000_000, 123_456_789);
+    let written = workspace.open_writable(0, "a/written")?;
+    written.write_all_at(b"content", 0)?;
+    written.set_modified(expected)?;
+    let mapped = workspace.open_writable(0, "b/mapped")?;
+    mapped.set_len(7)?;
+    let mut mapping = map_shared(&mapped)?;
+    mapping.copy_from_slice(b"content");
+    mapped.set_modified(expected)?;
+    drop((mapping, written, mapped));
+    for name in ["a/written", "b/mapped"] {
+        let path = workspace.get_path(1, name);
+        assert_eq!(fs::read(&path)?, b"content");
+        assert_eq!(fs::metadata(&path)?.modified()?, expected, "{name}");
+    }
+    Ok(())
+}
+
+pub fn synchronous_and_direct_writes_reach_other_mount(workspace: &Workspace) -> Result<()> {
+    for (seed, flags) in (0..).zip([OFlags::SYNC, OFlags::DSYNC, OFlags::DIRECT]) {
+        let (name, content) = (format!("a/{seed}"), generate_bytes(seed, 12_345));
+        let mut options = File::options();
+        options.read(true).custom_flags(flags.bits() as i32);
+        let path = workspace.get_path(0, &name);
+        let writer = options.clone().write(true).create(true).open(path)?;
+        writer.write_all_at(&content, 0)?;
+        if flags == OFlags::DIRECT {
+            writer.sync_data()?;
+        }
+        let reader = options.open(workspace.get_path(1, &name))?;
+        assert_same_bytes(&read_all(&reader)?, &content);
+    }
+    Ok(File::open(workspace.get_path(0, "a"))?.sync_all()?)
+}
+
+pub fn shared_mapping_is_written_back_and_private_mapping_is_not(
+    workspace: &Workspace,
+) -> Result<()> {
+    let content = generate_bytes(4, 300_001);
+    let file = workspace.open_writable(0, "a/file")?;
+    file.set_len(content.len() as u64)?;
+    let mut shared = map_shared(&file)?;
+    shared.copy_from_slice(&content);
+    shared.flush()?;
+    // SAFETY: the file is not changed any more.
+    let mut private =
+        unsafe { MmapOptions::new().map_copy(&workspace.open_writable(1, "a/file")?) }?;
+    assert_same_bytes(&private, &content);
+    private.fill(0);
+    private.flush()?;
+    drop(private);
+    assert_same_bytes(&fs::read(workspace.get_path(2, "a/file"))?, &content);
+    Ok(())
+}
+
+pub fn holes_are_punched_and_found_on_other_mount(workspace: &Workspace) -> Result<()> {
+    const DATA_OFFSET: u64 = 1 << 40;
+    let writer = workspace.open_writable(0, "a/sparse")?;
+    writer.write_all_at(&[1; 9000], DATA_OFFSET)?;
+    let punch_hole = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+    fallocate(&writer, punch_hole, DATA_OFFSET + 100, 5000)?;
+    fallocate(&writer, FallocateFlags::empty(), DATA_OFFSET, 10_000)?;
+    fallocate(&writer, FallocateFlags::KEEP_SIZE, DATA_OFFSET, 20_000)?;
+
+    let reader = File::open(workspace.get_path(1, "a/sparse"))?;
+    let metadata = reader.metadata()?;
+    assert_eq!(
+        (metadata.len(), metadata.blocks()),
+        (DATA_OFFSET + 10_000, 8)
+    );
+    let actual = [
+        SeekFrom::Hole(0),
+        SeekFrom::Data(0),
+        SeekFrom::Hole(DATA_OFFSET),
+        SeekFrom::Data(DATA_OFFSET + 100),
+        SeekFrom::Data(DATA_OFFSET + 9000),
+    ]
+    .map(|position| seek(&reader, position));
+    let expected = [0, DATA_OFFSET, DATA_OFFSET + 100, DATA_OFFSET + 5100].map(Ok);
+    assert_eq!((&actual[..4], actual[4]), (&expected[..], Err(Errno::NXIO)));
+    let mut buffer = [9; 4];
+    reader.read_exact_at(&mut buffer, DATA_OFFSET + 98)?;
+    assert_eq!(buffer, [1, 1, 0, 0]);
+    Ok(())
+}

@@ -1,0 +1,144 @@
+//! The shared cluster, and the functions that several tests use.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use rand::{RngCore, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rustix::io::Errno;
+use shinglefs_bench::{ClusterOptions, LocalCluster};
+use shinglefs_protocol::InodeId;
+
+pub const MOUNT_COUNT: usize = 3;
+const WAIT_TIMEOUT: Duration = Duration::from_secs(90);
+/// Longer than the time for which a mount keeps creating directories on one shard.
+const SHARD_BATCH_TIMEOUT: Duration = Duration::from_millis(300);
+
+pub struct Fixture {
+    cluster: LocalCluster,
+}
+
+/// One test's directory. Its subdirectories `a` and `b` are on different shards.
+pub struct Workspace<'a> {
+    pub cluster: &'a LocalCluster,
+    name: &'a str,
+}
+
+impl Fixture {
+    pub fn start() -> Result<Self> {
+        let options = ClusterOptions {
+            drives_per_node: 1,
+            zones_per_drive: 96,
+            zone_size_bytes: 1 << 20,
+            mount_count: MOUNT_COUNT,
+            ..ClusterOptions::default()
+        };
+        let directory = tempfile::tempdir()?.keep();
+        fs::set_permissions(&directory, fs::Permissions::from_mode(0o755))?;
+        let binary = Path::new(env!("CARGO_BIN_EXE_shinglefs"));
+        let cluster = LocalCluster::start(binary, &directory, options)?;
+        Ok(Self { cluster })
+    }
+
+    pub fn create_workspace<'a>(&'a self, name: &'a str) -> Result<Workspace<'a>> {
+        let cluster = &self.cluster;
+        let workspace = Workspace { cluster, name };
+        let create_directory = |name| -> Result<_> {
+            let path = workspace.get_path(0, name);
+            fs::create_dir_all(&path)?;
+            Ok(InodeId(fs::metadata(path)?.ino()).shard())
+        };
+        let first_shard = create_directory("a")?;
+        wait_until("two directories are on different shards", || {
+            std::thread::sleep(SHARD_BATCH_TIMEOUT);
+            let is_distinct = create_directory("b")? != first_shard;
+            if !is_distinct {
+                fs::remove_dir(workspace.get_path(0, "b"))?;
+            }
+            Ok(is_distinct)
+        })?;
+        Ok(workspace)
+    }
+}
+
+impl Workspace<'_> {
+    pub fn get_path(&self, mount: usize, relative_path: impl AsRef<Path>) -> PathBuf {
+        let mount_path = self.cluster.mount_path(mount);
+        mount_path.join(self.name).join(relative_path)
+    }
+
+    /// Opens a file for reading and writing, and creates it if it is absent.
+    pub fn open_writable(&self, mount: usize, relative_path: &str) -> io::Result<File> {
+        let mut options = File::options();
+        options.read(true).write(true).create(true).truncate(false);
+        options.open(self.get_path(mount, relative_path))
+    }
+
+    pub fn get_live_bytes(&self) -> Result<u64> {
+        Ok(self.cluster.admin().get_status()?.live_bytes)
+    }
+}
+
+pub fn wait_until(condition: &str, mut is_met: impl FnMut() -> Result<bool>) -> Result<()> {
+    let deadline = Instant::now() + WAIT_TIMEOUT;
+    while !is_met()? {
+        ensure!(
+            Instant::now() < deadline,
+            "timeout of {WAIT_TIMEOUT:?} while waiting until {condition}"
+        );
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    Ok(())
+}
+
+/// Calls `run_task` with each index below `thread_count`, each in its own thread.
+pub fn run_threads<T: Send>(
+    thread_count: usize,
+    run_task: impl Fn(usize) -> Result<T> + Sync,
+) -> Result<Vec<T>> {
+    let run_task = &run_task;
+    std::thread::scope(|scope| {
+        let threads: Vec<_> = (0..thread_count)
+            .map(|index| scope.spawn(move || run_task(index)))
+            .collect();
+        (threads.into_iter())
+            .map(|thread| thread.join().expect("the thread does not panic"))
+            .collect()
+    })
+}
+
+pub fn generate_bytes(seed: u64, length_bytes: usize) -> Vec<u8> {
+    let mut bytes = vec![0; length_bytes];
+    ChaCha8Rng::seed_from_u64(seed).fill_bytes(&mut bytes);
+    bytes
+}
+
+/// Reads from offset 0 to the end of the file.
+pub fn read_all(file: &File) -> io::Result<Vec<u8>> {
+    let (mut content, mut buffer) = (Vec::new(), vec![0; 256 << 10]);
+    loop {
+        match file.read_at(&mut buffer, content.len() as u64)? {
+            0 => return Ok(content),
+            length_bytes => content.extend(&buffer[..length_bytes]),
+        }
+    }
+}
+
+pub fn get_errno<T>(result: Result<T, impl Into<io::Error>>) -> Option<Errno> {
+    Errno::from_io_error(&result.err()?.into())
+}
+
+#[track_caller]
+pub fn assert_same_bytes(actual: &[u8], expected: &[u8]) {
+    let offset = actual.iter().zip(expected).position(|(a, b)| a != b);
+    assert!(
+        actual == expected,
+        "{} bytes, expected {}; first difference at offset {offset:?}",
+        actual.len(),
+        expected.len()
+    );
+}

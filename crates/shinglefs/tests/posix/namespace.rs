@@ -1,0 +1,315 @@
+//! Names, attributes and listings across mounts and shards.
+
+use std::collections::BTreeSet;
+use std::ffi::{CString, OsStr};
+use std::fs::{self, File, Permissions};
+use std::io::Write;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{FileTypeExt, MetadataExt, PermissionsExt, chown, symlink};
+use std::sync::Barrier;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use rustix::fs::{AtFlags, CWD, Dir, FileType, Gid, Mode, OFlags, RenameFlags, Uid, XattrFlags};
+use rustix::io::Errno;
+
+use crate::fixture::{MOUNT_COUNT, Workspace, get_errno, run_threads};
+
+/// Mount 0 replaces a file and mounts 0 and 1 read it, until `run_disturbance` returns.
+fn read_during_rename_over(
+    workspace: &Workspace,
+    run_disturbance: impl Fn() -> Result<()> + Sync,
+) -> Result<()> {
+    const FILE_BYTES: usize = 5000;
+    fs::write(workspace.get_path(0, "a/current"), [0; FILE_BYTES])?;
+    let is_finished = AtomicBool::new(false);
+    run_threads(10, |index| {
+        if index == 0 {
+            let result = run_disturbance();
+            is_finished.store(true, Ordering::Relaxed);
+            return result;
+        }
+        let path = workspace.get_path(usize::from(index > 2), "a/current");
+        for version in (0..=u8::MAX).cycle() {
+            if is_finished.load(Ordering::Relaxed) {
+                break;
+            } else if index == 1 {
+                let source = workspace.get_path(0, ["a/next", "b/next"][usize::from(version % 2)]);
+                fs::write(&source, [version; FILE_BYTES])?;
+                fs::rename(source, &path)?;
+            } else {
+                let content = fs::read(&path).with_context(|| format!("reader {index}"))?;
+                ensure!(
+                    content.len() == FILE_BYTES && content.iter().all(|byte| *byte == content[0]),
+                    "reader {index} read an incomplete file of {} bytes",
+                    content.len()
+                );
+            }
+        }
+        Ok(())
+    })?;
+    Ok(())
+}
+
+pub fn open_never_fails_during_rename_over(workspace: &Workspace) -> Result<()> {
+    read_during_rename_over(workspace, || {
+        std::thread::sleep(Duration::from_secs(2));
+        Ok(())
+    })
+}
+
+/// Each pause lets the shard delete a file that the kernel has looked up but not opened yet.
+pub fn open_never_fails_during_rename_over_on_stalling_mount(workspace: &Workspace) -> Result<()> {
+    read_during_rename_over(workspace, || {
+        for run_time_us in [20_000, 500, 1000, 1500, 2000, 3000] {
+            std::thread::sleep(Duration::from_micros(run_time_us));
+            workspace.cluster.pause_mount(1)?;
+            std::thread::sleep(Duration::from_millis(1200));
+            workspace.cluster.resume_mount(1)?;
+        }
+        Ok(())
+    })
+}
+
+pub fn rename_and_link_publish_buffered_writes(workspace: &Workspace) -> Result<()> {
+    let get_path = |name| workspace.get_path(0, name);
+    let mut file = workspace.open_writable(0, "a/temporary")?;
+    file.set_len(6)?;
+    file.write_all(b"one")?;
+    fs::hard_link(get_path("a/temporary"), get_path("b/linked"))?;
+    assert_eq!(fs::read(workspace.get_path(1, "b/linked"))?, b"one\0\0\0");
+    file.write_all(b"two")?;
+    fs::rename(get_path("a/temporary"), get_path("b/renamed"))?;
+    assert_eq!(fs::read(workspace.get_path(1, "b/renamed"))?, b"onetwo");
+    assert_eq!(fs::metadata(workspace.get_path(2, "b/linked"))?.nlink(), 2);
+    Ok(())
+}
+
+pub fn directory_rename_publishes_buffered_writes(workspace: &Workspace) -> Result<()> {
+    fs::create_dir_all(workspace.get_path(0, "a/temporary/nested"))?;
+    let mut file = workspace.open_writable(0, "a/temporary/nested/file")?;
+    file.write_all(b"content")?;
+    fs::rename(
+        workspace.get_path(0, "a/temporary"),
+        workspace.get_path(0, "b/final"),
+    )?;
+    let path = workspace.get_path(1, "b/final/nested/file");
+    assert_eq!(fs::read(path)?, b"content");
+    Ok(())
+}
+
+pub fn anonymous_file_is_usable_and_linkable(workspace: &Workspace) -> Result<()> {
+    let mut files = Vec::new();
+    for _ in 0..2 {
+        let flags = OFlags::TMPFILE | OFlags::RDWR;
+        let mut file = File::from(rustix::fs::open(
+            workspace.get_path(0, "a"),
+            flags,
+            Mode::RUSR,
+        )?);
+        file.write_all(b"content")?;
+        file.set_permissions(Permissions::from_mode(0o600))?;
+        assert_eq!(file.metadata()?.nlink(), 0);
+        files.push(file);
+    }
+    assert_eq!(fs::read_dir(workspace.get_path(1, "a"))?.count(), 0);
+    // Several garbage collections pass before the links and after the closes.
+    std::thread::sleep(Duration::from_millis(1500));
+    let names = ["a/linked", "b/linked"];
+    for (file, name) in files.into_iter().zip(names) {
+        rustix::fs::linkat(
+            file,
+            "",
+            CWD,
+            workspace.get_path(0, name),
+            AtFlags::EMPTY_PATH,
+        )?;
+    }
+    std::thread::sleep(Duration::from_millis(1500));
+    for path in names.map(|name| workspace.get_path(1, name)) {
+        let metadata = fs::metadata(&path)?;
+        assert_eq!((metadata.nlink(), metadata.mode()), (1, 0o100600));
+        assert_eq!(fs::read(path)?, b"content");
+    }
+    Ok(())
+}
+
+pub fn directory_moved_by_other_mount_can_be_moved_again(workspace: &Workspace) -> Result<()> {
+    let rename = |mount, source, target| {
+        fs::rename(
+            workspace.get_path(mount, source),
+            workspace.get_path(mount, target),
+        )
+    };
+    fs::create_dir_all(workspace.get_path(0, "a/moved/child"))?;
+    let handle = File::open(workspace.get_path(0, "a/moved"))?;
+    rename(1, "a/moved", "b/moved")?;
+    rename(0, "b/moved", "a/final")?;
+    let metadata = fs::metadata(workspace.get_path(0, "a/final"))?;
+    assert_eq!(metadata.ino(), handle.metadata()?.ino());
+    rustix::fs::unlinkat(handle, "child", AtFlags::REMOVEDIR)?;
+    assert!(!fs::exists(workspace.get_path(0, "a/final/child"))?);
+    Ok(())
+}
+
+pub fn rename_flags_work_across_shards(workspace: &Workspace) -> Result<()> {
+    let rename = |source, target, flags| {
+        let [source, target] = [source, target].map(|name| workspace.get_path(0, name));
+        rustix::fs::renameat_with(CWD, source, CWD, target, flags)
+    };
+    fs::write(workspace.get_path(1, "a/x"), "file")?;
+    fs::create_dir(workspace.get_path(1, "b/y"))?;
+    fs::write(workspace.get_path(1, "b/y/child"), "child")?;
+    assert_eq!(
+        rename("a/x", "b/y", RenameFlags::NOREPLACE),
+        Err(Errno::EXIST)
+    );
+    rename("a/x", "b/y", RenameFlags::EXCHANGE)?;
+    assert_eq!(fs::read(workspace.get_path(1, "a/x/child"))?, b"child");
+    assert_eq!(fs::read(workspace.get_path(1, "b/y"))?, b"file");
+    rename("b/y", "a/z", RenameFlags::NOREPLACE)?;
+    assert!(!fs::exists(workspace.get_path(1, "b/y"))?);
+    Ok(())
+}
+
+pub fn exclusive_create_has_one_winner(workspace: &Workspace) -> Result<()> {
+    const ROUND_COUNT: usize = 40;
+    let barrier = Barrier::new(MOUNT_COUNT);
+    let results = run_threads(MOUNT_COUNT, |mount| {
+        let run_round = |round| {
+            let get_path = |name| workspace.get_path(mount, format!("{name}{round}"));
+            barrier.wait();
+            [
+                get_errno(File::create_new(get_path("a/exclusive"))),
+                get_errno(fs::create_dir(get_path("b/directory"))),
+                get_errno(File::create(get_path("a/shared"))),
+            ]
+        };
+        Ok((0..ROUND_COUNT).map(run_round).collect::<Vec<_>>())
+    })?;
+    for round in 0..ROUND_COUNT {
+        let count_results = |operation: usize, errno| {
+            let is_match = |errnos: &&Vec<[_; 3]>| errnos[round][operation] == errno;
+            results.iter().filter(is_match).count()
+        };
+        let actual = [0, 1, 2].map(|operation| {
+            [None, Some(Errno::EXIST)].map(|errno| count_results(operation, errno))
+        });
+        assert_eq!(actual, [[1, 2], [1, 2], [3, 0]], "round {round}");
+    }
+    Ok(())
+}
+
+fn create_entries(workspace: &Workspace, entry_count: usize) -> Result<BTreeSet<String>> {
+    const THREAD_COUNT: usize = 12;
+    let names: BTreeSet<_> = (0..entry_count).map(|i| format!("stable-{i}")).collect();
+    run_threads(THREAD_COUNT, |index| {
+        for name in names.iter().skip(index).step_by(THREAD_COUNT) {
+            File::create(workspace.get_path(index % MOUNT_COUNT, "a").join(name))?;
+        }
+        Ok(())
+    })?;
+    Ok(names)
+}
+
+pub fn listing_returns_surviving_entries_once(workspace: &Workspace) -> Result<()> {
+    // More entries than one page of the shard and one buffer of the C library hold.
+    let expected = create_entries(workspace, 2200)?;
+    let mut actual = Vec::new();
+    for (index, entry) in fs::read_dir(workspace.get_path(0, "a"))?.enumerate() {
+        actual.push(entry?.file_name().to_string_lossy().into_owned());
+        if index % 8 == 0 {
+            let get_path = |index| workspace.get_path(index % MOUNT_COUNT, format!("a/{index}"));
+            File::create(get_path(index))?;
+            if index % 16 == 8 {
+                fs::remove_file(get_path(index - 8))?;
+            }
+        }
+    }
+    actual.sort();
+    assert!(actual.windows(2).all(|pair| pair[0] != pair[1]));
+    actual.retain(|name| name.starts_with("stable-"));
+    assert!(actual.iter().eq(&expected));
+    Ok(())
+}
+
+pub fn directory_stream_seeks_and_rewinds(workspace: &Workspace) -> Result<()> {
+    let read_rest = |stream: &mut Dir| -> Result<Vec<(CString, i64)>> {
+        let entries = stream.map(|entry| entry.map(|e| (e.file_name().into(), e.offset())));
+        Ok(entries.collect::<Result<_, _>>()?)
+    };
+    create_entries(workspace, 200)?;
+    let mut stream = Dir::new(File::open(workspace.get_path(0, "a"))?)?;
+    let entries = read_rest(&mut stream)?;
+    assert_eq!(entries.len(), 202);
+    let removed_name = OsStr::from_bytes(entries[100].0.as_bytes());
+    fs::remove_file(workspace.get_path(1, "a").join(removed_name))?;
+    stream.seek(entries[100].1)?;
+    assert_eq!(read_rest(&mut stream)?, entries[101..]);
+    File::create(workspace.get_path(1, "a/new"))?;
+    stream.rewind();
+    let names = BTreeSet::from_iter(read_rest(&mut stream)?.into_iter().map(|entry| entry.0));
+    assert!(names.len() == 202 && names.contains(c"new") && !names.contains(&entries[100].0));
+    Ok(())
+}
+
+pub fn attributes_and_byte_names_reach_other_mount(workspace: &Workspace) -> Result<()> {
+    let name = OsStr::from_bytes(b"\xff\xfe \n\x80");
+    let get_path = |mount, directory| workspace.get_path(mount, directory).join(name);
+    assert!(!fs::exists(get_path(1, "a"))?);
+    File::create(get_path(0, "a"))?;
+    rustix::fs::setxattr(get_path(0, "a"), "user.key", b"\0\xff", XattrFlags::CREATE)?;
+    symlink(name, get_path(0, "b"))?;
+    let fifo_path = workspace.get_path(0, "b/fifo");
+    rustix::fs::mknodat(CWD, fifo_path, FileType::Fifo, Mode::RUSR, 0)?;
+
+    let entry = fs::read_dir(workspace.get_path(1, "a"))?.next();
+    assert_eq!(entry.context("the listing is empty")??.file_name(), name);
+    let mut value = [0; 8];
+    let length_bytes = rustix::fs::getxattr(get_path(1, "a"), "user.key", &mut value)?;
+    assert_eq!(&value[..length_bytes], b"\0\xff");
+    assert_eq!(fs::read_link(get_path(1, "b"))?, name);
+    let metadata = fs::metadata(workspace.get_path(1, "b/fifo"))?;
+    assert!(metadata.file_type().is_fifo() && metadata.mode() & 0o7777 == 0o400);
+    Ok(())
+}
+
+pub fn permissions_apply_on_other_mount(workspace: &Workspace) -> Result<()> {
+    const USER_ID: u32 = 4321;
+    const GROUP_ID: u32 = 77;
+    let set_mode =
+        |name, mode| fs::set_permissions(workspace.get_path(0, name), Permissions::from_mode(mode));
+    // Linux keeps credentials per thread.
+    let run_as_user = |run_operation: &(dyn Fn() -> std::io::Result<()> + Sync)| -> Result<_> {
+        let errnos = run_threads(1, |_| {
+            rustix::thread::set_thread_gid(Gid::from_raw(USER_ID))?;
+            rustix::thread::set_thread_uid(Uid::from_raw(USER_ID))?;
+            Ok(get_errno(run_operation()))
+        });
+        Ok(errnos?[0])
+    };
+    let get_path = |name| workspace.get_path(1, name);
+    chown(workspace.get_path(0, "a"), None, Some(GROUP_ID))?;
+    set_mode("a", 0o3777)?;
+    fs::write(workspace.get_path(0, "a/file"), "content")?;
+    set_mode("a/file", 0o4777)?;
+
+    assert_eq!(run_as_user(&|| fs::create_dir(get_path("a/own")))?, None);
+    let metadata = fs::metadata(workspace.get_path(2, "a/own"))?;
+    let actual = (metadata.uid(), metadata.gid(), metadata.mode() & 0o2000);
+    assert_eq!(actual, (USER_ID, GROUP_ID, 0o2000));
+    let remove_file = || fs::remove_file(get_path("a/file"));
+    assert_eq!(run_as_user(&remove_file)?, Some(Errno::PERM));
+    let append = || (File::options().append(true).open(get_path("a/file"))?).write_all(b"more");
+    assert_eq!(run_as_user(&append)?, None);
+    let mode = fs::metadata(workspace.get_path(2, "a/file"))?.mode();
+    assert_eq!(mode & 0o7777, 0o777);
+    set_mode("a/file", 0o644)?;
+    assert_eq!(run_as_user(&append)?, Some(Errno::ACCESS));
+    let read_file = || fs::read(get_path("a/file")).map(drop);
+    assert_eq!(run_as_user(&read_file)?, None);
+    set_mode("a", 0o700)?;
+    assert_eq!(run_as_user(&read_file)?, Some(Errno::ACCESS));
+    Ok(())
+}

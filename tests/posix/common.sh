@@ -6,11 +6,8 @@
 
 repository=$(realpath "$(dirname "${BASH_SOURCE[0]}")/../..")
 tools_directory=${SHINGLEFS_TOOLS:-$repository/target/tools}
-
-# Installs the given Debian packages unless all are present.
-install_debian_packages() {
-    dpkg --status "$@" >/dev/null 2>&1 || { apt-get update -qq && apt-get install -qq -y "$@"; }
-}
+# shellcheck source=scripts/setup.sh
+source "$repository/scripts/setup.sh"
 
 # Usage: install_crate NAME VERSION
 install_crate() {

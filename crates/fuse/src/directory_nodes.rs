@@ -69,6 +69,11 @@ impl DirectoryNodes {
         id
     }
 
+    /// Returns the directory that the kernel holds at `location`.
+    pub fn find_inode(&self, location: &Location) -> Option<InodeId> {
+        Some(self.get_inode(*self.ids_by_location.get(location)?))
+    }
+
     /// Records that `location` does not name a directory.
     pub fn clear_location(&mut self, location: &Location) {
         self.ids_by_location.remove(location);

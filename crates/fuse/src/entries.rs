@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use fuser::{FileAttr, INodeNo, ReplyEntry};
 use shinglefs_client::{Entry, LeasedAttributes, NewInode};
-use shinglefs_protocol::file::{Attributes, FileKind, RenameEntry, RenameMode};
+use shinglefs_protocol::file::{
+    Attributes, DIRECTORY_LEASE_DURATION, FileKind, RenameEntry, RenameMode,
+};
 use shinglefs_protocol::{Error, FileError, InodeId};
 
 use crate::convert::{RequestResult, to_file_attr, to_ttl};
@@ -73,13 +75,38 @@ impl MountState {
     pub async fn rename_entry(
         &self, rename: RenameEntry, (source_parent, target_parent): (INodeNo, INodeNo),
     ) -> Result<(), Error> {
-        self.client.rename_entry(rename.clone()).await?;
-        self.directory_nodes.write().record_rename(
-            (source_parent, rename.source_name),
-            (target_parent, rename.target_name),
-            rename.mode == RenameMode::Exchange,
-        );
+        let source = (source_parent, rename.source_name.clone());
+        let target = (target_parent, rename.target_name.clone());
+        let is_exchange = rename.mode == RenameMode::Exchange;
+        let moves = {
+            let nodes = self.directory_nodes.read();
+            let exchanged = nodes.find_inode(&target).filter(|_| is_exchange);
+            [(nodes.find_inode(&source), &target), (exchanged, &source)]
+        };
+        self.client.rename_entry(rename).await?;
+        for (directory, location) in moves {
+            if let Some(directory) = directory {
+                self.lease_moved_entry(directory, location).await;
+            }
+        }
+        self.directory_nodes
+            .write()
+            .record_rename(source, target, is_exchange);
         Ok(())
+    }
+
+    /// The kernel moves a dentry with the rest of its TTL, which only the old name's lease covered.
+    /// So the new name is leased before the reply, or else that TTL must pass.
+    async fn lease_moved_entry(&self, directory: InodeId, (parent, name): &Location) {
+        let result = self
+            .client
+            .look_up(self.get_inode(*parent), name.clone())
+            .await;
+        if !result.is_ok_and(|entry| {
+            entry.lease_expiry.is_some() && entry.target.attributes.inode == directory
+        }) {
+            tokio::time::sleep(DIRECTORY_LEASE_DURATION).await;
+        }
     }
 
     pub async fn get_cacheable_attributes(

@@ -150,6 +150,12 @@ pub fn directory_moved_by_other_mount_can_be_moved_again(workspace: &Workspace) 
     assert_eq!(metadata.ino(), handle.metadata()?.ino());
     rustix::fs::unlinkat(handle, "child", AtFlags::REMOVEDIR)?;
     assert!(!fs::exists(workspace.get_path(0, "a/final/child"))?);
+
+    fs::create_dir(workspace.get_path(0, "a/cached"))?;
+    assert!(fs::exists(workspace.get_path(0, "a/cached"))?);
+    rename(0, "a/cached", "a/renamed")?;
+    rename(1, "a/renamed", "a/again")?;
+    assert!(!fs::exists(workspace.get_path(0, "a/renamed"))?);
     Ok(())
 }
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use shinglefs_environment::Environment;
 use shinglefs_protocol::ClusterId;
-use shinglefs_storage::{DriveService, StorageService};
+use shinglefs_storage::{DriveConfig, DriveService, StorageService};
 use shinglefs_zone::{
     DriveKind, DriveLabel, Emulator, LabelError, OpenedDevice, ZoneError, ZonedDevice,
     load_or_create_label, read_label,
@@ -20,6 +20,8 @@ use shinglefs_zone::{
 use crate::admin::DriveDescription;
 use crate::{NodeOptions, StartError};
 
+/// A node with this many data drives reserves one zone on each instead of two.
+const MIN_SHARED_RESERVE_DRIVE_COUNT: usize = 4;
 /// A drive that needs longer to return its label or to recover its zones is unusable.
 const START_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -133,6 +135,7 @@ fn arrange_drives(drives: &mut [InspectedDrive]) -> Result<(), StartError> {
 async fn start_data_drive(
     drive: &InspectedDrive,
     options: &NodeOptions,
+    config: &DriveConfig,
     environment: &Environment,
 ) -> Result<Arc<DriveService>, String> {
     let device = drive.device.clone()?;
@@ -145,7 +148,7 @@ async fn start_data_drive(
     let cluster = options.cluster.cluster;
     let labelling = load_or_create_label(&*device, cluster, DriveKind::Data, environment);
     let label = run_with_timeout(labelling).await?;
-    run_with_timeout(DriveService::start(device, label, options.drive.clone())).await
+    run_with_timeout(DriveService::start(device, label, config.clone())).await
 }
 
 pub(crate) async fn start_drives(
@@ -169,9 +172,14 @@ pub(crate) async fn start_drives(
         .await
         .map_err(refuse_metadata_drive)?;
 
+    let mut config = options.drive.clone();
+    // A segment takes one zone of a node, so the node's drives can share the cleaner's reserve.
+    if drives.len() >= MIN_SHARED_RESERVE_DRIVE_COUNT {
+        config.min_reserved_zone_count = 1;
+    }
     let starts = drives
         .iter()
-        .map(|drive| start_data_drive(drive, options, environment));
+        .map(|drive| start_data_drive(drive, options, &config, environment));
     let results = join_all(starts).await;
     let storage = StorageService::new();
     let mut data_drives = Vec::new();

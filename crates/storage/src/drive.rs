@@ -38,6 +38,8 @@ pub struct DriveConfig {
     pub max_repair_share: f64,
     /// A command that takes longer marks the drive as failed until it answers again.
     pub hang_timeout: Duration,
+    /// The fewest empty zones that mounts must leave to the cleaner and to repair.
+    pub min_reserved_zone_count: u32,
 }
 
 impl Default for DriveConfig {
@@ -46,6 +48,7 @@ impl Default for DriveConfig {
             read_cache: ReadCache::default(),
             max_repair_share: 0.3,
             hang_timeout: Duration::from_secs(15),
+            min_reserved_zone_count: 2,
         }
     }
 }
@@ -72,7 +75,11 @@ impl DriveService {
                 reason: format!("max_repair_share is {share}, expected between 0.01 and 1"),
             });
         }
-        let shared = Arc::new(SharedDrive::new(label, device.geometry()));
+        let shared = Arc::new(SharedDrive::new(
+            label,
+            device.geometry(),
+            config.min_reserved_zone_count,
+        ));
         let worker = Worker::new(device.clone(), shared.clone(), &config);
         let result = worker.recover_drive().await;
         result.map_err(|error| Error::DriveFailed {

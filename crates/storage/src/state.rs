@@ -72,7 +72,7 @@ pub(crate) struct SharedDrive {
 }
 
 impl SharedDrive {
-    pub fn new(label: DriveLabel, geometry: DeviceGeometry) -> Self {
+    pub fn new(label: DriveLabel, geometry: DeviceGeometry, min_reserved_zone_count: u32) -> Self {
         let max_transfer_bytes = (geometry.zone_size_bytes / 16)
             .next_multiple_of(BLOCK_BYTES)
             .clamp(64 << 10, 16 << 20);
@@ -82,6 +82,7 @@ impl SharedDrive {
                 label.drive,
                 geometry.zone_count,
                 geometry.max_open_zone_count,
+                min_reserved_zone_count,
             ),
             open_zones: BTreeMap::new(),
             queues: Default::default(),

@@ -15,7 +15,8 @@ use shinglefs_zone::{LABEL_ZONE, ZoneCondition, ZoneReport};
 
 use crate::ZoneHeader;
 
-const RESERVED_ZONE_FRACTION: f64 = 0.015;
+/// One in this many zones is refused to mounts. Each 1% adds about 0.25 to write amplification.
+const RESERVED_ZONE_DIVISOR: u32 = 256;
 /// Repair and the cleaner each have one in this many open-zone slots reserved.
 const RESERVED_SLOT_DIVISOR: u32 = 16;
 /// A retried bind is recognized until this many other binds have passed.
@@ -75,12 +76,18 @@ pub(crate) struct ZoneTable {
     slot_holders: BTreeSet<ZoneId>,
     slot_count: u32,
     usable_zone_count: u32,
+    min_reserved_zone_count: u32,
     recent_binds: VecDeque<(ZoneHeader, ZoneId)>,
     refused_bind_count: u64,
 }
 
 impl ZoneTable {
-    pub fn new(drive: DriveId, zone_count: u32, slot_count: u32) -> Self {
+    pub fn new(
+        drive: DriveId,
+        zone_count: u32,
+        slot_count: u32,
+        min_reserved_zone_count: u32,
+    ) -> Self {
         Self {
             drive,
             entries: vec![ZoneEntry::new(ZoneState::Offline, 0); zone_count as usize],
@@ -88,6 +95,7 @@ impl ZoneTable {
             slot_holders: BTreeSet::new(),
             slot_count,
             usable_zone_count: 0,
+            min_reserved_zone_count,
             recent_binds: VecDeque::new(),
             refused_bind_count: 0,
         }
@@ -152,7 +160,10 @@ impl ZoneTable {
     }
 
     fn get_reserved_zone_count(&self, class: AllocationClass) -> u32 {
-        let reserve = ((f64::from(self.usable_zone_count) * RESERVED_ZONE_FRACTION) as u32).max(2);
+        let reserve = self
+            .usable_zone_count
+            .div_ceil(RESERVED_ZONE_DIVISOR)
+            .max(self.min_reserved_zone_count);
         match class {
             AllocationClass::Foreground => reserve,
             AllocationClass::Repair => (reserve / 3).max(1),

@@ -176,7 +176,7 @@ impl Placer {
     /// Takes over the summary of an earlier map leader, and with it the size of recent bursts.
     pub(crate) fn restore_usage(&mut self, usage: Arc<ClusterUsage>, now: Instant) {
         self.bursts
-            .record_burst(usage.target_writable_segment_count / 3, now);
+            .record_burst(usage.target_writable_segment_count * 2 / 3, now);
         self.usage = usage;
     }
 

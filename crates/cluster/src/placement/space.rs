@@ -85,14 +85,15 @@ impl Capacity {
         self.total_bytes() - self.reserved_bytes
     }
 
-    /// Returns the writable segments to maintain: three bursts, within a third of the free space.
+    /// Returns the writable segments to maintain: 1.5 bursts, within a fifth of the free space.
     pub fn compute_target(&self, live_bytes: u64, burst_segment_count: u64) -> u64 {
         let free_segment_count =
             self.total_bytes().saturating_sub(live_bytes) / self.segment_bytes.max(1);
         let idle_target = (self.segment_count / 256).max(4);
         (3 * burst_segment_count)
+            .div_ceil(2)
             .max(idle_target)
-            .min(free_segment_count / 3)
+            .min(free_segment_count / 5)
             .max(2)
     }
 }

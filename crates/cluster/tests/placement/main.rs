@@ -342,9 +342,9 @@ fn target_follows_bursts_but_not_sustained_ingest() {
         model.allocate(BULK).unwrap();
     }
     let usage = model.advance_time(10 * SECOND);
-    assert_eq!(usage.target_writable_segment_count, 120);
+    assert_eq!(usage.target_writable_segment_count, 60);
     model.shard.live_bytes = usage.capacity_bytes / 100 * 95;
-    assert_eq!(model.advance_time(TICK).target_writable_segment_count, 68);
+    assert_eq!(model.advance_time(TICK).target_writable_segment_count, 40);
     assert_eq!(
         model
             .advance_time(3600 * SECOND)

@@ -17,7 +17,7 @@ use shinglefs_protocol::cluster::{
     ClusterUsage, GetClusterStatus, MaintenanceReport, NodeLiveness,
 };
 use shinglefs_protocol::drive::IoClass;
-use shinglefs_protocol::segment::Segment;
+use shinglefs_protocol::segment::{Segment, SegmentState};
 use shinglefs_protocol::worker::DefragmentFile;
 use shinglefs_protocol::{DriveId, InodeId, MAX_DATA_COLUMN_COUNT, NodeId, SegmentId};
 use tokio::time::{Instant, sleep_until, timeout};
@@ -355,7 +355,9 @@ impl Planner {
     }
 
     fn start_copy(&mut self, kind: TaskKind, segment: SegmentId, class: IoClass) {
+        // A writer may have taken a pooled victim since the survey.
         if let Some(row) = self.find_segment(segment)
+            && (kind != TaskKind::Cleaning || !matches!(row.state, SegmentState::Leased(_)))
             && let Some(node) = self.select_worker()
         {
             let task = task::clean_segment(self.cluster.clone(), node, row, class);

@@ -6,7 +6,7 @@ use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::cluster::NodeLiveness;
 use shinglefs_protocol::drive::IoClass;
 use shinglefs_protocol::maintenance::{AllocateColumn, ReplaceColumn, SealSegment};
-use shinglefs_protocol::segment::{GetSegment, Segment, SegmentState};
+use shinglefs_protocol::segment::{GetSegment, Segment, SegmentState, Stream};
 use shinglefs_protocol::worker::{CleanSegment, RebuildColumn};
 use shinglefs_protocol::{DriveId, Error, NodeId, Request, Result};
 
@@ -61,9 +61,9 @@ pub async fn clean_segment(
     segment: Segment,
     class: IoClass,
 ) -> Result<()> {
-    // All pooled victims share one destination, so that each task removes one unwritten tail.
-    let generation = match segment.state {
-        SegmentState::Pooled => GENERATION_COUNT - 1,
+    // All pooled survivors share one destination, so that each task removes one unwritten tail.
+    let generation = match (segment.state, segment.stream) {
+        (SegmentState::Pooled, Stream::Survivor(_)) => GENERATION_COUNT - 1,
         _ => select_generation(segment.stream, GENERATION_COUNT),
     };
     let layout = seal_segment(&cluster, segment).await?.layout;

@@ -113,8 +113,10 @@ impl Survey {
 #[derive(Default)]
 struct Candidates {
     reclaimable_zone_count: f64,
-    sealed: Vec<(f64, SegmentId)>,
-    pooled: Vec<(f64, SegmentId)>,
+    /// Sealed segments, and the pooled ones of mounts. A tail scores like other garbage, so a
+    /// pooled segment is chosen only after it has been idle.
+    victims: Vec<(f64, SegmentId)>,
+    pooled_survivors: Vec<(f64, SegmentId)>,
     /// A pooled segment of the oldest generation. It receives the pooled victims, so it is none.
     pooled_destination: Option<SegmentId>,
     has_blocked_victim: bool,
@@ -172,14 +174,14 @@ impl Candidates {
             input.cluster_written_bytes,
         );
         let entry = (score_victim(utilization, age), id);
-        if is_sealed {
-            self.sealed.push(entry);
+        if is_sealed || !matches!(segment.stream, Stream::Survivor(_)) {
+            self.victims.push(entry);
         } else if segment.stream == Stream::Survivor(GENERATION_COUNT - 1)
             && self.pooled_destination.is_none()
         {
             self.pooled_destination = Some(id);
         } else {
-            self.pooled.push(entry);
+            self.pooled_survivors.push(entry);
         }
     }
 
@@ -197,12 +199,12 @@ impl Candidates {
             return;
         }
         survey.report.reclaimable_zone_count = self.reclaimable_zone_count as u64;
-        // Writers can still fill a pooled segment, so it is the last resort.
+        // Copying a pooled survivor segment mostly moves its tail, so it is the last resort.
         let is_exhausted =
-            self.sealed.is_empty() && !self.has_blocked_victim && !input.has_writable_segment;
+            self.victims.is_empty() && !self.has_blocked_victim && !input.has_writable_segment;
         let (mut victims, max_count) = match is_exhausted {
-            true => (self.pooled, 1),
-            false => (self.sealed, MAX_QUEUE_LENGTH),
+            true => (self.pooled_survivors, 1),
+            false => (self.victims, MAX_QUEUE_LENGTH),
         };
         let compare = |left: &(f64, SegmentId), right: &(f64, SegmentId)| {
             right.0.total_cmp(&left.0).then(left.1.cmp(&right.1))
@@ -292,12 +294,13 @@ mod tests {
     }
 
     #[test]
-    fn survey_takes_pooled_victim_only_when_nothing_is_writable() {
+    fn survey_takes_pooled_survivors_only_when_nothing_is_writable() {
         let mut segments = [(1, 0.1), (2, 0.3)].map(|(id, live)| create_segment(id, 10, live));
         segments
             .iter_mut()
             .for_each(|segment| segment.state = SegmentState::Pooled);
         segments[0].stream = Stream::Survivor(GENERATION_COUNT - 1);
+        segments[1].stream = Stream::Survivor(0);
         assert!(
             run_survey(&create_map(12), &segments, |_| {})
                 .victims
@@ -307,6 +310,19 @@ mod tests {
             input.has_writable_segment = false
         });
         assert_eq!(list_victims(&survey), [2]);
+    }
+
+    #[test]
+    fn survey_ranks_pooled_segments_of_mounts_by_idle_time() {
+        let mut segments =
+            [(1, 0.2), (2, 0.2), (3, 0.6)].map(|(id, live)| create_segment(id, 10, live));
+        for segment in &mut segments[..2] {
+            segment.state = SegmentState::Pooled;
+            segment.stream = Stream::Bulk(Default::default());
+        }
+        segments[0].write_clock_bytes = 990;
+        let survey = run_survey(&create_map(12), &segments, |_| {});
+        assert_eq!(list_victims(&survey), [2, 3, 1]);
     }
 
     #[test]

@@ -64,7 +64,7 @@ async fn open_zone_slots_are_reserved_for_repair_and_cleaning() {
 async fn empty_zones_are_reserved_for_repair_and_cleaning() {
     let fixture = Fixture::start().await;
     let mut allocation = 0;
-    for (class, expected_count) in CLASSES.into_iter().zip([6, 2, 0]) {
+    for (class, expected_count) in CLASSES.into_iter().zip([2, 1, 0]) {
         let error = loop {
             allocation += 1;
             match fixture.bind_as(allocation, class) {

@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use shinglefs_protocol::file::{
-    MAX_FILE_SIZE_BYTES, MAX_XATTR_BYTES, ReadDirectory, SetAttributes, SetXattr, XattrPrecondition,
+    CreateLink, MAX_FILE_SIZE_BYTES, MAX_LINK_COUNT, MAX_XATTR_BYTES, ReadDirectory, SetAttributes,
+    SetXattr, XattrPrecondition,
 };
 
 use super::*;
@@ -282,4 +283,22 @@ fn names_with_equal_hashes_get_distinct_cookies() {
         .into_iter()
         .map(|entry| (entry.cookie, entry.name));
     assert!(entries.eq([(cookie, "collision".into()), (cookie + 1, "name".into())]));
+}
+
+#[test]
+fn link_fails_at_link_limit() {
+    let mut shard = TestShard::new(ShardId::ROOT);
+    let inode = shard.create_file("file");
+    shard.state.inodes.get_mut(&inode).unwrap().link_count = MAX_LINK_COUNT - 1;
+    let actual = ["last", "excess"].map(|name| {
+        let request = CreateLink {
+            parent: InodeId::ROOT,
+            name: name.into(),
+            inode,
+        };
+        shard
+            .run_operation::<CreatedEntry>(Operation::Link(request))
+            .err()
+    });
+    assert_eq!(actual, [None, Some(FileError::TooManyLinks.into())]);
 }

@@ -16,7 +16,7 @@ pub struct ReplicationConfig {
     /// How long a voter may be unreachable before it is replaced.
     pub replacement_grace: Duration,
     /// Log bytes of one group that trigger a snapshot. Limited to 1/64 of the drive, and raised to
-    /// a quarter of the previous snapshot's size.
+    /// 1/12 of the previous snapshot's size.
     pub snapshot_log_bytes: u64,
 }
 

@@ -45,15 +45,11 @@ impl Replica {
     pub(crate) fn get_status(&self) -> GroupStatus {
         let stored = self.context.store.read_log(self.member.replica, |log| {
             let header = log.get_header();
-            let snapshot_bytes = header
-                .snapshot
-                .as_ref()
-                .map_or(0, |(_, layout)| layout.get_size_bytes());
             (
                 header.vote.map_or(0, |vote| vote.leader_id.term),
                 log.get_membership(),
                 log.size_bytes,
-                snapshot_bytes,
+                log.get_snapshot_bytes(),
             )
         });
         let (term, stored_membership, log_bytes, snapshot_bytes) = stored.unwrap_or_default();

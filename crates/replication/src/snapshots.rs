@@ -19,8 +19,11 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 /// Entries that one purge drops. Bounds the time that the store is locked.
 const PURGE_STEP_COUNT: u64 = 16 << 10;
 const PURGE_STEP_INTERVAL: Duration = Duration::from_millis(5);
-/// A leader refuses commands while its log exceeds this multiple of the snapshot threshold.
+/// The lowest limit of a log, as a multiple of the lowest snapshot threshold.
 const MAX_LOG_FACTOR: u64 = 4;
+/// The most snapshot bytes written per log byte. The log is in memory and is replayed at a restart,
+/// so a lower value costs memory and restart time (journal/metadata-scale.md).
+const SNAPSHOT_AMPLIFICATION: u64 = 12;
 
 pub(crate) struct IncomingSnapshot {
     transfer_id: u64,
@@ -38,21 +41,20 @@ impl Replica {
             .min(self.context.store.capacity_bytes / 64)
     }
 
-    /// Grows with the state, so that snapshots write at most 4 bytes per log byte.
     fn get_threshold_bytes(&self, log: &ReplicaLog) -> u64 {
-        let snapshot = log.get_header().snapshot.as_ref();
-        self.get_base_threshold_bytes()
-            .max(snapshot.map_or(0, |(_, layout)| layout.get_size_bytes() / 4))
+        (self.get_base_threshold_bytes()).max(log.get_snapshot_bytes() / SNAPSHOT_AMPLIFICATION)
+    }
+
+    /// A leader refuses commands while its log exceeds this size.
+    fn get_limit_bytes(&self, log: &ReplicaLog) -> u64 {
+        (MAX_LOG_FACTOR * self.get_base_threshold_bytes()).max(log.get_snapshot_bytes())
     }
 
     /// Fails if the leader's log or drive has no room for a command of `size_bytes`.
     pub fn check_log_space(&self, size_bytes: u64) -> Result<()> {
         let store = &self.context.store;
         let (log_bytes, limit_bytes) = store.read_log(self.member.replica, |log| {
-            (
-                log.size_bytes,
-                MAX_LOG_FACTOR * self.get_threshold_bytes(log),
-            )
+            (log.size_bytes, self.get_limit_bytes(log))
         })?;
         let result = store.check_space(size_bytes).map_err(Error::from).and_then(|()| {
             if log_bytes <= limit_bytes {
@@ -134,7 +136,7 @@ impl Replica {
                 (
                     log.get_header().last_purged.next_index(),
                     last_purged.map(|(&index, _)| index),
-                    log.size_bytes > MAX_LOG_FACTOR / 2 * self.get_threshold_bytes(log),
+                    log.size_bytes > self.get_limit_bytes(log) / 2,
                 )
             })?;
         if let Some(last_index) = last_index

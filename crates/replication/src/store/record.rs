@@ -81,6 +81,11 @@ impl ReplicaLog {
             .expect("recovery drops replicas that have no header")
     }
 
+    pub fn get_snapshot_bytes(&self) -> u64 {
+        let snapshot = self.get_header().snapshot.as_ref();
+        snapshot.map_or(0, |(_, layout)| layout.get_size_bytes())
+    }
+
     /// Returns the id of the last entry, purged or not.
     pub fn get_last_log_id(&self) -> Option<LogId> {
         let last_entry = self

@@ -74,7 +74,8 @@ struct Context {
     time: Timestamp,
     /// At the memory cap, new names, extended attributes and directories are refused.
     is_at_memory_cap: bool,
-    /// An eighth above the cap, so are the extents, locks and renames of existing files.
+    /// An eighth above the cap, so are the extents, locks and renames of existing files, and the
+    /// names of directories on other shards.
     is_memory_exhausted: bool,
 }
 

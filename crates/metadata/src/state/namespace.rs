@@ -271,8 +271,13 @@ impl ShardState {
         change: &NamespaceChange,
     ) -> Result<RequestResult, Refusal> {
         let plan = self.plan_operation(change)?;
-        let is_adding = matches!(change.operation, Operation::Create(_) | Operation::Link(_));
-        require(!is_adding || !context.is_at_memory_cap, FileError::NoSpace)?;
+        let is_full = match change.operation {
+            // Only through such a directory can a full namespace grow into an added shard.
+            Operation::Create(_) if !plan.prepared_steps.is_empty() => context.is_memory_exhausted,
+            Operation::Create(_) | Operation::Link(_) => context.is_at_memory_cap,
+            Operation::Remove(_) | Operation::Rename(_) => false,
+        };
+        require(!is_full, FileError::NoSpace)?;
         let prepared = change
             .participants
             .iter()

@@ -39,12 +39,15 @@ impl Deref for TestCluster {
 
 impl TestCluster {
     pub fn start(node_count: usize, mount_count: usize) -> Self {
-        let (host, directory) = (lock_host(), tempfile::tempdir().unwrap());
-        let options = ClusterOptions {
+        Self::start_with_options(ClusterOptions {
             node_count,
             mount_count,
             ..ClusterOptions::default()
-        };
+        })
+    }
+
+    pub fn start_with_options(options: ClusterOptions) -> Self {
+        let (host, directory) = (lock_host(), tempfile::tempdir().unwrap());
         let path = directory.path().join("cluster");
         Self {
             cluster: LocalCluster::start(Path::new(BINARY), &path, options).unwrap(),

@@ -4,4 +4,5 @@ mod bad_input;
 mod data_path;
 mod fixture;
 mod life_cycle;
+mod scale;
 mod setup;

@@ -101,7 +101,7 @@ impl Workload {
             due_time = mean_interval.map_or_else(Instant::now, |interval| {
                 due_time + interval.mul_f64(generator.sample(Exp1))
             });
-            if due_time >= self.end_time {
+            if due_time.max(Instant::now()) >= self.end_time {
                 return Ok(());
             }
             if due_time > Instant::now() {

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use shinglefs_erasure::{BlockAddress, extract_payload};
 use shinglefs_protocol::drive::IoClass;
-use shinglefs_protocol::file::{GetExtents, MAX_EXTENT_COUNT};
+use shinglefs_protocol::file::GetExtents;
 use shinglefs_protocol::maintenance::{ExtentMove, RelocateExtents};
 use shinglefs_protocol::segment::{Extent, SegmentLayout, Stream};
 use shinglefs_protocol::worker::{CleanSegment, DefragmentFile};
@@ -32,6 +32,8 @@ use crate::query::{list_live_extents, query_shard, run_with_timeout};
 pub const MEMORY_FACTOR: usize = 3;
 /// A victim with more extents takes several tasks.
 const MAX_TASK_EXTENT_COUNT: usize = 1 << 19;
+/// A shard serves nothing while it applies a commit. This many moves take about 2 ms.
+const MAX_COMMIT_MOVE_COUNT: usize = 512;
 const READ_CONCURRENCY: usize = 8;
 const WRITE_CONCURRENCY: usize = 4;
 
@@ -226,7 +228,7 @@ impl Copy<'_> {
                     })
             });
         let moves: Vec<_> = moves.collect();
-        for batch in moves.chunks(MAX_EXTENT_COUNT) {
+        for batch in moves.chunks(MAX_COMMIT_MOVE_COUNT) {
             let (moves, leases): (_, BTreeSet<_>) = batch.iter().cloned().unzip();
             let request = RelocateExtents {
                 shard: self.shard,

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use futures::{Stream, StreamExt};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder};
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use shinglefs_environment::Environment;
@@ -24,6 +24,8 @@ use crate::types::{
 /// Entries that are applied under one write lock. Each acquisition waits for the readers, and may
 /// park the only thread that applies.
 const APPLY_BATCH_SIZE: usize = 64;
+/// Waiting readers go before an entry above this size.
+const LARGE_ENTRY_BYTES: u64 = 4 << 10;
 
 /// Replicated state. `apply` must be deterministic, and `clone` must take constant time.
 pub trait StateMachine: Clone + Send + Sync + 'static {
@@ -233,6 +235,9 @@ impl RaftStateMachine<RaftTypes> for RaftAdapter {
                 let mut applied = self.applied.write();
                 for item in batch {
                     let (entry, responder) = item?;
+                    if get_entry_size_bytes(&entry) > LARGE_ENTRY_BYTES {
+                        RwLockWriteGuard::bump(&mut applied);
+                    }
                     let response = applied.apply_entry(entry).map_err(io::Error::other)?;
                     replies.extend(responder.map(|responder| (responder, response)));
                 }

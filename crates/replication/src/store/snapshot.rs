@@ -110,6 +110,7 @@ impl SnapshotWriter {
             is_first = false;
             self.unflushed_bytes += frame.len() as u64;
             let pool = &self.file.pool;
+            let guard = pool.write_lock.lock().await;
             pool.get_device()?
                 .write(position.zone, position.offset_bytes, vec![frame])
                 .await?;
@@ -117,6 +118,7 @@ impl SnapshotWriter {
                 self.unflushed_bytes = 0;
                 pool.get_device()?.flush().await?;
             }
+            drop(guard);
             // An in-memory drive never blocks.
             tokio::task::yield_now().await;
         }

@@ -72,6 +72,8 @@ impl LogWriter {
     }
 
     pub async fn write_batch(&mut self, store: &Store) -> Result<(), StoreError> {
+        // Records that arrive while a snapshot holds the drive still join this batch.
+        let _guard = store.pool.write_lock.lock().await;
         let (batch, number, completions, is_oldest_zone_dead) = {
             let mut state = store.state.lock();
             let is_dead = self.should_reclaim(store, &state)

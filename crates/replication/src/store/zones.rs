@@ -18,6 +18,9 @@ pub struct ZonePool {
     pub zone_size_bytes: u64,
     /// Cancelled when the store stops. No write or reset is issued afterwards.
     pub stop: CancellationToken,
+    /// Held from a write until its flush. A snapshot write between the two would add a seek and a
+    /// transfer to the commit, and its bytes to the flush.
+    pub write_lock: tokio::sync::Mutex<()>,
     empty_zones: Mutex<VecDeque<ZoneId>>,
     /// A permit is held until its zones are reset, because one of them may still be open.
     released_zones: Mutex<VecDeque<(Vec<ZoneId>, Option<OwnedSemaphorePermit>)>>,
@@ -30,6 +33,7 @@ impl ZonePool {
             zone_size_bytes: device.geometry().zone_size_bytes,
             device,
             stop: CancellationToken::new(),
+            write_lock: tokio::sync::Mutex::default(),
             empty_zones: Mutex::default(),
             released_zones: Mutex::default(),
             release_signal: Notify::new(),

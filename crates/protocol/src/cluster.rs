@@ -163,6 +163,7 @@ impl ClusterMap {
 pub struct ShardReport {
     pub shard: ShardId,
     pub inode_count: u64,
+    pub extent_count: u64,
     pub memory_bytes: u64,
     pub session_count: u64,
     pub segment_count: u64,

@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use shinglefs_protocol::InodeId;
-use shinglefs_protocol::cluster::ClusterParameters;
+use shinglefs_protocol::cluster::{ClusterParameters, ClusterUsage};
 use shinglefs_protocol::segment::Stream;
 use tokio::time::Instant;
 
 use super::file_state::FileState;
+use super::packing::plan_stripe;
 
 /// Queued bytes are written after this long even if nobody flushes them.
 pub(super) const MAX_QUEUE_TIME: Duration = Duration::from_secs(2);
@@ -20,6 +21,66 @@ const BULK_CELL_COUNT: usize = 2;
 const MAX_PARTIAL_STRIPE_COUNT: usize = 2;
 /// Keeps each of a burst's segments busy until its last flush.
 const MAX_PARTIAL_BULK_STRIPE_COUNT: usize = 8;
+/// The longest that a flush waits for other files to complete a dense 8+2 stripe.
+const BATCH_DELAY: Duration = Duration::from_millis(100);
+/// The same while the cleaner is so far behind that placement paces the writers.
+const PACED_BATCH_DELAY: Duration = Duration::from_millis(400);
+const MAX_DELAY_CREDIT: u8 = 8;
+
+/// Delays small flushes while that saves the cleaner work; see `journal/small-flush.md`.
+#[derive(Default)]
+pub(super) struct BatchDelay {
+    duration: Duration,
+    /// When the delay of a waiting flush ends.
+    pub(super) deadline: Option<Instant>,
+    /// Rises with each batch of several files that fills a cell, and falls with every other one.
+    /// So a serial writer, or a slow stream of flushes, is not delayed.
+    credit: u8,
+}
+
+impl BatchDelay {
+    pub(super) fn record_usage(&mut self, usage: &ClusterUsage) {
+        self.duration = if 2 * usage.available_bytes() >= usage.capacity_bytes {
+            // Cleaning is cheap on a cluster that is half empty.
+            Duration::ZERO
+        } else if 2 * usage.writable_segment_count > usage.target_writable_segment_count {
+            BATCH_DELAY
+        } else {
+            PACED_BATCH_DELAY
+        };
+    }
+
+    /// Returns the files of a partial stripe in order, and whether to stage it. `None`: wait.
+    fn select_files(
+        &mut self,
+        files: &BTreeMap<InodeId, FileState>,
+        inodes: &[InodeId],
+        is_stalled: bool,
+        cell_bytes: usize,
+    ) -> Option<(Vec<InodeId>, bool)> {
+        let get_deadline = |&inode| Some((files[&inode].queued_since? + self.duration, inode));
+        let mut waiting: Vec<_> = inodes.iter().filter_map(get_deadline).collect();
+        waiting.sort_unstable();
+        let sizes_bytes =
+            Vec::from_iter(waiting.iter().map(|(_, inode)| files[inode].queued_bytes));
+        let may_wait = self.credit > 0 && !is_stalled;
+        let now = Instant::now();
+        let required_count = waiting.partition_point(|&(deadline, _)| !may_wait || deadline <= now);
+        let plan = plan_stripe(&sizes_bytes, required_count, cell_bytes);
+        if required_count == 0 && (plan.is_staged || !plan.is_dense) {
+            let deadline = waiting[0].0;
+            self.deadline = Some(self.deadline.map_or(deadline, |other| other.min(deadline)));
+            return None;
+        }
+        self.credit = if waiting.len() > 1 && sizes_bytes.iter().sum::<usize>() >= cell_bytes {
+            MAX_DELAY_CREDIT.min(self.credit + 1)
+        } else {
+            self.credit.saturating_sub(1)
+        };
+        let inodes = plan.file_indexes.iter().map(|&index| waiting[index].1);
+        Some((inodes.collect(), plan.is_staged))
+    }
+}
 
 /// The chunks of one stripe.
 pub(super) struct Batch {
@@ -52,10 +113,12 @@ pub(super) fn take_batches(
     files: &mut BTreeMap<InodeId, FileState>,
     dirty_inodes: impl Iterator<Item = InodeId>,
     batch_counts: &mut BatchCounts,
+    delay: &mut BatchDelay,
     is_stalled: bool,
     parameters: &ClusterParameters,
 ) -> Vec<Batch> {
     let now = Instant::now();
+    delay.deadline = None;
     // With a batch in flight, a commit will free buffer space without a short stripe.
     let is_starved = is_stalled && batch_counts.values().all(|count| *count == 0);
     let is_due = |file: &FileState| {
@@ -97,8 +160,15 @@ pub(super) fn take_batches(
             {
                 break;
             }
+            let cell_bytes = parameters.max_cell_payload_bytes();
+            let selection = match is_partial && !is_bulk {
+                true => delay.select_files(files, &inodes, is_stalled, cell_bytes),
+                false => Some((inodes.clone(), false)),
+            };
+            let Some((selected_inodes, is_staged)) = selection else {
+                break;
+            };
             *batch_count += 1;
-            let is_staged = !is_bulk && queued_bytes < parameters.max_cell_payload_bytes();
             let stream = if is_staged { Stream::Staging } else { queue };
             let mut batch = Batch {
                 queue,
@@ -107,7 +177,7 @@ pub(super) fn take_batches(
                 chunks: Vec::new(),
                 pieces: Vec::new(),
             };
-            batch.fill(files, &inodes, stripe_bytes);
+            batch.fill(files, &selected_inodes, stripe_bytes);
             batches.push(batch);
         }
     }

@@ -7,6 +7,7 @@
 
 mod dispatch;
 mod file_state;
+mod packing;
 mod shard_buffer;
 
 use std::collections::BTreeMap;

@@ -10,10 +10,10 @@ use shinglefs_protocol::segment::{Lifetime, Stream};
 use shinglefs_protocol::{Error, InodeId, Result, ShardId};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep_until};
 
 use super::Context;
-use super::dispatch::{self, Batch, BatchCounts, MAX_QUEUE_TIME};
+use super::dispatch::{self, Batch, BatchCounts, BatchDelay, MAX_QUEUE_TIME};
 use super::file_state::FileState;
 
 /// Commits of different files that may be in flight at once.
@@ -33,6 +33,7 @@ struct State {
     files: BTreeMap<InodeId, FileState>,
     dirty_inodes: BTreeSet<InodeId>,
     batch_counts: BatchCounts,
+    delay: BatchDelay,
     commit_count: usize,
     /// Bulk bytes that are queued, counted at the last dispatch and with each write since.
     bulk_bytes: usize,
@@ -136,7 +137,7 @@ impl ShardBuffer {
         let mut stalled_write_count = self.context.stalled_write_count.subscribe();
         loop {
             let is_stalled = *stalled_write_count.borrow_and_update() > 0;
-            let is_dirty = {
+            let (is_dirty, deadline) = {
                 let mut state = self.state.lock();
                 for batch in self.take_batches(&mut state, is_stalled) {
                     tasks.spawn(self.clone().write_batch(batch));
@@ -144,14 +145,15 @@ impl ShardBuffer {
                 while let Some((inodes, request)) = self.take_commit(&mut state) {
                     tasks.spawn(self.clone().send_commit(inodes, request));
                 }
-                !state.dirty_inodes.is_empty()
+                (!state.dirty_inodes.is_empty(), state.delay.deadline)
             };
+            let deadline = deadline.unwrap_or_else(|| Instant::now() + MAX_QUEUE_TIME / 4);
             tokio::select! {
                 biased;
                 Some(result) = tasks.join_next() => result.expect("a write or commit does not panic"),
                 () = self.changed.notified() => {}
                 _ = stalled_write_count.changed(), if is_dirty && !is_stalled => {}
-                () = sleep(MAX_QUEUE_TIME / 4), if is_dirty => {}
+                () = sleep_until(deadline), if is_dirty => {}
             }
         }
     }
@@ -162,14 +164,17 @@ impl ShardBuffer {
             files,
             dirty_inodes,
             batch_counts,
+            delay,
             commit_count,
             ..
         } = state;
         let is_stalled = is_stalled && *commit_count == 0;
+        delay.record_usage(&self.context.sessions.cluster().get_usage());
         let batches = dispatch::take_batches(
             files,
             dirty_inodes.iter().copied(),
             batch_counts,
+            delay,
             is_stalled,
             parameters,
         );

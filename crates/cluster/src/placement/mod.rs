@@ -45,6 +45,9 @@ const CLAIM_DELAY: Duration = Duration::from_millis(100);
 const LIGHT_GRANT_LOAD: f32 = 0.25;
 /// A pooled bulk segment is preferred unless its busiest drive is this much busier than a new one's.
 const POOLED_COST_TOLERANCE: f32 = 0.5;
+/// An older pooled segment wins unless its busiest drive is this much busier. So light traffic
+/// fills one segment, and the idle ones become victims of the cleaner.
+const POOLED_AGE_PREFERENCE: f32 = 0.25;
 const COLUMN_COUNT_HALF_LIFE: Duration = Duration::from_secs(10);
 /// A drive is slow if it is this much slower than the median, and needs `SLOW_CELL_SECONDS`.
 const SLOW_DRIVE_FACTOR: f64 = 3.0;
@@ -362,7 +365,7 @@ impl Placer {
                 is_usable.then(|| max_cost.max(state.get_write_cost(load_weight)))
             });
             if let Some(cost) = cost
-                && best.is_none_or(|(_, _, best_cost)| cost < best_cost)
+                && best.is_none_or(|(_, _, best_cost)| cost + POOLED_AGE_PREFERENCE < best_cost)
             {
                 best = Some((*segment, drives, cost));
             }

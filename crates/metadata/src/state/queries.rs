@@ -118,6 +118,7 @@ impl ShardState {
         ShardReport {
             shard: self.shard,
             inode_count: self.inodes.len() as u64,
+            extent_count: self.extents.len() as u64,
             memory_bytes: self.estimate_memory_bytes(),
             session_count: self.sessions.len() as u64,
             segment_count: self.segments.len() as u64,

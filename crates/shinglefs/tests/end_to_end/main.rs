@@ -6,3 +6,4 @@ mod fixture;
 mod life_cycle;
 mod scale;
 mod setup;
+mod space;

@@ -61,6 +61,9 @@ pub fn decode_record<T: DeserializeOwned>(magic: &[u8; 8], block: &[u8]) -> Resu
 
 #[cfg(test)]
 mod tests {
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
     use super::*;
 
     const MAGIC: &[u8; 8] = b"TESTTEST";
@@ -74,6 +77,30 @@ mod tests {
             corrupt_block[index] ^= 1 << (index % 8);
             assert!(decode_record::<(u32, String)>(MAGIC, &corrupt_block).is_err());
         }
+    }
+
+    #[test]
+    fn decode_returns_result_for_mutated_block_with_valid_checksum() {
+        type Body = (u64, String, Vec<Option<u32>>);
+        let valid_block = encode_record(MAGIC, &(7u64, "body", vec![Some(1u32), None]));
+        let decode_mutation = |seed| {
+            let (mut generator, mut block) =
+                (ChaCha8Rng::seed_from_u64(seed), valid_block.to_vec());
+            for _ in 0..generator.random_range(1..4) {
+                block[generator.random_range(MAGIC.len()..28)] = generator.random();
+            }
+            let checksum = crc_fast::crc32_iscsi(&block[..CHECKSUM_OFFSET]);
+            block[CHECKSUM_OFFSET..].copy_from_slice(&checksum.to_le_bytes());
+            decode_record::<Body>(MAGIC, &block)
+        };
+        let error_count = (0..20_000)
+            .map(decode_mutation)
+            .filter(Result::is_err)
+            .count();
+        assert!(
+            (1..20_000).contains(&error_count),
+            "error_count={error_count}"
+        );
     }
 
     #[test]

@@ -7,6 +7,8 @@
 //!   on a full drive.
 
 mod frame;
+#[cfg(test)]
+mod fuzz_tests;
 mod raft_log;
 mod record;
 mod replay;

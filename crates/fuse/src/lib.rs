@@ -39,6 +39,10 @@ pub struct MountOptions {
     /// Whether setuid bits and device nodes take effect. Off, because whoever controls any mount
     /// can create them; turn it on if all hosts with a mount are trusted.
     pub is_privileged_content_allowed: bool,
+    pub is_read_only: bool,
+    pub is_execution_denied: bool,
+    /// The first field of the mount's line in `/proc/mounts`.
+    pub source: String,
 }
 
 impl Default for MountOptions {
@@ -48,6 +52,9 @@ impl Default for MountOptions {
                 .map_or(2, |count| count.get().clamp(2, 8)),
             readahead_bytes: 2 << 20,
             is_privileged_content_allowed: false,
+            is_read_only: false,
+            is_execution_denied: false,
+            source: "shinglefs".into(),
         }
     }
 }
@@ -68,7 +75,7 @@ pub fn mount(
     let is_root = rustix::process::geteuid().is_root();
     let mut config = Config::default();
     config.mount_options = vec![
-        MountOption::FSName("shinglefs".into()),
+        MountOption::FSName(options.source),
         MountOption::Subtype("shinglefs".into()),
         MountOption::DefaultPermissions,
         MountOption::NoAtime,
@@ -80,6 +87,12 @@ pub fn mount(
         } else {
             [MountOption::NoSuid, MountOption::NoDev]
         });
+    config
+        .mount_options
+        .extend(options.is_read_only.then_some(MountOption::RO));
+    config
+        .mount_options
+        .extend(options.is_execution_denied.then_some(MountOption::NoExec));
     config.acl = if is_root {
         SessionACL::All
     } else {

@@ -142,14 +142,16 @@ impl MaintenanceService {
             Ok(())
         });
         self.add_route(router, |service, _: GetScrubStatus| async move {
-            let mut status = ScrubStatus::default();
-            service
-                .drive_checks
-                .lock()
-                .values()
-                .for_each(|checks| checks.scrubber.add_to_status(&mut status));
-            Ok(status)
+            Ok(service.get_scrub_status())
         });
+    }
+
+    pub fn get_scrub_status(&self) -> ScrubStatus {
+        let mut status = ScrubStatus::default();
+        for checks in self.drive_checks.lock().values() {
+            checks.scrubber.add_to_status(&mut status);
+        }
+        status
     }
 
     fn add_route<R: Request, F: Future<Output = Result<R::Response>> + Send + 'static>(

@@ -27,6 +27,10 @@ pub struct GetZoneMap {
     pub drive: DriveId,
 }
 
+/// Lists the node's data drives, each with one `ZoneState::get_symbol` per zone.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListZoneMaps;
+
 /// Switches the timing model of the node's emulated drives until it restarts. Returns their count.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SetDriveTiming {
@@ -53,6 +57,7 @@ define_requests! {
     801: GetZoneMap => Vec<ZoneSummary>, Admin, Bulk;
     802: SetDriveTiming => usize, Admin, Control;
     803: SetDriveFault => (), Admin, Control;
+    804: ListZoneMaps => Vec<(DriveDescription, String)>, Admin, Bulk;
 }
 
 pub(crate) fn register_routes(drives: Arc<StartedDrives>, router: &mut Router) {
@@ -66,6 +71,7 @@ pub(crate) fn register_routes(drives: Arc<StartedDrives>, router: &mut Router) {
     add_route(&drives, router, |drives, request: GetZoneMap| {
         Ok(drives.storage.get_drive(request.drive)?.list_zones())
     });
+    add_route(&drives, router, list_zone_maps);
     add_route(&drives, router, set_drive_timing);
     add_route(&drives, router, set_drive_fault);
 }
@@ -77,6 +83,23 @@ fn add_route<R: Request>(
 ) {
     let drives = drives.clone();
     router.add(move |request: R| std::future::ready(handler(&drives, request)));
+}
+
+fn list_zone_maps(
+    drives: &StartedDrives,
+    _: ListZoneMaps,
+) -> Result<Vec<(DriveDescription, String)>> {
+    let zone_maps = drives.data_drives.iter().map(|(description, _)| {
+        let zones = match description.drive {
+            Ok(drive) => drives.storage.get_drive(drive)?.list_zones(),
+            Err(_) => Vec::new(),
+        };
+        Ok((
+            description.clone(),
+            zones.iter().map(|zone| zone.state.get_symbol()).collect(),
+        ))
+    });
+    zone_maps.collect()
 }
 
 fn set_drive_timing(drives: &StartedDrives, request: SetDriveTiming) -> Result<usize> {

@@ -68,6 +68,7 @@ pub struct Node {
     storage: Arc<StorageService>,
     cluster: Arc<ClusterService>,
     metadata: Arc<MetadataService>,
+    maintenance: Arc<MaintenanceService>,
     _attachment: AbortOnDropHandle<()>,
 }
 
@@ -123,13 +124,14 @@ impl Node {
             move || create_report(&sources.0, &sources.1, &sources.2),
             storage.subscribe(),
         );
-        let attachment = attach_services(cluster.clone(), metadata.clone(), maintenance);
+        let attachment = attach_services(cluster.clone(), metadata.clone(), maintenance.clone());
         Ok(Self {
             server: RpcServer::start(listener, router),
             host,
             storage,
             cluster,
             metadata,
+            maintenance,
             _attachment: AbortOnDropHandle::new(tokio::spawn(attachment)),
         })
     }
@@ -153,6 +155,10 @@ impl Node {
 
     pub fn metadata(&self) -> &Arc<MetadataService> {
         &self.metadata
+    }
+
+    pub fn maintenance(&self) -> &Arc<MaintenanceService> {
+        &self.maintenance
     }
 }
 

@@ -15,7 +15,7 @@ use futures::{FutureExt, future};
 use parking_lot::Mutex;
 use rustls::client::Resumption;
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
-use rustls::pki_types::ServerName;
+use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use shinglefs_protocol::Address;
@@ -60,6 +60,8 @@ pub struct TlsNetwork {
 }
 
 struct TlsConfigs {
+    info: CertificateInfo,
+    authority: CertificateDer<'static>,
     client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
 }
@@ -100,6 +102,8 @@ impl TlsConfigs {
         server.alpn_protocols = alpn_protocols;
 
         Ok(Self {
+            info: credentials.info().clone(),
+            authority: credentials.authority.clone(),
             client: Arc::new(client),
             server: Arc::new(server),
         })
@@ -118,9 +122,27 @@ impl TlsNetwork {
         })
     }
 
-    /// Uses `credentials` for later handshakes. Established connections continue.
+    pub fn get_certificate_info(&self) -> CertificateInfo {
+        self.configs.lock().info.clone()
+    }
+
+    /// Uses `credentials` for later handshakes. Established connections continue. Fails for
+    /// another authority or a lower role, either of which would cut this process off.
     pub fn replace_credentials(&self, credentials: &Credentials) -> Result<(), CredentialsError> {
-        *self.configs.lock() = TlsConfigs::new(credentials, self.encryption)?;
+        let next = TlsConfigs::new(credentials, self.encryption)?;
+        let mut current = self.configs.lock();
+        let (role, required_role) = (next.info.peer.role, current.info.peer.role);
+        if next.authority != current.authority {
+            return Err(CredentialsError::Invalid(
+                "they belong to another cluster's authority".into(),
+            ));
+        }
+        if role < required_role {
+            return Err(CredentialsError::Invalid(format!(
+                "role is {role:?}, expected {required_role:?}"
+            )));
+        }
+        *current = next;
         Ok(())
     }
 

@@ -11,7 +11,7 @@ use shinglefs_environment::Environment;
 use shinglefs_node::admin::ListDataDrives;
 use shinglefs_protocol::cluster::{ClusterStatus, FindLeader, GetClusterStatus};
 use shinglefs_protocol::{Address, GroupId, NodeId, Role};
-use shinglefs_rpc::{CertificateSerial, RpcClient, TlsNetwork};
+use shinglefs_rpc::{CertificateSerial, Credentials, RpcClient, TlsNetwork};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::config::{AdminConfig, ClusterAccess, ConfigFile, Creation};
@@ -21,18 +21,23 @@ use crate::process::print_line;
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 pub const NODE_START_TIMEOUT: Duration = Duration::from_secs(120);
 const DIAGNOSIS_TIMEOUT: Duration = Duration::from_millis(500);
+const RENEWAL_POLL_INTERVAL: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(30);
 
 #[derive(clap::Args)]
 pub struct AdminArguments {
-    /// The administrator's configuration file, admin.toml
-    #[arg(long, value_name = "FILE")]
+    /// The administrator's configuration file
+    #[arg(long, value_name = "FILE", default_value = "/etc/shinglefs/admin.toml")]
     config: PathBuf,
 }
 
 impl AdminArguments {
     pub fn create_connector(&self) -> Result<Connector> {
         Ok(load_admin_config(&self.config)?.0)
+    }
+
+    pub async fn connect(&self) -> Result<ClusterClient> {
+        self.create_connector()?.connect(CALL_TIMEOUT).await
     }
 }
 
@@ -45,7 +50,7 @@ pub fn load_admin_config(path: &Path) -> Result<(Connector, Creation)> {
 }
 
 pub struct Connector {
-    access: ClusterAccess,
+    pub access: ClusterAccess,
     pub network: TlsNetwork,
     pub rpc: RpcClient,
 }
@@ -169,6 +174,32 @@ pub async fn follow_revocations(cluster: ClusterClient, network: TlsNetwork) {
     }
 }
 
+/// Switches `network` to the credentials at `path` whenever they are renewed. Never returns.
+pub async fn follow_renewals(path: PathBuf, network: TlsNetwork) {
+    let mut last_error = None;
+    loop {
+        sleep(RENEWAL_POLL_INTERVAL).await;
+        let (path, network) = (path.clone(), network.clone());
+        let reload = move || {
+            let credentials = Credentials::load(&path)?;
+            let serial = credentials.info().peer.serial;
+            if serial != network.get_certificate_info().peer.serial {
+                network.replace_credentials(&credentials)?;
+                tracing::info!(%serial, "loaded renewed credentials");
+            }
+            anyhow::Ok(())
+        };
+        let result = tokio::task::spawn_blocking(reload)
+            .await
+            .expect("a panic aborts");
+        let error = result.err().map(|error| error.to_string());
+        if let Some(error) = error.as_ref().filter(|_| error != last_error) {
+            tracing::error!(error, "continuing with the previous credentials");
+        }
+        last_error = error;
+    }
+}
+
 pub async fn run_create(arguments: AdminArguments) -> Result<()> {
     let (connector, creation) = load_admin_config(&arguments.config)?;
     connector.create_cluster(&creation).await?;
@@ -189,11 +220,7 @@ pub struct FsckArguments {
 }
 
 pub async fn run_fsck(arguments: FsckArguments) -> Result<()> {
-    let cluster = arguments
-        .admin
-        .create_connector()?
-        .connect(CALL_TIMEOUT)
-        .await?;
+    let cluster = arguments.admin.connect().await?;
     let report = shinglefs_maintenance::check_filesystem(&cluster).await;
     let report = report.context("cannot complete the check")?;
     if arguments.json {

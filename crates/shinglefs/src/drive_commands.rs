@@ -10,7 +10,6 @@ use shinglefs_node::admin::{
 };
 use shinglefs_protocol::cluster::NodeLiveness;
 use shinglefs_protocol::{NodeId, Request, ZoneId};
-use shinglefs_storage::ZoneState;
 use shinglefs_zone::Fault;
 
 use crate::admin::{AdminArguments, CALL_TIMEOUT};
@@ -20,7 +19,19 @@ const ZONES_PER_LINE: usize = 64;
 const FAULT_SYNTAX: &str = "dead, clear, slow:FACTOR, stall:MILLISECONDS, dead-zone:ZONE, \
     read-only-zone:ZONE, unreadable:ZONE:BLOCK, bit-flip:ZONE:BLOCK:BIT or misdirect:ZONE:BLOCK";
 
-async fn call_node<R: Request>(
+/// Warns about the nodes that it leaves out.
+pub fn list_up_nodes(cluster: &ClusterClient) -> Vec<NodeId> {
+    let mut nodes = Vec::new();
+    for (&node, info) in &cluster.get_map().nodes {
+        match info.liveness {
+            NodeLiveness::Up => nodes.push(node),
+            _ => eprintln!("warning: skipped {node}, which is down"),
+        }
+    }
+    nodes
+}
+
+pub async fn call_node<R: Request>(
     cluster: &ClusterClient,
     node: NodeId,
     request: &R,
@@ -53,11 +64,7 @@ pub struct ZoneMapArguments {
 }
 
 pub async fn run_zone_map(arguments: ZoneMapArguments) -> Result<()> {
-    let cluster = arguments
-        .admin
-        .create_connector()?
-        .connect(CALL_TIMEOUT)
-        .await?;
+    let cluster = arguments.admin.connect().await?;
     let (node, index) = (NodeId(arguments.node), arguments.drive_index);
     let descriptions = call_node(&cluster, node, &ListDataDrives).await?;
     let description = (descriptions.get(index)).with_context(|| {
@@ -79,12 +86,7 @@ pub async fn run_zone_map(arguments: ZoneMapArguments) -> Result<()> {
         "{name}, {drive} (. empty, o open, # finished, X offline)"
     ))?;
     for row in zones.chunks(ZONES_PER_LINE) {
-        let symbols = row.iter().map(|summary| match summary.state {
-            ZoneState::Empty => '.',
-            ZoneState::Open => 'o',
-            ZoneState::Finished => '#',
-            ZoneState::Offline => 'X',
-        });
+        let symbols = row.iter().map(|summary| summary.state.get_symbol());
         print_line(format!(
             "{:>7} {}",
             row[0].zone.0,
@@ -95,7 +97,7 @@ pub async fn run_zone_map(arguments: ZoneMapArguments) -> Result<()> {
 }
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
-enum Switch {
+pub enum Switch {
     On,
     Off,
 }
@@ -109,30 +111,12 @@ pub struct DriveModelArguments {
 }
 
 pub async fn run_drive_model(arguments: DriveModelArguments) -> Result<()> {
-    let cluster = arguments
-        .admin
-        .create_connector()?
-        .connect(CALL_TIMEOUT)
-        .await?;
-    let (map, request) = (
-        cluster.get_map(),
-        SetDriveTiming {
-            is_enabled: arguments.state == Switch::On,
-        },
-    );
-    let (up_nodes, down_nodes): (Vec<_>, Vec<_>) = map
-        .nodes
-        .iter()
-        .partition(|(_, info)| info.liveness == NodeLiveness::Up);
-    for (node, _) in down_nodes {
-        eprintln!("warning: skipped {node}, which is down");
-    }
-    let counts = try_join_all(
-        up_nodes
-            .into_iter()
-            .map(|(&node, _)| call_node(&cluster, node, &request)),
-    )
-    .await?;
+    let cluster = arguments.admin.connect().await?;
+    let request = SetDriveTiming {
+        is_enabled: arguments.state == Switch::On,
+    };
+    let nodes = list_up_nodes(&cluster).into_iter();
+    let counts = try_join_all(nodes.map(|node| call_node(&cluster, node, &request))).await?;
     let drive_count: usize = counts.into_iter().sum();
     ensure!(drive_count > 0, "the cluster has no emulated drive");
     print_line(format!("Switched {drive_count} emulated drives."))
@@ -203,10 +187,6 @@ pub async fn run_drive_fault(arguments: DriveFaultArguments) -> Result<()> {
         drive: arguments.drive,
         fault: parse_fault(&arguments.fault)?,
     };
-    let cluster = arguments
-        .admin
-        .create_connector()?
-        .connect(CALL_TIMEOUT)
-        .await?;
+    let cluster = arguments.admin.connect().await?;
     call_node(&cluster, NodeId(arguments.node), &request).await
 }

@@ -28,6 +28,9 @@ pub struct FormatArguments {
     /// Erase drives that hold data
     #[arg(long)]
     force: bool,
+    /// Make all checks, but change nothing
+    #[arg(long = "dry-run")]
+    is_dry_run: bool,
     /// Drives of the configuration [default: all]
     #[arg(value_name = "DRIVE")]
     drives: Vec<PathBuf>,
@@ -55,6 +58,15 @@ pub async fn run_format(arguments: FormatArguments) -> Result<()> {
         plans.push((path, kind, preparation));
     }
     for (path, kind, preparation) in plans {
+        if arguments.is_dry_run {
+            let action = match preparation {
+                Preparation::Nothing => "labelled",
+                Preparation::EraseZones => "erased and labelled",
+                Preparation::CreateEmulator => "replaced by a blank emulated drive, and labelled",
+            };
+            print_line(format!("{}: would be {action}", path.display()))?;
+            continue;
+        }
         let format_drive = async {
             if let Preparation::CreateEmulator = preparation {
                 discard_contents(path)?;

@@ -7,9 +7,12 @@ mod drive_commands;
 mod format;
 mod init;
 mod local;
+mod monitoring;
 mod mount;
+mod mount_helper;
 mod mount_point;
 mod node;
+mod operations;
 mod process;
 mod space;
 mod status;
@@ -17,8 +20,9 @@ mod status;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
 
+use operations::{credentials, file_info, inventory, scrub, topology};
 use process::{LogFormat, run_async};
 
 /// A shared POSIX filesystem for AI training on SMR drives
@@ -59,6 +63,27 @@ enum Command {
     Status(status::StatusArguments),
     /// Show what occupies the zones, by stream and segment state
     Space(admin::AdminArguments),
+    /// Wait until all nodes are up and everything has full redundancy
+    WaitHealthy(topology::WaitHealthyArguments),
+    /// List the nodes, with their state and load
+    ListNodes(admin::AdminArguments),
+    /// List the data drives, with their id, state and path
+    ListDrives(inventory::ListDrivesArguments),
+    /// Show the extents of a file, their segments and their drives
+    FileInfo(file_info::FileInfoArguments),
+    /// Prepare a node for a restart, or return it to service
+    Maintenance(topology::MaintenanceArguments),
+    /// Move all data off a node or a drive
+    Drain(topology::DrainArguments),
+    /// Forget a stopped node or an absent drive that holds no data
+    Remove(topology::RemoveArguments),
+    /// Add metadata shards
+    SetShards(topology::SetShardsArguments),
+    /// Issue, renew, show and revoke credentials
+    #[command(subcommand)]
+    Credentials(credentials::CredentialsCommand),
+    /// Verify all stored blocks now, and repair the damaged ones
+    Scrub(scrub::ScrubArguments),
     /// Check that the namespace, the extents and the zones agree
     Fsck(admin::FsckArguments),
     /// Show the state of every zone of a data drive
@@ -73,6 +98,8 @@ enum Command {
     /// Inject faults under load, and check the recorded history against the promises
     #[command(subcommand)]
     FaultTest(shinglefs_faults::FaultTestCommand),
+    /// Print the completion script of a shell
+    Completions { shell: clap_complete::Shell },
 }
 
 fn run_command(command: Command) -> Result<()> {
@@ -86,25 +113,50 @@ fn run_command(command: Command) -> Result<()> {
         Command::Mount(arguments) => mount::run_mount(arguments),
         Command::Status(arguments) => run_async(status::run_status(arguments)),
         Command::Space(arguments) => run_async(space::run_space(arguments)),
+        Command::WaitHealthy(arguments) => run_async(topology::run_wait_healthy(arguments)),
+        Command::ListNodes(arguments) => run_async(inventory::run_list_nodes(arguments)),
+        Command::ListDrives(arguments) => run_async(inventory::run_list_drives(arguments)),
+        Command::FileInfo(arguments) => run_async(file_info::run_file_info(arguments)),
+        Command::Maintenance(arguments) => run_async(topology::run_maintenance(arguments)),
+        Command::Drain(arguments) => run_async(topology::run_drain(arguments)),
+        Command::Remove(arguments) => run_async(topology::run_remove(arguments)),
+        Command::SetShards(arguments) => run_async(topology::run_set_shards(arguments)),
+        Command::Credentials(command) => run_async(credentials::run_credentials(command)),
+        Command::Scrub(arguments) => run_async(scrub::run_scrub(arguments)),
         Command::Fsck(arguments) => run_async(admin::run_fsck(arguments)),
         Command::ZoneMap(arguments) => run_async(drive_commands::run_zone_map(arguments)),
         Command::DriveModel(arguments) => run_async(drive_commands::run_drive_model(arguments)),
         Command::DriveFault(arguments) => run_async(drive_commands::run_drive_fault(arguments)),
         Command::Bench(command) => bench::run_bench(*command),
         Command::FaultTest(command) => shinglefs_faults::run_fault_test(command),
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Arguments::command(), "shinglefs", &mut script);
+            process::print_line(String::from_utf8(script)?.trim_end())
+        }
     }
 }
 
 fn main() -> ExitCode {
+    let program = std::path::PathBuf::from(std::env::args_os().next().unwrap_or_default());
+    if program.ends_with(mount_helper::PROGRAM_NAME) {
+        let arguments = mount_helper::MountHelperArguments::parse();
+        let result = run_async(mount_helper::run_mount_helper(arguments));
+        return report_result(result, mount_helper::FAILURE_EXIT_CODE.into());
+    }
     let arguments = Arguments::parse();
     let is_server = matches!(arguments.command, Command::Node(_) | Command::Mount(_));
     let result = process::initialize_process(arguments.log_format, is_server)
         .and_then(|()| run_command(arguments.command));
+    report_result(result, ExitCode::FAILURE)
+}
+
+fn report_result(result: Result<()>, failure_code: ExitCode) -> ExitCode {
     match result {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("{}{error:#}", process::ERROR_PREFIX);
-            ExitCode::FAILURE
+            failure_code
         }
     }
 }

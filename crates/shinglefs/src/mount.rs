@@ -6,14 +6,14 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use shinglefs_client::{Client, ClientConfig};
 use shinglefs_fuse::MountOptions;
 use shinglefs_protocol::Role;
 use tokio::runtime::Handle;
 use tokio::time::timeout;
 
-use crate::admin::{Connector, follow_revocations};
+use crate::admin::{Connector, follow_renewals, follow_revocations};
 use crate::config::{Budgets, ConfigFile, MountConfig, Period};
 use crate::mount_point::{check_fuse_device, detach_mount};
 use crate::process::{count_cores, run_on_workers, watch_termination};
@@ -27,13 +27,51 @@ pub const MAX_DEFAULT_WORKER_COUNT: usize = 16;
 #[derive(clap::Args)]
 pub struct MountArguments {
     /// The mount's configuration file
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", default_value = "/etc/shinglefs/mount.toml")]
     config: PathBuf,
     /// How long to wait for the cluster before mounting
     #[arg(long, value_name = "DURATION", default_value = "60s")]
     timeout: Period,
+    /// Comma-separated: ro, noexec, nosuid, nodev, and the options that only mount(8) interprets
+    #[arg(short = 'o', value_name = "OPTIONS", default_value = "defaults")]
+    flags: MountFlags,
+    /// What `df` and /proc/mounts show as the source
+    #[arg(long, value_name = "NAME", default_value = "shinglefs")]
+    source: String,
     /// An existing directory
     mount_point: PathBuf,
+}
+
+/// The options of mount(8). They can only restrict what the configuration file permits.
+#[derive(Clone, Copy, Default)]
+pub struct MountFlags {
+    is_read_only: bool,
+    is_execution_denied: bool,
+    is_privileged_content_denied: bool,
+}
+
+impl std::str::FromStr for MountFlags {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let mut flags = Self::default();
+        for option in text.split(',') {
+            match option {
+                "ro" | "rw" => flags.is_read_only = option == "ro",
+                "noexec" | "exec" => flags.is_execution_denied = option == "noexec",
+                "nosuid" | "nodev" => flags.is_privileged_content_denied = true,
+                "suid" | "dev" => {
+                    bail!("mount option {option:?} is set by `mount_settings.allow_setuid`")
+                }
+                "defaults" | "auto" | "noauto" | "_netdev" | "nofail" | "noatime" | "relatime" => {}
+                _ if option.starts_with("x-") => {}
+                _ => bail!(
+                    "mount option {option:?} is unknown, expected ro, rw, noexec, exec, nosuid, nodev or noatime"
+                ),
+            }
+        }
+        Ok(flags)
+    }
 }
 
 pub fn run_mount(arguments: MountArguments) -> Result<()> {
@@ -46,12 +84,12 @@ pub fn run_mount(arguments: MountArguments) -> Result<()> {
         });
     run_on_workers(
         worker_count,
-        serve_mount(&config, &mount_point, arguments.timeout, worker_count),
+        serve_mount(&config, &mount_point, &arguments, worker_count),
     )
 }
 
 /// Detaches the mount that a killed process has left at `path`.
-fn resolve_mount_point(path: &Path) -> Result<PathBuf> {
+pub fn resolve_mount_point(path: &Path) -> Result<PathBuf> {
     if rustix::fs::statfs(path).is_err_and(|errno| errno == rustix::io::Errno::NOTCONN) {
         detach_mount(path)?;
     }
@@ -69,11 +107,13 @@ fn resolve_mount_point(path: &Path) -> Result<PathBuf> {
 async fn serve_mount(
     config: &MountConfig,
     mount_point: &Path,
-    connect_timeout: Period,
+    arguments: &MountArguments,
     worker_count: usize,
 ) -> Result<()> {
     let connector = Connector::new(config.cluster.clone(), Role::Client)?;
-    let cluster = connector.connect(connect_timeout.0).await?;
+    let cluster = connector.connect(arguments.timeout.0).await?;
+    let credentials_path = config.cluster.credentials.clone();
+    tokio::spawn(follow_renewals(credentials_path, connector.network.clone()));
     tokio::spawn(follow_revocations(cluster.clone(), connector.network));
 
     let settings = &config.mount_settings;
@@ -85,7 +125,11 @@ async fn serve_mount(
     let client = Client::new(cluster, client_config);
     let mut options = MountOptions::default();
     options.thread_count = options.thread_count.min(worker_count);
-    options.is_privileged_content_allowed = settings.allow_setuid.unwrap_or(false);
+    options.is_privileged_content_allowed =
+        settings.allow_setuid == Some(true) && !arguments.flags.is_privileged_content_denied;
+    options.is_read_only = arguments.flags.is_read_only;
+    options.is_execution_denied = arguments.flags.is_execution_denied;
+    options.source = arguments.source.clone();
 
     let termination = watch_termination()?;
     let mount = shinglefs_fuse::mount(client.clone(), mount_point, options, Handle::current())

@@ -13,8 +13,9 @@ use shinglefs_protocol::{NodeId, Role};
 use shinglefs_storage::ReadCache;
 use shinglefs_zone::{DriveKind, open_device};
 
-use crate::admin::follow_revocations;
+use crate::admin::{follow_renewals, follow_revocations};
 use crate::config::{Budgets, ConfigFile, NodeConfig};
+use crate::monitoring::serve_http;
 use crate::process::{count_cores, run_on_workers, watch_termination};
 
 #[derive(clap::Args)]
@@ -64,7 +65,24 @@ async fn serve_node(config: &NodeConfig) -> Result<()> {
     )
     .await?;
     tracing::info!(node = config.node.id, address = %node.local_address(), "listening");
-    follow_revocations(node.wait_for_client().await, network).await;
+    let node = Arc::new(node);
+    let monitoring = async {
+        let address = config.node.get_status_address();
+        if let Err(error) = serve_http(
+            address,
+            NodeId(config.node.id),
+            node.clone(),
+            network.clone(),
+        )
+        .await
+        {
+            tracing::error!("continuing without the status page and metrics: {error:#}");
+        }
+    };
+    let revocations =
+        async { follow_revocations(node.wait_for_client().await, network.clone()).await };
+    let renewals = follow_renewals(config.cluster.credentials.clone(), network.clone());
+    tokio::join!(monitoring, revocations, renewals);
     Ok(())
 }
 

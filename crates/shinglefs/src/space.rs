@@ -8,7 +8,7 @@ use shinglefs_maintenance::list_segments;
 use shinglefs_protocol::BLOCK_PAYLOAD_BYTES;
 use shinglefs_protocol::segment::SegmentState;
 
-use crate::admin::{AdminArguments, CALL_TIMEOUT};
+use crate::admin::AdminArguments;
 use crate::process::print_line;
 
 #[derive(Default)]
@@ -21,7 +21,7 @@ struct Totals {
 }
 
 pub async fn run_space(arguments: AdminArguments) -> Result<()> {
-    let cluster = arguments.create_connector()?.connect(CALL_TIMEOUT).await?;
+    let cluster = arguments.connect().await?;
     let map = cluster.get_map();
     let mut rows = BTreeMap::<_, Totals>::new();
     for shard in map.list_shards() {

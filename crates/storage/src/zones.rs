@@ -31,6 +31,18 @@ pub enum ZoneState {
     Offline,
 }
 
+impl ZoneState {
+    /// Returns the character that stands for this state in a zone map.
+    pub fn get_symbol(self) -> char {
+        match self {
+            Self::Empty => '.',
+            Self::Open => 'o',
+            Self::Finished => '#',
+            Self::Offline => 'X',
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ZoneSummary {
     pub zone: ZoneId,

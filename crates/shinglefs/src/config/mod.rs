@@ -22,6 +22,7 @@ pub use settings::{
 pub use values::{DriveModel, Endpoint, HexClusterId, Period, Size, ZoneSize};
 
 pub const DEFAULT_SHARD_COUNT: u16 = 4;
+const DEFAULT_STATUS_ADDRESS: &str = "127.0.0.1:7480";
 
 /// The input of `init`.
 #[derive(Clone, Debug, Deserialize)]
@@ -104,6 +105,8 @@ pub struct NodeDefinition {
     pub address: Endpoint,
     /// Where the node listens, if not on `address`.
     pub listen: Option<Endpoint>,
+    /// Where it serves the status page and the metrics, if not on the default loopback address.
+    pub status_listen: Option<Endpoint>,
     pub rack: Option<String>,
     pub metadata_drive: PathBuf,
     pub data_drives: Vec<PathBuf>,
@@ -114,6 +117,10 @@ impl NodeDefinition {
         self.data_drives
             .iter_mut()
             .chain([&mut self.metadata_drive])
+    }
+
+    pub fn get_status_address(&self) -> &str {
+        (self.status_listen.as_ref()).map_or(DEFAULT_STATUS_ADDRESS, |address| &address.0)
     }
 
     /// Lists the metadata drive, then the data drives.

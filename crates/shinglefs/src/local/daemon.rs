@@ -43,9 +43,20 @@ pub struct Daemon {
 impl Daemon {
     /// `arguments` must contain an absolute path that no other daemon has.
     pub fn new(directory: &Path, name: String, arguments: Vec<OsString>) -> Self {
+        let pid_path = directory.join(format!("pids/{name}.pid"));
+        let log_path = directory.join(format!("logs/{name}.log"));
+        Self::with_paths(name, arguments, pid_path, log_path)
+    }
+
+    pub fn with_paths(
+        name: String,
+        arguments: Vec<OsString>,
+        pid_path: PathBuf,
+        log_path: PathBuf,
+    ) -> Self {
         Self {
-            pid_path: directory.join(format!("pids/{name}.pid")),
-            log_path: directory.join(format!("logs/{name}.log")),
+            pid_path,
+            log_path,
             name,
             arguments,
             child: None,

@@ -16,14 +16,17 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use shinglefs_client::{Client, ClientConfig};
+use shinglefs_protocol::InodeId;
+use shinglefs_protocol::file::SetAttributes;
 
-use crate::admin::load_admin_config;
-use crate::config::{ClusterDefinition, ConfigFile, create_directory, save_config};
-use crate::init::{ADMIN_CONFIG_NAME, OUTPUT_NAMES, write_cluster_files};
+use crate::admin::{Connector, NODE_START_TIMEOUT, load_admin_config};
+use crate::config::{ClusterDefinition, ConfigFile, NodeConfig, create_directory, save_config};
+use crate::init::{ADMIN_CONFIG_NAME, OUTPUT_NAMES, get_node_config_path, write_cluster_files};
 use crate::mount_point::check_fuse_device;
 use crate::process::{print_line, watch_termination};
 use cluster::{LocalProcesses, wait_for_recovery};
-use daemon::Daemon;
+pub use daemon::Daemon;
 use settings::LocalFlags;
 
 const FLAGS_NAME: &str = "local.toml";
@@ -116,10 +119,15 @@ async fn run_up(directory: &Path, flags: LocalFlags) -> Result<()> {
     }
     let (node_count, mount_count, path) =
         (flags.node_count(), flags.mount_count(), directory.display());
+    let status_address = NodeConfig::load(&get_node_config_path(&directory, 0))?
+        .node
+        .get_status_address()
+        .to_owned();
     print_line(format!(
         "{node_count} nodes and {mount_count} mounts are running.\n\
          Mounts: {path}/mnt/*\n\
          Status: shinglefs status --config {path}/{ADMIN_CONFIG_NAME}\n\
+         Page:   http://{status_address}/\n\
          Stop:   shinglefs local down --dir {path}"
     ))
 }
@@ -165,6 +173,22 @@ async fn initialize_directory(
     write_cluster_files(definition, directory).map(drop)
 }
 
+/// Gives the root directory to the calling user, who could otherwise not write to the mounts.
+async fn assign_root_directory(connector: &Connector) -> Result<()> {
+    let client = Client::new(
+        connector.connect(NODE_START_TIMEOUT).await?,
+        ClientConfig::default(),
+    );
+    let changes = SetAttributes {
+        inode: InodeId::ROOT,
+        uid: Some(rustix::process::geteuid().as_raw()),
+        gid: Some(rustix::process::getegid().as_raw()),
+        ..SetAttributes::default()
+    };
+    client.set_attributes(changes).await?;
+    Ok(client.close().await?)
+}
+
 async fn start_cluster(
     directory: &Path,
     processes: &mut LocalProcesses,
@@ -175,6 +199,9 @@ async fn start_cluster(
     if is_new {
         processes
             .supervise(connector.create_cluster(&creation))
+            .await?;
+        processes
+            .supervise(assign_root_directory(&connector))
             .await?;
         fs::remove_file(directory.join(INCOMPLETE_MARKER_NAME))?;
         File::open(directory)?.sync_all()?;

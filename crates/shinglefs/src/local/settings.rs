@@ -58,7 +58,7 @@ pub struct LocalFlags {
     /// How long a node may be down before its data is rebuilt [default: 10m]
     #[arg(long, value_name = "DURATION")]
     node_grace_period: Option<Period>,
-    /// Listen on 127.0.0.1 from this port upwards [default: free ports of a random loopback address]
+    /// Listen on 127.0.0.1 from this port upwards, on two ports per node [default: free ports of a random loopback address]
     #[arg(long, value_name = "PORT")]
     base_port: Option<NonZeroU16>,
 }
@@ -119,18 +119,23 @@ impl LocalFlags {
         let drive_count = *self.drives_per_node.get_or_insert(2);
         let zone_size = *self.zone_size.get_or_insert(ZoneSize(16 << 20));
         let scale = *self.scale.get_or_insert(NonZeroU32::MIN);
-        let addresses = choose_addresses(self.base_port, node_count)?;
+        let mut addresses = choose_addresses(self.base_port, 2 * node_count)?;
+        let status_addresses = addresses.split_off(node_count.into());
+        let addresses = addresses.into_iter().zip(status_addresses);
         // Relative to the nodes' configuration files, so that the directory can be moved.
-        let nodes = (0..).zip(addresses).map(|(id, address)| NodeDefinition {
-            id,
-            address: Endpoint(address.to_string().into()),
-            listen: None,
-            rack: None,
-            metadata_drive: format!("../nodes/{id}/metadata.drive").into(),
-            data_drives: (0..drive_count)
-                .map(|index| format!("../nodes/{id}/data-{index}.drive").into())
-                .collect(),
-        });
+        let nodes = (0..)
+            .zip(addresses)
+            .map(|(id, (address, status_address))| NodeDefinition {
+                id,
+                address: Endpoint(address.to_string().into()),
+                listen: None,
+                status_listen: Some(Endpoint(status_address.to_string().into())),
+                rack: None,
+                metadata_drive: format!("../nodes/{id}/metadata.drive").into(),
+                data_drives: (0..drive_count)
+                    .map(|index| format!("../nodes/{id}/data-{index}.drive").into())
+                    .collect(),
+            });
         let mut definition = ClusterDefinition {
             zone_size,
             shards: *self.shards.get_or_insert(DEFAULT_SHARD_COUNT),

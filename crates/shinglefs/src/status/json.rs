@@ -6,7 +6,10 @@ use shinglefs_protocol::GroupId;
 use shinglefs_protocol::cluster::{ClusterStatus, Health, Problem};
 use shinglefs_protocol::drive::DriveReport;
 
-use super::{get_pending_repair_bytes, get_repair_bytes_written, sum_readable_drives};
+use super::text::list_actions;
+use super::{
+    format_variant, get_pending_repair_bytes, get_repair_bytes_written, sum_readable_drives,
+};
 use crate::config::HexClusterId;
 
 /// The counters of a cluster that does not answer are unknown, so they are null and not zero.
@@ -64,6 +67,7 @@ pub fn encode_status(status: &ClusterStatus) -> Value {
     json!({
         "health": status.health,
         "problems": status.problems,
+        "actions": list_actions(status),
         "cluster": HexClusterId(map.parameters.cluster),
         "map_version": map.version,
         "degraded_segment_count": status.degraded_segment_count,
@@ -101,10 +105,6 @@ fn encode_group(status: &ClusterStatus, group: GroupId) -> Value {
         "voters": report.map_or(status.map.get_voters(group), |report| &report.voters),
         "healthy_voter_count": report.map_or(0, |report| report.healthy_voter_count),
     })
-}
-
-fn format_variant(variant: impl std::fmt::Debug) -> String {
-    format!("{variant:?}").to_lowercase()
 }
 
 /// Returns the fields of `base`, replaced or extended by those of `overrides`.

@@ -2,7 +2,7 @@
 //!
 //! A cluster that does not answer is a status, `unavailable`, and not a failure of the command.
 
-mod json;
+pub mod json;
 mod text;
 
 use std::time::{Duration, Instant};
@@ -41,6 +41,11 @@ pub async fn run_status(arguments: StatusArguments) -> Result<()> {
         }
         (Err(error), false) => text::format_failure(&error),
     })
+}
+
+/// Returns the lowercase name of an enum's variant.
+pub fn format_variant(variant: impl std::fmt::Debug) -> String {
+    format!("{variant:?}").to_lowercase()
 }
 
 fn get_pending_repair_bytes(status: &ClusterStatus) -> u64 {

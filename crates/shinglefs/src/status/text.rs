@@ -98,7 +98,7 @@ fn format_repair(status: &ClusterStatus, bytes_per_second: Option<f64>) -> Strin
     }
 }
 
-fn list_actions(status: &ClusterStatus) -> Vec<String> {
+pub fn list_actions(status: &ClusterStatus) -> Vec<String> {
     let (map, usage) = (&status.map, &status.usage);
     let mut actions = Vec::new();
     if usage.sum_shards(|shard| shard.maintenance.unreadable_segment_count) > 0 {
@@ -122,8 +122,8 @@ fn list_actions(status: &ClusterStatus) -> Vec<String> {
     }
     for (drive, info) in map.drives.iter().filter(|(_, info)| info.is_failed) {
         actions.push(format!(
-            "Unless already done, replace {drive} of {} and restart that node. The rebuild does not wait for this.",
-            info.node
+            "Replace {drive} of {}, then run `shinglefs remove --drive {:016x}`. The rebuild does not wait for this.",
+            info.node, drive.0
         ));
     }
     if status.rejected_write_count > 0 {

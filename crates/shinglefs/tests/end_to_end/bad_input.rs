@@ -26,7 +26,7 @@ fn up_rejects_bad_flags_before_creating_directory() {
         ("--shards 0", "--shards: expected 1 to 4096"),
         ("--scale 0", "'--scale <DIVISOR>'"),
         ("--drive-model ssd", "'--drive-model <MODEL>'"),
-        ("--base-port 65530", "fewer than 12 ports"),
+        ("--base-port 65530", "fewer than 24 ports"),
         ("--replicas 3", "unexpected argument '--replicas'"),
     ] {
         assert_error(

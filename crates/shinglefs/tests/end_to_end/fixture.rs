@@ -5,12 +5,13 @@ use std::io::Write;
 use std::ops::Deref;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
-use std::process::{Command, Output};
+use std::process::{Child, Command, Output, Stdio};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use rustix::process::{Pid, Signal, kill_process};
 use shinglefs_bench::{ClusterOptions, LocalCluster};
 use tempfile::TempDir;
 
@@ -61,6 +62,14 @@ impl TestCluster {
         run_binary(self.directory(), &format!("local {arguments} --dir ."))
     }
 
+    /// Runs `shinglefs ARGUMENTS --config admin.toml`.
+    pub fn run_admin(&self, arguments: &str) -> Output {
+        run_binary(
+            self.directory(),
+            &format!("{arguments} --config admin.toml"),
+        )
+    }
+
     pub fn read_pid(&self, process_name: &str) -> String {
         fs::read_to_string(self.directory().join(format!("pids/{process_name}.pid"))).unwrap()
     }
@@ -68,6 +77,28 @@ impl TestCluster {
     pub fn assert_consistent(&self) {
         self.admin().run_fsck().unwrap();
         assert_eq!(self.admin().get_status().unwrap().rejected_write_count, 0);
+    }
+}
+
+/// Gets SIGTERM when it is dropped.
+pub struct Server(Child);
+
+impl Server {
+    pub fn start(directory: &Path, arguments: &str) -> Self {
+        Self(
+            create_command(directory, arguments)
+                .stderr(Stdio::null())
+                .spawn()
+                .unwrap(),
+        )
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        kill_process(Pid::from_child(&self.0), Signal::TERM).unwrap();
+        let status = self.0.wait().unwrap();
+        assert!(status.success() || std::thread::panicking(), "{status}");
     }
 }
 

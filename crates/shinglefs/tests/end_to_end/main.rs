@@ -1,9 +1,12 @@
 //! Tests of the `shinglefs` binary: separate processes, real sockets and FUSE mounts.
 
 mod bad_input;
+mod credentials;
 mod data_path;
 mod fixture;
 mod life_cycle;
 mod scale;
+mod mount_helper;
+mod operations;
 mod setup;
 mod space;

@@ -2,41 +2,16 @@
 
 use std::fs;
 use std::net::TcpListener;
-use std::path::Path;
-use std::process::{Child, Stdio};
 
-use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
 use crate::fixture::{
-    assert_content, assert_error, assert_success, create_command, generate_content, lock_host,
-    run_binary, save_file, wait_until,
+    Server, assert_content, assert_error, assert_success, generate_content, lock_host, run_binary,
+    save_file, wait_until,
 };
 
 const NODE_COUNT: usize = 5;
 const INIT: &str = "init --config definition/cluster.toml --output files";
-
-/// Gets SIGTERM when it is dropped.
-struct Server(Child);
-
-impl Server {
-    fn start(directory: &Path, arguments: &str) -> Self {
-        Self(
-            create_command(directory, arguments)
-                .stderr(Stdio::null())
-                .spawn()
-                .unwrap(),
-        )
-    }
-}
-
-impl Drop for Server {
-    fn drop(&mut self) {
-        kill_process(Pid::from_child(&self.0), Signal::TERM).unwrap();
-        let status = self.0.wait().unwrap();
-        assert!(status.success() || std::thread::panicking(), "{status}");
-    }
-}
 
 /// Returns a definition as a Windows editor saves it, with free ports of an address of this process.
 fn create_definition() -> String {

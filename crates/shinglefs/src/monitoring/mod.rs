@@ -1,0 +1,199 @@
+//! A node's HTTP server: the status page and the Prometheus metrics.
+//!
+//! Invariants:
+//! - Every route is a GET that changes nothing. There is no authentication, so the server listens
+//!   on loopback by default and never serves file names or file data.
+//! - The page is static. It inserts names as text nodes, and its policy forbids inline scripts.
+//! - Requests cost the map leader at most one status call per [`STATUS_LIFETIME`], and at most
+//!   [`MAX_REQUEST_COUNT`] of them run at a time.
+
+mod metrics;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use axum::extract::{Path, Request, State};
+use axum::http::StatusCode;
+use axum::http::header::{
+    CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS,
+};
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use axum::{Json, Router};
+use serde_json::{Value, json};
+use shinglefs_cluster::ClusterClient;
+use shinglefs_node::Node;
+use shinglefs_node::admin::ListZoneMaps;
+use shinglefs_protocol::cluster::{ClusterStatus, GetClusterStatus};
+use shinglefs_protocol::{GroupId, NodeId};
+use shinglefs_rpc::TlsNetwork;
+use tokio::net::TcpListener;
+use tokio::sync::{Mutex, Semaphore};
+use tokio::time::{Instant, timeout};
+
+use crate::drive_commands::call_node;
+use crate::status::json::{encode_failure, encode_status};
+
+const CLUSTER_TIMEOUT: Duration = Duration::from_secs(4);
+const STATUS_LIFETIME: Duration = Duration::from_secs(1);
+const MAX_REQUEST_COUNT: usize = 32;
+const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+const ASSETS: [(&str, &str, &str); 3] = [
+    ("/", "text/html; charset=utf-8", include_str!("page.html")),
+    ("/page.css", "text/css", include_str!("page.css")),
+    ("/page.js", "text/javascript", include_str!("page.js")),
+];
+
+type StatusResult = Result<Arc<ClusterStatus>, String>;
+
+struct Server {
+    id: NodeId,
+    node: Arc<Node>,
+    network: TlsNetwork,
+    cached_status: Mutex<Option<(Instant, StatusResult)>>,
+    request_slots: Semaphore,
+}
+
+impl Server {
+    async fn wait_for_client(&self) -> Result<ClusterClient> {
+        let result = timeout(CLUSTER_TIMEOUT, self.node.wait_for_client()).await;
+        (result.ok()).with_context(|| format!("{} has not joined a cluster", self.id))
+    }
+
+    async fn get_status(&self) -> StatusResult {
+        let mut cache = self.cached_status.lock().await;
+        if let Some((_, result)) = cache
+            .as_ref()
+            .filter(|(time, _)| time.elapsed() < STATUS_LIFETIME)
+        {
+            return result.clone();
+        }
+        let result = self
+            .fetch_status()
+            .await
+            .map(Arc::new)
+            .map_err(|error| format!("{error:#}"));
+        *cache = Some((Instant::now(), result.clone()));
+        result
+    }
+
+    async fn fetch_status(&self) -> Result<ClusterStatus> {
+        let cluster = self.wait_for_client().await?;
+        let result = timeout(CLUSTER_TIMEOUT, cluster.call_map_leader(&GetClusterStatus)).await;
+        Ok((result.ok()).with_context(|| {
+            format!("the cluster map did not answer within {CLUSTER_TIMEOUT:?}")
+        })??)
+    }
+}
+
+/// Returns only if `address` cannot be bound.
+pub async fn serve_http(
+    address: &str,
+    id: NodeId,
+    node: Arc<Node>,
+    network: TlsNetwork,
+) -> Result<()> {
+    let listener = TcpListener::bind(address).await;
+    let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
+    let server = Arc::new(Server {
+        id,
+        node,
+        network,
+        cached_status: Mutex::default(),
+        request_slots: Semaphore::new(MAX_REQUEST_COUNT),
+    });
+    let mut router = Router::new()
+        .route("/status.json", get(serve_status))
+        .route("/zones/{node}", get(serve_zone_maps))
+        .route("/metrics", get(serve_metrics));
+    for (path, content_type, body) in ASSETS {
+        router = router.route(
+            path,
+            get(move || async move { ([(CONTENT_TYPE, content_type)], body) }),
+        );
+    }
+    let router = router.layer(middleware::from_fn_with_state(
+        server.clone(),
+        guard_request,
+    ));
+    tracing::info!(address, "serving the status page and metrics");
+    Ok(axum::serve(listener, router.with_state(server)).await?)
+}
+
+async fn guard_request(
+    State(server): State<Arc<Server>>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let Ok(_slot) = server.request_slots.try_acquire() else {
+        return StatusCode::TOO_MANY_REQUESTS.into_response();
+    };
+    let headers = [
+        (
+            CONTENT_SECURITY_POLICY,
+            "default-src 'self'; frame-ancestors 'none'",
+        ),
+        (X_CONTENT_TYPE_OPTIONS, "nosniff"),
+        (CACHE_CONTROL, "no-store"),
+    ];
+    (headers, next.run(request).await).into_response()
+}
+
+async fn serve_status(State(server): State<Arc<Server>>) -> Json<Value> {
+    let mut value = match server.get_status().await {
+        Ok(status) => encode_status(&status),
+        Err(reason) => encode_failure(&anyhow::anyhow!(reason)),
+    };
+    value["serving_node"] = json!(server.id);
+    Json(value)
+}
+
+async fn serve_zone_maps(State(server): State<Arc<Server>>, Path(node): Path<u32>) -> Response {
+    let call = async {
+        call_node(
+            &server.wait_for_client().await?,
+            NodeId(node),
+            &ListZoneMaps,
+        )
+        .await
+    };
+    let zone_maps = match call.await {
+        Ok(zone_maps) => zone_maps,
+        Err(error) => return (StatusCode::BAD_GATEWAY, format!("{error:#}")).into_response(),
+    };
+    let drives = zone_maps.into_iter().map(|(description, zones)| {
+        json!({
+            "path": description.name,
+            "drive": description.drive.as_ref().ok().map(|drive| format!("{:016x}", drive.0)),
+            "error": description.drive.err(),
+            "zones": zones,
+        })
+    });
+    Json(drives.collect::<Value>()).into_response()
+}
+
+async fn serve_metrics(State(server): State<Arc<Server>>) -> Response {
+    let node = &server.node;
+    let groups = node.replica_host().list_statuses();
+    let leads_map = (groups.iter())
+        .any(|status| status.group == GroupId::ClusterMap && status.leader == Some(server.id));
+    let snapshot = metrics::Snapshot {
+        node: server.id,
+        drives: node.storage().list_reports(),
+        scrub: node.maintenance().get_scrub_status(),
+        groups,
+        credentials_expiry_time: server.network.get_certificate_info().expiry_time,
+        cluster: if leads_map {
+            server.get_status().await.ok()
+        } else {
+            None
+        },
+    };
+    (
+        [(CONTENT_TYPE, METRICS_CONTENT_TYPE)],
+        metrics::encode_metrics(snapshot),
+    )
+        .into_response()
+}

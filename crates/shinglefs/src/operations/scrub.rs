@@ -1,0 +1,81 @@
+//! `scrub`: verifies all committed blocks now, instead of once per scrub period.
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use futures::future::try_join_all;
+use shinglefs_cluster::ClusterClient;
+use shinglefs_protocol::NodeId;
+use shinglefs_protocol::worker::{GetScrubStatus, ScrubStatus, StartScrub};
+
+use super::wait_for_completion;
+use crate::admin::AdminArguments;
+use crate::drive_commands::{call_node, list_up_nodes};
+use crate::process::print_line;
+
+#[derive(clap::Args)]
+pub struct ScrubArguments {
+    #[command(flatten)]
+    admin: AdminArguments,
+    /// Scrub only the drives of this node
+    #[arg(long, value_name = "ID")]
+    node: Option<u32>,
+    /// Wait until the scrub is complete, and print what it found
+    #[arg(long = "wait")]
+    is_waiting: bool,
+}
+
+/// Sums the nodes' counters, less those in `baselines`.
+async fn sum_progress(
+    cluster: &ClusterClient,
+    baselines: &[(NodeId, ScrubStatus)],
+) -> Result<ScrubStatus> {
+    let calls = baselines
+        .iter()
+        .map(|(node, _)| call_node(cluster, *node, &GetScrubStatus));
+    let mut total = ScrubStatus::default();
+    for (status, (node, baseline)) in try_join_all(calls).await?.into_iter().zip(baselines) {
+        anyhow::ensure!(
+            status.verified_bytes >= baseline.verified_bytes,
+            "{node} has restarted, which ended its scrub"
+        );
+        total.pending_drive_count += status.pending_drive_count;
+        total.verified_bytes += status.verified_bytes - baseline.verified_bytes;
+        total.damaged_column_count += status
+            .damaged_column_count
+            .saturating_sub(baseline.damaged_column_count);
+    }
+    Ok(total)
+}
+
+pub async fn run_scrub(arguments: ScrubArguments) -> Result<()> {
+    let cluster = arguments.admin.connect().await?;
+    let nodes = match arguments.node {
+        Some(id) => vec![NodeId(id)],
+        None => list_up_nodes(&cluster),
+    };
+    let baselines = try_join_all(nodes.into_iter().map(async |node| {
+        let baseline = call_node(&cluster, node, &GetScrubStatus).await?;
+        call_node(&cluster, node, &StartScrub).await?;
+        anyhow::Ok((node, baseline))
+    }))
+    .await?;
+    print_line(format!("Started a scrub on {} nodes.", baselines.len()))?;
+    if !arguments.is_waiting {
+        return Ok(());
+    }
+    wait_for_completion(None, async || {
+        let progress = sum_progress(&cluster, &baselines).await?;
+        let (drive_count, size) = (
+            progress.pending_drive_count,
+            ByteSize(progress.verified_bytes),
+        );
+        Ok((drive_count > 0).then(|| format!("{drive_count} drives remain; {size} verified")))
+    })
+    .await?;
+    let progress = sum_progress(&cluster, &baselines).await?;
+    print_line(format!(
+        "Verified {}, and reported {} damaged columns for repair.",
+        ByteSize(progress.verified_bytes),
+        progress.damaged_column_count
+    ))
+}

@@ -1,0 +1,358 @@
+//! `drain`, `remove`, `maintenance`, `set-shards` and `wait-healthy`.
+
+use std::num::ParseIntError;
+
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
+use shinglefs_cluster::ClusterClient;
+use shinglefs_node::admin::ListDataDrives;
+use shinglefs_protocol::cluster::{
+    AdminAction, ClusterStatus, Health, NodeInfo, NodeLiveness, NodeMode,
+};
+use shinglefs_protocol::maintenance::ListSegments;
+use shinglefs_protocol::{DriveId, NodeId};
+
+use super::{change_cluster, fetch_status, query_shard, wait_for_completion};
+use crate::admin::AdminArguments;
+use crate::config::Period;
+use crate::drive_commands::{Switch, call_node};
+use crate::process::print_line;
+
+const DETECTION_TIMEOUT: Period = Period(std::time::Duration::from_secs(30));
+const DRY_RUN_NOTICE: &str = "Dry run: the change is permitted, and was not made.";
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+struct TargetArguments {
+    /// The node's id
+    #[arg(long, value_name = "ID")]
+    node: Option<u32>,
+    /// The drive's id, as `list-drives` prints it
+    #[arg(long, value_name = "ID", value_parser = parse_drive_id)]
+    drive: Option<DriveId>,
+}
+
+fn parse_drive_id(text: &str) -> Result<DriveId, ParseIntError> {
+    u64::from_str_radix(text, 16).map(DriveId)
+}
+
+#[derive(Clone, Copy)]
+enum Target {
+    Node(NodeId),
+    Drive(DriveId),
+}
+
+impl std::fmt::Display for Target {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Node(node) => node.fmt(formatter),
+            Self::Drive(drive) => drive.fmt(formatter),
+        }
+    }
+}
+
+impl TargetArguments {
+    fn get_target(&self) -> Target {
+        let node = self.node.map(|id| Target::Node(NodeId(id)));
+        (node.or(self.drive.map(Target::Drive))).expect("clap requires --node or --drive")
+    }
+}
+
+#[derive(clap::Args)]
+struct ChangeArguments {
+    #[command(flatten)]
+    admin: AdminArguments,
+    /// Make all checks, but change nothing
+    #[arg(long = "dry-run")]
+    is_dry_run: bool,
+}
+
+fn get_node(status: &ClusterStatus, node: NodeId) -> Result<&NodeInfo> {
+    (status.map.nodes.get(&node)).with_context(|| format!("the cluster has no {node}"))
+}
+
+#[derive(clap::Args)]
+pub struct DrainArguments {
+    #[command(flatten)]
+    change: ChangeArguments,
+    #[command(flatten)]
+    target: TargetArguments,
+    /// Wait until nothing remains on it
+    #[arg(long = "wait", conflicts_with = "is_dry_run")]
+    is_waiting: bool,
+    /// End the drain, so that it gets new data again
+    #[arg(long = "cancel", conflicts_with = "is_waiting")]
+    is_cancelled: bool,
+}
+
+pub async fn run_drain(arguments: DrainArguments) -> Result<()> {
+    let cluster = arguments.change.admin.connect().await?;
+    let (target, is_dry_run) = (arguments.target.get_target(), arguments.change.is_dry_run);
+    let action = match (target, arguments.is_cancelled) {
+        (Target::Drive(drive), is_cancelled) => AdminAction::SetDriveDraining(drive, !is_cancelled),
+        (Target::Node(node), false) => AdminAction::SetNodeMode(node, NodeMode::Draining),
+        (Target::Node(node), true) => {
+            let mode = get_node(&fetch_status(&cluster).await?, node)?.mode;
+            ensure!(
+                mode != NodeMode::Maintenance,
+                "{node} is in maintenance, not draining"
+            );
+            AdminAction::SetNodeMode(node, NodeMode::Active)
+        }
+    };
+    let effect = change_cluster(&cluster, action, is_dry_run).await?;
+    if !arguments.is_cancelled {
+        print_line(format!(
+            "Draining {target} moves {} columns (at most {}) and {} voters, and leaves {} available.",
+            effect.moved_column_count,
+            ByteSize(effect.moved_bytes),
+            effect.moved_groups.len(),
+            ByteSize(effect.available_bytes)
+        ))?;
+    }
+    if is_dry_run {
+        print_line(DRY_RUN_NOTICE)
+    } else if arguments.is_cancelled {
+        print_line(format!("{target} is not draining."))
+    } else if arguments.is_waiting {
+        wait_for_completion(None, async || describe_remainder(&cluster, target).await).await?;
+        print_line(format!("{target} is drained."))
+    } else {
+        print_line(
+            "The drain has started. The same command with --wait returns when it is complete.",
+        )
+    }
+}
+
+/// Returns `None` if `target` holds no column and no voter.
+async fn describe_remainder(cluster: &ClusterClient, target: Target) -> Result<Option<String>> {
+    let status = fetch_status(cluster).await?;
+    let map = &status.map;
+    let (drives, voter_count, is_draining): (Vec<_>, _, _) = match target {
+        Target::Drive(drive) => (
+            vec![drive],
+            0,
+            map.drives.get(&drive).is_none_or(|info| info.is_draining),
+        ),
+        Target::Node(node) => {
+            let drives = map.drives.iter().filter(|(_, info)| info.node == node);
+            let groups = status
+                .groups
+                .iter()
+                .filter(|group| group.voters.contains(&node));
+            let is_draining = get_node(&status, node)?.mode == NodeMode::Draining;
+            (
+                drives.map(|(&drive, _)| drive).collect(),
+                groups.count(),
+                is_draining,
+            )
+        }
+    };
+    ensure!(is_draining, "the drain of {target} was cancelled");
+    if voter_count == 0 && !has_columns(cluster, &status, &drives).await? {
+        return Ok(None);
+    }
+    let reports = status
+        .drives
+        .iter()
+        .filter(|report| drives.contains(&report.drive));
+    let zone_count: u32 = reports
+        .map(|report| report.zone_count.saturating_sub(report.empty_zone_count))
+        .sum();
+    Ok(Some(format!(
+        "{target} has {zone_count} written zones and {voter_count} voters"
+    )))
+}
+
+/// Asks the shards, because a written zone may also be an orphan or offline.
+async fn has_columns(
+    cluster: &ClusterClient,
+    status: &ClusterStatus,
+    drives: &[DriveId],
+) -> Result<bool> {
+    for shard in status.map.list_shards() {
+        for &drive in drives {
+            let request = ListSegments {
+                shard,
+                drive: Some(drive),
+                after: None,
+            };
+            if !query_shard(cluster, &request).await?.is_empty() {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
+}
+
+#[derive(clap::Args)]
+pub struct RemoveArguments {
+    #[command(flatten)]
+    change: ChangeArguments,
+    #[command(flatten)]
+    target: TargetArguments,
+}
+
+pub async fn run_remove(arguments: RemoveArguments) -> Result<()> {
+    let cluster = arguments.change.admin.connect().await?;
+    let (target, map) = (
+        arguments.target.get_target(),
+        fetch_status(&cluster).await?.map,
+    );
+    let (action, is_known) = match target {
+        Target::Node(node) => (AdminAction::RemoveNode(node), map.nodes.contains_key(&node)),
+        Target::Drive(drive) => (
+            AdminAction::RemoveDrive(drive),
+            map.drives.contains_key(&drive),
+        ),
+    };
+    ensure!(is_known, "the cluster has no {target}");
+    if let Target::Node(node) = target {
+        // The map shows a node that was stopped a moment ago as up.
+        wait_for_completion(Some(DETECTION_TIMEOUT), async || {
+            let is_up =
+                get_node(&fetch_status(&cluster).await?, node)?.liveness == NodeLiveness::Up;
+            let is_undetected = is_up && call_node(&cluster, node, &ListDataDrives).await.is_err();
+            Ok(
+                is_undetected
+                    .then(|| format!("{node} does not answer, but the map shows it as up")),
+            )
+        })
+        .await?;
+    }
+    change_cluster(&cluster, action, arguments.change.is_dry_run).await?;
+    if arguments.change.is_dry_run {
+        return print_line(DRY_RUN_NOTICE);
+    }
+    print_line(format!("Removed {target}."))
+}
+
+#[derive(clap::Args)]
+pub struct MaintenanceArguments {
+    #[command(flatten)]
+    change: ChangeArguments,
+    /// `on` returns when the node may be stopped, `off` when it has rejoined
+    state: Switch,
+    /// The node's id
+    #[arg(long, value_name = "ID")]
+    node: u32,
+    /// How long to wait for that
+    #[arg(long, value_name = "DURATION", default_value = "10m")]
+    timeout: Period,
+}
+
+pub async fn run_maintenance(arguments: MaintenanceArguments) -> Result<()> {
+    let cluster = arguments.change.admin.connect().await?;
+    let (node, limit) = (NodeId(arguments.node), Some(arguments.timeout));
+    ensure!(
+        get_node(&fetch_status(&cluster).await?, node)?.mode != NodeMode::Draining,
+        "{node} is draining; `shinglefs drain --cancel --node {}` ends that",
+        node.0
+    );
+    let mode = match arguments.state {
+        Switch::On => NodeMode::Maintenance,
+        Switch::Off => NodeMode::Active,
+    };
+    let action = AdminAction::SetNodeMode(node, mode);
+    if arguments.change.is_dry_run {
+        change_cluster(&cluster, action, true).await?;
+        return print_line(DRY_RUN_NOTICE);
+    }
+    if mode == NodeMode::Active {
+        // The node stays exempt from the grace period until it is back.
+        wait_for_completion(limit, async || describe_absence(&cluster, node).await).await?;
+        change_cluster(&cluster, action, false).await?;
+        return print_line(format!("{node} is active."));
+    }
+    change_cluster(&cluster, action, false).await?;
+    wait_for_completion(limit, async || {
+        let groups = fetch_status(&cluster).await?.groups;
+        let led_count = groups
+            .iter()
+            .filter(|group| group.leader == Some(node))
+            .count();
+        Ok((led_count > 0).then(|| format!("{node} leads {led_count} groups")))
+    })
+    .await?;
+    print_line(format!("{node} is in maintenance, and may be stopped."))
+}
+
+/// Returns `None` if `node` serves its drives and has caught up in its groups.
+async fn describe_absence(cluster: &ClusterClient, node: NodeId) -> Result<Option<String>> {
+    // The map alone may still describe the process that was stopped a moment ago.
+    let descriptions = match call_node(cluster, node, &ListDataDrives).await {
+        Ok(descriptions) => descriptions,
+        Err(error) => return Ok(Some(format!("{error:#}"))),
+    };
+    let status = fetch_status(cluster).await?;
+    let is_up = |node| get_node(&status, node).is_ok_and(|info| info.liveness == NodeLiveness::Up);
+    let mut drives = descriptions
+        .iter()
+        .flat_map(|description| &description.drive);
+    if !is_up(node) || !drives.all(|drive| status.map.drives.contains_key(drive)) {
+        return Ok(Some(format!("{node} has not reported to the map leader")));
+    }
+    let lagging_group = status.groups.iter().find(|group| {
+        let up_count = group.voters.iter().filter(|&&voter| is_up(voter)).count();
+        group.voters.contains(&node) && group.healthy_voter_count < up_count
+    });
+    Ok(lagging_group.map(|group| {
+        format!(
+            "the {} has {} healthy voters",
+            group.group, group.healthy_voter_count
+        )
+    }))
+}
+
+#[derive(clap::Args)]
+pub struct SetShardsArguments {
+    #[command(flatten)]
+    change: ChangeArguments,
+    /// The new total; it cannot decrease
+    #[arg(value_name = "COUNT")]
+    shard_count: u16,
+}
+
+pub async fn run_set_shards(arguments: SetShardsArguments) -> Result<()> {
+    let (cluster, shard_count) = (
+        arguments.change.admin.connect().await?,
+        arguments.shard_count,
+    );
+    let action = AdminAction::SetShardCount(shard_count);
+    change_cluster(&cluster, action, arguments.change.is_dry_run).await?;
+    if arguments.change.is_dry_run {
+        return print_line(DRY_RUN_NOTICE);
+    }
+    wait_for_completion(None, async || {
+        let created_count = fetch_status(&cluster).await?.map.shards.len();
+        let is_pending = created_count < shard_count.into();
+        Ok(is_pending.then(|| format!("{created_count} of {shard_count} shards exist")))
+    })
+    .await?;
+    print_line(format!("The cluster has {shard_count} shards."))
+}
+
+#[derive(clap::Args)]
+pub struct WaitHealthyArguments {
+    #[command(flatten)]
+    admin: AdminArguments,
+    /// Fail after this long [default: no limit]
+    #[arg(long, value_name = "DURATION")]
+    timeout: Option<Period>,
+}
+
+pub async fn run_wait_healthy(arguments: WaitHealthyArguments) -> Result<()> {
+    let connector = arguments.admin.create_connector()?;
+    wait_for_completion(arguments.timeout, async || {
+        Ok(
+            match connector.fetch_status(crate::admin::CALL_TIMEOUT).await {
+                Ok(status) => (status.problems.into_iter())
+                    .find(|problem| problem.health != Health::Healthy)
+                    .map(|problem| problem.description),
+                Err(error) => Some(format!("{error:#}")),
+            },
+        )
+    })
+    .await?;
+    print_line("The cluster is healthy.")
+}

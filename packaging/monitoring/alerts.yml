@@ -14,6 +14,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: Some data cannot be read or written. Run `shinglefs status`.
+      - alert: ShinglefsDegraded
+        expr: max by (job) (shinglefs_cluster_health) == 1
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: Redundancy is reduced. Run `shinglefs status`.
       - alert: ShinglefsNoRedundancy
         expr: sum by (job) (shinglefs_shard_unprotected_segments) > 0
         for: 5m

@@ -62,7 +62,7 @@ pub async fn run_format(arguments: FormatArguments) -> Result<()> {
             let action = match preparation {
                 Preparation::Nothing => "labelled",
                 Preparation::EraseZones => "erased and labelled",
-                Preparation::CreateEmulator => "replaced by a blank emulated drive, and labelled",
+                Preparation::CreateEmulator => "created as a blank emulated drive, and labelled",
             };
             print_line(format!("{}: would be {action}", path.display()))?;
             continue;

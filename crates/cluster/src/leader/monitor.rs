@@ -256,8 +256,12 @@ impl Monitor {
             self.config.get_heartbeat_interval() * 2 * u32::from(record.identity.is_none());
         if record.silence >= self.config.down_timeout + discovery_time {
             let Some(info) = info else { return };
-            let is_lost =
-                record.silence >= self.config.lost_timeout && info.mode != NodeMode::Maintenance;
+            let is_lost = match info.mode {
+                NodeMode::Active => record.silence >= self.config.lost_timeout,
+                NodeMode::Maintenance => false,
+                // Its columns move anyway, so waiting for it only prolongs the reduced redundancy.
+                NodeMode::Draining => true,
+            };
             match info.liveness {
                 NodeLiveness::Up => changes.push(MapChange::SetLiveness(node, NodeLiveness::Down)),
                 NodeLiveness::Down if is_lost => {

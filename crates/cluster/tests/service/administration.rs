@@ -127,6 +127,20 @@ async fn maintenance_is_refused_while_segments_have_no_redundancy() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn draining_down_node_ends_its_grace_period() {
+    let mut cluster = TestCluster::start(6, 1).await;
+    cluster.stop_node(5).await;
+    sleep(Duration::from_secs(5)).await;
+    let liveness = cluster.get_status().await.map.nodes[&NodeId(5)].liveness;
+    assert_eq!(liveness, NodeLiveness::Down);
+    let action = set_mode(5, NodeMode::Draining);
+    cluster.administer(action, false).await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    let liveness = cluster.get_status().await.map.nodes[&NodeId(5)].liveness;
+    assert_eq!(liveness, NodeLiveness::Lost);
+}
+
+#[tokio::test(start_paused = true)]
 async fn node_is_removed_only_after_drain_and_stop() {
     let mut cluster = TestCluster::start(6, 2).await;
     let effect = cluster

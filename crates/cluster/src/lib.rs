@@ -17,5 +17,5 @@ pub use bootstrap::create_cluster;
 pub use client::ClusterClient;
 pub use config::ClusterConfig;
 pub use messages::NodeReport;
-pub use placement::Placer;
+pub use placement::{Placer, compute_full_width};
 pub use service::ClusterService;

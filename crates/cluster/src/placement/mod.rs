@@ -32,6 +32,7 @@ use candidates::{
     select_drives,
 };
 pub(crate) use space::Capacity;
+pub use space::compute_full_width;
 use space::{BurstHistory, count_segments};
 
 pub(crate) const MIN_COLUMN_COUNT: usize = 1 + PARITY_COLUMN_COUNT;
@@ -75,6 +76,7 @@ pub struct Placer {
     racks: Vec<String>,
     /// Nodes that would be writable if they were not down or in maintenance.
     absent_node_count: usize,
+    full_width: usize,
     grants: VecDeque<Grant>,
     bursts: BurstHistory,
     usage: Arc<ClusterUsage>,
@@ -92,6 +94,7 @@ impl Placer {
             nodes: Vec::new(),
             racks: Vec::new(),
             absent_node_count: 0,
+            full_width: MAX_COLUMN_COUNT,
             grants: VecDeque::new(),
             bursts: BurstHistory::new(now),
             usage: Arc::default(),
@@ -137,6 +140,7 @@ impl Placer {
             .collect();
         self.racks = racks.into_iter().cloned().collect();
         self.absent_node_count = absent_nodes.len();
+        self.full_width = compute_full_width(&map);
         self.map = map;
         self.nodes = (node_drive_indexes.into_iter())
             .map(|(id, drive_indexes)| WritableNode {
@@ -413,7 +417,7 @@ impl Placer {
         }
         let width = match request.stream {
             Stream::Staging => MIN_COLUMN_COUNT,
-            _ => candidates.len().min(MAX_COLUMN_COUNT),
+            _ => candidates.len().min(self.full_width),
         };
         Ok(select_drives(
             &candidates,
@@ -425,7 +429,7 @@ impl Placer {
     /// Returns the fewest nodes with an empty zone that a foreground segment of full width needs.
     fn compute_min_width(&self) -> usize {
         (self.nodes.len() + self.absent_node_count)
-            .min(MAX_COLUMN_COUNT)
+            .min(self.full_width)
             .saturating_sub(self.absent_node_count)
             .max(MIN_COLUMN_COUNT)
     }
@@ -444,7 +448,7 @@ impl Placer {
             .collect();
         count_segments(
             &zone_counts,
-            self.nodes.len().clamp(MIN_COLUMN_COUNT, MAX_COLUMN_COUNT),
+            self.nodes.len().clamp(MIN_COLUMN_COUNT, self.full_width),
         )
     }
 

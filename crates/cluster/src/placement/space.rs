@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use shinglefs_protocol::cluster::{ClusterMap, DriveHealth};
+use shinglefs_protocol::cluster::{ClusterMap, DriveHealth, DriveInfo};
 use shinglefs_protocol::{DriveId, NodeId, PARITY_COLUMN_COUNT};
 use tokio::time::Instant;
 
-use super::MAX_COLUMN_COUNT;
+use super::{MAX_COLUMN_COUNT, MIN_COLUMN_COUNT};
 
 /// The share of the capacity that stays free, so that the cleaner always has a net yield.
 const MIN_RESERVE_FRACTION: f64 = 0.04;
@@ -36,6 +36,36 @@ pub(crate) fn count_segments(node_zone_counts: &[u64], width: usize) -> u64 {
     low
 }
 
+fn list_counted_drives(map: &ClusterMap) -> impl Iterator<Item = (&DriveId, &DriveInfo)> {
+    map.drives.iter().filter(|(id, _)| {
+        matches!(
+            map.get_drive_health(**id),
+            DriveHealth::Healthy | DriveHealth::Down
+        )
+    })
+}
+
+fn list_node_zone_counts(map: &ClusterMap) -> Vec<u64> {
+    let mut node_zone_counts = BTreeMap::<NodeId, u64>::new();
+    for (_, drive) in list_counted_drives(map) {
+        *node_zone_counts.entry(drive.node).or_default() += u64::from(drive.zone_count);
+    }
+    node_zone_counts.into_values().collect()
+}
+
+/// Returns the column count of a full-width segment: the one that stores the most file bytes.
+///
+/// That is ten, or the node count if it is lower, unless a small node would be in every segment.
+/// Otherwise one lost drive of two would halve the capacity of a cluster of ten nodes.
+pub fn compute_full_width(map: &ClusterMap) -> usize {
+    let zone_counts = list_node_zone_counts(map);
+    let count_data_zones =
+        |&width: &usize| count_segments(&zone_counts, width) * (width - PARITY_COLUMN_COUNT) as u64;
+    (MIN_COLUMN_COUNT..=MAX_COLUMN_COUNT)
+        .max_by_key(count_data_zones)
+        .expect("the range is not empty")
+}
+
 /// The size of the drives that are neither lost nor draining.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Capacity {
@@ -47,23 +77,14 @@ pub(crate) struct Capacity {
 
 impl Capacity {
     pub fn compute(map: &ClusterMap, get_reserved_zone_count: impl Fn(DriveId) -> u32) -> Self {
-        let mut node_zone_counts = BTreeMap::<NodeId, u64>::new();
-        let mut reserved_zone_count = 0;
-        for (&id, drive) in &map.drives {
-            if matches!(
-                map.get_drive_health(id),
-                DriveHealth::Healthy | DriveHealth::Down
-            ) {
-                *node_zone_counts.entry(drive.node).or_default() += u64::from(drive.zone_count);
-                // One more zone per drive covers the partly written segments.
-                reserved_zone_count += u64::from(get_reserved_zone_count(id)) + 1;
-            }
-        }
-        let zone_counts: Vec<u64> = node_zone_counts.into_values().collect();
-        let width = zone_counts.len().min(MAX_COLUMN_COUNT);
-        if width <= PARITY_COLUMN_COUNT {
+        let (zone_counts, width) = (list_node_zone_counts(map), compute_full_width(map));
+        if zone_counts.len() < width {
             return Self::default();
         }
+        // One more zone per drive covers the partly written segments.
+        let reserved_zone_count: u64 = list_counted_drives(map)
+            .map(|(&id, _)| u64::from(get_reserved_zone_count(id)) + 1)
+            .sum();
         let reserve_fraction = (reserved_zone_count as f64
             / zone_counts.iter().sum::<u64>() as f64)
             .clamp(MIN_RESERVE_FRACTION, 1.0);

@@ -371,3 +371,13 @@ fn grant_rate_falls_gradually_with_writable_space() {
     );
     assert_eq!((grant_counts[0], grant_counts[4]), (120, 0));
 }
+
+#[test]
+fn ten_nodes_keep_their_capacity_after_one_of_two_drives_fails() {
+    let mut model = Model::new(10, 2, 1000, 1);
+    let capacity_bytes = model.advance_time(TICK).capacity_bytes;
+    model.shard.live_bytes = capacity_bytes / 2;
+    model.change_map(|map| map.drives.get_mut(&DriveId(0)).unwrap().is_failed = true);
+    assert!(model.advance_time(TICK).capacity_bytes > capacity_bytes / 10 * 9);
+    assert_eq!(model.allocate(BULK).unwrap().len(), 9);
+}

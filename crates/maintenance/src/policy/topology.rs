@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use rustc_hash::FxHashMap;
+use shinglefs_cluster::compute_full_width;
 use shinglefs_protocol::cluster::{ClusterMap, ClusterParameters, DriveHealth, NodeMode};
 use shinglefs_protocol::segment::Segment;
 use shinglefs_protocol::{DriveId, MAX_DATA_COLUMN_COUNT, NodeId, PARITY_COLUMN_COUNT};
@@ -23,6 +24,7 @@ pub struct Topology {
     /// Nodes that can receive new columns.
     pub writable_nodes: BTreeSet<NodeId>,
     drives: FxHashMap<DriveId, DriveCondition>,
+    full_width: usize,
 }
 
 impl Topology {
@@ -52,6 +54,7 @@ impl Topology {
             parameters: map.parameters,
             writable_nodes,
             drives,
+            full_width: compute_full_width(map),
         }
     }
 
@@ -82,7 +85,7 @@ impl Topology {
 
     /// Returns the width of a new segment, or `None` if too few nodes are writable for any.
     pub fn get_destination_column_count(&self) -> Option<usize> {
-        let column_count = self.writable_nodes.len().min(FULL_COLUMN_COUNT);
+        let column_count = self.writable_nodes.len().min(self.full_width);
         (column_count > PARITY_COLUMN_COUNT).then_some(column_count)
     }
 

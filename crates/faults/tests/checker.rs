@@ -327,6 +327,7 @@ fn workload_passes_on_a_local_filesystem_until_a_file_is_damaged() {
     let create_options = |client_id| WorkloadOptions {
         client: create_client(client_id),
         churn_file_count: 20,
+        shard_count: 1,
         seed: 1,
     };
     let check_read_back = |client_id| {

@@ -12,6 +12,7 @@ use anyhow::{Context, Result, ensure};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use serde::Deserialize;
 use shinglefs_bench::{ClusterOptions, ClusterStatus, LocalCluster};
 
 use super::nodes::{Nodes, get_process_directory};
@@ -28,9 +29,20 @@ pub const DRIVES_PER_NODE: usize = 2;
 /// The workload runs on these mounts. One more mount is idle.
 pub const MOUNT_COUNT: usize = 3;
 pub const ZONE_SIZE_BYTES: u64 = 256 << 10;
-const LEADER_PROBABILITY: f64 = 0.75;
 const WORKLOAD_CLIENT_ID: u8 = 0;
 const PREPARE_CLIENT_ID: u8 = 1;
+
+#[derive(Deserialize)]
+struct GroupStatus {
+    leader: Option<usize>,
+    voters: Vec<usize>,
+}
+
+#[derive(Deserialize)]
+struct GroupStatuses {
+    cluster_map: GroupStatus,
+    shards: Vec<GroupStatus>,
+}
 
 pub struct Harness {
     pub cluster: LocalCluster,
@@ -170,20 +182,26 @@ impl Harness {
         self.wait_for_mount_exit(mount, STEP_TIMEOUT)
     }
 
-    /// Returns a node that is not in `excluded`, usually the leader of a shard.
-    pub fn choose_victim(&mut self, excluded: &[usize]) -> Result<usize> {
-        let status = self
-            .cluster
-            .admin()
-            .wait_for_status(STEP_TIMEOUT, |_| true)?;
-        let mut candidates: Vec<_> = (status.shards.iter())
-            .filter_map(|shard| shard.leader)
-            .filter(|node| !excluded.contains(node))
-            .collect();
-        if !self.random.random_bool(LEADER_PROBABILITY) || candidates.is_empty() {
+    /// Returns a node that is not in `victims`: usually a leader, or a voter beside a victim.
+    pub fn choose_victim(&mut self, victims: &[usize]) -> Result<usize> {
+        let status: GroupStatuses = wait_for_value(STEP_TIMEOUT, || {
+            let text = self.cluster.admin().run_subcommand("status", &["--json"]);
+            Ok(text.ok().and_then(|text| serde_json::from_str(&text).ok()))
+        })
+        .context("status reports no leaders")?;
+        let groups = status.shards.iter().chain([&status.cluster_map]);
+        let mut candidates: Vec<_> = match self.random.random_range(0..4) {
+            0 => Vec::new(),
+            1 if !victims.is_empty() => groups
+                .filter(|group| group.voters.contains(&victims[0]))
+                .flat_map(|group| group.voters.clone())
+                .collect(),
+            _ => groups.filter_map(|group| group.leader).collect(),
+        };
+        if candidates.iter().all(|node| victims.contains(node)) {
             candidates = list_nodes();
-            candidates.retain(|node| !excluded.contains(node));
         }
+        candidates.retain(|node| !victims.contains(node));
         Ok(*candidates.choose(&mut self.random).expect("a node remains"))
     }
 

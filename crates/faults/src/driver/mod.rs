@@ -79,8 +79,9 @@ fn run_in_namespaces(name: &str, directory: &Path, seed: u64) -> Result<String> 
     let log = fs::read_to_string(&log_path)?;
     ensure!(
         status.success(),
-        "logs and histories are in {}\n{log}",
-        directory.display()
+        "logs and histories are in {}\n{}",
+        directory.display(),
+        log[log.find("error: ").unwrap_or(0)..].trim_end()
     );
     fs::remove_dir_all(directory)?;
     Ok(log.lines().last().unwrap_or_default().to_owned())

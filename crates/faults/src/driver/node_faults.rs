@@ -10,6 +10,7 @@ use shinglefs_bench::DriveFault;
 use super::drives::{copy_drive, replace_with_blank_drive};
 use super::harness::{DRIVES_PER_NODE, Harness, log_step};
 use super::network;
+use super::process::STEP_TIMEOUT;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum DriveKind {
@@ -150,5 +151,10 @@ pub fn run_fault_pair(harness: &mut Harness, faults: [NodeFault; 2]) -> Result<(
     }
     harness.sleep_randomly(3000, 5000);
     harness.wait_for_progress()?;
+    // Shows that the packet filter took effect.
+    if faults.contains(&NodeFault::Partition) {
+        (harness.cluster.admin())
+            .wait_for_status(STEP_TIMEOUT, |status| status.health != "healthy")?;
+    }
     (victims.into_iter()).try_for_each(|(fault, node)| fault.heal(harness, node))
 }

@@ -93,6 +93,9 @@ impl Nodes {
             let mut command = Command::new(&node.arguments[0]);
             command.args(&node.arguments[1..]).stdin(Stdio::null());
             command.stdout(log.try_clone()?).stderr(log);
+            // As under `local up`, each node is a session, and so a scheduling group, of its own.
+            // SAFETY: the closure makes one async-signal-safe system call and does not allocate.
+            unsafe { command.pre_exec(|| Ok(rustix::process::setsid().map(drop)?)) };
             if self.has_group_ids {
                 command.gid(get_group_id(index));
             }

@@ -3,11 +3,15 @@
 mod recorder;
 mod worker;
 
+use std::collections::BTreeSet;
 use std::fs;
-use std::path::PathBuf;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 use std::thread;
+use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
+use shinglefs_protocol::InodeId;
 
 pub use self::recorder::ROOT_NAME;
 use self::recorder::{Mount, Recorder};
@@ -18,6 +22,9 @@ use crate::history::{History, HistoryWriter};
 
 /// The threads that prepare the files or read them back.
 const BULK_THREAD_COUNT: u8 = 12;
+/// A mount puts directories that it creates in quicker succession on one shard.
+const SHARD_CHANGE_DELAY: Duration = Duration::from_millis(300);
+const MAX_MKDIR_COUNT: usize = 300;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct ClientOptions {
@@ -49,6 +56,9 @@ pub struct WorkloadOptions {
     /// The number of churned files, of mean size 256 KiB, which sets the fill level
     #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u64).range(1..))]
     pub churn_file_count: u64,
+    /// The number of metadata shards that the directories must be spread over
+    #[arg(long, default_value_t = 4)]
+    pub shard_count: usize,
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
 }
@@ -61,15 +71,32 @@ fn run_threads(tasks: impl Iterator<Item = impl FnOnce() -> Result<()> + Send>) 
     })
 }
 
+/// Recreates each directory until it is on an unused shard, as long as there is one.
+fn create_directories(root: &Path, shard_count: usize) -> Result<()> {
+    fs::create_dir(root)?;
+    let mut shards = BTreeSet::new();
+    let mut index = 0;
+    for _ in 0..MAX_MKDIR_COUNT {
+        let path = root.join(index.to_string());
+        fs::create_dir(&path)?;
+        if shards.len() == shard_count || shards.insert(InodeId(path.metadata()?.ino()).shard()) {
+            index += 1;
+        } else {
+            fs::remove_dir(&path)?;
+            thread::sleep(SHARD_CHANGE_DELAY);
+        }
+        if index == DIRECTORY_COUNT {
+            return Ok(());
+        }
+    }
+    bail!("new directories are on {shards:?} only, but --shard-count is {shard_count}")
+}
+
 /// Creates the directories and files, then replaces as many files again to fragment the segments.
 pub fn prepare_files(options: &WorkloadOptions) -> Result<()> {
     let mounts = &options.client.mounts;
-    let root = mounts[0].join(ROOT_NAME);
-    fs::create_dir(&root).with_context(|| format!("cannot create {}", root.display()))?;
-    for index in 0..DIRECTORY_COUNT as usize {
-        let path = mounts[index % mounts.len()].join(format!("{ROOT_NAME}/{index}"));
-        fs::create_dir(&path).with_context(|| format!("cannot create {}", path.display()))?;
-    }
+    create_directories(&mounts[0].join(ROOT_NAME), options.shard_count)
+        .with_context(|| format!("cannot create the directories in {}", mounts[0].display()))?;
     run_threads((0..BULK_THREAD_COUNT).map(|thread| {
         move || {
             let mount_index = usize::from(thread) % mounts.len();

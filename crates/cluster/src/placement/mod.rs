@@ -60,6 +60,10 @@ const EXHAUSTION_TIMEOUT: Duration = Duration::from_secs(5);
 /// The same while a tenth of the capacity is available: open segments hold it until they seal.
 const EARLY_EXHAUSTION_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// A cleaner that makes no segment writable for this long has lost its reserve or its yield. It
+/// exceeds the session timeout, after which a crashed worker's destinations are freed.
+const CLEANER_STALL_TIMEOUT: Duration = Duration::from_secs(45);
+
 struct Grant {
     time: Instant,
     drives: Vec<DriveId>,
@@ -82,6 +86,8 @@ pub struct Placer {
     usage: Arc<ClusterUsage>,
     usage_time: Instant,
     exhaustion_start_time: Option<Instant>,
+    /// When a segment was last known to be writable.
+    progress_time: Instant,
     last_foreground_grant_time: Instant,
 }
 
@@ -100,6 +106,7 @@ impl Placer {
             usage: Arc::default(),
             usage_time: now,
             exhaustion_start_time: None,
+            progress_time: now,
             last_foreground_grant_time: now,
         }
     }
@@ -225,16 +232,24 @@ impl Placer {
         };
         usage.target_writable_segment_count =
             capacity.compute_target(usage.live_bytes(), self.bursts.get_largest_burst());
-        let is_reclaimable = usage.shards.iter().any(|shard| {
-            shard.maintenance.reclaimable_zone_count > 0
-                && shard.maintenance.best_victim_score > 0.0
-        });
+        if !is_complete || usage.writable_segment_count > 0 {
+            self.progress_time = now;
+        }
+        let is_reclaimable = !self.is_cleaner_stalled(now)
+            && usage.shards.iter().any(|shard| {
+                shard.maintenance.reclaimable_zone_count > 0
+                    && shard.maintenance.best_victim_score > 0.0
+            });
         let is_exhausted = is_complete && usage.writable_segment_count == 0 && !is_reclaimable;
         self.exhaustion_start_time =
             is_exhausted.then(|| self.exhaustion_start_time.unwrap_or(now));
         self.usage = Arc::new(usage);
         self.usage_time = now;
         self.get_usage()
+    }
+
+    fn is_cleaner_stalled(&self, now: Instant) -> bool {
+        now >= self.progress_time.max(self.last_foreground_grant_time) + CLEANER_STALL_TIMEOUT
     }
 
     pub fn place_segment(&mut self, request: &PlaceSegment, now: Instant) -> Result<Placement> {
@@ -394,6 +409,7 @@ impl Placer {
         );
         let min_width = match request.stream {
             Stream::Staging => MIN_COLUMN_COUNT,
+            Stream::Survivor(_) if self.is_cleaner_stalled(now) => MIN_COLUMN_COUNT,
             // A victim that has lost two columns frees this many zones. Narrower destinations would
             // use up the reserve before any victim is copied completely.
             Stream::Survivor(_) => {

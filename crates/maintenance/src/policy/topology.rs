@@ -91,9 +91,14 @@ impl Topology {
 
     /// Returns the utilization of `segment` as a victim, or `None` if nothing can be written.
     pub fn get_utilization(&self, segment: &Segment) -> Option<f64> {
+        // A column on an unreadable drive frees no zone that a destination could use.
+        let columns = segment.layout.columns.iter();
+        let freed_count = columns
+            .filter(|column| self.get_health(column.drive).is_readable())
+            .count();
         Some(compute_utilization(
             segment.live_bytes,
-            segment.layout.columns.len(),
+            freed_count.max(1),
             self.get_destination_column_count()?,
             self.parameters.column_payload_bytes(),
         ))

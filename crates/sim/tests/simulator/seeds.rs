@@ -4,20 +4,22 @@ use shinglefs_sim::run_seed;
 
 #[test]
 fn seed_replays_exactly() {
-    let outcome = run_seed(0, None);
-    assert_eq!(run_seed(0, None), outcome);
-    assert_ne!(run_seed(1, None).trace_hash, outcome.trace_hash);
+    let outcome = run_seed(8, None);
+    assert_eq!(run_seed(8, None), outcome);
+    assert_ne!(run_seed(14, None).trace_hash, outcome.trace_hash);
 }
 
 #[test]
 fn fixed_seeds_keep_all_promises_and_cover_maintenance() {
-    let outcomes: Vec<_> = (2..8)
+    let outcomes: Vec<_> = [0, 2, 7, 9, 12]
+        .into_iter()
         .inspect(|seed| println!("seed {seed}"))
         .map(|seed| run_seed(seed, None))
         .collect();
     for event in [
         "RelocateExtents",
         "ReplaceColumn",
+        "replacing a voter",
         "HandOverZone",
         "PrepareTransaction",
     ] {

@@ -65,6 +65,18 @@ Bugs 7 and 8 have one root that remains: a cleaning task does not reserve its wh
 it starts. With a reserve of two zones per drive and a missing drive, the cleaner can still use up its
 reserve. Writers then get `ENOSPC`, and repair waits until files are deleted or the drive returns.
 
+## Mutations
+
+The four mutations of `tests/mutations/run.py` were compiled into one binary and selected at run time,
+because the script's five builds took too long on the loaded machine. Seeds ran from 0 upwards.
+
+| Mutation | First failing seed | Violation |
+|---|---|---|
+| `data-flush` | 0 | I3: a committed block was not flushed |
+| `lease-fence` | 3 | I3: the committed length exceeded a column |
+| `retry-fence` | 1 | A repeated rename failed, and its entry was at no expected path |
+| `read-hash` | 2 | P5: a log had a corrupt record |
+
 ## Mistakes in the tests
 
 - A scenario flipped the same bit in three columns and expected an error, but the read succeeded with

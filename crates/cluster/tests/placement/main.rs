@@ -199,13 +199,13 @@ fn reserves_are_granted_by_allocation_class() {
 }
 
 #[test]
-fn no_space_requires_that_nothing_is_reclaimable() {
+fn no_space_is_deferred_while_garbage_is_reclaimable() {
     let mut model = Model::new(12, 1, 1000, 6);
     model.shard.live_bytes = model.advance_time(TICK).capacity_bytes / 10 * 9;
     model.shard.maintenance.reclaimable_zone_count = 50;
     model.shard.maintenance.best_victim_score = 1.0;
     set_available_zones(&mut model, 0..3, 0);
-    assert_eq!(model.advance_time(100 * SECOND).writable_segment_count, 0);
+    assert_eq!(model.advance_time(40 * SECOND).writable_segment_count, 0);
     assert!(is_waiting(model.allocate(BULK)));
     model.shard.maintenance = Default::default();
     model.advance_time(2 * SECOND);
@@ -213,6 +213,17 @@ fn no_space_requires_that_nothing_is_reclaimable() {
     model.advance_time(4 * SECOND);
     assert_eq!(model.allocate(BULK), Err(NO_SPACE));
     assert!(model.allocate(Stream::Survivor(0)).is_ok());
+}
+
+#[test]
+fn no_space_ends_the_wait_for_a_cleaner_that_makes_nothing_writable() {
+    let mut model = Model::new(12, 1, 1000, 6);
+    model.shard.live_bytes = model.advance_time(TICK).capacity_bytes / 10 * 9;
+    model.shard.maintenance.reclaimable_zone_count = 50;
+    model.shard.maintenance.best_victim_score = 1.0;
+    set_available_zones(&mut model, 0..3, 0);
+    model.advance_time(100 * SECOND);
+    assert_eq!(model.allocate(BULK), Err(NO_SPACE));
 }
 
 #[test]

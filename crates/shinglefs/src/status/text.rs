@@ -101,7 +101,9 @@ fn format_repair(status: &ClusterStatus, bytes_per_second: Option<f64>) -> Strin
 pub fn list_actions(status: &ClusterStatus) -> Vec<String> {
     let (map, usage) = (&status.map, &status.usage);
     let mut actions = Vec::new();
-    if usage.sum_shards(|shard| shard.maintenance.unreadable_segment_count) > 0 {
+    let has_unreadable_data =
+        usage.sum_shards(|shard| shard.maintenance.unreadable_segment_count) > 0;
+    if has_unreadable_data {
         actions.push("Bring the missing drives back, and erase none of them. `shinglefs fsck` lists the affected files.".to_owned());
     } else if usage.sum_shards(|shard| shard.maintenance.unprotected_segment_count) > 0 {
         actions.push("Stop no further node: some segments have no redundancy left.".to_owned());
@@ -120,7 +122,12 @@ pub fn list_actions(status: &ClusterStatus) -> Vec<String> {
         };
         actions.push(format!("Start {node} at {}. {consequence}", info.address));
     }
-    for (drive, info) in map.drives.iter().filter(|(_, info)| info.is_failed) {
+    // Unreadable segments become readable if a failed drive returns, so none is to be replaced yet.
+    for (drive, info) in map
+        .drives
+        .iter()
+        .filter(|(_, info)| info.is_failed && !has_unreadable_data)
+    {
         actions.push(format!(
             "Replace {drive} of {}, then run `shinglefs remove --drive {:016x}`. The rebuild does not wait for this.",
             info.node, drive.0

@@ -1,0 +1,48 @@
+# Fault test on real mounts
+
+The simulator calls the client library, so it never meets the kernel's dentry cache, page cache or signals. This test does, and its
+checker was written without sharing code with the filesystem. All runs were on a 32-core machine with a load average of 100 to 270.
+
+## Design
+
+- **Self-identifying words** instead of a hash per file: a reader records which write each byte came from, so overwrites, appends and
+  partly unreadable files are judged offline. The cost is that all lengths are multiples of 8.
+- **porcupine-rs only for names.** File versions are unique, so a pairwise test decides their linearizability without a search. The
+  contended names change every 4 s, which bounds each search. The crate depends on `criterion`, which lengthens the build.
+- **Partitions by group id.** Ports identify only a node's incoming connections. Each node runs under its own group id, and
+  nftables marks every connection with both ends.
+
+## Faults found in the system
+
+1. **`rename` of a directory failed with `ESTALE`, on every attempt,** after another mount had moved it to another parent. It needed no
+   injected fault and failed almost every scenario of the first run. The kernel has one dentry per directory, and moves it on a lookup
+   only if it gets the rename mutex, which `rename` itself holds. Invalidating the old entry needs a lock that the rename may hold; a new
+   generation would fail every descriptor in the directory. The mount now gives the moved directory a new node id. The price is that
+   `getcwd` can fail for a process that was already inside it.
+2. **A mount resolved a directory by a name that it no longer had** (P2), 100 ms after another mount's rename had returned. The first
+   mount had renamed the directory to that name, and the kernel kept the old entry's TTL for it, while the shard held a lease only for the
+   old name. The shard now leases the new entry to the renaming mount. Waiting out the mount's own lease would have cost each rename 1 s.
+3. **`fsck` reported zones shared by two segments** after a crash of all nodes. One of each pair was a segment with no committed block, whose
+   bindings the crash had erased. It was a false report; `fsck` now ignores such segments.
+4. **`fsync` failed with `ENOSPC` at 45% fill** in `three-dead`. By the capacity formula, when nine whole nodes and one with a single drive
+   remain, every 8+2 segment needs that drive and the capacity halves. A ten-node cluster would meet this after one lost drive. The full
+   width is now the one that stores the most.
+5. **Open: the cleaner copies without gain while three nodes' drives are dead:** 2.8 and 3.3 GB in two runs, against 0.1 to 0.3 GB in most
+   scenarios. No data was wrong, and it ended when the drives returned. The unconfirmed guess is that narrow destinations qualify as victims again.
+
+## Faults in the test
+
+- Nine scenarios of the second run timed out, all after the driver had restarted every node. The first guess was a slow serial rebuild. But
+  `local up` gives each node its own session, and so its own scheduler autogroup, while the driver's restarts shared one. With a session
+  each, and the same timeouts, all nine passed.
+- The four directories were on only two shards, because a mount keeps quick `mkdir` calls together. They are now on four.
+
+## Result
+
+With fixes 1 to 4, all 54 scenarios passed with seed 1 in one run of a development build: 59 to 164 s each, six at a time.
+They recorded 308,744 operations. `quick` took 137 s on two cores that other programs also used.
+
+Without the data flush, `cluster-crash` had 774 failed operations when it was stopped after 220 s. Without the read hash,
+`three-corrupt` had 874 wrong reads. Without the retry check, `leader-kills` had one history that was not linearizable and three errors.
+Removing the lease check was missed, probably because a late commit does harm only while its segment is being cleaned or rebuilt, and a
+paused mount resumes long after that.

@@ -1,0 +1,94 @@
+# Metadata scale
+
+## Problem
+
+One shard must serve 100,000 lookups/s and 30,000 durable creates/s, hold 16 million files in 256 bytes each,
+restart in 60 s and stay below 100 ms while it snapshots. The state machine had been measured alone, never behind
+sockets. `bench metadata` was written to do that. Its first run gave 97,000 lookups/s and 14,000 creates/s.
+
+The machine had 32 cores and a load average of 70 to 470 throughout. The same binary gave between 27,000 and 174,000
+lookups/s. The leader's threads at one point waited for a core twice as long as they ran. CPU time per operation was the
+steadier measure. Unless a table says otherwise, each figure is a single run.
+
+## Creates
+
+Four times the concurrency raised creates only from 14,000 to 16,000/s, with the leader at 1.1 cores: one serial stage,
+the task that applies entries. `perf` on a follower showed `search_entry` and the range cursors of `imbl` on top.
+
+- `PagedMap` searched its tree twice and allocated a cursor for each range, and a create runs six entry searches. The
+  iterator now reads the first page directly, and builds a cursor only if the caller goes on.
+- The intent index is not searched while it is empty.
+- The apply task takes the write lock once per 64 entries, not once per entry.
+
+A build took 2 to 5 minutes, so these three were measured only together. Alternating runs, first version against last:
+
+| Load average | Version | Creates/s | Leader's CPU per create | Lookups/s |
+|---|---|---|---|---|
+| About 290, with a build at the same priority | First | 11,098; 17,088; 15,660 | 41 to 44 µs | 61,410; 55,856; 56,332 |
+| | Last | 22,204; 18,812; 20,764 | 36 to 38 µs | 58,898; 65,714; 66,350 |
+| Falling from 290 to 130 | First | 24,731; 24,649; 24,758 | 70 to 78 µs | 176,773; 162,825; 253,330 |
+| | Last | 33,978; 33,315; 35,264 | 48 to 52 µs | 154,849; 178,405; 177,356 |
+
+Creates gained about 38%. Lookups did not change measurably: they cost 15 to 17 µs in both versions, and follow the cores available.
+
+The wrong guess was that openraft's cost per entry dominates, which suggested packing many commands into one entry. No
+openraft symbol reached 1% of either profile, so that was not built. What remains on the leader is flat: the kernel 24%,
+the allocator 9% (probably frees from other threads), `memmove` 5%.
+
+## Restart
+
+Snapshots held one record per row, and restoring inserted each into its tree: 1.9 µs per file in the state machine's own
+benchmark. They now hold whole pages, which are appended unchanged, and the segment index, which had to be rebuilt in
+random order. That costs 141 instead of 124 bytes per file. Loading takes 0.9 µs per file at 1.6 million files and 1.1 to
+1.3 µs at 16 million, including a read that alone takes 0.7 µs at 200 MB/s.
+
+## Memory
+
+The state needs 225 bytes per file, but at 16 million files a follower had 283 and the leader 314. The log is in memory, an
+entry costs more there than its encoded size, and a snapshot was due only at a quarter of the previous one's size.
+
+| Snapshot due at | Peak bytes per file, followers; leader | Load |
+|---|---|---|
+| 1/4 of the snapshot | 283; 314 | 29,000 written files/s |
+| 1/12 | 256 to 261; 267 | 15,000 creates/s |
+
+The loads differ, so part of that gain is not from the change. The cost is up to 12 snapshot bytes per log byte. The limit at which a
+leader refuses commands stayed where it was. The target is still missed at the peak. Reading old entries back from the drive
+would close the gap, and was not built.
+
+## Latency during a snapshot
+
+The first run at 16 million files failed badly: a create took 98 ms at the median, later a second, and nodes grew to 6.4 GB.
+There were three causes.
+
+1. **A snapshot write came between a log write and its flush**, and the batch was taken before the drive was free. One lock
+   around "take the batch, write, flush" and around each snapshot write brought the median from 98 to 49 ms; the second cause may account for some of that. The model's
+   floor is about 33 ms, half a cycle of two seeks plus one commit. Wider chunks would shorten the snapshot and lengthen this.
+2. **The cleaner converted the staged files** once writes stopped, in commits of 8,192 moves that hold the write lock. That also
+   copied most pages while a snapshot held the old ones. Commits now have 512 moves, and readers go before any large entry. The
+   conversion had finished before the next run, so the gain of this change is not measured.
+3. **The generator** let lookups queue behind creates in one worker, which charged them with its backlog. The recorded figures use
+   one process per operation.
+
+The p99 of a typical second is now 70 ms, but that of the whole run was 165 ms. All replicas snapshot at about the same log
+position. Staggering them would leave a quorum with a quiet drive, and is the next thing to try.
+
+## 1,500 clients
+
+No run knocked a leader over: starting all clients at once caused no election, and killing the leader caused exactly one. But each
+client asked all five voters who leads, at its start and every 50 ms while it waited. A probe now asks one voter, in turn.
+
+| | Clients in one process; shards | Time to connect | Slowest operation across a killed leader |
+|---|---|---|---|
+| All voters | 1,500; 1 | 8.3 s | 2.8 s |
+| One voter | 622, in two processes; 4 | 1.9 s, and 4.8 s in a second run | 2.1 s |
+
+The set-ups differ, so this shows only that failover did not get slower.
+
+A first attempt ran 1,244 clients in one process at 10,000 operations/s with 20% reads. It built a backlog and ran out of its 20,000 file
+descriptors. Its 2,000 reads/s also exceeded the seeks of 20 drives.
+
+## The memory cap
+
+Writing a test for adding shards showed a dead end: a full shard refused `mkdir` even when the new directory was going to another
+shard. With all shards full, added shards could never be reached. Such a name may now use the eighth above the cap.

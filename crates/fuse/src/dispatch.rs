@@ -13,7 +13,6 @@ use fuser::{
     Errno, Notifier, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry,
     ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, RequestId,
 };
-use futures::FutureExt;
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use shinglefs_client::{Client, Directory};
@@ -25,6 +24,7 @@ use crate::caller::wait_until_killed;
 use crate::convert::RequestResult;
 use crate::directory_nodes::DirectoryNodes;
 use crate::files::OpenFile;
+use crate::lazy_task::spawn_lazily;
 use crate::lookup_results::LookupResults;
 use crate::partial_pages::PartialPage;
 use crate::stale_retries::StaleRetry;
@@ -115,12 +115,8 @@ impl MountState {
                 reply.send_error(error.0)
             }
         };
-        let mut future = Box::pin(operation(self.clone()));
-        if let Some(result) = future.as_mut().now_or_never() {
-            return send_result(self, result);
-        }
-        let state = self.clone();
-        self.runtime.spawn(async move {
+        let (future, state) = (operation(self.clone()), self.clone());
+        spawn_lazily(&self.runtime, async move {
             let result = tokio::select! {
                 biased;
                 result = future => result,

@@ -21,6 +21,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::convert::{RequestError, RequestResult};
 use crate::dispatch::{ErrorReply, MountState};
+use crate::lazy_task::spawn_lazily;
 use crate::metadata::clear_privilege_bits;
 
 /// How long a non-blocking lock request waits. The kernel reports the last close of a file only
@@ -290,7 +291,7 @@ impl MountState {
         let open = self.files.write().remove(&handle.0);
         reply.ok();
         if let Some(open) = open {
-            self.runtime.spawn(async move {
+            spawn_lazily(&self.runtime, async move {
                 if let Err(error) = open.file.close().await {
                     let inode = open.file.get_cached_attributes().inode;
                     tracing::warn!(%error, "the last close of {inode} failed");

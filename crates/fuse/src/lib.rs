@@ -10,6 +10,7 @@ mod dispatch;
 mod entries;
 mod files;
 mod filesystem;
+mod lazy_task;
 mod lookup_results;
 mod metadata;
 mod partial_pages;

@@ -13,21 +13,23 @@ use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use shinglefs_protocol::{Address, Error, Lane, Request, Result, Role, codec};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::oneshot;
 use tokio::time::Instant;
 use tokio_util::io::InspectReader;
-use tokio_util::task::AbortOnDropHandle;
 
 use crate::frame::{
     Batch, Frame, FrameKind, FrameReader, create_protocol_error, exchange_versions,
 };
+use crate::shared_task::SharedTask;
 use crate::{Connection, Network};
 
 /// Covers connecting, authentication and the version exchange.
@@ -89,6 +91,12 @@ impl RpcClient {
     ) -> Reply {
         let channel = self.get_channel(address, lane);
         let (_guard, receiver) = channel.calls.start_call(frame)?;
+        // Waking a task is cheap from another task, but takes a thread switch from other threads.
+        let is_sent =
+            lane == Lane::Control && tokio::task::try_id().is_none() && channel.task.try_poll();
+        if !is_sent {
+            channel.calls.send_loop.wake();
+        }
         match tokio::time::timeout(timeout, receiver).await {
             Ok(reply) => reply.expect("a registered call's sender is dropped only after use"),
             Err(_) => Err(Error::Timeout {
@@ -108,15 +116,12 @@ impl RpcClient {
             return channel.clone();
         }
         let calls = Arc::new(CallTable::default());
-        let task = tokio::spawn(run_channel(
+        let task = SharedTask::spawn(run_channel(
             self.network.clone(),
             address.clone(),
             calls.clone(),
         ));
-        let channel = Arc::new(Channel {
-            calls,
-            task: AbortOnDropHandle::new(task),
-        });
+        let channel = Arc::new(Channel { calls, task });
         channels.insert(key, channel.clone());
         channel
     }
@@ -128,13 +133,13 @@ type Reply = Result<(Bytes, Bytes)>;
 /// One connection. It closes when neither the pool nor a call refers to it.
 struct Channel {
     calls: Arc<CallTable>,
-    task: AbortOnDropHandle<()>,
+    task: SharedTask,
 }
 
 #[derive(Default)]
 struct CallTable {
     state: Mutex<CallState>,
-    frame_queued: Notify,
+    send_loop: AtomicWaker,
     received_bytes: AtomicU64,
 }
 
@@ -171,7 +176,6 @@ impl CallTable {
         state.unsent_frames.insert(call_id, frame);
         state.reply_senders.insert(call_id, sender);
         drop(state);
-        self.frame_queued.notify_one();
         Ok((
             CallGuard {
                 calls: self,
@@ -194,15 +198,23 @@ impl CallTable {
         state.failure.is_none() && !is_stalled
     }
 
-    fn take_batch(&self) -> Batch {
-        let mut batch = Batch::default();
-        let mut state = self.state.lock();
-        while !batch.is_full()
-            && let Some((_, frame)) = state.unsent_frames.pop_first()
-        {
-            batch.push(frame);
-        }
-        batch
+    /// Checks the queue at every poll, also without a wake-up.
+    async fn wait_for_batch(&self) -> Batch {
+        std::future::poll_fn(|context| {
+            let mut batch = Batch::default();
+            let mut state = self.state.lock();
+            while !batch.is_full()
+                && let Some((_, frame)) = state.unsent_frames.pop_first()
+            {
+                batch.push(frame);
+            }
+            if batch.is_empty() {
+                self.send_loop.register(context.waker());
+                return Poll::Pending;
+            }
+            Poll::Ready(batch)
+        })
+        .await
     }
 
     fn fail_calls(&self, failure: Error) {
@@ -281,12 +293,7 @@ async fn send_requests(
     calls: &CallTable,
 ) -> io::Result<Infallible> {
     loop {
-        let batch = calls.take_batch();
-        if batch.is_empty() {
-            calls.frame_queued.notified().await;
-        } else {
-            batch.write_to(&mut writer).await?;
-        }
+        calls.wait_for_batch().await.write_to(&mut writer).await?;
     }
 }
 

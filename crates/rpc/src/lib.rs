@@ -12,6 +12,7 @@ mod memory;
 mod network;
 mod router;
 mod server;
+mod shared_task;
 mod tls;
 
 pub use client::RpcClient;

@@ -33,8 +33,8 @@ use self::timing::{Cost, VirtualClock};
 use crate::device::{BLOCK_BYTES, Command, sum_lengths};
 use crate::{DeviceGeometry, DeviceStatistics, ZoneCondition, ZoneError, ZoneReport, ZonedDevice};
 
-/// On tmpfs, a transfer up to this size takes less time than a hop to a blocking thread.
-const MAX_INLINE_TMPFS_BYTES: u64 = 128 << 10;
+/// On tmpfs, a transfer up to this size is short enough to save the hop to a blocking thread.
+const MAX_INLINE_TMPFS_BYTES: u64 = 1 << 20;
 
 /// The state outside the medium. Its lock is never held across I/O.
 #[derive(Default)]

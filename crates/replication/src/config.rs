@@ -78,6 +78,7 @@ impl ReplicationConfig {
             snapshot_policy: SnapshotPolicy::Never,
             max_in_snapshot_log_to_keep: u64::MAX,
             enable_local_lease_read: Some(true),
+            broadcast_submitted_on_append: Some(true),
             enable_pre_vote: Some(true),
             // The lost-state rule enables elections.
             enable_elect: false,

@@ -12,6 +12,7 @@ mod host;
 mod lost_state;
 mod messages;
 mod network;
+mod pacing;
 mod recovery;
 mod replacement;
 mod replica;

@@ -17,6 +17,7 @@ use openraft::{LogIdOptionExt, RaftNetworkFactory, RaftNetworkV2};
 use shinglefs_protocol::{Error, Request, Result};
 
 use crate::messages::{Append, Envelope, RequestVote, SnapshotStep};
+use crate::pacing::{Pacer, QuorumTracker};
 use crate::replica::Replica;
 use crate::state_machine::{Snapshot, SnapshotData};
 use crate::types::{Member, RaftTypes, ReplicaId, Vote};
@@ -28,14 +29,27 @@ pub(crate) const SNAPSHOT_STEP_TIMEOUT: Duration = Duration::from_secs(20);
 
 type RaftResult<T> = std::result::Result<T, RPCError<RaftTypes>>;
 
-pub(crate) struct ConnectionFactory(pub Arc<Replica>);
+pub(crate) struct ConnectionFactory {
+    replica: Arc<Replica>,
+    quorum: Arc<QuorumTracker>,
+}
+
+impl ConnectionFactory {
+    pub fn new(replica: Arc<Replica>) -> Self {
+        Self {
+            replica,
+            quorum: Arc::default(),
+        }
+    }
+}
 
 impl RaftNetworkFactory<RaftTypes> for ConnectionFactory {
     type Network = PeerConnection;
 
     async fn new_client(&mut self, _: ReplicaId, target: &Member) -> PeerConnection {
         PeerConnection {
-            replica: self.0.clone(),
+            replica: self.replica.clone(),
+            pacer: Pacer::new(self.quorum.clone()),
             target: target.clone(),
         }
     }
@@ -44,6 +58,7 @@ impl RaftNetworkFactory<RaftTypes> for ConnectionFactory {
 pub(crate) struct PeerConnection {
     replica: Arc<Replica>,
     target: Member,
+    pacer: Pacer,
 }
 
 fn convert_error(error: Error) -> RPCError<RaftTypes> {
@@ -55,7 +70,9 @@ impl PeerConnection {
     where
         Envelope<B>: Request<Response = Option<T>>,
     {
-        let Self { replica, target } = self;
+        let Self {
+            replica, target, ..
+        } = self;
         replica.context.store.check_failure()?;
         let envelope = Envelope {
             group: replica.group,
@@ -172,9 +189,16 @@ impl RaftNetworkV2<RaftTypes> for PeerConnection {
         S: Stream<Item = AppendEntriesRequest<RaftTypes>> + Send + Unpin + 'static,
     {
         let connection = &*self;
-        let calls = requests
-            .enumerate()
-            .map(move |(index, request)| connection.send_append(request, index > 0));
+        let calls =
+            connection
+                .pacer
+                .pace_requests(requests)
+                .enumerate()
+                .map(move |(index, request)| {
+                    connection
+                        .pacer
+                        .measure_call(connection.send_append(request, index > 0))
+                });
         Box::pin(std::future::ready(Ok(calls
             .buffered(PIPELINE_DEPTH)
             .boxed())))

@@ -47,8 +47,8 @@ impl LogWriter {
                 store.queue_signal.notified().await;
             } else {
                 self.write_batch(store).await?;
-                // An in-memory drive never blocks, and records accumulate only while this task waits.
-                tokio::task::yield_now().await;
+                // An in-memory drive never blocks. `yield_now` would wake another worker thread.
+                tokio::task::coop::consume_budget().await;
             }
         }
     }

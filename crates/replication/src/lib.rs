@@ -12,7 +12,6 @@ mod host;
 mod lost_state;
 mod messages;
 mod network;
-mod pacing;
 mod recovery;
 mod replacement;
 mod replica;

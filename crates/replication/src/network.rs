@@ -15,41 +15,30 @@ use openraft::raft::{
 };
 use openraft::{LogIdOptionExt, RaftNetworkFactory, RaftNetworkV2};
 use shinglefs_protocol::{Error, Request, Result};
+use tokio::time::{Instant, timeout_at};
 
 use crate::messages::{Append, Envelope, RequestVote, SnapshotStep};
-use crate::pacing::{Pacer, QuorumTracker};
 use crate::replica::Replica;
 use crate::state_machine::{Snapshot, SnapshotData};
 use crate::types::{Member, RaftTypes, ReplicaId, Vote};
 
 /// Unacknowledged append requests per follower. Entries accumulate into larger requests behind it.
 const PIPELINE_DEPTH: usize = 16;
+/// How long a request that only advances the commit index waits for a request that supersedes it.
+const COMMIT_NOTIFICATION_DELAY: Duration = Duration::from_millis(5);
 const APPEND_TIMEOUT: Duration = Duration::from_secs(5);
 pub(crate) const SNAPSHOT_STEP_TIMEOUT: Duration = Duration::from_secs(20);
 
 type RaftResult<T> = std::result::Result<T, RPCError<RaftTypes>>;
 
-pub(crate) struct ConnectionFactory {
-    replica: Arc<Replica>,
-    quorum: Arc<QuorumTracker>,
-}
-
-impl ConnectionFactory {
-    pub fn new(replica: Arc<Replica>) -> Self {
-        Self {
-            replica,
-            quorum: Arc::default(),
-        }
-    }
-}
+pub(crate) struct ConnectionFactory(pub Arc<Replica>);
 
 impl RaftNetworkFactory<RaftTypes> for ConnectionFactory {
     type Network = PeerConnection;
 
     async fn new_client(&mut self, _: ReplicaId, target: &Member) -> PeerConnection {
         PeerConnection {
-            replica: self.replica.clone(),
-            pacer: Pacer::new(self.quorum.clone()),
+            replica: self.0.clone(),
             target: target.clone(),
         }
     }
@@ -58,11 +47,32 @@ impl RaftNetworkFactory<RaftTypes> for ConnectionFactory {
 pub(crate) struct PeerConnection {
     replica: Arc<Replica>,
     target: Member,
-    pacer: Pacer,
 }
 
 fn convert_error(error: Error) -> RPCError<RaftTypes> {
     Unreachable::new(&error).into()
+}
+
+/// Omits a request without entries if another follows soon, because that one carries the commit
+/// index too. Nothing waits for a follower to apply, and this halves the messages of a busy group.
+fn coalesce_commit_notifications(
+    requests: impl Stream<Item = AppendEntriesRequest<RaftTypes>> + Unpin,
+) -> impl Stream<Item = AppendEntriesRequest<RaftTypes>> {
+    // The first request of a stream may be a probe, whose response the leader waits for.
+    futures::stream::unfold(
+        (requests.fuse(), true),
+        |(mut requests, is_first)| async move {
+            let mut request = requests.next().await?;
+            let deadline = Instant::now() + COMMIT_NOTIFICATION_DELAY;
+            while !is_first
+                && request.entries.is_empty()
+                && let Ok(Some(next)) = timeout_at(deadline, requests.next()).await
+            {
+                request = next;
+            }
+            Some((request, (requests, false)))
+        },
+    )
 }
 
 impl PeerConnection {
@@ -70,9 +80,7 @@ impl PeerConnection {
     where
         Envelope<B>: Request<Response = Option<T>>,
     {
-        let Self {
-            replica, target, ..
-        } = self;
+        let Self { replica, target } = self;
         replica.context.store.check_failure()?;
         let envelope = Envelope {
             group: replica.group,
@@ -189,16 +197,9 @@ impl RaftNetworkV2<RaftTypes> for PeerConnection {
         S: Stream<Item = AppendEntriesRequest<RaftTypes>> + Send + Unpin + 'static,
     {
         let connection = &*self;
-        let calls =
-            connection
-                .pacer
-                .pace_requests(requests)
-                .enumerate()
-                .map(move |(index, request)| {
-                    connection
-                        .pacer
-                        .measure_call(connection.send_append(request, index > 0))
-                });
+        let calls = coalesce_commit_notifications(requests)
+            .enumerate()
+            .map(move |(index, request)| connection.send_append(request, index > 0));
         Box::pin(std::future::ready(Ok(calls
             .buffered(PIPELINE_DEPTH)
             .boxed())))

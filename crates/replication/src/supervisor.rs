@@ -82,7 +82,7 @@ async fn run_raft(
     mut recovery: Recovery<'_>,
 ) -> Result<()> {
     let config = Arc::new(replica.context.config.create_raft_config(replica.group));
-    let network = ConnectionFactory::new(replica.clone());
+    let network = ConnectionFactory(replica.clone());
     let raft = Raft::new(
         replica.member.replica,
         config,

@@ -11,6 +11,7 @@ use serde::Serialize;
 
 use crate::dataset::{ChurnDistribution, Dataset, FileSet};
 use crate::harness::Harness;
+use crate::hosts::HostGroup;
 use crate::parallel::{Pacer, StopFlag, run_threads};
 use crate::report::{Report, format_bytes, format_verdict};
 
@@ -41,7 +42,10 @@ impl ReadRecorder {
     pub fn record_read(&mut self, start: Instant, end: Instant, length_bytes: u64) {
         (self.latencies_us.record((end - start).as_micros() as u64))
             .expect("the histogram resizes itself");
-        let second = (end - self.start).as_secs() as usize;
+        self.add_bytes((end - self.start).as_secs() as usize, length_bytes);
+    }
+
+    fn add_bytes(&mut self, second: usize, length_bytes: u64) {
         self.bytes_by_second
             .resize(self.bytes_by_second.len().max(second + 1), 0);
         self.bytes_by_second[second] += length_bytes;
@@ -53,6 +57,25 @@ impl ReadRecorder {
 
     pub fn get_latency_seconds(&self, quantile: f64) -> f64 {
         self.latencies_us.value_at_quantile(quantile) as f64 / 1e6
+    }
+
+    /// Returns the reads of all hosts.
+    fn merge_hosts(self, hosts: &HostGroup) -> Result<Self> {
+        let latency_counts: Vec<(u64, u64)> = (self.latencies_us.iter_recorded())
+            .map(|bucket| (bucket.value_iterated_to(), bucket.count_at_value()))
+            .collect();
+        let mut merged = Self::new(self.start);
+        for (latency_counts, bytes_by_second) in
+            hosts.gather_values((latency_counts, self.bytes_by_second))?
+        {
+            for (latency_us, count) in latency_counts {
+                merged.latencies_us.record_n(latency_us, count)?;
+            }
+            for (second, length_bytes) in bytes_by_second.into_iter().enumerate() {
+                merged.add_bytes(second, length_bytes);
+            }
+        }
+        Ok(merged)
     }
 
     fn summarize(mut self, bytes_per_second: f64, duration: Duration) -> ReaderSummary {
@@ -130,7 +153,8 @@ pub fn run_with_background<T>(
         return foreground(&Background(stop));
     };
     let settings = &harness.settings;
-    let start = Instant::now();
+    let hosts = &harness.hosts;
+    let start = hosts.wait_for_start()?.unwrap_or_else(Instant::now);
     let (result, duration, readers, churn) = std::thread::scope(|scope| {
         let readers = (settings.has_readers)
             .then(|| scope.spawn(|| run_readers(harness, &dataset.corpus, start, stop)));
@@ -146,22 +170,30 @@ pub fn run_with_background<T>(
             churn.join().expect("a churn thread panicked"),
         )
     });
-    if let Some(recorder) = readers.transpose()? {
+    // An error of the background load is the cause of the foreground's error.
+    let (readers, churn_bytes, result) = (readers.transpose()?, churn?, result?);
+    let durations = hosts.gather_values(duration)?;
+    let duration = durations.iter().sum::<Duration>() / durations.len() as u32;
+    let host_count = settings.hosts.host_count as f64;
+    if let Some(recorder) = readers {
         recorder
-            .summarize(settings.reader_bytes_per_second, duration)
+            .merge_hosts(hosts)?
+            .summarize(host_count * settings.reader_bytes_per_second, duration)
             .add_to_report(report);
     }
-    let churn_pace = churn? as f64 / (settings.churn_bytes_per_second * duration.as_secs_f64());
+    let churn_bytes: u64 = hosts.gather_values(churn_bytes)?.iter().sum();
+    let churn_bytes_per_second = host_count * settings.churn_bytes_per_second;
+    let churn_pace = churn_bytes as f64 / (churn_bytes_per_second * duration.as_secs_f64());
     report.add_row(
         "churn",
         format!(
             "{:.1}% of {}/s",
             100.0 * churn_pace,
-            format_bytes(settings.churn_bytes_per_second)
+            format_bytes(churn_bytes_per_second)
         ),
     );
     report.add_field("churn_pace", churn_pace);
-    result
+    Ok(result)
 }
 
 /// Each reader has its own pace, so a fast reader cannot compensate for a stalled one.

@@ -10,6 +10,7 @@ use crate::background::run_with_background;
 use crate::checkpoint_store::{CheckpointStore, SaveTimes, count_retained};
 use crate::fault::{FaultKind, NodeFault, find_metadata_leader};
 use crate::harness::Harness;
+use crate::hosts::HostArguments;
 use crate::parallel::Progress;
 use crate::report::{Report, format_bytes};
 use crate::settings::{Profile, RAW_BYTES_PER_BYTE, Settings, SetupArguments, parse_seconds};
@@ -44,6 +45,8 @@ pub struct CheckpointArguments {
     fault_leader: bool,
     #[command(flatten)]
     setup: SetupArguments,
+    #[command(flatten)]
+    hosts: HostArguments,
 }
 
 #[derive(Serialize)]
@@ -137,12 +140,14 @@ impl CheckpointArguments {
 }
 
 pub fn run_checkpoint(arguments: &CheckpointArguments) -> Result<Report> {
-    let settings = Settings::new(&arguments.setup, Profile::ModelSmall)?;
+    let settings = Settings::new(&arguments.setup, Profile::ModelSmall)?
+        .divide_between_hosts(&arguments.hosts)?;
+    let host_count = arguments.hosts.host_count;
     let fault_numbers = arguments.validate_fault(&settings)?;
     let count = arguments.checkpoint_count.get();
     let interval = arguments.interval.unwrap_or(settings.default_interval());
     let (size_bytes, extra_bytes) = (
-        settings.checkpoint_size_bytes(),
+        host_count as u64 * settings.checkpoint_size_bytes(),
         estimate_extra_bytes(&settings, count),
     );
     let harness = Harness::start(&arguments.setup, settings, extra_bytes)?;
@@ -152,18 +157,16 @@ pub fn run_checkpoint(arguments: &CheckpointArguments) -> Result<Report> {
         "load",
         format!(
             "{} ranks x {} on {} mounts, every {interval:?}",
-            harness.settings.rank_count,
+            host_count * harness.settings.rank_count,
             format_bytes(harness.settings.rank_size_bytes as f64),
-            harness.mounts.ranks.len()
+            host_count * harness.mounts.ranks.len()
         ),
     );
 
     let get_cleaner_bytes = || {
-        anyhow::Ok(
-            harness
-                .get_status()?
-                .map(|status| status.cleaner_bytes_written),
-        )
+        let status = (harness.hosts.is_first_host().then(|| harness.get_status())).transpose()?;
+        let cleaner_bytes = status.flatten().map(|status| status.cleaner_bytes_written);
+        anyhow::Ok(harness.hosts.gather_values(cleaner_bytes)?[0])
     };
     let records = run_with_background(&harness, dataset.as_ref(), &mut report, |background| {
         let progress = Progress::new("checkpoints", count as u64 * size_bytes);

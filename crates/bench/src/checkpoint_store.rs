@@ -11,6 +11,7 @@ use serde::Serialize;
 
 use crate::content::{FileSpec, VerifyingReader, create_directory, mix_bits};
 use crate::harness::Mounts;
+use crate::hosts::HostGroup;
 use crate::parallel::{Progress, StopFlag, run_threads};
 use crate::settings::Settings;
 
@@ -76,6 +77,7 @@ fn find_slowest<const STEP_COUNT: usize>(times: &[[f64; STEP_COUNT]]) -> [f64; S
 pub struct CheckpointStore<'a> {
     settings: &'a Settings,
     mounts: &'a Mounts,
+    hosts: &'a HostGroup,
     /// Makes the content differ from that of earlier runs.
     run_seed: u64,
     /// The number of the checkpoint that is saved next, from 1.
@@ -90,18 +92,22 @@ impl<'a> CheckpointStore<'a> {
     pub fn create(
         settings: &'a Settings,
         mounts: &'a Mounts,
+        hosts: &'a HostGroup,
         max_stored_count: usize,
     ) -> Result<Self> {
         let directory = mounts.ranks[0].join(DIRECTORY_NAME);
-        if directory.exists() {
-            fs::remove_dir_all(&directory)
-                .with_context(|| format!("cannot delete {}", directory.display()))?;
-        }
-        create_directory(&directory)?;
+        hosts.run_once(|| {
+            if directory.exists() {
+                fs::remove_dir_all(&directory)
+                    .with_context(|| format!("cannot delete {}", directory.display()))?;
+            }
+            create_directory(&directory)
+        })?;
         let run_seed = rand::random();
         Ok(Self {
             settings,
             mounts,
+            hosts,
             run_seed,
             next_number: 1,
             stored_numbers: Vec::new(),
@@ -130,6 +136,7 @@ impl<'a> CheckpointStore<'a> {
     }
 
     fn get_spec(&self, root: &Path, number: i64, rank: usize) -> FileSpec {
+        let rank = self.settings.hosts.host_index * self.settings.rank_count + rank;
         FileSpec {
             path: Self::get_directory(root, number).join(format!("rank-{rank:05}")),
             seed: mix_bits(mix_bits(self.run_seed ^ number as u64) ^ rank as u64),
@@ -183,13 +190,22 @@ impl<'a> CheckpointStore<'a> {
         };
         let (times, _contents): (Vec<_>, Vec<_>) = std::thread::scope(|scope| {
             let ranks = scope.spawn(|| self.run_ranks(save_rank));
-            on_start(barrier.wait())?;
+            // Placeholders are not timed.
+            let is_timed = self.next_number >= 1;
+            let agreed_start = is_timed.then(|| self.hosts.wait_for_start()).transpose();
+            if let Ok(Some(Some(start))) = agreed_start {
+                barrier.start.get_or_init(|| start);
+            }
+            let start = barrier.wait();
+            agreed_start?;
+            on_start(start)?;
             ranks.join().expect("a rank panicked")
         })?
         .into_iter()
         .unzip();
         self.stored_numbers.push(self.next_number);
         self.next_number += 1;
+        let times = self.hosts.gather_values(find_slowest(&times))?;
         let [create_seconds, write_seconds, fsync_seconds, rename_seconds] = find_slowest(&times);
         Ok(SaveTimes {
             create_seconds,
@@ -285,8 +301,10 @@ impl<'a> CheckpointStore<'a> {
                 fs::remove_file(&path).with_context(|| format!("cannot delete {}", path.display()))
             })?;
             let directory = Self::get_directory(&self.mounts.ranks[0], number);
-            fs::remove_dir(&directory)
-                .with_context(|| format!("cannot delete {}", directory.display()))?;
+            self.hosts.run_once(|| {
+                fs::remove_dir(&directory)
+                    .with_context(|| format!("cannot delete {}", directory.display()))
+            })?;
         }
         Ok(())
     }

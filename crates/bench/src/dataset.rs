@@ -16,6 +16,7 @@ use rand_distr::{Distribution, LogNormal};
 use serde::{Deserialize, Serialize};
 
 use crate::content::{FileSpec, VerifyingReader, create_directory, mix_bits};
+use crate::hosts::HostArguments;
 use crate::parallel::{Progress, StopFlag, for_each_index, run_threads};
 use crate::settings::Settings;
 
@@ -30,17 +31,17 @@ const GENERATION_MASK: u64 = u32::MAX as u64;
 
 /// A directory tree of files with known sizes and content.
 pub struct FileSet {
-    name: &'static str,
+    name: String,
     sizes_bytes: Vec<u64>,
     /// `None` for a file from an earlier run. Locked while the file is being replaced.
     generations: Vec<Mutex<Option<u32>>>,
 }
 
 impl FileSet {
-    pub fn new(name: &'static str, sizes_bytes: Vec<u64>) -> Self {
+    pub fn new(name: &str, sizes_bytes: Vec<u64>) -> Self {
         let generations = sizes_bytes.iter().map(|_| Mutex::new(None)).collect();
         Self {
-            name,
+            name: name.to_owned(),
             sizes_bytes,
             generations,
         }
@@ -95,7 +96,7 @@ impl FileSet {
     }
 
     pub fn create_files(&self, roots: &[PathBuf], thread_count: usize) -> Result<()> {
-        create_directory(&roots[0].join(self.name))?;
+        create_directory(&roots[0].join(&self.name))?;
         for_each_index(self.directory_count(), roots.len(), |thread, directory| {
             create_directory(&roots[thread].join(format!("{}/{directory}", self.name)))
         })?;
@@ -212,7 +213,7 @@ pub struct Dataset {
 }
 
 impl Dataset {
-    pub fn new(layout: &Layout) -> Self {
+    pub fn new(layout: &Layout, hosts: &HostArguments) -> Self {
         let mu = (layout.mean_file_size_bytes as f64).ln() - SIZE_SIGMA * SIZE_SIGMA / 2.0;
         let distribution = LogNormal::new(mu, SIZE_SIGMA).expect("SIZE_SIGMA is finite");
         let mut random = ChaCha8Rng::seed_from_u64(0);
@@ -226,8 +227,8 @@ impl Dataset {
         let large_sizes_bytes =
             vec![layout.large_file_size_bytes; layout.large_file_count as usize];
         Self {
-            corpus: FileSet::new("corpus", large_sizes_bytes),
-            tree: FileSet::new("tree", sizes_bytes),
+            corpus: FileSet::new(&hosts.format_private_name("corpus"), large_sizes_bytes),
+            tree: FileSet::new(&hosts.format_private_name("tree"), sizes_bytes),
         }
     }
 }
@@ -256,7 +257,8 @@ mod tests {
     #[test]
     fn dataset_has_expected_total_and_mean_size() {
         let settings = Settings::new(&SetupArguments::default(), Profile::ModelSmall).unwrap();
-        let dataset = Dataset::new(&Layout::new(&settings, 10_000_000_000, 1_000_000_000).unwrap());
+        let layout = Layout::new(&settings, 10_000_000_000, 1_000_000_000).unwrap();
+        let dataset = Dataset::new(&layout, &settings.hosts);
         assert!(dataset.corpus.total_bytes().abs_diff(1_000_000_000) < 1000);
         assert!(dataset.tree.total_bytes().abs_diff(8_000_000_000) < 10_000_000);
         let mean_bytes = dataset.tree.total_bytes() / dataset.tree.file_count() as u64;

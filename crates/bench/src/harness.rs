@@ -13,6 +13,7 @@ use crate::admin::{Admin, ClusterStatus};
 use crate::checkpoint_store::CheckpointStore;
 use crate::content::create_directory;
 use crate::dataset::{ChurnDistribution, Dataset, Layout};
+use crate::hosts::HostGroup;
 use crate::local_cluster::LocalCluster;
 use crate::parallel::Progress;
 use crate::report::{Report, format_bytes};
@@ -21,7 +22,6 @@ use crate::settings::{DRIVE_BYTES_PER_SECOND, RAW_BYTES_PER_BYTE, Settings, Setu
 pub const SHARED_MEMORY_DIRECTORY: &str = "/dev/shm";
 /// All files of a benchmark are in this directory of the filesystem under test.
 const ROOT_NAME: &str = "shinglefs-bench";
-const MANIFEST_NAME: &str = "manifest.json";
 const STATUS_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The benchmark's root directory, as each group of clients sees it.
@@ -41,9 +41,7 @@ impl Mounts {
             .by_ref()
             .take(settings.rank_mount_count.min(all.len()))
             .collect();
-        let churn_count =
-            settings.cluster.mount_count - settings.rank_mount_count - settings.reader_mount_count;
-        let churn = roots.by_ref().take(churn_count).collect();
+        let churn = roots.by_ref().take(settings.churn_mount_count()).collect();
         let readers = roots.take(settings.reader_mount_count).collect();
         Self {
             all,
@@ -65,6 +63,7 @@ struct Manifest {
 pub struct Harness {
     pub settings: Settings,
     pub mounts: Mounts,
+    pub hosts: HostGroup,
     pub raw_capacity_bytes: u64,
     arguments: SetupArguments,
     admin: Option<Admin>,
@@ -110,12 +109,20 @@ impl Harness {
             ),
         };
         let mounts = Mounts::new(&settings, &paths);
-        let deletes_root = cluster.is_none() && !arguments.keep && !mounts.all[0].exists();
+        // Other hosts may still read this host's last value when it ends.
+        let keeps_root = arguments.keep || settings.hosts.host_count > 1;
+        let deletes_root = cluster.is_none() && !keeps_root && !mounts.all[0].exists();
         create_directory(&mounts.all[0])?;
+        let options = format!(
+            "{} hosts, {} ranks of {} bytes each, fill {}",
+            settings.hosts.host_count, settings.rank_count, settings.rank_size_bytes, settings.fill
+        );
+        let hosts = HostGroup::join_run(&settings.hosts, &mounts.all[0], options)?;
         let arguments = arguments.clone();
         let harness = Self {
             settings,
             mounts,
+            hosts,
             raw_capacity_bytes,
             arguments,
             admin,
@@ -126,6 +133,17 @@ impl Harness {
             bail!(
                 "{} does not exist; all mounts must show the same filesystem",
                 root.display()
+            );
+        }
+        if harness.arguments.emulated_drives
+            && let Some(status) = harness.get_status()?
+        {
+            let expected_count = harness.settings.cluster.drive_count();
+            ensure!(
+                status.drives.len() == expected_count,
+                "--emulated-drives needs the profile's {expected_count} data drives, but the \
+                 cluster has {}",
+                status.drives.len()
             );
         }
         Ok(harness)
@@ -150,8 +168,12 @@ impl Harness {
             .transpose()
     }
 
+    fn has_profile_drives(&self) -> bool {
+        self.cluster.is_some() || self.arguments.emulated_drives
+    }
+
     fn has_timing_model(&self) -> bool {
-        self.cluster.is_some() && self.settings.cluster.has_timing_model
+        self.has_profile_drives() && self.settings.cluster.has_timing_model
     }
 
     /// The transfer rate of all data drives, if they follow the timing model.
@@ -166,15 +188,17 @@ impl Harness {
         if !self.has_timing_model() {
             return work();
         }
-        self.require_admin()?.set_drive_timing(false)?;
+        let admin = self.require_admin()?;
+        self.hosts.run_once(|| admin.set_drive_timing(false))?;
         let result = work()?;
-        self.require_admin()?.set_drive_timing(true)?;
+        self.hosts.run_once(|| admin.set_drive_timing(true))?;
         Ok(result)
     }
 
-    /// File bytes that occupy `fraction` of the raw capacity.
+    /// This host's share of the file bytes that occupy `fraction` of the raw capacity.
     pub fn convert_to_file_bytes(&self, fraction: f64) -> u64 {
-        (fraction * self.raw_capacity_bytes as f64 / RAW_BYTES_PER_BYTE) as u64
+        let share = fraction / self.settings.hosts.host_count as f64;
+        (share * self.raw_capacity_bytes as f64 / RAW_BYTES_PER_BYTE) as u64
     }
 
     /// Fills and ages the cluster, or reuses the files of an earlier run. The fill level includes
@@ -185,7 +209,8 @@ impl Harness {
     ) -> Result<(Option<Dataset>, CheckpointStore<'_>)> {
         let settings = &self.settings;
         self.run_untimed(|| {
-            let mut store = CheckpointStore::create(settings, &self.mounts, retained_count)?;
+            let mut store =
+                CheckpointStore::create(settings, &self.mounts, &self.hosts, retained_count)?;
             if settings.fill == 0.0 {
                 return Ok((None, store));
             }
@@ -195,7 +220,7 @@ impl Harness {
                 self.convert_to_file_bytes(settings.fill),
                 reserved_bytes,
             )?;
-            let dataset = Dataset::new(&layout);
+            let dataset = Dataset::new(&layout, &settings.hosts);
             let mut manifest = self.load_or_create_files(&dataset, layout)?;
             store.save_placeholders()?;
             if manifest.age < settings.age {
@@ -223,8 +248,13 @@ impl Harness {
         })
     }
 
+    fn get_manifest_path(&self) -> PathBuf {
+        let name = self.settings.hosts.format_private_name("manifest");
+        self.mounts.all[0].join(name).with_extension("json")
+    }
+
     fn load_or_create_files(&self, dataset: &Dataset, layout: Layout) -> Result<Manifest> {
-        let path = self.mounts.all[0].join(MANIFEST_NAME);
+        let path = self.get_manifest_path();
         if path.try_exists()? {
             let manifest: Manifest = serde_json::from_slice(&fs::read(&path)?)
                 .with_context(|| format!("cannot parse {}", path.display()))?;
@@ -255,7 +285,7 @@ impl Harness {
     }
 
     fn save_manifest(&self, manifest: &Manifest) -> Result<()> {
-        let path = self.mounts.all[0].join(MANIFEST_NAME);
+        let path = self.get_manifest_path();
         let temporary_path = path.with_extension("tmp");
         fs::write(&temporary_path, serde_json::to_vec(manifest)?)
             .and_then(|()| fs::rename(&temporary_path, &path))
@@ -267,6 +297,7 @@ impl Harness {
             benchmark,
             &self.settings,
             self.cluster.is_some(),
+            self.has_profile_drives(),
             self.arguments.json,
         )
     }
@@ -289,6 +320,7 @@ impl Harness {
                 files.verify_files(&self.mounts.all, self.settings.fill_thread_count)?;
                 verified_bytes += files.total_bytes();
             }
+            let verified_bytes: u64 = self.hosts.gather_values(verified_bytes)?.iter().sum();
             let size = format_bytes(verified_bytes as f64);
             report.add_row(
                 "verified",
@@ -317,7 +349,7 @@ impl Harness {
             report.add_field("rejected_write_count", rejected_count);
             report.add_field("max_open_zone_count", status.max_open_zone_count);
         }
-        Ok(())
+        self.hosts.finish_run()
     }
 }
 

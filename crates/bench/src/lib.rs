@@ -19,6 +19,7 @@ mod dataset;
 mod demo;
 mod fault;
 mod harness;
+mod hosts;
 mod local_cluster;
 mod parallel;
 mod rebuild;

@@ -32,6 +32,7 @@ impl Report {
         benchmark: &str,
         settings: &Settings,
         is_local_cluster: bool,
+        has_profile_drives: bool,
         displays_json: bool,
     ) -> Self {
         let options = &settings.cluster;
@@ -39,7 +40,7 @@ impl Report {
             .profile
             .to_possible_value()
             .expect("no profile is hidden");
-        let is_scale_model = is_local_cluster && options.has_timing_model && options.scale > 1;
+        let is_scale_model = has_profile_drives && options.has_timing_model && options.scale > 1;
         let mut title = format!("bench {benchmark}, profile {}", profile.get_name());
         if is_scale_model {
             title += &format!(
@@ -48,7 +49,7 @@ impl Report {
             );
         }
         let mut report = Self::with_title(title, displays_json);
-        let drives = if is_local_cluster {
+        let drives = if has_profile_drives {
             let timing = if options.has_timing_model {
                 "HDD timing"
             } else {

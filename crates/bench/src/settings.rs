@@ -12,6 +12,7 @@ use bytesize::ByteSize;
 use serde::Serialize;
 use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, BLOCK_SIZE_BYTES};
 
+use crate::hosts::HostArguments;
 use crate::local_cluster::ClusterOptions;
 
 pub const DEPLOYMENT_DRIVE_COUNT: f64 = 1840.0;
@@ -64,6 +65,10 @@ pub struct SetupArguments {
     /// With --mount: the raw capacity that --fill refers to [default: from --config]
     #[arg(long, value_name = "SIZE", requires = "existing_mounts")]
     pub raw_capacity: Option<ByteSize>,
+    /// With --config: the cluster has the profile's emulated drives. Their timing model is
+    /// switched off while the benchmark fills, ages and verifies, and on otherwise
+    #[arg(long, requires = "config")]
+    pub emulated_drives: bool,
     /// Live data with its parity, as a fraction of raw capacity. 0 also disables readers and churn
     #[arg(long, value_name = "FRACTION")]
     pub fill: Option<f64>,
@@ -100,10 +105,12 @@ pub struct SetupArguments {
 }
 
 /// A profile with the overrides applied. Sizes and rates are actual values, after scaling.
+/// The counts of ranks, readers and mounts, and the paces, are those of one host.
 #[derive(Clone, Debug, Serialize)]
 pub struct Settings {
     pub profile: Profile,
     pub cluster: ClusterOptions,
+    pub hosts: HostArguments,
     /// The share of the reference deployment's load.
     pub load_share: f64,
     pub fill: f64,
@@ -193,6 +200,7 @@ impl Settings {
         Ok(Self {
             profile,
             cluster,
+            hosts: HostArguments::default(),
             load_share,
             fill,
             age,
@@ -212,6 +220,35 @@ impl Settings {
                 .fill_thread_count
                 .map_or(default_thread_count, NonZeroUsize::get),
         })
+    }
+
+    /// Returns the share of one of several hosts. Reader and mount counts are rounded up.
+    pub fn divide_between_hosts(mut self, hosts: &HostArguments) -> Result<Self> {
+        let (index, count) = (hosts.host_index, hosts.host_count);
+        ensure!(
+            index < count,
+            "--host-index is {index}, expected less than --host-count ({count})"
+        );
+        ensure!(
+            self.rank_count.is_multiple_of(count),
+            "--host-count is {count}, expected a divisor of the {} ranks",
+            self.rank_count
+        );
+        let churn_mount_count = self.churn_mount_count().div_ceil(count);
+        self.rank_count /= count;
+        self.rank_mount_count = self.rank_mount_count.div_ceil(count);
+        self.reader_mount_count = self.reader_mount_count.div_ceil(count);
+        self.cluster.mount_count =
+            self.rank_mount_count + self.reader_mount_count + churn_mount_count;
+        self.reader_count = self.reader_count.div_ceil(count);
+        self.reader_bytes_per_second /= count as f64;
+        self.churn_bytes_per_second /= count as f64;
+        self.hosts = hosts.clone();
+        Ok(self)
+    }
+
+    pub fn churn_mount_count(&self) -> usize {
+        self.cluster.mount_count - self.rank_mount_count - self.reader_mount_count
     }
 
     pub fn checkpoint_size_bytes(&self) -> u64 {

@@ -70,6 +70,29 @@ fn checkpoint_applies_retention_and_holds_fill_level() {
 }
 
 #[test]
+fn hosts_share_checkpoints_fill_level_and_report() {
+    let directory = tempfile::tempdir().unwrap();
+    let run_host = |index: usize| {
+        let arguments = format!(
+            "checkpoint --checkpoints 1 --interval 0 --host-count 2 --host-index {index} --run-id 1"
+        );
+        run_on_directory(&arguments, directory.path()).unwrap()
+    };
+    let reports = std::thread::scope(|scope| {
+        let other = scope.spawn(|| run_host(1));
+        [run_host(0), other.join().unwrap()]
+    });
+    for field in ["checkpoints", "readers", "churn_pace"] {
+        assert_eq!(reports[0][field], reports[1][field], "{field}");
+    }
+    let root = directory.path().join("shinglefs-bench");
+    let expected = [0, 1, 2, 3].map(|rank| format!("rank-{rank:05}"));
+    assert_eq!(list_names(&root.join("checkpoints/step+0001")), expected);
+    let fill = sum_file_sizes(&root) as f64 * 1.25 * 4096.0 / 4080.0 / 8e6;
+    assert!((fill - 0.85).abs() < 0.02, "fill={fill}");
+}
+
+#[test]
 fn reused_directory_is_verified_and_must_match_options() {
     let directory = tempfile::tempdir().unwrap();
     let arguments = "checkpoint --checkpoints 1 --interval 0 --keep";

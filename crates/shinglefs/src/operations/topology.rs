@@ -17,6 +17,7 @@ use crate::admin::AdminArguments;
 use crate::config::Period;
 use crate::drive_commands::{Switch, call_node};
 use crate::process::print_line;
+use crate::status::get_pending_repair_bytes;
 
 const DETECTION_TIMEOUT: Period = Period(std::time::Duration::from_secs(30));
 const DRY_RUN_NOTICE: &str = "Dry run: the change is permitted, and was not made.";
@@ -152,15 +153,9 @@ async fn describe_remainder(cluster: &ClusterClient, target: Target) -> Result<O
     if voter_count == 0 && !has_columns(cluster, &status, &drives).await? {
         return Ok(None);
     }
-    let reports = status
-        .drives
-        .iter()
-        .filter(|report| drives.contains(&report.drive));
-    let zone_count: u32 = reports
-        .map(|report| report.zone_count.saturating_sub(report.empty_zone_count))
-        .sum();
+    let pending_size = ByteSize(get_pending_repair_bytes(&status));
     Ok(Some(format!(
-        "{target} has {zone_count} written zones and {voter_count} voters"
+        "{pending_size} of repair pending; {target} has {voter_count} voters"
     )))
 }
 

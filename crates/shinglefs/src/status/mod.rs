@@ -48,7 +48,7 @@ pub fn format_variant(variant: impl std::fmt::Debug) -> String {
     format!("{variant:?}").to_lowercase()
 }
 
-fn get_pending_repair_bytes(status: &ClusterStatus) -> u64 {
+pub fn get_pending_repair_bytes(status: &ClusterStatus) -> u64 {
     status
         .usage
         .sum_shards(|shard| shard.maintenance.pending_repair_bytes)

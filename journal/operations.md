@@ -1,0 +1,40 @@
+# Monitoring and operator commands
+
+## Which process exports which metric
+
+The cluster's state is known only to the leader of the cluster map, and that role moves.
+
+| Option | Drive series at 80 nodes and 1,920 drives (calculated) | Drawback |
+|---|---|---|
+| Every node exports the whole status | 80 x 1,920 x 12 = 1.8 million | Every sum is 80 times too large |
+| A separate exporter | 23,040 | One more process to run, and no drive metrics while the map has no leader |
+| Nodes export their drives, the map leader the rest | 23,040 | The `instance` label of the cluster's series changes |
+
+The third was built; the others were only considered. Alert rules aggregate over `instance`, and a
+`promtool` test checks that an alert stays pending across a change of the leader.
+
+## Renewal without a restart
+
+SIGHUP already ends a process, and restarting 1,500 mounts would interrupt jobs. So nodes and mounts
+read their credentials file every 2 s, and use a new serial for later handshakes. Revoking the old
+serial closes the old connections, which reconnect. A file of another authority is refused, because
+loading it would isolate the process at its next reconnection.
+
+## What running the procedures found
+
+All procedures ran on 11 node processes of one loaded host, while one mount saved checkpoints of
+18 MB and another verified them. In two runs, of 69 and 193 checkpoints, no application call failed.
+The slowest cycle of a save and a verification took 3.3 s and 1.3 s.
+
+| Finding | Change |
+|---|---|
+| Draining a dead node waited for the whole grace period, so an operator could not say that it would not return | A draining node that is down is lost at once |
+| The drain's progress counted the zones of the node's last report, which never changes on a dead node | It shows the pending repair bytes |
+| With unreadable segments, `status` said both to keep the failed drives and to replace them | It omits the second |
+| An idle dead drive stayed `healthy`, because only a failed command reveals it | None: scrub reads each drive regularly. The rehearsal starts a scrub |
+
+## The cluster in the test machine
+
+The first run of `tests/kernel/run` with a cluster failed in `create`, on a 3 s timeout: the host had
+a load of about 270 on 32 cores, and the guest's clock follows the wall clock. With a larger share of
+the CPU and no change to the product, the run passes in 76 s. It needs a host that is not overloaded.

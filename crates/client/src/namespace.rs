@@ -122,6 +122,9 @@ impl Client {
         let usage = self.cluster().get_usage();
         let random_value = self.cluster().environment().generate_u64();
         let selector = &self.state.shard_selector;
+        if let Some(shard) = self.state.pipeline.get_burst_shard() {
+            selector.lock().record_burst(shard);
+        }
         let shard = selector
             .lock()
             .select_shard(shard_count, &usage, random_value);

@@ -1,7 +1,8 @@
 //! Chooses the shard of a new directory.
 //!
 //! Directories that are created in quick succession share a shard, so that the files of a tree
-//! share stripes and commits and `mkdir` needs no cross-shard transaction.
+//! share stripes and commits and `mkdir` needs no cross-shard transaction. A mount that has
+//! written a burst stays on that shard, so that its next checkpoint continues the same segments.
 
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use shinglefs_protocol::cluster::ClusterUsage;
 use tokio::time::Instant;
 
 const MAX_BATCH_DIRECTORY_COUNT: u32 = 256;
+const MAX_BURST_BATCH_COUNT: u32 = 32;
 const BATCH_IDLE_TIMEOUT: Duration = Duration::from_millis(250);
 
 struct Batch {
@@ -21,10 +23,18 @@ struct Batch {
 #[derive(Default)]
 pub struct ShardSelector {
     batch: Option<Batch>,
+    /// The shard of the latest burst, and the batches that have started there because of it.
+    burst: Option<(ShardId, u32)>,
 }
 
 impl ShardSelector {
-    /// Continues the current batch, or takes the smaller of two shards that `random_value` selects.
+    pub fn record_burst(&mut self, shard: ShardId) {
+        self.burst.take_if(|(previous, _)| *previous != shard);
+        self.burst.get_or_insert((shard, 0));
+    }
+
+    /// Continues the current batch, follows a burst, or takes the smaller of two shards that
+    /// `random_value` selects.
     pub fn select_shard(
         &mut self,
         shard_count: usize,
@@ -36,10 +46,20 @@ impl ShardSelector {
             batch.expiry <= now || batch.directory_count >= MAX_BATCH_DIRECTORY_COUNT
         });
         let batch = self.batch.get_or_insert_with(|| {
+            let burst_shard = self
+                .burst
+                .as_mut()
+                .filter(|(_, count)| *count < MAX_BURST_BATCH_COUNT)
+                .map(|(shard, count)| {
+                    *count += 1;
+                    *shard
+                });
             let [first, second] = [random_value, random_value >> 32]
                 .map(|value| ShardId((value as u32 % shard_count.max(1) as u32) as u16));
             Batch {
-                shard: std::cmp::min_by_key(first, second, |&shard| get_memory_bytes(usage, shard)),
+                shard: burst_shard.unwrap_or_else(|| {
+                    std::cmp::min_by_key(first, second, |&shard| get_memory_bytes(usage, shard))
+                }),
                 directory_count: 0,
                 expiry: now,
             }
@@ -89,6 +109,18 @@ mod tests {
         assert_eq!(selector.select_shard(4, &usage, 2), ShardId(2));
         tokio::time::advance(BATCH_IDLE_TIMEOUT).await;
         assert_eq!(selector.select_shard(4, &usage, 3), ShardId(3));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn directories_follow_latest_burst_up_to_limit() {
+        let usage = ClusterUsage::default();
+        let mut selector = ShardSelector::default();
+        for _ in 0..MAX_BURST_BATCH_COUNT {
+            selector.record_burst(ShardId(3));
+            assert_eq!(selector.select_shard(4, &usage, 1), ShardId(3));
+            tokio::time::advance(BATCH_IDLE_TIMEOUT).await;
+        }
+        assert_eq!(selector.select_shard(4, &usage, 1), ShardId(1));
     }
 
     #[tokio::test(start_paused = true)]

@@ -68,7 +68,7 @@ impl Drive {
             epoch,
             class,
         };
-        let zone = self.service.bind_zone(request).expect("bind");
+        let zone = self.service.bind_zone(request, 0).expect("bind");
         let location = ColumnLocation {
             drive,
             zone,

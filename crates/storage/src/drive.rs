@@ -8,8 +8,8 @@ use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::MutexGuard;
 use shinglefs_protocol::drive::{
-    AppendBlocks, BindZone, ColumnLocation, DriveReport, FinishZone, HandOverZone, IoClass,
-    ReadBlocks, ResetZone,
+    AllocationClass, AppendBlocks, BindZone, ColumnLocation, DriveReport, FinishZone, HandOverZone,
+    IoClass, ReadBlocks, ResetZone,
 };
 use shinglefs_protocol::{DriveId, Error, Result, ZoneId};
 use shinglefs_zone::{DeviceGeometry, DriveLabel, ZonedDevice};
@@ -103,6 +103,12 @@ impl DriveService {
         self.shared.geometry
     }
 
+    /// Returns the empty zones beyond the reserve of `class`, or 0 for a failed drive.
+    pub fn count_spare_zones(&self, class: AllocationClass) -> i64 {
+        self.lock_state(self.id())
+            .map_or(0, |state| state.zones.count_spare_zones(class))
+    }
+
     pub fn get_report(&self) -> DriveReport {
         let statistics = self.device.get_statistics();
         DriveReport {
@@ -157,9 +163,10 @@ impl DriveService {
         Ok(start..start + length_bytes)
     }
 
-    pub fn bind_zone(&self, request: BindZone) -> Result<ZoneId> {
+    /// `other_spare_zone_count` is the sum of [`Self::count_spare_zones`] over the node's other drives.
+    pub fn bind_zone(&self, request: BindZone, other_spare_zone_count: i64) -> Result<ZoneId> {
         let mut state = self.lock_state(request.drive)?;
-        let (zone, is_new) = state.zones.bind_zone(&request)?;
+        let (zone, is_new) = state.zones.bind_zone(&request, other_spare_zone_count)?;
         if is_new {
             let location = ColumnLocation {
                 drive: request.drive,

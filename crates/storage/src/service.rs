@@ -7,7 +7,7 @@ use parking_lot::RwLock;
 use shinglefs_protocol::drive::{
     AppendBlocks, BindZone, DriveReport, FinishZone, HandOverZone, ReadBlocks, ResetZone,
 };
-use shinglefs_protocol::{DriveId, Error, Result};
+use shinglefs_protocol::{DriveId, Error, Result, ZoneId};
 use shinglefs_rpc::Router;
 use tokio::sync::watch;
 
@@ -53,12 +53,22 @@ impl StorageService {
         self.changed.subscribe()
     }
 
+    /// The drives' reserves are pooled, because the cleaner needs zones on distinct nodes, not on
+    /// particular drives. A burst can then use every drive that has an empty zone.
+    fn bind_zone(&self, request: BindZone) -> Result<ZoneId> {
+        let drive = self.get_drive(request.drive)?;
+        // Exclusive, so that concurrent binds cannot count the same spare zone.
+        let drives = self.drives.write();
+        let others = drives.values().filter(|other| other.id() != request.drive);
+        let spare_zone_count = others
+            .map(|other| other.count_spare_zones(request.class))
+            .sum();
+        drive.bind_zone(request, spare_zone_count)
+    }
+
     pub fn register_routes(self: &Arc<Self>, router: &mut Router) {
         let service = self.clone();
-        router.add(move |request: BindZone| {
-            let drive = service.get_drive(request.drive);
-            async move { drive?.bind_zone(request) }
-        });
+        router.add(move |request: BindZone| std::future::ready(service.bind_zone(request)));
         let service = self.clone();
         router.add(move |request: HandOverZone| {
             let drive = service.get_drive(request.location.drive);

@@ -171,6 +171,11 @@ impl ZoneTable {
         &mut self.entries[zone.0 as usize]
     }
 
+    /// Returns the empty zones beyond the reserve; negative if other drives hold part of it.
+    pub fn count_spare_zones(&self, class: AllocationClass) -> i64 {
+        self.empty_zones.len() as i64 - i64::from(self.get_reserved_zone_count(class))
+    }
+
     fn get_reserved_zone_count(&self, class: AllocationClass) -> u32 {
         let reserve = self
             .usable_zone_count
@@ -194,7 +199,11 @@ impl ZoneTable {
     }
 
     /// Returns the zone, and whether this call bound it.
-    pub fn bind_zone(&mut self, request: &BindZone) -> Result<(ZoneId, bool)> {
+    pub fn bind_zone(
+        &mut self,
+        request: &BindZone,
+        other_spare_zone_count: i64,
+    ) -> Result<(ZoneId, bool)> {
         let drive = self.drive;
         let header = ZoneHeader {
             segment: request.segment,
@@ -215,7 +224,9 @@ impl ZoneTable {
             }
             None => {}
         }
-        if self.empty_zones.len() as u32 <= self.get_reserved_zone_count(request.class) {
+        if self.empty_zones.is_empty()
+            || self.count_spare_zones(request.class) + other_spare_zone_count <= 0
+        {
             return Err(Error::NoEmptyZone { drive });
         }
         if self.slot_holders.len() as u32 >= self.get_slot_limit(request.class) {

@@ -193,6 +193,9 @@ impl ShardBuffer {
     }
 
     async fn write_batch(self: Arc<Self>, batch: Batch) {
+        if matches!(batch.stream, Stream::Bulk(_)) && !batch.is_partial {
+            *self.context.burst_shard.lock() = Some(self.shard);
+        }
         let result = self
             .context
             .writer

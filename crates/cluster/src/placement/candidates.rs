@@ -50,17 +50,20 @@ impl DriveState {
     }
 
     /// A drive without a report is assumed to have one zone.
-    pub fn count_available_zones(&self, class: AllocationClass) -> u32 {
-        let Some(report) = &self.report else {
-            return 1;
-        };
-        let reserved_count = match class {
+    fn count_empty_zones(&self) -> u32 {
+        self.report.as_ref().map_or(1, |report| {
+            report
+                .empty_zone_count
+                .saturating_sub(self.pending_zones.len() as u32)
+        })
+    }
+
+    fn count_reserved_zones(&self, class: AllocationClass) -> u32 {
+        self.report.as_ref().map_or(0, |report| match class {
             AllocationClass::Foreground => report.reserved_zone_count,
             AllocationClass::Repair => (report.reserved_zone_count / 3).max(1),
             AllocationClass::Clean => 0,
-        };
-        let unavailable_count = reserved_count.saturating_add(self.pending_zones.len() as u32);
-        report.empty_zone_count.saturating_sub(unavailable_count)
+        })
     }
 
     /// Returns the used fraction of the foreground open-zone budget.
@@ -80,10 +83,13 @@ pub(super) struct WritableNode {
 }
 
 impl WritableNode {
+    /// The node's drives pool their reserves.
     pub fn count_available_zones(&self, drives: &[DriveState], class: AllocationClass) -> u64 {
-        (self.drive_indexes.iter())
-            .map(|&index| u64::from(drives[index].count_available_zones(class)))
-            .sum()
+        let drives = self.drive_indexes.iter().map(|&index| &drives[index]);
+        let count_spare_zones = |drive: &DriveState| {
+            i64::from(drive.count_empty_zones()) - i64::from(drive.count_reserved_zones(class))
+        };
+        drives.map(count_spare_zones).sum::<i64>().max(0) as u64
     }
 }
 
@@ -112,7 +118,7 @@ pub(super) fn rank_candidates(
         .collect();
     let max_node_zone_count = node_zone_counts.iter().copied().max().unwrap_or(0) as f32;
     let max_drive_zone_count = (nodes.iter().flat_map(|node| &node.drive_indexes))
-        .map(|&index| drives[index].count_available_zones(class))
+        .map(|&index| drives[index].count_empty_zones())
         .max()
         .unwrap_or(0) as f32;
     let mut candidates = Vec::with_capacity(nodes.len());
@@ -125,8 +131,8 @@ pub(super) fn rank_candidates(
             - NODE_SPACE_WEIGHT * node_zone_count as f32 / max_node_zone_count;
         let node_candidates = node.drive_indexes.iter().filter_map(|&drive_index| {
             let drive = &drives[drive_index];
-            let zone_count = drive.count_available_zones(class);
-            if zone_count == 0 {
+            let zone_count = drive.count_empty_zones();
+            if zone_count == 0 || node_zone_count == 0 {
                 return None;
             }
             let read_load = drive.report.as_ref().map_or(0.0, |report| report.read_load);

@@ -81,7 +81,9 @@ impl Fixture {
     fn bind_as(&self, allocation: u64, class: AllocationClass) -> Result<ColumnLocation> {
         Ok(ColumnLocation {
             drive: self.drive.id(),
-            zone: self.drive.bind_zone(self.create_bind(allocation, class))?,
+            zone: self
+                .drive
+                .bind_zone(self.create_bind(allocation, class), 0)?,
             allocation: AllocationId(allocation),
         })
     }

@@ -20,7 +20,7 @@ async fn repeated_bind_returns_same_zone_and_never_reopens_it() {
     assert_eq!(fixture.bind_column(1), location);
     let mut other_column = fixture.create_bind(1, AllocationClass::Foreground);
     other_column.column += 1;
-    assert!(fixture.drive.bind_zone(other_column).is_err());
+    assert!(fixture.drive.bind_zone(other_column, 0).is_err());
     fixture.reset_column(location).await.unwrap();
     assert_eq!(fixture.bind_column(1), location);
     let result = fixture.append_blocks(location, 0, 1).await;

@@ -41,7 +41,7 @@ pub struct WriterConfig {
 impl Default for WriterConfig {
     fn default() -> Self {
         Self {
-            bulk_segment_count: std::env::var("TMP_W").map_or(3, |v| v.parse().unwrap()),
+            bulk_segment_count: 2,
             idle_timeout: Duration::from_secs(1),
         }
     }

@@ -55,6 +55,8 @@ const SLOW_DRIVE_FACTOR: f64 = 3.0;
 const SLOW_CELL_SECONDS: f64 = 0.1;
 /// Pacing would spread the remaining writable segments over this time.
 const PACING_HORIZON: Duration = Duration::from_millis(500);
+/// Other streams get one segment in this time from the space that is held for a burst.
+const HELD_GRANT_INTERVAL: Duration = Duration::from_secs(2);
 /// Writers get `NoSpace` after nothing has been writable or reclaimable for this long.
 const EXHAUSTION_TIMEOUT: Duration = Duration::from_secs(5);
 /// The same while a tenth of the capacity is available: open segments hold it until they seal.
@@ -230,8 +232,12 @@ impl Placer {
             target_writable_segment_count: 0,
             shards,
         };
-        usage.target_writable_segment_count =
-            capacity.compute_target(usage.live_bytes(), self.bursts.get_largest_burst());
+        usage.target_writable_segment_count = capacity.compute_target(
+            usage.live_bytes(),
+            self.bursts
+                .get_largest_burst()
+                .max(self.count_disjoint_segments()),
+        );
         if !is_complete || usage.writable_segment_count > 0 {
             self.progress_time = now;
         }
@@ -270,9 +276,8 @@ impl Placer {
         let pooled = self.choose_pooled_segment(request, load_weight, now);
         let new_drives = self.choose_new_drives(request, load_weight, now);
         if let Some((segment, drives, pooled_cost)) = pooled {
-            // A burst cannot use more segments at once than there are disjoint drive sets.
             let is_new_better = is_bulk
-                && request.pooled_segments.len() < self.drives.len() / MAX_COLUMN_COUNT
+                && (request.pooled_segments.len() as u64) < self.count_disjoint_segments()
                 && self.has_room_for_open_segment()
                 && new_drives.as_ref().is_ok_and(|indexes| {
                     // An open-zone budget that is half used is worth more than an idle drive.
@@ -450,6 +455,21 @@ impl Placer {
             .max(MIN_COLUMN_COUNT)
     }
 
+    /// Returns the segments that share no drive: as many as a burst can use at once.
+    fn count_disjoint_segments(&self) -> u64 {
+        (self.drives.len() / MAX_COLUMN_COUNT) as u64
+    }
+
+    /// Whether the writable segments are those of the next burst, and the cleaner can add more.
+    fn is_burst_space_held(&self) -> bool {
+        let target_count = self.usage.target_writable_segment_count;
+        let reclaimable_zone_count = self
+            .usage
+            .sum_shards(|shard| shard.maintenance.reclaimable_zone_count);
+        self.count_writable_segments() < self.count_disjoint_segments().min(target_count * 2 / 3)
+            && reclaimable_zone_count >= target_count * MAX_COLUMN_COUNT as u64
+    }
+
     /// Whether open segments, whose tails the cleaner cannot use, take under half of the free space.
     fn has_room_for_open_segment(&self) -> bool {
         let segment_bytes =
@@ -471,11 +491,16 @@ impl Placer {
     /// Spaces foreground grants further apart as the writable segments fall below a threshold.
     /// The threshold of bulk streams is lower, because the cleaner keeps that space for bursts.
     fn check_pace(&self, stream: Stream, now: Instant) -> Result<()> {
-        let divisor = if matches!(stream, Stream::Bulk(_)) {
-            8
-        } else {
-            2
-        };
+        let is_bulk = matches!(stream, Stream::Bulk(_));
+        if !is_bulk
+            && self.is_burst_space_held()
+            && now < self.last_foreground_grant_time + HELD_GRANT_INTERVAL
+        {
+            return Err(create_wait_error(
+                "the writable segments are held for a burst".to_owned(),
+            ));
+        }
+        let divisor = if is_bulk { 8 } else { 2 };
         let threshold = self.usage.target_writable_segment_count / divisor;
         let writable_count = self.count_writable_segments().max(1);
         if writable_count >= threshold {

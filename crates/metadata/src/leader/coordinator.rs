@@ -103,8 +103,11 @@ impl ShardLeader {
                 {
                     break (plan, mount_id);
                 }
+                Planned::Failed(error) if change.observed_entries.is_some() => {
+                    return self.confirm_failure(change, error, |_| true).await;
+                }
                 // The state machine finds the same result, or else refuses the change as outdated.
-                Planned::Concluded => {
+                Planned::Failed(_) | Planned::Concluded => {
                     drop(name_guard);
                     return self.try_change(id, Change::Namespace(change)).await;
                 }
@@ -140,8 +143,12 @@ impl ShardLeader {
         let undecided_guard =
             self.create_guard(move |soft| _ = soft.undecided_transactions.remove(&transaction));
         let shards = Vec::from_iter(plan.prepared_steps.keys().copied());
+        let finish_transaction = || {
+            drop(undecided_guard);
+            self.spawn_in_term(self.clone().notify_participants(transaction, shards));
+        };
         let result = match self
-            .prepare_participants(transaction, mount_id, plan.prepared_steps)
+            .prepare_participants(transaction, mount_id, plan.prepared_steps.clone())
             .await
         {
             Ok(Some(participants)) => {
@@ -149,11 +156,45 @@ impl ShardLeader {
                 lease_block.wait_for_expiry().await;
                 self.try_change(id, Change::Namespace(change)).await
             }
+            // These two depend on which directories the names denote.
+            Err(error @ Error::File(FileError::NotEmpty | FileError::InvalidArgument))
+                if matches!(operation, Operation::Remove(_) | Operation::Rename(_)) =>
+            {
+                // The entries cannot be read while this transaction's intents exist.
+                finish_transaction();
+                let is_plan_current = |change: &NamespaceChange| {
+                    let current = self.group.read(|state| state.plan_operation(change));
+                    current.is_ok_and(|current| {
+                        current.local_steps == plan.local_steps
+                            && current.prepared_steps == plan.prepared_steps
+                    })
+                };
+                return self.confirm_failure(change, error, is_plan_current).await;
+            }
             result => result.map(|_| None),
         };
-        drop(undecided_guard);
-        self.spawn_in_term(self.clone().notify_participants(transaction, shards));
+        finish_transaction();
         result
+    }
+
+    /// Fails with `error`, which was derived from reads on several shards, if the entries are the
+    /// same after those reads as before them and `is_plan_current` holds. Otherwise returns `None`.
+    async fn confirm_failure(
+        &self,
+        mut change: Box<NamespaceChange>,
+        error: Error,
+        is_plan_current: impl FnOnce(&NamespaceChange) -> bool,
+    ) -> Result<Option<RequestResult>> {
+        if let Some(previous_entries) = change.observed_entries.take() {
+            self.observe_entries(&mut change).await?;
+            if change.observed_entries != Some(previous_entries) {
+                return Ok(None);
+            }
+        }
+        if is_plan_current(&change) {
+            return Err(error);
+        }
+        Ok(None)
     }
 
     /// Reads both entries of a rename into another shard's directory. Returns whether it did.
@@ -299,7 +340,8 @@ impl ShardLeader {
 enum Planned {
     /// The plan, and the id of the requesting mount.
     Ready(Plan, u64),
-    /// The request fails, or already has a result.
+    Failed(Error),
+    /// The request already has a result, or its session has expired.
     Concluded,
     /// The plan needs an entry of another shard, or a more recent one.
     Incomplete,
@@ -312,7 +354,7 @@ fn plan_request(state: &ShardState, id: RequestId, change: &NamespaceChange) -> 
     };
     match state.plan_operation(change) {
         Ok(plan) => Some(Planned::Ready(plan, mount_id)),
-        Err(Refusal::Failed(_)) => Some(Planned::Concluded),
+        Err(Refusal::Failed(error)) => Some(Planned::Failed(error)),
         Err(Refusal::Outdated) => Some(Planned::Incomplete),
         Err(Refusal::Blocked) => None,
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use shinglefs_protocol::file::{CreateLink, FileKind};
+use shinglefs_protocol::file::{CreateLink, FileKind, RenameEntry, RenameMode};
 use shinglefs_protocol::{FileError, InodeId, ShardId};
 use tokio::time::sleep;
 
@@ -184,4 +184,34 @@ async fn cross_shard_renames_stay_atomic_and_ordered_across_failovers() {
         fail_leaders
     );
     wait_until(async || cluster.count_inodes().await == 5).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn rmdir_ignores_entries_created_after_its_directory_was_renamed() {
+    let cluster = TestCluster::start(5).await;
+    let (remover, renamer) = (
+        cluster.create_mount("remover").await,
+        cluster.create_mount("renamer").await,
+    );
+    let first = renamer.create_directory(ROOT, "first", 1).await.unwrap();
+    renamer.create_file(ROOT, "second").await;
+    sleep(Duration::from_secs(3)).await;
+    // This lease delays the preparation of the removal.
+    renamer.get_attributes(first).await.unwrap();
+    let exchange_and_fill = async {
+        sleep(Duration::from_millis(100)).await;
+        let exchange = RenameEntry {
+            source_parent: ROOT,
+            source_name: "second".into(),
+            target_parent: ROOT,
+            target_name: "first".into(),
+            mode: RenameMode::Exchange,
+        };
+        renamer.sessions.mutate(exchange).await.unwrap();
+        renamer.create_file(first, "file").await;
+    };
+    // The name "first" denotes an empty directory and then a file.
+    let (result, ()) = tokio::join!(remover.remove_entry(ROOT, "first", true), exchange_and_fill);
+    assert_eq!(result, Err(FileError::NotDirectory.into()));
+    renamer.look_up(first, "file").await.unwrap();
 }

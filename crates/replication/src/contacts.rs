@@ -22,11 +22,14 @@ pub(crate) struct Contacts {
     term_deadline: Instant,
     /// The last response of each peer in `term`, and whether its node had the replica.
     responses: BTreeMap<ReplicaId, (Instant, bool)>,
+    /// Since when each peer has reported in `term` that its drive is too full to follow the log.
+    full_times: BTreeMap<ReplicaId, Instant>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum PeerHealth {
-    /// The time since the last response, or since the start of the term.
+    /// The time since the last response, or since the start of the term. The responses of a peer
+    /// whose drive is full do not count.
     SilentFor(Duration),
     /// The peer's node has responded that it does not have the replica.
     Lost,
@@ -48,6 +51,7 @@ impl Contacts {
             term_start_time: now,
             term_deadline: now,
             responses: BTreeMap::new(),
+            full_times: BTreeMap::new(),
         }
     }
 
@@ -58,6 +62,7 @@ impl Contacts {
             (self.term, self.term_start_time, self.term_deadline) =
                 (term, now, now + self.term_timeout);
             self.responses.clear();
+            self.full_times.clear();
         }
         if term == self.term && now < self.term_deadline {
             return Ok(());
@@ -84,6 +89,14 @@ impl Contacts {
         self.responses.insert(peer, (Instant::now(), has_replica));
     }
 
+    pub fn record_drive_state(&mut self, peer: ReplicaId, is_full: bool) {
+        if is_full {
+            self.full_times.entry(peer).or_insert_with(Instant::now);
+        } else {
+            self.full_times.remove(&peer);
+        }
+    }
+
     pub fn has_responded(&self, peer: ReplicaId) -> bool {
         self.responses.contains_key(&peer)
     }
@@ -91,7 +104,9 @@ impl Contacts {
     pub fn get_health(&self, peer: ReplicaId) -> PeerHealth {
         match self.responses.get(&peer) {
             Some((_, false)) => PeerHealth::Lost,
-            Some((time, true)) => PeerHealth::SilentFor(time.elapsed()),
+            Some((time, true)) => {
+                PeerHealth::SilentFor(self.full_times.get(&peer).unwrap_or(time).elapsed())
+            }
             None => PeerHealth::SilentFor(self.term_start_time.elapsed()),
         }
     }

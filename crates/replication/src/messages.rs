@@ -25,6 +25,13 @@ pub(crate) struct Append {
     pub is_pipelined: bool,
 }
 
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AppendReply {
+    pub response: AppendResponse,
+    /// Whether the replica's drive had no room for the latest entries or snapshot of its leader.
+    pub is_drive_full: bool,
+}
+
 /// The serializable form of [`AppendResult`].
 #[derive(Serialize, Deserialize)]
 pub(crate) enum AppendResponse {
@@ -116,7 +123,7 @@ define_requests! {
     100: CreateReplica => ReplicaId, Admin, Control;
     101: InitializeGroup => (), Admin, Control;
     102: PollReplica => Option<ReplicaReport>, Admin, Control;
-    103: Envelope<Append> => Option<AppendResponse>, Node, Control;
+    103: Envelope<Append> => Option<AppendReply>, Node, Control;
     104: Envelope<RequestVote> => Option<VoteResponse<RaftTypes>>, Node, Control;
     105: Envelope<TransferLeaderRequest<RaftTypes>> => Option<TransferLeaderResponse<RaftTypes>>, Node, Control;
     106: Envelope<SnapshotStep> => Option<Vote>, Node, Bulk;

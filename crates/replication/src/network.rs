@@ -143,7 +143,10 @@ impl PeerConnection {
             }
             response = self.call_in_term(request.vote, Append { request, is_pipelined }, Vec::new(), timeout) => response,
         };
-        Ok(response.map_err(convert_error)?.into())
+        let reply = response.map_err(convert_error)?;
+        let mut contacts = self.replica.contacts.lock();
+        contacts.record_drive_state(self.target.replica, reply.is_drive_full);
+        Ok(reply.response.into())
     }
 
     /// Returns the target's vote. Reads the next chunk while it sends the current one.

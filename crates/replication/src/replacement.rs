@@ -33,6 +33,8 @@ struct Replacer<'a> {
     raft: &'a Raft,
     /// Since when each voter has been responsive on a node that is not available.
     draining_times: BTreeMap<ReplicaId, Instant>,
+    /// How often a learner on each node has failed to catch up. Other nodes are tried first.
+    failure_counts: BTreeMap<NodeId, u32>,
 }
 
 /// Runs until Raft stops.
@@ -47,6 +49,7 @@ pub(crate) async fn replace_voters(replica: &Replica, raft: &Raft) -> Result<()>
             replica,
             raft,
             draining_times: BTreeMap::new(),
+            failure_counts: BTreeMap::new(),
         };
         let run_steps = async {
             loop {
@@ -200,6 +203,8 @@ impl Replacer<'_> {
         nodes: &[(NodeId, Address)],
         voters: &BTreeSet<ReplicaId>,
     ) -> Option<Member> {
+        let mut nodes = Vec::from_iter(nodes);
+        nodes.sort_by_key(|(node, _)| self.failure_counts.get(node));
         for (node, address) in nodes {
             match create_replica(
                 &self.replica.context.rpc,
@@ -222,7 +227,7 @@ impl Replacer<'_> {
     }
 
     /// Makes `member` and `voters` the group's voters, once `member` has caught up.
-    async fn add_voter(&self, member: Member, mut voters: BTreeSet<ReplicaId>) -> Result<()> {
+    async fn add_voter(&mut self, member: Member, mut voters: BTreeSet<ReplicaId>) -> Result<()> {
         let config = &self.replica.context.config;
         let (id, node) = (member.replica, member.node);
         let added = self
@@ -231,6 +236,7 @@ impl Replacer<'_> {
             .await
             .map_err(convert_raft_error)?;
         self.replica.contacts.lock().record_response(id, true);
+        self.replica.contacts.lock().record_drive_state(id, false);
         loop {
             let replication = self.raft.metrics().borrow_watched().replication.clone();
             if replication.and_then(|progress| *progress.get(&id)?) >= Some(added.log_id) {
@@ -243,8 +249,9 @@ impl Replacer<'_> {
                 .get_health(id)
                 .is_responsive(config.recovery_timeout)
             {
+                *self.failure_counts.entry(node).or_default() += 1;
                 return Err(Error::Unavailable {
-                    reason: format!("the learner on {node} stopped responding"),
+                    reason: format!("the learner on {node} is unreachable or its drive is full"),
                 });
             }
             sleep(config.get_heartbeat_interval()).await;

@@ -1,7 +1,7 @@
 //! One replica on this node, and the handlers of the messages that it receives.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use openraft::async_runtime::WatchReceiver;
 use openraft::errors::{InitializeError, RaftError};
@@ -15,10 +15,10 @@ use tokio::time::{Duration, Instant, timeout};
 use crate::contacts::Contacts;
 use crate::host::HostContext;
 use crate::lost_state::Floor;
-use crate::messages::{Append, AppendResponse, ReplicaReport, RequestVote};
+use crate::messages::{Append, AppendReply, ReplicaReport, RequestVote};
 use crate::snapshots::IncomingSnapshot;
 use crate::state_machine::RaftAdapter;
-use crate::store::RaftLog;
+use crate::store::{RaftLog, StoreError};
 use crate::types::{
     LogId, Member, Membership, Raft, RaftTypes, ReplicaId, create_membership, get_entry_size_bytes,
 };
@@ -45,6 +45,8 @@ pub(crate) struct Replica {
     pub min_replicated_index: watch::Sender<u64>,
     /// Whether the last snapshot did not fit on the drive.
     pub is_out_of_space: AtomicBool,
+    /// Whether the latest entries or snapshot from a leader did not fit on the drive.
+    pub is_drive_full: AtomicBool,
 }
 
 pub(crate) fn convert_raft_error(error: impl std::fmt::Display) -> Error {
@@ -79,6 +81,7 @@ impl Replica {
             snapshot_request: Notify::new(),
             min_replicated_index: watch::Sender::default(),
             is_out_of_space: AtomicBool::new(false),
+            is_drive_full: AtomicBool::new(false),
             context,
         })
     }
@@ -132,13 +135,21 @@ impl Replica {
         }
     }
 
+    /// Records why entries or a snapshot from the leader cannot be stored. Returns `error`.
+    pub fn record_store_error(&self, error: StoreError) -> StoreError {
+        if matches!(error, StoreError::Full { .. }) {
+            self.is_drive_full.store(true, Ordering::Relaxed);
+        }
+        self.context.stop_on_drive_failure(error)
+    }
+
     pub async fn handle_append(
         &self,
         Append {
             request,
             is_pipelined,
         }: Append,
-    ) -> Result<AppendResponse> {
+    ) -> Result<AppendReply> {
         let raft = self.get_raft()?;
         self.record_leader_contact();
         let commands = request
@@ -147,7 +158,8 @@ impl Replica {
             .filter(|entry| matches!(entry.payload, EntryPayload::Normal(_)));
         let command_bytes = commands.map(get_entry_size_bytes).sum();
         if command_bytes > 0 {
-            self.context.store.check_space(command_bytes)?;
+            (self.context.store.check_space(command_bytes))
+                .map_err(|error| self.record_store_error(error))?;
         }
         if is_pipelined {
             // RPC handlers run concurrently, so the preceding request may not have been appended yet.
@@ -156,11 +168,15 @@ impl Replica {
                 .await
                 .map_err(convert_raft_error)??;
         }
-        Ok(raft
-            .append_entries(request)
-            .await
-            .map_err(convert_raft_error)?
-            .into())
+        let has_entries = !request.entries.is_empty();
+        let result = (raft.append_entries(request).await).map_err(convert_raft_error)?;
+        if has_entries && result.is_ok() {
+            self.is_drive_full.store(false, Ordering::Relaxed);
+        }
+        Ok(AppendReply {
+            response: result.into(),
+            is_drive_full: self.is_drive_full.load(Ordering::Relaxed),
+        })
     }
 
     pub async fn handle_vote(

@@ -190,7 +190,7 @@ impl Replica {
                 });
             }
         };
-        let check_drive = |error| self.context.stop_on_drive_failure(error);
+        let check_drive = |error| self.record_store_error(error);
         let Some(meta) = step.meta else {
             let decode = async {
                 tokio::task::yield_now().await;
@@ -209,6 +209,7 @@ impl Replica {
             .finish_snapshot()
             .await
             .map_err(check_drive)?;
+        self.is_drive_full.store(false, Ordering::Relaxed);
         let snapshot = Snapshot {
             meta,
             snapshot: SnapshotData {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shinglefs_zone::Fault;
+use shinglefs_zone::{DeviceGeometry, Emulator, Fault};
 use tokio::time::sleep;
 
 use crate::fixture::*;
@@ -88,4 +88,29 @@ async fn small_group_grows_to_five_voters() {
     cluster.candidates.extend(candidates);
     cluster.write_keys(OTHER_GROUP, 0..100).await;
     cluster.verify_voters(OTHER_GROUP, &[0, 1, 2, 3, 4]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn voter_with_full_drive_is_unhealthy_and_replaced_on_a_node_with_room() {
+    let mut cluster = Cluster::start(6, 7).await;
+    let geometry = DeviceGeometry {
+        zone_count: 16,
+        ..TINY_DRIVE
+    };
+    // Node 5 is the first choice among the spare nodes.
+    for node in [3, 5] {
+        cluster.crash_node(node).await;
+        cluster.drives[node] =
+            Emulator::create_in_memory(geometry, None, cluster.environment.clone());
+        cluster.start_node(node).await;
+    }
+    sleep(Duration::from_secs(4)).await;
+    cluster.verify_voters(GROUP, &[0, 1, 2, 3, 4]).await;
+    let key_count = 16 * geometry.zone_size_bytes / 200;
+    cluster.write_keys(GROUP, 0..key_count).await;
+    sleep(Duration::from_secs(5)).await;
+    let (_, leader) = cluster.wait_for_leader(GROUP).await;
+    assert_eq!(leader.get_status().healthy_voter_count, 4);
+    sleep(Duration::from_secs(60)).await;
+    cluster.verify_voters(GROUP, &[0, 1, 2, 4, 6]).await;
 }

@@ -17,7 +17,7 @@ pub struct ListDataDrives;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DriveDescription {
     pub name: String,
-    /// The id in its label, or the reason why the node started without the drive.
+    /// The id in its label, or the reason why the node cannot use the drive.
     pub drive: Result<DriveId, String>,
 }
 
@@ -65,7 +65,7 @@ pub(crate) fn register_routes(drives: Arc<StartedDrives>, router: &mut Router) {
         Ok(drives
             .data_drives
             .iter()
-            .map(|(description, _)| description.clone())
+            .map(|drive| drive.lock().description.clone())
             .collect())
     });
     add_route(&drives, router, |drives, request: GetZoneMap| {
@@ -89,13 +89,14 @@ fn list_zone_maps(
     drives: &StartedDrives,
     _: ListZoneMaps,
 ) -> Result<Vec<(DriveDescription, String)>> {
-    let zone_maps = drives.data_drives.iter().map(|(description, _)| {
+    let zone_maps = drives.data_drives.iter().map(|drive| {
+        let description = drive.lock().description.clone();
         let zones = match description.drive {
             Ok(drive) => drives.storage.get_drive(drive)?.list_zones(),
             Err(_) => Vec::new(),
         };
         Ok((
-            description.clone(),
+            description,
             zones.iter().map(|zone| zone.state.get_symbol()).collect(),
         ))
     });
@@ -103,8 +104,13 @@ fn list_zone_maps(
 }
 
 fn set_drive_timing(drives: &StartedDrives, request: SetDriveTiming) -> Result<usize> {
-    let data_emulators = drives.data_drives.iter().flat_map(|(_, emulator)| emulator);
-    let emulators: Vec<_> = data_emulators.chain(&drives.metadata_emulator).collect();
+    let data_emulators = drives
+        .data_drives
+        .iter()
+        .flat_map(|drive| drive.lock().emulator.clone());
+    let emulators: Vec<_> = data_emulators
+        .chain(drives.metadata_emulator.clone())
+        .collect();
     for emulator in &emulators {
         emulator.set_timing_enabled(request.is_enabled);
     }
@@ -114,20 +120,23 @@ fn set_drive_timing(drives: &StartedDrives, request: SetDriveTiming) -> Result<u
 fn set_drive_fault(drives: &StartedDrives, request: SetDriveFault) -> Result<()> {
     let create_refusal = |reason| Error::InvalidRequest { reason };
     let (name, emulator) = match request.drive {
-        DriveSelector::Metadata => (&drives.metadata_name, &drives.metadata_emulator),
+        DriveSelector::Metadata => (
+            drives.metadata_name.clone(),
+            drives.metadata_emulator.clone(),
+        ),
         DriveSelector::Data(index) => {
             let drive_count = drives.data_drives.len();
-            let (description, emulator) = drives.data_drives.get(index).ok_or_else(|| {
+            let drive = drives.data_drives.get(index).ok_or_else(|| {
                 create_refusal(format!(
                     "drive index is {index}, but the node has {drive_count} data drives"
                 ))
             })?;
-            (&description.name, emulator)
+            let drive = drive.lock();
+            (drive.description.name.clone(), drive.emulator.clone())
         }
     };
-    let emulator = emulator
-        .as_ref()
-        .ok_or_else(|| create_refusal(format!("{name} is not an open emulated drive")))?;
+    let emulator =
+        emulator.ok_or_else(|| create_refusal(format!("{name} is not an open emulated drive")))?;
     match request.fault {
         Some(fault) => emulator
             .inject_fault(fault)

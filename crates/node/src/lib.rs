@@ -21,6 +21,7 @@ use shinglefs_protocol::cluster::ShardReport;
 use shinglefs_replication::{ReplicaHost, ReplicationConfig};
 use shinglefs_rpc::{Network, Router, RpcClient, RpcServer};
 use shinglefs_storage::{DriveConfig, StorageService};
+use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
 
 pub use drives::NodeDrive;
@@ -70,12 +71,13 @@ pub struct Node {
     metadata: Arc<MetadataService>,
     maintenance: Arc<MaintenanceService>,
     _attachment: AbortOnDropHandle<()>,
+    _drive_retries: JoinSet<()>,
 }
 
 impl Node {
     /// Labels blank drives and starts all services. It does not wait for any other node.
     ///
-    /// A data drive that has failed or is unusable is left out. An unusable metadata drive, a
+    /// A data drive that has failed or is unusable is retried later. An unusable metadata drive, a
     /// drive of another cluster, a drive in use and a drive that is listed twice are errors.
     pub async fn start(
         options: NodeOptions,
@@ -84,7 +86,7 @@ impl Node {
         data_drives: Vec<NodeDrive>,
         environment: Environment,
     ) -> Result<Self, StartError> {
-        let drives =
+        let (drives, drive_retries) =
             drives::start_drives(&options, metadata_drive, data_drives, &environment).await?;
         let (node, storage) = (options.cluster.node, drives.storage.clone());
         let rpc = RpcClient::new(network.clone());
@@ -133,6 +135,7 @@ impl Node {
             metadata,
             maintenance,
             _attachment: AbortOnDropHandle::new(tokio::spawn(attachment)),
+            _drive_retries: drive_retries,
         })
     }
 

@@ -40,6 +40,12 @@ impl Fixture {
         cluster: u64,
         indexes: &[usize],
     ) -> Result<Vec<DriveId>, StartError> {
+        Ok(list_served_drives(
+            &self.create_node(cluster, indexes).await?,
+        ))
+    }
+
+    async fn create_node(&self, cluster: u64, indexes: &[usize]) -> Result<Node, StartError> {
         let mut drives = (indexes.iter()).map(|&index| {
             NodeDrive::from_emulator(format!("path {index}"), self.drives[index].clone())
         });
@@ -51,21 +57,33 @@ impl Fixture {
         );
         let network = MemoryNetwork::new(1).create_host("node", Role::Node);
         let options = NodeOptions::new(identity, ZONE_SIZE_BYTES);
-        let node = Node::start(
+        Node::start(
             options,
             network,
             drives.next().unwrap(),
             drives.collect(),
             self.environment.clone(),
         )
-        .await?;
-        Ok(node
-            .storage()
-            .list_drives()
-            .iter()
-            .map(|drive| drive.id())
-            .collect())
+        .await
     }
+}
+
+fn list_served_drives(node: &Node) -> Vec<DriveId> {
+    let drives = node.storage().list_drives();
+    drives.iter().map(|drive| drive.id()).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn drive_that_fails_at_start_is_served_when_it_recovers() {
+    let fixture = Fixture::new(&[ZONE_SIZE_BYTES; 2]);
+    let expected = fixture.start_node(1, &[0, 1]).await.unwrap();
+    fixture.drives[1].inject_fault(Fault::DeadDrive).unwrap();
+    let node = fixture.create_node(1, &[0, 1]).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(25)).await;
+    assert_eq!(list_served_drives(&node), []);
+    fixture.drives[1].clear_faults();
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    assert_eq!(list_served_drives(&node), expected);
 }
 
 #[tokio::test(start_paused = true)]

@@ -12,6 +12,7 @@ use shinglefs_node::{Node, NodeDrive, NodeOptions};
 use shinglefs_protocol::{NodeId, Role};
 use shinglefs_storage::ReadCache;
 use shinglefs_zone::{DriveKind, open_device};
+use tokio::task::spawn_blocking;
 
 use crate::admin::{follow_renewals, follow_revocations};
 use crate::config::{Budgets, ConfigFile, NodeConfig};
@@ -45,9 +46,14 @@ async fn serve_node(config: &NodeConfig) -> Result<()> {
         let emulator = config.emulator.as_ref();
         let timing_model =
             emulator.and_then(|settings| settings.get_timing_model(kind, config.cluster.scale));
+        let (path, environment) = (path.to_owned(), environment.clone());
         NodeDrive {
             name: path.display().to_string(),
-            opened: open_device(path, timing_model, environment.clone()),
+            open: Box::new(move || {
+                let (path, environment) = (path.clone(), environment.clone());
+                let task = spawn_blocking(move || open_device(path, timing_model, environment));
+                Box::pin(async { task.await.expect("opening a drive does not panic") })
+            }),
         }
     };
     let metadata_drive = open_drive(&config.node.metadata_drive, DriveKind::Metadata);

@@ -42,6 +42,8 @@ pub struct ClusterOptions {
     pub max_drive_latency_ms: u64,
     /// After this long, the columns and the voters of a silent node are replaced.
     pub lost_timeout: Duration,
+    /// Replaces the default bandwidth of rebuilds that are not urgent.
+    pub repair_bytes_per_second: Option<u64>,
     pub client: ClientConfig,
     pub log_level: Option<Level>,
 }
@@ -66,6 +68,7 @@ impl Default for ClusterOptions {
             max_network_latency_ms: 1,
             max_drive_latency_ms: 2,
             lost_timeout: Duration::from_secs(600),
+            repair_bytes_per_second: None,
             client: ClientConfig::default(),
             log_level: None,
         }
@@ -248,13 +251,19 @@ impl Cluster {
         let mut options = NodeOptions::new(config, self.options.data_geometry.zone_size_bytes);
         options.cluster.lost_timeout = self.options.lost_timeout;
         options.replication.replacement_grace = self.options.lost_timeout;
+        if let Some(rate) = self.options.repair_bytes_per_second {
+            options.maintenance.repair_bytes_per_second = rate;
+        }
         let process = network.process.clone();
-        let attach_drive = |(drive_index, drive): (usize, &Arc<SimulatedDrive>)| NodeDrive {
-            name: format!("drive-{drive_index}"),
-            opened: Ok(OpenedDevice {
-                device: drive.attach_process(process.clone()),
-                emulator: None,
-            }),
+        let attach_drive = |(drive_index, drive): (usize, &Arc<SimulatedDrive>)| {
+            let device = drive.attach_process(process.clone());
+            NodeDrive::from_device(
+                format!("drive-{drive_index}"),
+                OpenedDevice {
+                    device,
+                    emulator: None,
+                },
+            )
         };
         let mut drives: Vec<_> = self.hosts[index]
             .drives

@@ -12,10 +12,20 @@ use shinglefs_environment::Environment;
 use crate::linux::{LinuxDevice, is_zoned_block_device};
 use crate::{Emulator, TimingModel, ZoneError, ZonedDevice};
 
+#[derive(Clone)]
 pub struct OpenedDevice {
     pub device: Arc<dyn ZonedDevice>,
     /// The same drive, for fault injection and timing control, if it is emulated.
     pub emulator: Option<Emulator>,
+}
+
+impl From<Emulator> for OpenedDevice {
+    fn from(emulator: Emulator) -> Self {
+        Self {
+            device: Arc::new(emulator.clone()),
+            emulator: Some(emulator),
+        }
+    }
 }
 
 /// Opens a zoned block device directly, and anything else as an emulated drive.
@@ -33,11 +43,7 @@ pub fn open_device(
             emulator: None,
         });
     }
-    let emulator = Emulator::open_file(path, timing_model, environment)?;
-    Ok(OpenedDevice {
-        device: Arc::new(emulator.clone()),
-        emulator: Some(emulator),
-    })
+    Ok(Emulator::open_file(path, timing_model, environment)?.into())
 }
 
 pub(crate) fn is_block_device(path: &Path) -> bool {

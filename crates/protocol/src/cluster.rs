@@ -184,9 +184,9 @@ pub struct ShardReport {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct MaintenanceReport {
-    /// Segments with at least one column that is unreadable or damaged.
+    /// Segments with a column that is unreadable or damaged, or with two columns on one node.
     pub degraded_segment_count: u64,
-    /// Those of them with exactly two such columns.
+    /// Those of them with exactly two unreadable or damaged columns.
     pub unprotected_segment_count: u64,
     /// Those of them with more than two.
     pub unreadable_segment_count: u64,

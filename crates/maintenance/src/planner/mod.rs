@@ -21,10 +21,11 @@ use shinglefs_protocol::segment::{Segment, SegmentState};
 use shinglefs_protocol::worker::DefragmentFile;
 use shinglefs_protocol::{DriveId, InodeId, MAX_DATA_COLUMN_COUNT, NodeId, SegmentId};
 use tokio::time::{Instant, sleep_until, timeout};
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::policy::cleaning::{MIN_SCORE_RATIO, compute_max_task_count, compute_task_count};
 use crate::policy::rebalance::{ColumnMove, select_moves};
-use crate::policy::repair::Repair;
+use crate::policy::repair::{ColumnFaults, Repair, select_repair};
 use crate::policy::survey::{Survey, SurveyInput};
 use crate::policy::topology::Topology;
 use task_table::{Subject, TaskKind, TaskTable};
@@ -72,6 +73,8 @@ pub struct Planner {
     leader: Arc<ShardLeader>,
     report: Arc<Mutex<MaintenanceReport>>,
     tasks: TaskTable,
+    /// The running tasks of class `Repair`. Each cancels its token when it ends.
+    throttled_tasks: BTreeMap<SegmentId, CancellationToken>,
     usage: Arc<ClusterUsage>,
     topology: Topology,
     survey: Survey,
@@ -100,6 +103,7 @@ impl Planner {
             leader,
             report,
             tasks: TaskTable::default(),
+            throttled_tasks: BTreeMap::new(),
             survey: Survey::default(),
             moves: VecDeque::new(),
             fragmented_inodes: VecDeque::new(),
@@ -120,6 +124,7 @@ impl Planner {
             };
             self.usage = usage;
             let segment_count = self.survey_segments();
+            self.preempt_throttled_tasks();
             self.survey_background_work().await;
             let deadline =
                 Instant::now() + interval.max(SURVEY_INTERVAL_PER_SEGMENT * segment_count);
@@ -189,6 +194,31 @@ impl Planner {
         self.survey = Survey::new(segments.values().map(|segment| &**segment), &input);
         *self.report.lock() = self.survey.report.clone();
         segments.len() as u32
+    }
+
+    /// Ends each throttled task whose segment now needs an urgent repair, which it would block.
+    fn preempt_throttled_tasks(&mut self) {
+        let segments = self.leader.get_segments();
+        let has_writable_segment = self.usage.writable_segment_count > 0;
+        self.throttled_tasks.retain(|segment, preemption| {
+            let repair = segments.get(segment).and_then(|row| {
+                let faults = ColumnFaults::new(row, &self.topology);
+                select_repair(row, faults, &self.topology, has_writable_segment, 0)
+            });
+            if repair.is_some_and(|repair| repair.is_urgent) {
+                preemption.cancel();
+            }
+            !preemption.is_cancelled()
+        });
+    }
+
+    fn create_preemption(&mut self, segment: SegmentId, class: IoClass) -> DropGuard {
+        let preemption = CancellationToken::new();
+        if class == IoClass::Repair && !self.tasks.get_history(Subject::Segment(segment)).is_blocked
+        {
+            self.throttled_tasks.insert(segment, preemption.clone());
+        }
+        preemption.drop_guard()
     }
 
     async fn survey_background_work(&mut self) {
@@ -360,7 +390,8 @@ impl Planner {
             && (kind != TaskKind::Cleaning || !matches!(row.state, SegmentState::Leased(_)))
             && let Some(node) = self.select_worker()
         {
-            let task = task::clean_segment(self.cluster.clone(), node, row, class);
+            let preemption = self.create_preemption(segment, class);
+            let task = task::clean_segment(self.cluster.clone(), node, row, class, preemption);
             self.tasks.start_task(kind, Subject::Segment(segment), task);
         }
     }
@@ -374,8 +405,10 @@ impl Planner {
         class: IoClass,
     ) {
         if let Some(row) = self.find_segment(segment) {
+            let (cluster, preemption) =
+                (self.cluster.clone(), self.create_preemption(segment, class));
             let task =
-                task::rebuild_column(self.cluster.clone(), row, column, excluded_drives, class);
+                task::rebuild_column(cluster, row, column, excluded_drives, class, preemption);
             self.tasks.start_task(kind, Subject::Segment(segment), task);
         }
     }

@@ -1,4 +1,6 @@
 //! The steps that a planner takes around a worker's task.
+//!
+//! A task whose `preemption` token is cancelled stops waiting for its worker and returns `Ok`.
 
 use std::time::Duration;
 
@@ -9,6 +11,7 @@ use shinglefs_protocol::maintenance::{AllocateColumn, ReplaceColumn, SealSegment
 use shinglefs_protocol::segment::{GetSegment, Segment, SegmentState, Stream};
 use shinglefs_protocol::worker::{CleanSegment, RebuildColumn};
 use shinglefs_protocol::{DriveId, Error, NodeId, Request, Result};
+use tokio_util::sync::DropGuard;
 
 use crate::policy::cleaning::{GENERATION_COUNT, select_generation};
 use crate::query::query_shard;
@@ -60,6 +63,7 @@ pub async fn clean_segment(
     node: NodeId,
     segment: Segment,
     class: IoClass,
+    preemption: DropGuard,
 ) -> Result<()> {
     // All pooled survivors share one destination, so that each task removes one unwritten tail.
     let generation = match (segment.state, segment.stream) {
@@ -67,16 +71,13 @@ pub async fn clean_segment(
         _ => select_generation(segment.stream, GENERATION_COUNT),
     };
     let layout = seal_segment(&cluster, segment).await?.layout;
-    call_worker(
-        &cluster,
-        node,
-        CleanSegment {
-            layout,
-            generation,
-            class,
-        },
-    )
-    .await
+    let request = CleanSegment {
+        layout,
+        generation,
+        class,
+    };
+    let call = call_worker(&cluster, node, request);
+    (preemption.token().run_until_cancelled(call).await).unwrap_or(Ok(()))
 }
 
 pub async fn rebuild_column(
@@ -85,6 +86,7 @@ pub async fn rebuild_column(
     column: u8,
     excluded_drives: Vec<DriveId>,
     class: IoClass,
+    preemption: DropGuard,
 ) -> Result<()> {
     let Segment {
         layout,
@@ -103,25 +105,26 @@ pub async fn rebuild_column(
     .await?;
     let result = match cluster.get_map().find_drive_node(destination.drive) {
         Some((node, _)) => {
-            call_worker(
-                &cluster,
-                node,
-                RebuildColumn {
-                    layout,
-                    column,
-                    block_count,
-                    destination,
-                    class,
-                },
-            )
-            .await
+            let request = RebuildColumn {
+                layout,
+                column,
+                block_count,
+                destination,
+                class,
+            };
+            let call = call_worker(&cluster, node, request);
+            preemption.token().run_until_cancelled(call).await
         }
-        None => Err(Error::Unavailable {
+        None => Some(Err(Error::Unavailable {
             reason: format!("the cluster map lacks {}", destination.drive),
-        }),
+        })),
     };
     // The column is not at `destination`, so that source makes the shard release the zone.
-    let source = if result.is_ok() { source } else { destination };
+    let source = if result == Some(Ok(())) {
+        source
+    } else {
+        destination
+    };
     let is_replaced = query_shard(
         &cluster,
         ReplaceColumn {
@@ -132,8 +135,8 @@ pub async fn rebuild_column(
         },
     )
     .await?;
-    result?;
-    if is_replaced {
+    let is_preempted = result.transpose()?.is_none();
+    if is_replaced || is_preempted {
         return Ok(());
     }
     let reason = format!("the shard refused {destination:?} for column {column} of {segment}");

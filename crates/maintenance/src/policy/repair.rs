@@ -4,7 +4,7 @@ use shinglefs_protocol::PARITY_COLUMN_COUNT;
 use shinglefs_protocol::cluster::DriveHealth;
 use shinglefs_protocol::segment::Segment;
 
-use super::topology::Topology;
+use super::topology::{FULL_COLUMN_COUNT, Topology};
 
 /// Below this utilization a copy of the live bytes costs less I/O than a rebuild.
 const MAX_EVACUATION_UTILIZATION: f64 = 0.25;
@@ -18,6 +18,8 @@ pub struct ColumnFaults {
     /// On a node that has been down for a while.
     pub overdue: u16,
     pub draining: u16,
+    /// On the same node as an earlier column that stays, because a drive was moved.
+    pub colocated: u16,
 }
 
 impl ColumnFaults {
@@ -26,10 +28,16 @@ impl ColumnFaults {
             lost: segment.damaged_columns,
             ..Self::default()
         };
+        let mut nodes = [None; FULL_COLUMN_COUNT];
         for (column, location) in segment.layout.columns.iter().enumerate() {
             let bit = 1 << column;
             match topology.get_health(location.drive) {
-                DriveHealth::Healthy => {}
+                DriveHealth::Healthy => {
+                    nodes[column] = topology.find_node(location.drive);
+                    if nodes[..column].contains(&nodes[column]) {
+                        faults.colocated |= bit;
+                    }
+                }
                 DriveHealth::Draining => faults.draining |= bit,
                 DriveHealth::Down => {
                     faults.unreadable |= bit;
@@ -80,7 +88,7 @@ pub fn select_repair(
     }
     let is_urgent = faults.count_erasures() >= PARITY_COLUMN_COUNT;
     let overdue = if is_urgent { faults.overdue } else { 0 };
-    let mut columns = [faults.lost, overdue, faults.draining]
+    let mut columns = [faults.lost, overdue, faults.colocated, faults.draining]
         .into_iter()
         .flat_map(|bits| (0..u16::BITS as u8).filter(move |column| bits >> column & 1 == 1))
         .peekable();

@@ -77,10 +77,11 @@ impl Survey {
     ) {
         let erasure_count = faults.count_erasures();
         let report = &mut self.report;
-        report.degraded_segment_count += u64::from(erasure_count > 0);
+        report.degraded_segment_count += u64::from(erasure_count > 0 || faults.colocated != 0);
         report.unprotected_segment_count += u64::from(erasure_count == PARITY_COLUMN_COUNT);
         report.unreadable_segment_count += u64::from(erasure_count > PARITY_COLUMN_COUNT);
-        report.pending_repair_bytes += u64::from((faults.lost | faults.draining).count_ones())
+        let pending_columns = faults.lost | faults.draining | faults.colocated;
+        report.pending_repair_bytes += u64::from(pending_columns.count_ones())
             * u64::from(segment.committed_block_count)
             * BLOCK_SIZE_BYTES as u64;
         // A lost node degrades an eighth of all segments, so skip the selection once it is futile.

@@ -375,3 +375,42 @@ fn writes_buffered_under_a_lost_lock_are_not_committed_under_the_next_lock() {
     cluster.run_for(Duration::from_secs(5));
     verify_files(&mut cluster, &[100_000]);
 }
+
+#[test]
+fn throttled_rebuild_becomes_urgent_when_a_second_column_is_lost() {
+    let options = ClusterOptions {
+        repair_bytes_per_second: Some(100),
+        ..ClusterOptions::default()
+    };
+    let mut cluster = Cluster::start(11, options);
+    write_files(&mut cluster, &[3_000_000]);
+    let nodes = list_column_nodes(&mut cluster);
+    for &node in &nodes[..2] {
+        cluster.hosts[node].drives[1].inject_fault(Fault::DeadDrive);
+        cluster.run_for(Duration::from_secs(15));
+    }
+    let status = cluster.run_on_admin(async |auditor| auditor.get_status().await);
+    let unprotected_count =
+        (status.usage).sum_shards(|shard| shard.maintenance.unprotected_segment_count);
+    assert_eq!(unprotected_count, 0);
+    assert!(
+        status.degraded_segment_count > 0,
+        "the throttle had no effect"
+    );
+    verify_files(&mut cluster, &[3_000_000]);
+}
+
+#[test]
+fn columns_are_separated_after_a_drive_moves_to_another_node() {
+    let mut cluster = Cluster::start(12, ClusterOptions::default());
+    write_files(&mut cluster, &[100_000]);
+    let nodes = list_column_nodes(&mut cluster);
+    let drive = cluster.hosts[nodes[0]].drives.remove(1);
+    cluster.start_node(nodes[0]);
+    cluster.hosts[nodes[1]].drives.push(drive);
+    cluster.start_node(nodes[1]);
+    cluster.run_for(Duration::from_secs(20));
+    cluster.cut_power(nodes[1]);
+    cluster.cut_power(nodes[2]);
+    verify_files(&mut cluster, &[100_000]);
+}

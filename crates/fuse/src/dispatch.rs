@@ -39,6 +39,8 @@ pub struct MountState {
     pub directory_nodes: RwLock<DirectoryNodes>,
     /// For inodes that the kernel holds: a data version that none of its cached pages precede.
     pub page_cache_versions: Mutex<FxHashMap<InodeId, u64>>,
+    /// The number of open handles of each inode that read through the page cache.
+    pub cached_handle_counts: Mutex<FxHashMap<InodeId, usize>>,
     /// For inodes that the kernel holds.
     pub partial_pages: Mutex<FxHashMap<InodeId, PartialPage>>,
     /// Blocking lock requests, which any signal interrupts.
@@ -90,6 +92,7 @@ impl MountState {
             next_directory_handle: AtomicU64::new(0),
             directory_nodes: RwLock::default(),
             page_cache_versions: Mutex::default(),
+            cached_handle_counts: Mutex::default(),
             partial_pages: Mutex::default(),
             lock_waits: Mutex::default(),
             lookup_results: LookupResults::new(),

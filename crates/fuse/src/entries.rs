@@ -1,9 +1,11 @@
 //! Requests that give the kernel a directory node or move one.
 
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use fuser::{FileAttr, INodeNo, ReplyEntry};
+use fuser::{FileAttr, INodeNo, ReplyAttr, ReplyEntry};
 use shinglefs_client::{Entry, LeasedAttributes, NewInode};
 use shinglefs_protocol::file::{
     Attributes, DIRECTORY_LEASE_DURATION, FileKind, RenameEntry, RenameMode,
@@ -13,7 +15,10 @@ use shinglefs_protocol::{Error, FileError, InodeId};
 use crate::convert::{RequestResult, to_file_attr, to_ttl};
 use crate::directory_nodes::Location;
 use crate::dispatch::MountState;
-use crate::replies::GENERATION;
+use crate::replies::{GENERATION, send_attributes};
+
+/// Half of the margin by which the client shortens each lease.
+const MAX_REPLY_DELAY: Duration = Duration::from_millis(25);
 
 impl MountState {
     pub fn get_inode(&self, node: INodeNo) -> InodeId {
@@ -42,7 +47,8 @@ impl MountState {
             reply,
             operation,
             move |reply, (state, location, entry)| {
-                if entry.target.lease_expiry.is_none() {
+                // A later system call can reach a directory without a lookup.
+                if entry.target.attributes.kind != FileKind::Directory {
                     state
                         .lookup_results
                         .insert_result(thread_id, entry.target.attributes);
@@ -122,14 +128,15 @@ impl MountState {
 
     /// fuser sends the node id as the inode number too. The attributes of an alias expire at once,
     /// so `stat` gets the true number from a `GETATTR`.
-    fn send_entry(&self, reply: ReplyEntry, location: Location, entry: Entry) {
+    fn send_entry(self: &Arc<Self>, reply: ReplyEntry, location: Location, entry: Entry) {
+        let start_time = Instant::now();
         let attributes = entry.target.attributes;
         let mut ttls = [entry.target.lease_expiry, entry.lease_expiry].map(to_ttl);
         let mut ino = INodeNo(attributes.inode.0);
         if attributes.kind == FileKind::Directory {
             let mut nodes = self.directory_nodes.write();
             let parent = nodes.get_inode(location.0);
-            ino = nodes.add_lookup(location, attributes.inode);
+            ino = nodes.add_lookup(location.clone(), attributes.inode);
             if nodes.has_alias(parent) || nodes.has_alias(attributes.inode) {
                 ttls = [Duration::ZERO; 2];
             }
@@ -139,5 +146,39 @@ impl MountState {
             ..to_file_attr(&attributes)
         };
         reply.entry_with_ttls(&ttls[0], &ttls[1], &file_attr, GENERATION);
+        if ttls != [Duration::ZERO; 2] {
+            self.expire_late_reply(start_time, ino, Some(location));
+        }
+    }
+
+    pub fn send_leased_attributes(
+        self: &Arc<Self>, reply: ReplyAttr, node: INodeNo, record: LeasedAttributes,
+    ) {
+        let start_time = Instant::now();
+        send_attributes(reply, record);
+        if record.lease_expiry.is_some() {
+            self.expire_late_reply(start_time, node, None);
+        }
+    }
+
+    /// The kernel counts a TTL from the reply's arrival. So if this process was paused after it
+    /// computed the TTL at `start_time`, the kernel's copy would outlive the lease.
+    fn expire_late_reply(
+        self: &Arc<Self>, start_time: Instant, node: INodeNo, location: Option<Location>,
+    ) {
+        if start_time.elapsed() <= MAX_REPLY_DELAY {
+            return;
+        }
+        let state = self.clone();
+        // It fails if the kernel has forgotten the node, or is older than Linux 6.2.
+        self.runtime.spawn(async move {
+            let expiry = state.notify_kernel(move |notifier| {
+                notifier.inval_inode(node, -1, 0)?;
+                location.map_or(Ok(()), |(parent, name)| {
+                    notifier.expire_entry(parent, OsStr::from_bytes(&name))
+                })
+            });
+            expiry.await.ok()
+        });
     }
 }

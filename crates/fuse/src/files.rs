@@ -1,8 +1,12 @@
 //! Requests on open files, and the coherence of the kernel's page cache.
 //!
-//! Handles that can write bypass the page cache, and the kernel invalidates the pages that they
+//! Handles that can write bypass the page cache, and the mount invalidates the pages that they
 //! overwrite. Changes by other mounts invalidate it at open and after a lock is taken.
+//!
+//! A read-only handle bypasses it too if the file is open for writing on this mount. The kernel
+//! ignores a reported size if a write overlaps the request, so cached reads could end early (P3).
 
+use std::collections::hash_map::Entry;
 use std::io::IoSlice;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -35,6 +39,12 @@ pub struct OpenFile {
     fopen_flags: FopenFlags,
     opened_version: u64,
     is_version_recorded: AtomicBool,
+}
+
+impl OpenFile {
+    fn is_cached(&self) -> bool {
+        !self.fopen_flags.contains(FopenFlags::FOPEN_DIRECT_IO)
+    }
 }
 
 fn has_flag(flags: OpenFlags, flag: OFlags) -> bool {
@@ -149,7 +159,10 @@ impl MountState {
                 Err(Error::File(FileError::StaleInode)) => continue,
                 result => result?,
             };
-            let attributes = self.client.get_attributes(existing.inode).await?.attributes;
+            let attributes = self
+                .get_cacheable_attributes(existing.inode)
+                .await?
+                .attributes;
             return Ok((attributes, self.register_file(file, flags)));
         }
     }
@@ -163,7 +176,7 @@ impl MountState {
         fopen_flags.set(FopenFlags::FOPEN_NOFLUSH, is_read_only && !file.has_locks());
         fopen_flags.set(
             FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_PARALLEL_DIRECT_WRITES,
-            !is_read_only || has_flag(flags, OFlags::DIRECT),
+            self.client.is_writable(attributes.inode) || has_flag(flags, OFlags::DIRECT),
         );
         if is_read_only && !is_cache_current {
             file.prefetch_small_file();
@@ -175,6 +188,9 @@ impl MountState {
             opened_version: attributes.data_version,
             is_version_recorded: AtomicBool::new(false),
         };
+        if open.is_cached() {
+            *(self.cached_handle_counts.lock().entry(attributes.inode)).or_default() += 1;
+        }
         self.files.write().insert(handle.0, Arc::new(open));
         (handle, fopen_flags)
     }
@@ -189,7 +205,7 @@ impl MountState {
     ) {
         let operation = move |state: Arc<Self>, open: Arc<OpenFile>| async move {
             let mut length_bytes = u64::from(length_bytes);
-            if !open.fopen_flags.contains(FopenFlags::FOPEN_DIRECT_IO) {
+            if open.is_cached() {
                 // The kernel drops older pages after the reply to the open, so only a later
                 // request proves that it has done so.
                 if !open.is_version_recorded.swap(true, Ordering::Relaxed) {
@@ -247,15 +263,20 @@ impl MountState {
         } else {
             0
         };
+        // Older kernels drop the overwritten pages before the request or not at all, so a cached
+        // read could keep the old bytes after the write has returned.
+        let has_cached_reader =
+            is_system_call && (self.cached_handle_counts.lock()).contains_key(&attributes.inode);
         let is_fast_path = !is_synchronous && !is_privilege_cleared;
         let unbuffered_data = match is_fast_path
             .then(|| open.file.try_write(position, data))
             .flatten()
         {
             Some(Ok(()))
-                if self
-                    .find_exposed_page(attributes.inode, end_offset)
-                    .is_none() =>
+                if !has_cached_reader
+                    && self
+                        .find_exposed_page(attributes.inode, end_offset)
+                        .is_none() =>
             {
                 return reply.written(length_bytes);
             }
@@ -278,6 +299,9 @@ impl MountState {
             state
                 .drop_exposed_page(attributes.inode, end_offset)
                 .await?;
+            if has_cached_reader {
+                (state.invalidate_range(attributes.inode, offset, length_bytes)).await?;
+            }
             if is_synchronous {
                 open.file.flush().await?;
             }
@@ -291,9 +315,17 @@ impl MountState {
         let open = self.files.write().remove(&handle.0);
         reply.ok();
         if let Some(open) = open {
+            let inode = open.file.get_cached_attributes().inode;
+            if open.is_cached()
+                && let Entry::Occupied(mut count) = self.cached_handle_counts.lock().entry(inode)
+            {
+                *count.get_mut() -= 1;
+                if *count.get() == 0 {
+                    count.remove();
+                }
+            }
             spawn_lazily(&self.runtime, async move {
                 if let Err(error) = open.file.close().await {
-                    let inode = open.file.get_cached_attributes().inode;
                     tracing::warn!(%error, "the last close of {inode} failed");
                 }
             });

@@ -157,20 +157,21 @@ impl Filesystem for FuseFilesystem {
             .forget_lookups(node, lookup_count);
     }
 
-    fn getattr(&self, request: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        let inode = self.0.get_inode(inode);
+    fn getattr(&self, request: &Request, node: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+        let inode = self.0.get_inode(node);
         // An open file may have grown since the lookup, and the kernel would truncate its mappings.
         if let Some(attributes) = self.0.lookup_results.take_result(request.pid(), inode)
             && !self.0.client.is_open(inode)
         {
             return send_attributes(reply, attributes);
         }
+        let mount_state = self.0.clone();
         dispatch!(
             self,
             request,
             reply,
             |state| state.get_cacheable_attributes(inode).await,
-            send_attributes
+            move |reply, record| mount_state.send_leased_attributes(reply, node, record)
         );
     }
 
@@ -299,7 +300,10 @@ impl Filesystem for FuseFilesystem {
             self,
             request,
             reply,
-            |state| state.client.create_link(link).await,
+            |state| {
+                let attributes = state.client.create_link(link).await?;
+                (state.prepare_size_report(attributes).await).map(|()| attributes)
+            },
             send_new_entry
         );
     }

@@ -105,7 +105,11 @@ impl MountState {
             access_time: changes.atime.map(to_timestamp),
             modification_time: changes.mtime.map(to_timestamp),
         };
-        Ok(self.client.set_attributes(request).await?)
+        let attributes = self.client.set_attributes(request).await?;
+        if changes.size.is_none() {
+            self.prepare_size_report(attributes).await?;
+        }
+        Ok(attributes)
     }
 }
 

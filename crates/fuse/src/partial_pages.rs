@@ -85,12 +85,22 @@ impl MountState {
 
     /// Makes the kernel write back and drop the file's pages from the one that holds `offset`.
     pub async fn invalidate_pages(&self, inode: InodeId, offset: u64) -> RequestResult<()> {
-        self.notify_kernel(move |notifier| notifier.inval_inode(INodeNo(inode.0), offset as i64, 0))
-            .await
+        self.invalidate_range(inode, offset, 0).await
+    }
+
+    /// Does the same for the pages of a range. A `length_bytes` of 0 extends it to the end.
+    pub async fn invalidate_range(
+        &self, inode: InodeId, offset: u64, length_bytes: u32,
+    ) -> RequestResult<()> {
+        let node = INodeNo(inode.0);
+        self.notify_kernel(move |notifier| {
+            notifier.inval_inode(node, offset as i64, length_bytes.into())
+        })
+        .await
     }
 
     /// Uses its own thread: the kernel waits for reads and write-backs, which need the runtime.
-    async fn notify_kernel(
+    pub async fn notify_kernel(
         &self, notify: impl FnOnce(fuser::Notifier) -> std::io::Result<()> + Send + 'static,
     ) -> RequestResult<()> {
         let notifier = self.notifier.wait().clone();

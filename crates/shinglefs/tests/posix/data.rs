@@ -110,6 +110,58 @@ pub fn tailing_readers_never_see_size_before_bytes(workspace: &Workspace) -> Res
     Ok(())
 }
 
+pub fn open_sees_size_of_other_mount_during_local_writes(workspace: &Workspace) -> Result<()> {
+    let local_writer = workspace.open_writable(0, "a/file")?;
+    let remote_writer = workspace.open_writable(1, "a/file")?;
+    let is_finished = AtomicBool::new(false);
+    run_threads(2, |index| {
+        if index == 0 {
+            while !is_finished.load(Ordering::SeqCst) {
+                local_writer.write_all_at(b"x", 0)?;
+            }
+            return Ok(());
+        }
+        let result = (1..=50).try_for_each(|round| {
+            let offset = round * 100;
+            remote_writer.write_all_at(b"y", offset)?;
+            remote_writer.sync_data()?;
+            let reader = File::open(workspace.get_path(0, "a/file"))?;
+            let length_bytes = reader.read_at(&mut [0], offset)?;
+            ensure!(length_bytes == 1, "end of file at offset {offset}");
+            Ok(())
+        });
+        is_finished.store(true, Ordering::SeqCst);
+        result
+    })?;
+    Ok(())
+}
+
+pub fn cached_reader_sees_each_write_of_its_mount(workspace: &Workspace) -> Result<()> {
+    fs::write(workspace.get_path(1, "a/file"), [0; 8192])?;
+    let reader = File::open(workspace.get_path(0, "a/file"))?;
+    let writer = workspace.open_writable(0, "a/file")?;
+    let is_finished = AtomicBool::new(false);
+    run_threads(2, |index| {
+        let mut actual = [0; 4];
+        if index == 0 {
+            // Loads the page again while a write is in progress.
+            while !is_finished.load(Ordering::SeqCst) {
+                reader.read_exact_at(&mut actual, 0)?;
+            }
+            return Ok(());
+        }
+        let result = (1..=500).map(u32::to_le_bytes).try_for_each(|expected| {
+            writer.write_all_at(&expected, 0)?;
+            reader.read_exact_at(&mut actual, 0)?;
+            ensure!(actual == expected, "read {actual:?}, expected {expected:?}");
+            Ok(())
+        });
+        is_finished.store(true, Ordering::SeqCst);
+        result
+    })?;
+    Ok(())
+}
+
 pub fn concurrent_appends_lose_and_split_no_record(workspace: &Workspace) -> Result<()> {
     const WRITER_COUNT: usize = 2 * MOUNT_COUNT;
     const RECORD_COUNT: usize = 150;

@@ -59,7 +59,8 @@ const PACING_HORIZON: Duration = Duration::from_millis(500);
 const HELD_GRANT_INTERVAL: Duration = Duration::from_secs(2);
 /// Writers get `NoSpace` after nothing has been writable or reclaimable for this long.
 const EXHAUSTION_TIMEOUT: Duration = Duration::from_secs(5);
-/// The same while a tenth of the capacity is available: open segments hold it until they seal.
+/// The same while a tenth of the capacity is available, which open segments hold until they seal,
+/// or while a node is absent, whose empty zones return with it.
 const EARLY_EXHAUSTION_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A cleaner that makes no segment writable for this long has lost its reserve or its yield. It
@@ -522,7 +523,9 @@ impl Placer {
         min_width: usize,
         now: Instant,
     ) -> Error {
-        let timeout = if self.usage.available_bytes() > self.usage.capacity_bytes / 10 {
+        let timeout = if self.absent_node_count > 0
+            || self.usage.available_bytes() > self.usage.capacity_bytes / 10
+        {
             EARLY_EXHAUSTION_TIMEOUT
         } else {
             EXHAUSTION_TIMEOUT

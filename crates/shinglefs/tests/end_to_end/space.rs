@@ -6,6 +6,7 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::Barrier;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use rand::{Rng, SeedableRng};
@@ -155,10 +156,10 @@ impl<'a> FileSet<'a> {
 }
 
 #[test]
-fn capacity_returns_after_each_of_ten_fills() {
+fn capacity_returns_after_each_fill() {
     let cluster = start_capacity_cluster();
     let files = FileSet::new(&cluster);
-    for _ in 0..10 {
+    for _ in 0..select_size(3, 10) {
         files.delete_files(&files.fill_cluster());
     }
     cluster.assert_consistent();
@@ -205,12 +206,19 @@ fn churn_at_85_percent_never_fails_also_with_node_down() {
     let cluster = start_capacity_cluster();
     let files = FileSet::new(&cluster);
     let capacity_bytes = cluster.options().raw_capacity_bytes() as usize * 4 / 5;
-    let file_counts = files.write_files(capacity_bytes / 100 * 85);
+    let mut file_counts = files.write_files(capacity_bytes / 100 * 85);
     assert!(get_space_fractions(&cluster).0 > 0.84);
     for round in 0..2 {
         if round == 1 {
+            // The cleaner moves all data to the other eleven nodes, which become 85% full.
+            for (thread, file_count) in file_counts.iter_mut().enumerate() {
+                let indexes = *file_count * 11 / 12..*file_count;
+                *file_count = indexes.start;
+                indexes.for_each(|index| fs::remove_file(files.get_file(thread, index).0).unwrap());
+            }
             cluster.kill_node(7).unwrap();
         }
+        println!("round {round}");
         // Each round replaces more than the free space.
         run_threads(THREAD_COUNT, |thread| {
             let mut generator = ChaCha8Rng::seed_from_u64((round * THREAD_COUNT + thread) as u64);
@@ -230,6 +238,8 @@ fn churn_at_85_percent_never_fails_also_with_node_down() {
 fn writers_finish_and_survive_kills_while_open_zones_are_exhausted() {
     const RECORD_BYTES: usize = 600_000;
     const RECORD_COUNT: usize = 3;
+    /// Packed, staged and packed.
+    const SMALL_SIZES_BYTES: [usize; RECORD_COUNT] = [40_000, 3000, 40_000];
     let (mount_count, shard_count, writer_count) = select_size((16, 16, 256), (256, 4, 512));
     let cluster = TestCluster::start_with_options(ClusterOptions {
         mount_count,
@@ -248,18 +258,20 @@ fn writers_finish_and_survive_kills_while_open_zones_are_exhausted() {
     let content = generate_content(0, RECORD_COUNT * RECORD_BYTES + writer_count);
     let get_content =
         |writer: usize, record_count| &content[writer..][..record_count * RECORD_BYTES];
-    // Returns the number of records whose fsync has succeeded. A small file follows each.
+    let barrier = Barrier::new(writer_count);
+    // Returns the number of records whose fsync has succeeded. A small file precedes each.
     let write_records = |writer: usize, name: &str| {
+        barrier.wait();
         let Ok(mut file) = File::create(get_path(writer, writer, name)) else {
             return 0;
         };
         let mut write_record = |index: usize, record: &[u8]| {
-            file.write_all(record)?;
-            file.sync_all()?;
             write_and_sync(
                 &get_path(writer, writer, &format!("{name}-{index}")),
-                &record[..3000],
-            )
+                &record[..SMALL_SIZES_BYTES[index]],
+            )?;
+            file.write_all(record)?;
+            file.sync_all()
         };
         let records = get_content(writer, RECORD_COUNT)
             .chunks(RECORD_BYTES)
@@ -274,7 +286,7 @@ fn writers_finish_and_survive_kills_while_open_zones_are_exhausted() {
             for (index, record) in expected.chunks(RECORD_BYTES).enumerate() {
                 assert_content(
                     &get_path(writer + 1, writer, &format!("{name}-{index}")),
-                    &record[..3000],
+                    &record[..SMALL_SIZES_BYTES[index]],
                 );
             }
             let path = get_path(writer + 1, writer, name);

@@ -78,7 +78,7 @@ impl BatchDelay {
             self.credit.saturating_sub(1)
         };
         let inodes = plan.file_indexes.iter().map(|&index| waiting[index].1);
-        Some((inodes.collect(), false))
+        Some((inodes.collect(), plan.is_staged))
     }
 }
 

@@ -15,6 +15,9 @@ pub const SESSION_TIMEOUT: Duration = Duration::from_secs(30);
 /// The most mutations that one session may have above its `completed_below`.
 pub const MAX_PENDING_MUTATION_COUNT: u64 = 4096;
 
+/// The `mount_id` of a maintenance worker. It opens no file, so a new leader does not wait for it.
+pub const WORKER_MOUNT_ID: u64 = 0;
+
 /// A request that the leader of one shard serves, and that is safe to repeat.
 pub trait ShardRequest: Request {
     fn shard(&self) -> ShardId;

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::file::{CreateInode, CreatedEntry, ExtentPage, OpenFile};
-use shinglefs_protocol::session::{CloseSession, Mutation, SessionRequest};
+use shinglefs_protocol::session::{CloseSession, Mutation, SessionRequest, WORKER_MOUNT_ID};
 use shinglefs_protocol::{Error, InodeId, Result, SessionId, ShardId};
 use tokio::task::JoinSet;
 
@@ -35,7 +35,19 @@ struct Inner {
 
 impl Sessions {
     pub fn new(cluster: ClusterClient) -> Self {
-        let mount_id = cluster.environment().generate_u64();
+        let mount_id = cluster
+            .environment()
+            .generate_u64()
+            .max(WORKER_MOUNT_ID + 1);
+        Self::with_mount_id(cluster, mount_id)
+    }
+
+    /// For a process that never opens or creates a file.
+    pub fn for_worker(cluster: ClusterClient) -> Self {
+        Self::with_mount_id(cluster, WORKER_MOUNT_ID)
+    }
+
+    fn with_mount_id(cluster: ClusterClient, mount_id: u64) -> Self {
         Self(Arc::new(Inner {
             cluster,
             mount_id,

@@ -35,7 +35,7 @@ pub struct Worker {
 impl Worker {
     pub fn new(cluster: ClusterClient, config: &MaintenanceConfig) -> Self {
         Self {
-            sessions: Sessions::new(cluster.clone()),
+            sessions: Sessions::for_worker(cluster.clone()),
             reader: SegmentReader::new(cluster.clone()),
             cluster,
             window_bytes: config.cleaner_memory_bytes / (2 * copy::MEMORY_FACTOR),

@@ -31,6 +31,7 @@ use shinglefs_environment::Environment;
 use shinglefs_protocol::cluster::ShardReport;
 use shinglefs_protocol::drive::ColumnLocation;
 use shinglefs_protocol::segment::Segment;
+use shinglefs_protocol::session::WORKER_MOUNT_ID;
 use shinglefs_protocol::session::{RequestId, ShardRequest};
 use shinglefs_protocol::{
     AllocationId, DriveId, Error, GroupId, InodeId, Result, SegmentId, SessionId, ShardId,
@@ -128,8 +129,11 @@ impl ShardLeader {
         environment: Environment,
         config: MetadataConfig,
     ) -> Arc<Self> {
-        let handles = group
-            .read(|state| HandleTable::new(state.list_sessions(), state.list_recorded_handles()));
+        let handles = group.read(|state| {
+            let mut sessions = state.list_sessions();
+            sessions.retain(|session| state.get_mount_id(*session) != Ok(WORKER_MOUNT_ID));
+            HandleTable::new(sessions, state.list_recorded_handles())
+        });
         let soft_state = SoftState {
             leases: LeaseTable::new(),
             handles,

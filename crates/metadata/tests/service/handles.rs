@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use shinglefs_protocol::file::{FileLock, FindLockConflict, LockMode, SetLock};
+use shinglefs_protocol::session::SESSION_TIMEOUT;
 use shinglefs_protocol::{FileError, InodeId, ShardId};
+use shinglefs_session::Sessions;
 use tokio::time::sleep;
 
 use crate::fixture::{TestCluster, build_create, wait_until};
@@ -42,6 +44,23 @@ async fn unlinked_files_live_across_a_failover_until_their_handles_close() {
         wait_until(async || mount.get_attributes(inode).await == Err(FileError::StaleInode.into()))
             .await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn dead_worker_does_not_delay_deletion_after_failover() {
+    let cluster = TestCluster::start(1).await;
+    let mount = cluster.create_mount("mount").await;
+    let worker = Sessions::for_worker(mount.cluster.clone());
+    worker.get_session(ShardId::ROOT).await.unwrap();
+    drop(worker);
+    let inode = mount.create_file(ROOT, "file").await;
+    cluster.replace_leader(ShardId::ROOT).await;
+    mount.remove_entry(ROOT, "file", false).await.unwrap();
+    sleep(SESSION_TIMEOUT / 3).await;
+    assert_eq!(
+        mount.get_attributes(inode).await,
+        Err(FileError::StaleInode.into())
+    );
 }
 
 #[tokio::test(start_paused = true)]

@@ -406,9 +406,12 @@ fn columns_are_separated_after_a_drive_moves_to_another_node() {
     write_files(&mut cluster, &[100_000]);
     let nodes = list_column_nodes(&mut cluster);
     let drive = cluster.hosts[nodes[0]].drives.remove(1);
-    cluster.start_node(nodes[0]);
+    cluster.kill_process(nodes[0]);
     cluster.hosts[nodes[1]].drives.push(drive);
     cluster.start_node(nodes[1]);
+    // A node that reports without its drive before the move is known would cause a rebuild.
+    cluster.run_for(Duration::from_secs(10));
+    cluster.start_node(nodes[0]);
     cluster.run_for(Duration::from_secs(20));
     cluster.cut_power(nodes[1]);
     cluster.cut_power(nodes[2]);

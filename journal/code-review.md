@@ -1,0 +1,50 @@
+# Code review for wrong answers and data loss
+
+## Method
+
+A reviewer who wrote none of the code took the defects that the documents admitted, and then read the
+write and commit path, zone resets, the drive service, the emulator's flush, the Linux back end, TLS,
+the Raft adapter and the FUSE adapter against I1 to I12. The kernel's behavior was taken from recall and
+from excerpts of `fs/fuse/file.c`; the sources of openraft and rustls were not reread. A test marked
+"fails" was also run without its fix.
+
+## Fixed
+
+| Defect | Fix | Test | Without the fix |
+|---|---|---|---|
+| After another mount's `close`, a new reader got the old end of the file if its own mount was writing to it (P3). The kernel ignores a size reply that overlaps a write | A read-only open uses direct I/O while the file is open for writing on the mount | `open_sees_size_of_other_mount_during_local_writes` | Fails in the first round |
+| A cached reader could keep bytes that its own mount had overwritten. Older kernels drop the pages only before a direct write, or not at all | The mount invalidates the range before it replies, if such a reader exists | `cached_reader_sees_each_write_of_its_mount` | Passes on Linux 7.3, which also invalidates afterwards. No older kernel was run |
+| Replies to `chmod`, `link` and a `create` of an existing file raised the size without dropping the padded page | They prepare the size report like `GETATTR` | None | |
+| A lookup's attributes could answer a later system call's `GETATTR` on a directory | Only attributes of other kinds are reused | None | |
+| A mount that was paused between computing a TTL and replying let the kernel outlive the lease | After a reply that took over 25 ms, the mount expires the entry | None | |
+| A cross-shard `rmdir` returned `ENOTEMPTY` for a directory that had been filled under another name. The loop check and a rename's remote target had the same fault | The entries are read again after the failure, and the operation is retried if they changed | `rmdir_ignores_entries_created_after_its_directory_was_renamed` | Fails |
+| A moved drive put two columns on one node, so two node failures made the segment unreadable | The segment counts as degraded, and repair moves a column | `columns_are_separated_after_a_drive_moves_to_another_node` | Fails with `Undecodable` |
+| A follower or learner with a full drive counted as healthy | Its replies say so, and the leader treats it as silent from then on. A node whose learner failed is tried last | `voter_with_full_drive_is_unhealthy_and_replaced_on_a_node_with_room` | Fails |
+| A throttled task blocked the urgent repair of its segment | The planner ends it, releases its zone and starts an urgent one | `throttled_rebuild_becomes_urgent_when_a_second_column_is_lost` | Fails |
+| A data drive that was unusable at start stayed unused | It is opened and started again every 10 s | `drive_that_fails_at_start_is_served_when_it_recovers` | Not run |
+
+Nothing was found in the write buffer, the segment writer, sessions, zone tasks, reconciliation, the
+append path, the emulator's flush, the Linux back end or TLS.
+
+## Not fixed
+
+`docs/semantics.md` states the first five.
+
+| Deviation | Why it remains |
+|---|---|
+| Zeros for a preempted reader of a growing file | The kernel takes the page and then reads the size, and the mount cannot see that a reader holds a page. `FUSE_NOTIFY_STORE` raises the size before it copies, so the page cannot be filled first. Only direct I/O is exact, at 10 to 30 times the cost of small reads |
+| An old end of file for a handle that is already open | The kernel ignores a size reply that overlaps another reply, a write or an invalidation. Close-to-open permits it |
+| `fstat` on an `O_PATH` descriptor within 2 ms of the lookup | A request does not identify its system call. Being exact costs one more RPC for each `stat` and `open` |
+| A directory's TTL starts when the caller resumes | FUSE has no absolute expiry. A TTL of zero is exact and costs two round trips for each path component |
+| `ENOTEMPTY` or `EINVAL` if a directory is renamed away and back during the call | Reading twice cannot see that. An exact fix holds an intent for a failed step and decides the failure in the log, which changes the stored votes |
+| A Raft leader whose own drive is full returns `ENOSPC` although its followers may have room | See below |
+
+## Failures
+
+- The first test of the moved drive passed without the fix. The old node reported without the drive
+  before the new one reported with it, so the drive counted as failed and its columns were rebuilt.
+- The first test of `rmdir` exchanged two directories. That rename waits out a TTL when its target's
+  lease is blocked, so the `rmdir` always won. Exchanging with a file produces the race.
+- A full leader handing over to a voter with room was built and removed. When all drives fill together,
+  leadership moved to a voter that had not failed its snapshot yet, and counting a failed snapshot as
+  a full drive marked four working voters unhealthy.

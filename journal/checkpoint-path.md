@@ -1,0 +1,70 @@
+# The checkpoint's critical path
+
+## Problem
+
+The [baseline](baseline.md) saved a checkpoint in 0.58 s on an empty cluster and in 3.8 s (median; worst 22.7 s) on the aged one.
+The target is 2 s for the worst of 20.
+
+All figures are from `model-small` (scale model) with 64 zones per drive, 85% full and aged, with readers and churn. They are short
+single runs on a machine with a load average of 140 to 260, with the cluster's processes at a raised scheduling priority. They rank the
+changes; the recorded figures are in [performance.md](../docs/performance.md).
+
+## Roofline
+
+| Step | Time |
+|---|---|
+| 146 MB of cells on all 120 idle drives | 0.39 s |
+| On 80 drives (two segments for each of four mounts) | 0.59 s |
+| With a seek and a flush for every two cells | 0.70 s |
+| With 75% of the drive time, while readers are queued | 0.93 s |
+| Before it, the first create and a segment lease; after it, a commit and a rename | about 0.04 s |
+
+A mount's eight creates are serial in the kernel and end at 0.08 s, but the first rank's stripes keep the drives busy meanwhile.
+The last `write` returns about 0.25 s before the end: that is the write buffer draining.
+
+## Attempts
+
+| Change | Checkpoints, in seconds | Reading |
+|---|---|---|
+| Baseline | Median 3.8, worst 22.7 | Waiting for the cleaner |
+| Smaller reserves and writable target; idle pooled segments are cleaned | 2.71, 1.72, 1.49, 1.29, 1.66, ..., 1.37 | No more waiting, but segments share drives |
+| Checkpoints stay on one shard, and a node's drives pool their reserves | 3.20, 7.16, 1.26, 2.15, 1.10, 1.26 | Better when space is there. The run began with a restart |
+| Two segments for each mount instead of three | 18.8, 1.17, 1.25, 1.56, 1.22, 1.35 | Steadier. The first one again follows a restart |
+| The cleaner's target covers one segment on every drive, and churn cannot take those | 0.99, 1.10, 1.62, 0.97, 1.22, 1.50, 1.10 | The first checkpoint after ageing no longer waits |
+
+The two changes of the third row were not measured apart.
+
+**One shard.** Each checkpoint directory went to a random shard, so every shard kept its own set of open bulk segments: 25 of about
+100 free segments. On one shard there are 8 to 13.
+
+**Pooled reserves.** With one reserved zone on each drive, only 65 of 120 drives could take a new segment, although 110 had an empty zone.
+The cleaner needs zones on distinct nodes, not on particular drives, so the reserve became a sum for each node.
+
+**Two segments or three.** On a cluster that is 15% full, with the same readers:
+
+| Segments for each mount | Checkpoints, in seconds |
+|---|---|
+| 2 | 1.04, 1.15, 1.07, 1.07, 1.14, 1.30 |
+| 3 | 0.91, 1.21, 1.45, 0.89, 0.95, 0.70 |
+
+Three segments use every drive and have the better median. But a segment that fills up during the burst is then replaced by one that
+shares drives with other mounts, and the worst checkpoint is what counts. At full size three would need 1,920 of the 1,840 drives.
+`WriterConfig::bulk_segment_count` is 2. A third segment granted only on idle drives was not built: the slowest mount would still have two.
+
+**The slow first checkpoint after a restart** had two causes.
+
+- First guess: the burst history is soft state, so the cleaner's target fell to 4. True, and fixed, but a later run still took 20.0 s.
+- A new shard leader deletes no unlinked file until every session has listed its handles or expired. The sessions of the stopped
+  nodes' cleaners did neither for 30 s, so the space of deleted checkpoints stayed in use. Worker sessions are now exempt. A dead
+  *mount* still delays deletions by up to 30 s after a failover.
+
+**Not tried:** more than 75% of the drive time for writes. The readers' worst 10 s window was between 90 and 97% in these runs, against a limit of 90%.
+
+## With a failing node
+
+| Fault, a third into the checkpoint | Seconds |
+|---|---|
+| The directory's metadata leader is paused | 2.89, 2.78 |
+| A random node is killed | 3.44, 1.20, 1.39 |
+
+A third pause took 1.00 s, but came after the checkpoint had ended, because the benchmark timed it from a 20 s first checkpoint.

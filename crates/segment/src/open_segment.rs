@@ -88,6 +88,24 @@ impl OpenSegment {
             .then_some(state.pending_stripe_count)
     }
 
+    /// Returns the payload that still fits, which is 0 if the segment takes no stripe now.
+    pub(crate) fn get_free_bytes(&self) -> usize {
+        let state = self.state.lock();
+        let row_count = match self.is_writable(&state) {
+            true => self.end_block - state.next_block,
+            false => 0,
+        };
+        row_count as usize * self.get_row_bytes()
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.state.lock().next_block == 0
+    }
+
+    fn get_row_bytes(&self) -> usize {
+        usize::from(self.layout.data_column_count()) * BLOCK_PAYLOAD_BYTES
+    }
+
     pub(crate) fn list_lagging_drives(&self) -> Vec<DriveId> {
         self.state
             .lock()
@@ -114,7 +132,7 @@ impl OpenSegment {
         if !self.is_writable(&state) {
             return None;
         }
-        let row_bytes = usize::from(self.layout.data_column_count()) * BLOCK_PAYLOAD_BYTES;
+        let row_bytes = self.get_row_bytes();
         let limit = max_cell_block_count.min(self.end_block - state.next_block);
         let address = StripeAddress {
             segment: self.layout.id,

@@ -79,9 +79,11 @@ impl StreamWriter {
             .filter_map(|segment| Some((segment.get_backlog()?, segment)))
             .collect();
         let writable_count = backlogs.len();
+        // The cleaner fills its reserved segments in order, so that only the last one has a tail.
+        let is_ordered = matches!(self.stream, Stream::Survivor(_));
         let best = backlogs
             .into_iter()
-            .min_by_key(|(backlog, _)| *backlog)
+            .min_by_key(|(backlog, _)| if is_ordered { 0 } else { *backlog })
             .map(|(backlog, segment)| (backlog, segment.clone()));
         if best.is_none() && state.no_space_time.is_some_and(|time| time > start_time) {
             return Some(Err(FileError::NoSpace.into()));
@@ -115,6 +117,47 @@ impl StreamWriter {
         stripe.map(Ok)
     }
 
+    /// See [`crate::SegmentWriter::reserve_space`].
+    pub(crate) async fn reserve_space(self: &Arc<Self>, length_bytes: usize) -> Result<usize> {
+        loop {
+            let changed = self.changed.notified();
+            if let Some(result) = self.try_reserve_space(length_bytes) {
+                return result;
+            }
+            changed.await;
+        }
+    }
+
+    fn try_reserve_space(self: &Arc<Self>, length_bytes: usize) -> Option<Result<usize>> {
+        let mut state = self.state.lock();
+        let free_bytes: usize = state
+            .segments
+            .iter()
+            .map(|segment| segment.get_free_bytes())
+            .sum();
+        if free_bytes >= length_bytes {
+            let next = state
+                .segments
+                .iter()
+                .find(|segment| segment.get_free_bytes() > 0);
+            return next.map(|segment| Ok(segment.layout.data_column_count().into()));
+        }
+        if state.acquisition_count > 0 {
+            return None;
+        }
+        // Writers that each wait with a part of their space would block each other.
+        if free_bytes > 0 && state.refusal_count > 0 {
+            // In this shard's pool, an empty segment would withhold its zones from the others.
+            let empty_segments = state.segments.iter().filter(|segment| segment.is_empty());
+            empty_segments.for_each(|segment| segment.mark_failed());
+            let reason = format!("only {free_bytes} of length_bytes={length_bytes} are available");
+            return Some(Err(Error::NoWritableSegment { reason }));
+        }
+        state.acquisition_count += 1;
+        self.context.spawn(self.clone().lease_segment());
+        None
+    }
+
     pub(crate) fn discard_leases(&self, lost_segments: &[SegmentId]) {
         let state = self.state.lock();
         let is_lost = |segment: &&Arc<OpenSegment>| lost_segments.contains(&segment.layout.id);
@@ -130,6 +173,8 @@ impl StreamWriter {
         loop {
             let changed = self.changed.notified();
             {
+                // A waiting write goes first, or it would lose each segment that it acquires.
+                let _turn = self.queue.lock().await;
                 let state = self.state.lock();
                 if state.segments.is_empty() && state.acquisition_count == 0 {
                     return;

@@ -105,14 +105,7 @@ impl SegmentWriter {
         pieces: Vec<Bytes>,
     ) -> Result<Vec<WrittenPiece>> {
         let context = &self.0.context;
-        let create_stream = || Arc::new(StreamWriter::new(context.clone(), shard, stream));
-        let stream = self
-            .0
-            .streams
-            .lock()
-            .entry((shard, stream))
-            .or_insert_with(create_stream)
-            .clone();
+        let stream = self.get_stream(shard, stream);
         let written = Write {
             context,
             stream: &stream,
@@ -127,6 +120,18 @@ impl SegmentWriter {
             written.slice(start..offset)
         };
         Ok(pieces.iter().map(slice_next).collect())
+    }
+
+    /// Leases segments until `length_bytes`, at least 1, fit into them. Returns the data column
+    /// count of the first. Fails with `NoWritableSegment` if only a part is available.
+    pub async fn reserve_space(
+        &self,
+        shard: ShardId,
+        stream: Stream,
+        length_bytes: usize,
+    ) -> Result<usize> {
+        let stream = self.get_stream(shard, stream);
+        stream.reserve_space(length_bytes.max(1)).await
     }
 
     /// Stops writing to the segments that an `Error::LeaseLost` names.
@@ -144,6 +149,15 @@ impl SegmentWriter {
                 .map(|stream| stream.release_segments()),
         )
         .await;
+    }
+
+    fn get_stream(&self, shard: ShardId, stream: Stream) -> Arc<StreamWriter> {
+        let create_stream = || Arc::new(StreamWriter::new(self.0.context.clone(), shard, stream));
+        let mut streams = self.0.streams.lock();
+        streams
+            .entry((shard, stream))
+            .or_insert_with(create_stream)
+            .clone()
     }
 
     fn list_streams(&self) -> Vec<Arc<StreamWriter>> {

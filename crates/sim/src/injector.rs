@@ -16,6 +16,7 @@ use shinglefs_zone::{Fault, ZonedDevice};
 use tokio::task::JoinHandle;
 
 use crate::Cluster;
+use crate::crash_points::{CLEANING_STEPS, OTHER_STEPS, TRANSACTION_STEPS};
 use crate::platform::drive::{DriveSnapshot, PendingFaults, SimulatedDrive};
 use crate::platform::observer::CrashTrigger;
 use crate::profile::choose_value;
@@ -23,30 +24,6 @@ use crate::workload::Model;
 
 /// A client that is silent for less than this keeps its sessions.
 const MAX_HARMLESS_SILENCE_MS: u64 = 8000;
-
-/// The steps of two-phase commit, allocation, cleaning, rebuild and snapshot transfer.
-const CRASH_POINTS: [&str; 20] = [
-    "RenameEntry",
-    "CreateLink",
-    "RemoveEntry",
-    "PrepareTransaction",
-    "FinishTransaction",
-    "FindAncestor",
-    "AcquireSegment",
-    "BindZone",
-    "HandOverZone",
-    "AppendBlocks",
-    "CommitWrites",
-    "FinishZone",
-    "CleanSegment",
-    "ListLiveExtents",
-    "RelocateExtents",
-    "ResetZone",
-    "AllocateColumn",
-    "RebuildColumn",
-    "ReplaceColumn",
-    "SnapshotStep",
-];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FaultKind {
@@ -406,7 +383,7 @@ impl Injector {
             }
             FaultKind::CrashAtRequest => {
                 let observer = &self.cluster.observer;
-                let mut events = CRASH_POINTS.to_vec();
+                let mut events = [TRANSACTION_STEPS, CLEANING_STEPS, OTHER_STEPS].concat();
                 events.retain(|event| observer.get_event_count(event) > 0);
                 let max_delay_ms = choose_value(&mut self.generator, &[0, 5, 20, 80]);
                 let delay_ms = self.generator.random_range(0..=max_delay_ms);

@@ -5,6 +5,7 @@
 
 pub mod audit;
 mod cluster;
+pub mod crash_points;
 pub mod files;
 mod injector;
 mod platform;
@@ -13,4 +14,5 @@ mod run;
 mod workload;
 
 pub use cluster::{Cluster, ClusterOptions, Host};
+pub use platform::observer::CrashTrigger;
 pub use run::{Outcome, run_seed};

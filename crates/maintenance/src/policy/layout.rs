@@ -102,6 +102,11 @@ pub fn plan_reads(extents: &[(InodeId, Extent)], max_cell_block_count: u32) -> V
     runs
 }
 
+/// Returns the most bytes that a [`StripePacker`] makes of `length_bytes`.
+pub fn add_max_padding(length_bytes: usize) -> usize {
+    length_bytes + length_bytes / (PADDING_DIVISOR - 1)
+}
+
 /// Source bytes, or padding if `source` is `None`.
 #[derive(Clone, Debug)]
 pub struct Piece {
@@ -151,7 +156,7 @@ impl StripePacker {
         {
             return None;
         }
-        let cell_bytes = (self.pending_bytes + self.pending_bytes / (PADDING_DIVISOR - 1))
+        let cell_bytes = add_max_padding(self.pending_bytes)
             .div_ceil(data_column_count)
             .next_multiple_of(BLOCK_PAYLOAD_BYTES)
             .min(max_cell_bytes);

@@ -3,6 +3,9 @@
 //! Invariants:
 //! - An extent is remapped only after its copy is durable, and only where it still maps to the
 //!   source. So a crash at any step, or a concurrent overwrite, loses nothing.
+//! - A task that draws on the cleaner's reserve leases its whole destination first. A partial copy
+//!   would consume the reserve and free nothing.
+//! - Stripes have the destination's width. Otherwise their padding would make the copy a victim.
 //! - A task returns its destinations to the pool when it ends, so the number of open survivor
 //!   segments follows the number of running tasks, not the number of nodes.
 
@@ -16,14 +19,12 @@ use shinglefs_protocol::file::GetExtents;
 use shinglefs_protocol::maintenance::{ExtentMove, RelocateExtents};
 use shinglefs_protocol::segment::{Extent, SegmentLayout, Stream};
 use shinglefs_protocol::worker::{CleanSegment, DefragmentFile};
-use shinglefs_protocol::{
-    BLOCK_PAYLOAD_BYTES, Error, InodeId, MAX_DATA_COLUMN_COUNT, Result, SegmentId, ShardId,
-};
+use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, Error, InodeId, Result, SegmentId, ShardId};
 use shinglefs_segment::{SegmentWriter, WriterConfig, WrittenPiece};
 
 use super::{STEP_TIMEOUT, Worker};
 use crate::policy::layout::{
-    ColumnRun, Fragment, Piece, StripePacker, plan_reads, select_short_extents,
+    ColumnRun, Fragment, Piece, StripePacker, add_max_padding, plan_reads, select_short_extents,
 };
 use crate::query::{list_live_extents, query_shard, run_with_timeout};
 
@@ -117,6 +118,9 @@ impl Copy<'_> {
             .sum();
         let memory_bytes = MEMORY_FACTOR * total_bytes.min(window_bytes);
         let _permit = self.worker.copy_memory.reserve_bytes(memory_bytes).await;
+        if total_bytes > 0 && self.worker.cluster.get_usage().writable_segment_count == 0 {
+            self.reserve_space(add_max_padding(total_bytes)).await?;
+        }
         let mut packer = StripePacker::default();
         while !extents.is_empty() {
             let mut length_bytes = 0;
@@ -134,22 +138,34 @@ impl Copy<'_> {
                     .buffer_unordered(READ_CONCURRENCY)
                     .try_concat()
                     .await?;
+            tracing::trace!(shard = %self.shard, "copy window read");
             fragments.sort_by_key(|(fragment, _)| (fragment.inode, fragment.extent.file_offset));
             for (fragment, data) in fragments {
                 packer.push_fragment(fragment, data);
             }
             let cell_bytes = parameters.max_cell_payload_bytes();
+            let data_column_count = self.reserve_space(1).await?;
             let pop_stripe =
-                || packer.pop_stripe(MAX_DATA_COLUMN_COUNT, cell_bytes, extents.is_empty());
+                || packer.pop_stripe(data_column_count, cell_bytes, extents.is_empty());
             let stripes: Vec<_> = std::iter::from_fn(pop_stripe).collect();
             let written: Vec<_> = stream::iter(stripes)
                 .map(|pieces| self.write_stripe(pieces))
                 .buffered(WRITE_CONCURRENCY)
                 .try_concat()
                 .await?;
+            tracing::trace!(shard = %self.shard, "copy window written");
             self.commit_moves(&written).await?;
+            tracing::trace!(shard = %self.shard, "copy window committed");
         }
         Ok(())
+    }
+
+    /// Returns the data column count of the segment that takes the next stripe.
+    async fn reserve_space(&self, length_bytes: usize) -> Result<usize> {
+        let reservation = self
+            .writer
+            .reserve_space(self.shard, self.stream, length_bytes);
+        run_with_timeout(STEP_TIMEOUT, "a reservation", reservation).await
     }
 
     async fn read_run(&self, run: ColumnRun) -> Result<Vec<(Fragment, Bytes)>> {

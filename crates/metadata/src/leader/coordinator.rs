@@ -152,9 +152,12 @@ impl ShardLeader {
             .await
         {
             Ok(Some(participants)) => {
+                tracing::trace!(?transaction, "transaction prepared");
                 change.participants = participants;
                 lease_block.wait_for_expiry().await;
-                self.try_change(id, Change::Namespace(change)).await
+                let result = self.try_change(id, Change::Namespace(change)).await;
+                tracing::trace!(?transaction, "transaction decided");
+                result
             }
             // These two depend on which directories the names denote.
             Err(error @ Error::File(FileError::NotEmpty | FileError::InvalidArgument))
@@ -310,6 +313,7 @@ impl ShardLeader {
             .into_iter()
             .collect::<Result<Vec<_>>>()?;
         if commits.contains(&true) {
+            tracing::trace!(?transaction, "transaction finished");
             self.soft_state.lock().finished_decisions.push(transaction);
         }
         Ok(())

@@ -47,7 +47,10 @@ impl ShardLeader {
         let lease_block = self.block_leases(lease_keys, request.mount_id);
         self.transfer_leases(&request.steps, request.mount_id).await;
         lease_block.wait_for_expiry().await;
-        Ok(match self.propose(Action::Prepare(request)).await? {
+        let transaction = request.transaction;
+        let applied = self.propose(Action::Prepare(request)).await?;
+        tracing::trace!(?transaction, "intent applied");
+        Ok(match applied {
             Ok(Applied::Prepared(vote)) => Some(vote),
             _ => None,
         })
@@ -64,7 +67,10 @@ impl ShardLeader {
         if !has_intent && request.committed_sequence.is_none() {
             return Ok(());
         }
-        self.commit_action(Action::Finish(request)).await
+        let transaction = request.transaction;
+        self.commit_action(Action::Finish(request)).await?;
+        tracing::trace!(?transaction, "intent finished");
+        Ok(())
     }
 
     /// Finishes an intent whose coordinator has not sent the decision.

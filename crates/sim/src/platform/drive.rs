@@ -23,6 +23,8 @@ use tokio::time::sleep;
 use super::executor::ProcessState;
 use super::write_history::{WriteHistory, WrittenColumn, decode_zone_header};
 
+const STALL_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
 /// Faults that take effect at a later command.
 #[derive(Default)]
 pub struct PendingFaults {
@@ -188,9 +190,11 @@ impl AttachedDrive {
         command: impl Future<Output = Result<T, ZoneError>>,
     ) -> Result<T, ZoneError> {
         let (drive, process) = (&self.drive, &self.process);
-        let stall_end_ms = drive.pending_faults.lock().stall_end_ms;
-        let delay_ms = stall_end_ms.saturating_sub(process.observer.get_time_ms())
-            + drive.environment.generate_u64() % (drive.max_latency_ms + 1);
+        // Polling lets the injector end a stall early, also for the commands that are waiting.
+        while process.observer.get_time_ms() < drive.pending_faults.lock().stall_end_ms {
+            sleep(STALL_POLL_INTERVAL).await;
+        }
+        let delay_ms = drive.environment.generate_u64() % (drive.max_latency_ms + 1);
         if delay_ms > 0 {
             sleep(Duration::from_millis(delay_ms)).await;
         }

@@ -1,3 +1,5 @@
+mod cleaner;
 mod hand_over_model;
 mod scenarios;
 mod seeds;
+mod step_crashes;

@@ -4,10 +4,13 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use shinglefs_client::{Access, Client, File, WritePosition};
+use shinglefs_protocol::drive::IoClass;
 use shinglefs_protocol::file::{FileLock, LockMode, SetAttributes};
 use shinglefs_protocol::segment::{Segment, Stream};
 use shinglefs_protocol::session::SESSION_TIMEOUT;
-use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, Error, InodeId};
+use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, Error, InodeId, ShardId};
+use shinglefs_segment::{SegmentWriter, WriterConfig};
+use shinglefs_session::Sessions;
 use shinglefs_sim::audit::Auditor;
 use shinglefs_sim::files::{
     Path, create_path, find_inode, generate_content, read_file, write_file,
@@ -16,11 +19,11 @@ use shinglefs_sim::{Cluster, ClusterOptions};
 use shinglefs_zone::Fault;
 
 /// A file in the root directory is named by its length, which also selects its content.
-fn get_path(length_bytes: usize) -> Path {
+pub fn get_path(length_bytes: usize) -> Path {
     create_path(InodeId::ROOT, length_bytes)
 }
 
-fn write_files(cluster: &mut Cluster, lengths: &[usize]) {
+pub fn write_files(cluster: &mut Cluster, lengths: &[usize]) {
     for &length_bytes in lengths {
         let content = generate_content(length_bytes as u64, length_bytes);
         let result = cluster.run_on_client(0, async move |client| {
@@ -42,7 +45,7 @@ fn verify_file(cluster: &mut Cluster, length_bytes: usize) -> Result<(), Error> 
     Ok(())
 }
 
-fn verify_files(cluster: &mut Cluster, lengths: &[usize]) {
+pub fn verify_files(cluster: &mut Cluster, lengths: &[usize]) {
     for &length_bytes in lengths {
         assert_eq!(
             verify_file(cluster, length_bytes),
@@ -70,7 +73,7 @@ async fn lock_file(client: &Client, length_bytes: usize) -> File {
     file
 }
 
-fn list_live_segments(cluster: &mut Cluster) -> Vec<Segment> {
+pub fn list_live_segments(cluster: &mut Cluster) -> Vec<Segment> {
     let mut segments = cluster.run_on_admin(async |auditor| auditor.audit_segments().await);
     segments.retain(|segment| segment.live_bytes > 0);
     segments
@@ -416,4 +419,25 @@ fn columns_are_separated_after_a_drive_moves_to_another_node() {
     cluster.cut_power(nodes[1]);
     cluster.cut_power(nodes[2]);
     verify_files(&mut cluster, &[100_000]);
+}
+
+#[test]
+fn releasing_segments_does_not_starve_a_pending_write() {
+    let mut cluster = Cluster::start(11, ClusterOptions::default());
+    cluster.run_on_client(0, async |client| {
+        let sessions = Sessions::new(client.cluster().clone());
+        let writer = SegmentWriter::new(sessions, WriterConfig::default());
+        let write = async {
+            let pieces = vec![vec![1; 100].into()];
+            let write = writer.write_pieces(ShardId(0), Stream::Staging, IoClass::Write, pieces);
+            write.await.map(drop)
+        };
+        let release = async {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+            writer.release_segments().await
+        };
+        // The release is polled first when the acquired segment wakes both.
+        let ((), result) = futures::future::join(release, write).await;
+        assert_eq!(result, Ok(()));
+    });
 }

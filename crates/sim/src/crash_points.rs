@@ -1,0 +1,49 @@
+//! The events at which a `CrashTrigger` halts a node.
+//!
+//! A type name is the arrival of that request. The others are trace messages of the production code.
+
+/// The steps of a directory rename across shards, in order.
+pub const TRANSACTION_STEPS: &[&str] = &[
+    "RenameEntry",
+    "ReadEntry",
+    "PrepareTransaction",
+    "intent applied",
+    "FindAncestor",
+    "transaction prepared",
+    "transaction decided",
+    "FinishTransaction",
+    "intent finished",
+    "transaction finished",
+    // Follows only a crash of the coordinator.
+    "GetDecision",
+];
+
+/// The steps of cleaning a sealed victim, in order.
+pub const CLEANING_STEPS: &[&str] = &[
+    "CleanSegment",
+    "ListLiveExtents",
+    "ReadBlocks",
+    "copy window read",
+    "AcquireSegment",
+    "BindZone",
+    "HandOverZone",
+    "AppendBlocks",
+    "copy window written",
+    "RelocateExtents",
+    "copy window committed",
+    "ReleaseSegment",
+    "ResetZone",
+];
+
+/// Other namespace changes, commits, sealing, and the steps of rebuild and snapshot transfer.
+pub const OTHER_STEPS: &[&str] = &[
+    "CreateLink",
+    "RemoveEntry",
+    "CommitWrites",
+    "SealSegment",
+    "FinishZone",
+    "AllocateColumn",
+    "RebuildColumn",
+    "ReplaceColumn",
+    "SnapshotStep",
+];

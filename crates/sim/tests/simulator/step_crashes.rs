@@ -1,0 +1,191 @@
+//! A power loss at each step of the two-phase commit and of cleaning.
+
+use std::time::Duration;
+
+use shinglefs_client::{Access, Client, WritePosition};
+use shinglefs_protocol::file::{RenameEntry, RenameMode, SetAttributes};
+use shinglefs_protocol::segment::Stream;
+use shinglefs_protocol::{Error, FileError, InodeId, SegmentId};
+use shinglefs_sim::audit::Auditor;
+use shinglefs_sim::crash_points::{CLEANING_STEPS, TRANSACTION_STEPS};
+use shinglefs_sim::files::{
+    Path, create_path, describe_inode, find_inode, generate_content, open_path, read_file,
+    read_to_end, remove_path,
+};
+use shinglefs_sim::{Cluster, ClusterOptions, CrashTrigger};
+use tokio::time::sleep;
+
+use crate::scenarios::{get_path, list_live_segments, write_files};
+
+/// Runs until a node emits `event` and loses power, and restarts that node.
+fn crash_at_event(cluster: &mut Cluster, event: &'static str) {
+    let observer = cluster.observer.clone();
+    let name = format!("crash during {event}");
+    let crash_count = observer.get_event_count(&name);
+    observer.set_crash_trigger(Some(CrashTrigger { event, delay_ms: 0 }));
+    cluster.wait_until(&name, || observer.get_event_count(&name) > crash_count);
+    let node = (cluster.hosts.iter()).position(|host| host.process.is_none());
+    cluster.start_node(node.expect("the trigger has halted a node"));
+}
+
+/// Recreates the directory until it is on `shard`.
+async fn create_directory_on(client: &Client, path: &Path, shard: u16) -> InodeId {
+    loop {
+        let attributes = client.create_directory(describe_inode(path)).await.unwrap();
+        if attributes.inode.shard().0 == shard {
+            return attributes.inode;
+        }
+        remove_path(client, path, true).await.unwrap();
+        sleep(Duration::from_millis(300)).await;
+    }
+}
+
+/// Each of two clients moves one directory into the other one, on a different shard.
+#[test]
+fn one_of_two_opposing_renames_succeeds_after_a_crash_at_each_step() {
+    for (seed, &step) in (0..).zip(TRANSACTION_STEPS) {
+        let options = ClusterOptions {
+            node_count: 5,
+            shard_count: 3,
+            ..ClusterOptions::default()
+        };
+        let mut cluster = Cluster::start(seed, options);
+        let directories = cluster.run_on_client(0, async |client| {
+            let mut directories = Vec::new();
+            for shard in [1, 2] {
+                let path = create_path(InodeId::ROOT, shard);
+                let path = create_path(create_directory_on(&client, &path, shard).await, "moved");
+                directories.push((create_directory_on(&client, &path, shard).await, path));
+            }
+            directories
+        });
+        // The leases of the creating client expire, so that neither rename waits for them.
+        cluster.run_for(Duration::from_secs(2));
+        let targets = [1, 0].map(|index: usize| create_path(directories[index].0, "target"));
+        let clients = [0, 1].map(|index| cluster.run_on_client(index, async |client| client));
+        let tasks = [0, 1].map(|index| {
+            let (client, source) = (clients[index].clone(), &directories[index].1);
+            let request = RenameEntry {
+                source_parent: source.0,
+                source_name: source.1.clone(),
+                target_parent: targets[index].0,
+                target_name: targets[index].1.clone(),
+                mode: RenameMode::NoReplace,
+            };
+            let host_index = cluster.options.node_count + index;
+            cluster.spawn_task(
+                host_index,
+                async move { client.rename_entry(request).await },
+            )
+        });
+        if step == "GetDecision" {
+            crash_at_event(&mut cluster, "transaction prepared");
+        }
+        crash_at_event(&mut cluster, step);
+        let is_in_flight = tasks.iter().any(|task| !task.is_finished());
+        assert!(is_in_flight, "both renames returned before {step}");
+
+        let results = tasks.map(|task| cluster.wait_for_task("a rename", task));
+        let refusal = Err(Error::File(FileError::InvalidArgument));
+        assert!(
+            results.contains(&Ok(())) && results.contains(&refusal),
+            "{step}: {results:?}"
+        );
+        for (((inode, source), target), result) in directories.into_iter().zip(targets).zip(results)
+        {
+            let actual = cluster.run_on_client(1, async move |client| {
+                [
+                    find_inode(&client, &source).await,
+                    find_inode(&client, &target).await,
+                ]
+            });
+            let expected =
+                [result.is_err(), result.is_ok()].map(|exists| Ok(exists.then_some(inode)));
+            assert_eq!(actual, expected, "{step}");
+        }
+        let report = cluster.run_on_admin(Auditor::check_filesystem);
+        assert!(report.is_clean(), "{step}: {report:?}");
+    }
+}
+
+/// An idle staging segment is sealed, and then copied like any other victim.
+fn find_staging_segment(cluster: &mut Cluster) -> SegmentId {
+    let segments = list_live_segments(cluster);
+    let victim = (segments.iter()).find(|segment| segment.stream == Stream::Staging);
+    victim.expect("small files are staged").layout.id
+}
+
+fn wait_until_freed(cluster: &mut Cluster, victim: SegmentId) {
+    cluster.run_on_admin(async move |auditor| {
+        while (auditor.audit_segments().await.iter()).any(|segment| segment.layout.id == victim) {
+            sleep(Duration::from_millis(500)).await;
+        }
+    });
+}
+
+/// The interrupted copy races with an overwrite, a truncation, an unlink and an open file.
+#[test]
+fn files_are_intact_after_a_crash_at_each_step_of_cleaning() {
+    let lengths @ [overwritten, truncated, unlinked, opened] = [5001, 5002, 5003, 5004];
+    let create_content = |length_bytes: usize| generate_content(length_bytes as u64, length_bytes);
+    for (seed, &step) in (0..).zip(CLEANING_STEPS) {
+        let options = ClusterOptions {
+            node_count: 5,
+            shard_count: 1,
+            ..ClusterOptions::default()
+        };
+        let mut cluster = Cluster::start(seed, options);
+        if step == "HandOverZone" {
+            // An earlier copy leaves its destination in the pool.
+            write_files(&mut cluster, &[100]);
+            let victim = find_staging_segment(&mut cluster);
+            wait_until_freed(&mut cluster, victim);
+        }
+        write_files(&mut cluster, &lengths);
+        let open_file = cluster.run_on_client(1, async move |client| {
+            open_path(&client, &get_path(opened))
+                .await
+                .unwrap()
+                .unwrap()
+        });
+        // The writer releases its lease, so that only the copy causes the events.
+        cluster.run_for(Duration::from_secs(3));
+        let victim = find_staging_segment(&mut cluster);
+        crash_at_event(&mut cluster, step);
+        cluster.run_on_client(0, async move |client| {
+            let inode = find_inode(&client, &get_path(truncated)).await.unwrap();
+            let truncation = SetAttributes {
+                inode: inode.unwrap(),
+                size_bytes: Some(100),
+                ..SetAttributes::default()
+            };
+            client.set_attributes(truncation).await.unwrap();
+            remove_path(&client, &get_path(unlinked), false)
+                .await
+                .unwrap();
+            let inode = find_inode(&client, &get_path(overwritten)).await.unwrap();
+            let file = client
+                .open_file(inode.unwrap(), Access::ReadWrite)
+                .await
+                .unwrap();
+            file.write(WritePosition::At(10), b"new").await.unwrap();
+            file.close().await.unwrap();
+        });
+        wait_until_freed(&mut cluster, victim);
+
+        let actual = cluster.run_on_client(1, async move |client| {
+            assert_eq!(find_inode(&client, &get_path(unlinked)).await, Ok(None));
+            [
+                read_file(&client, &get_path(overwritten)).await,
+                read_file(&client, &get_path(truncated)).await,
+                read_to_end(&open_file, 1 << 20).await,
+            ]
+        });
+        let mut expected = [overwritten, truncated, opened].map(create_content);
+        expected[0][10..13].copy_from_slice(b"new");
+        expected[1].truncate(100);
+        assert!(actual == expected.map(Ok), "{step}: wrong contents");
+        let report = cluster.run_on_admin(Auditor::check_filesystem);
+        assert!(report.is_clean(), "{step}: {report:?}");
+    }
+}

@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-# Sourced by the other scripts. Installs whatever a build and a mount need and is missing.
+# Sourced by the other scripts. Installs whatever a build, a mount and the tests need and is missing.
 
 # Usage: install_packages COMMAND:PACKAGE...
 install_packages() {
@@ -18,6 +18,8 @@ install_packages() {
 }
 
 install_packages cc:build-essential fusermount3:fuse3
+# The fault test creates namespaces, and partitions them with nftables.
+install_packages unshare:util-linux ip:iproute2 nft:nftables
 PATH=$PATH:${CARGO_HOME:-$HOME/.cargo}/bin
 if ! command -v cargo > /dev/null; then
     install_packages curl:curl update-ca-certificates:ca-certificates

@@ -273,9 +273,15 @@ impl Harness {
         Ok(status)
     }
 
+    /// Each thread ends after its current step.
+    pub fn request_workload_stop(&self) -> Result<()> {
+        File::create(self.directory.join("stop"))?;
+        Ok(())
+    }
+
     pub fn stop_workload(&mut self) -> Result<()> {
         if let Some(mut workload) = self.workload.take() {
-            File::create(self.directory.join("stop"))?;
+            self.request_workload_stop()?;
             wait_for_success(&mut workload, STEP_TIMEOUT).context("the workload did not stop")?;
             log_step("the workload stopped");
         }

@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 use std::process::Command;
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use rand::Rng;
+use rand::seq::IteratorRandom;
 use serde::Deserialize;
 use shinglefs_bench::DriveFault;
 
@@ -24,6 +25,8 @@ use crate::history::{ExemptionScope, History, Outcome, get_time};
 use crate::workload::ROOT_NAME;
 
 pub const BEYOND_SESSION_TIMEOUT: Duration = Duration::from_secs(35);
+/// Below a mount's timeout for an append, after which it would discard the stripe by itself.
+const REBUILD_PAUSE: Duration = Duration::from_secs(10);
 const LEADER_KILL_COUNT: usize = 20;
 
 type Script = fn(&mut Harness) -> Result<()>;
@@ -48,10 +51,11 @@ impl Scenario {
 }
 
 pub fn list_scenarios() -> Vec<(String, Scenario)> {
-    let scripts: [(&str, Script); 9] = [
+    let scripts: [(&str, Script); 10] = [
         ("quick", run_quick_faults),
         ("outage", run_outage),
         ("mount-pause", pause_mount),
+        ("mount-pause-rebuild", rebuild_under_paused_mounts),
         ("mount-kill", kill_mounts),
         ("leader-kills", kill_leaders),
         ("cluster-crash", crash_cluster),
@@ -131,6 +135,40 @@ fn pause_mount(harness: &mut Harness) -> Result<()> {
         harness.wait_for_progress()?;
     }
     Ok(())
+}
+
+/// Mounts are paused with stripes that are durable and not committed, and keep their sessions.
+/// Two columns of those segments are rebuilt meanwhile, up to the committed length. So a late
+/// commit would acknowledge bytes without redundancy, which two more failures make unreadable.
+fn rebuild_under_paused_mounts(harness: &mut Harness) -> Result<()> {
+    let victims = harness.choose_victims(2)?;
+    log_step(format_args!("pausing nodes {victims:?}, then all mounts"));
+    (victims.iter()).try_for_each(|&node| harness.cluster.pause_node(node))?;
+    harness.sleep_randomly(150, 200);
+    (0..MOUNT_COUNT).try_for_each(|mount| harness.cluster.pause_mount(mount))?;
+    let resume_time = Instant::now() + REBUILD_PAUSE;
+    (victims.iter()).try_for_each(|&node| harness.cluster.resume_node(node))?;
+    // The victims complete the appends, whose replies wait in the mounts' sockets.
+    sleep(Duration::from_secs(1));
+    harness.kill_nodes(&victims)?;
+    (victims.iter()).try_for_each(|&node| blank_drives(harness, node, DriveKind::Data))?;
+    harness.start_nodes(&victims)?;
+    sleep(resume_time.saturating_duration_since(Instant::now()));
+    // Further operations would replace the files of the late commits.
+    harness.request_workload_stop()?;
+    log_step("resuming all mounts");
+    (0..MOUNT_COUNT).try_for_each(|mount| harness.cluster.resume_mount(mount))?;
+    harness.stop_workload()?;
+    harness.wait_until_healthy()?;
+    let others: Vec<_> = (list_nodes().into_iter())
+        .filter(|node| !victims.contains(node))
+        .choose_multiple(&mut harness.random, 2);
+    // New mounts have no cached pages.
+    (0..MOUNT_COUNT).try_for_each(|mount| harness.kill_mount(mount))?;
+    harness.cluster.start_missing_processes()?;
+    harness.kill_nodes(&others)?;
+    harness.read_back_files()?;
+    harness.start_nodes(&others)
 }
 
 /// Interrupts two-phase commits and cleaning tasks at many random points.

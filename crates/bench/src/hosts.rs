@@ -6,7 +6,8 @@
 //! - A host that ends before [`HostGroup::finish_run`] leaves a marker, which fails the others.
 
 use std::fs;
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant, SystemTime};
@@ -22,6 +23,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const GATHER_TIMEOUT: Duration = Duration::from_secs(3600);
 /// The time in which all hosts must learn the agreed start.
 const START_DELAY: Duration = Duration::from_secs(3);
+const MAX_LINK_TARGET_BYTES: usize = 512;
 const FAILURE_MARKER_NAME: &str = "failed";
 
 #[derive(Clone, Debug, Serialize, clap::Args)]
@@ -113,9 +115,7 @@ impl HostGroup {
         let round = self.next_round.fetch_add(1, Relaxed);
         let get_path = |host: usize| self.directory.join(format!("round-{round}-host-{host}"));
         let path = get_path(self.index);
-        let temporary_path = path.with_extension("tmp");
-        fs::write(&temporary_path, serde_json::to_vec(&value)?)
-            .and_then(|()| fs::rename(&temporary_path, &path))
+        write_value(&path, &serde_json::to_string(&value)?)
             .with_context(|| format!("cannot write {}", path.display()))?;
         let deadline = Instant::now() + GATHER_TIMEOUT;
         (0..self.count)
@@ -129,7 +129,7 @@ impl HostGroup {
 
     fn wait_for_value<T: DeserializeOwned>(&self, path: &Path, deadline: Instant) -> Result<T> {
         loop {
-            match fs::read(path) {
+            match read_value(path) {
                 Ok(bytes) => return Ok(serde_json::from_slice(&bytes)?),
                 Err(error) if error.kind() == ErrorKind::NotFound => {}
                 Err(error) => bail!(error),
@@ -184,6 +184,23 @@ impl HostGroup {
     }
 }
 
+/// A short value is the target of a symbolic link, because file data may wait for the cleaner.
+fn write_value(path: &Path, text: &str) -> io::Result<()> {
+    if text.len() <= MAX_LINK_TARGET_BYTES {
+        return symlink(text, path);
+    }
+    let temporary_path = path.with_extension("tmp");
+    fs::write(&temporary_path, text)?;
+    fs::rename(&temporary_path, path)
+}
+
+fn read_value(path: &Path) -> io::Result<Vec<u8>> {
+    match fs::symlink_metadata(path)?.is_symlink() {
+        true => Ok(fs::read_link(path)?.into_os_string().into_encoded_bytes()),
+        false => fs::read(path),
+    }
+}
+
 impl Drop for HostGroup {
     fn drop(&mut self) {
         let path = self.directory.join(FAILURE_MARKER_NAME);
@@ -221,7 +238,8 @@ mod tests {
         let run_host = |host| {
             let group = join_run(root.path(), host, "")?;
             assert_eq!(group.gather_values(host)?, [0, 1, 2]);
-            assert_eq!(group.gather_values(10 * host)?, [0, 10, 20]);
+            let expected = ["a", "b", "c"].map(|text| text.repeat(MAX_LINK_TARGET_BYTES));
+            assert_eq!(group.gather_values(expected[host].clone())?, expected);
             group.finish_run()
         };
         run_threads(3, &StopFlag::default(), run_host).unwrap();

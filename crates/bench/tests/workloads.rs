@@ -48,7 +48,7 @@ fn sum_file_sizes(path: &Path) -> u64 {
         Ok(entries) => entries
             .map(|entry| sum_file_sizes(&entry.unwrap().path()))
             .sum(),
-        Err(_) => path.metadata().unwrap().len(),
+        Err(_) => path.symlink_metadata().unwrap().len(),
     }
 }
 

@@ -259,6 +259,7 @@ impl Planner {
             self.topology.parameters.column_payload_bytes() * MAX_DATA_COLUMN_COUNT as u64;
         let max_copy_count = compute_max_task_count(
             self.usage.capacity_bytes / segment_bytes,
+            self.cluster.get_map().drives.len(),
             self.topology.writable_nodes.len(),
         );
         let copy_count = max_copy_count.div_ceil(self.count_shards());

@@ -68,3 +68,17 @@ shares drives with other mounts, and the worst checkpoint is what counts. At ful
 | A random node is killed | 3.44, 1.20, 1.39 |
 
 A third pause took 1.00 s, but came after the checkpoint had ended, because the benchmark timed it from a 20 s first checkpoint.
+
+## Mount memory
+
+At true sizes with HDD timing, eight writers took a mount to a peak of 1,189 MiB, above its 1 GiB budget: the 512 MiB write buffer is eight
+stripes, and all eight were encoded before the first had left. Encoded cells that wait for a socket are now limited to two fifths of the buffer.
+One run each, peak resident memory:
+
+| Load on one mount | Before | After |
+|---|---|---|
+| 8 writers of 224 MiB | 1,189 MiB | 989 MiB |
+| 512 writers of 8 MiB | 898 MiB | 814 MiB |
+| Random 64 KiB reads through 2,000 handles on 512 files | 180 MiB | 156 MiB |
+
+The write and read budgets are separate, so a mount that fills both at once can still exceed 1 GiB.

@@ -77,7 +77,13 @@ struct ClientState {
 impl Client {
     pub fn new(cluster: ClusterClient, config: ClientConfig) -> Self {
         let sessions = Sessions::new(cluster.clone());
-        let writer = SegmentWriter::new(sessions.clone(), WriterConfig::default());
+        let writer = SegmentWriter::new(
+            sessions.clone(),
+            WriterConfig {
+                max_unsent_bytes: config.write_buffer_bytes * 2 / 5,
+                ..WriterConfig::default()
+            },
+        );
         let cell_bytes = cluster.get_map().parameters.max_cell_payload_bytes();
         let state = ClientState {
             pipeline: WritePipeline::new(writer, sessions.clone(), config.write_buffer_bytes),

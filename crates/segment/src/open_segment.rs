@@ -11,12 +11,13 @@ use parking_lot::Mutex;
 use shinglefs_erasure::encode_stripe;
 use shinglefs_protocol::drive::{AppendBlocks, IoClass};
 use shinglefs_protocol::segment::{AcquiredSegment, SegmentLayout, SegmentLease, StripeAddress};
-use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, DriveId, PARITY_COLUMN_COUNT, SessionId};
-use tokio::sync::{Notify, oneshot};
+use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, DriveId, PARITY_COLUMN_COUNT, Result, SessionId};
+use tokio::sync::{Notify, SemaphorePermit, oneshot};
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use crate::drive_caller::DriveCaller;
+use crate::writer::WriterContext;
 
 /// The least time by which the last two columns trail the others before a stripe counts as late.
 const MIN_LAG: Duration = Duration::from_millis(250);
@@ -204,12 +205,46 @@ impl Drop for StripeGuard {
     }
 }
 
+/// A cell that closes a channel when the transport drops it.
+struct TrackedCell {
+    cell: Bytes,
+    _sent: oneshot::Sender<()>,
+}
+
+impl AsRef<[u8]> for TrackedCell {
+    fn as_ref(&self) -> &[u8] {
+        &self.cell
+    }
+}
+
+/// Holds `permit` until the cell has been sent, or the append has ended.
+async fn append_cell(
+    drives: &DriveCaller,
+    request: AppendBlocks,
+    cell: Bytes,
+    permit: SemaphorePermit<'_>,
+) -> (DriveId, Result<Bytes>) {
+    let (_sent, sent) = oneshot::channel();
+    let payload = vec![Bytes::from_owner(TrackedCell { cell, _sent })];
+    let release_permit = async move {
+        let _ = sent.await;
+        drop(permit);
+        std::future::pending().await
+    };
+    let drive = request.location.drive;
+    tokio::select! {
+        biased;
+        result = drives.call(drive, &request, payload) => (drive, result),
+        never = release_permit => never,
+    }
+}
+
 /// Encodes `buffers` and appends the cells. Returns the stripe once every column is durable.
 ///
 /// This must run to completion, because the segment's later stripes wait for its blocks.
 /// It signals `late` if only the last two columns are outstanding for too long.
 pub(crate) async fn append_stripe(
-    drives: Arc<DriveCaller>,
+    context: Arc<WriterContext>,
     stripe: StripeGuard,
     buffers: Vec<Bytes>,
     class: IoClass,
@@ -217,6 +252,9 @@ pub(crate) async fn append_stripe(
 ) -> Option<StripeGuard> {
     let StripeGuard { segment, address } = &stripe;
     let layout = &segment.layout;
+    let block_count = address.cell_block_count * layout.columns.len() as u32;
+    let permit = context.unsent_block_permits.acquire_many(block_count).await;
+    let mut permit = permit.expect("the semaphore is never closed");
     let cells = encode_stripe(
         layout.id,
         address.first_block,
@@ -231,18 +269,21 @@ pub(crate) async fn append_stripe(
         .iter()
         .map(|location| location.drive)
         .collect();
-    let drives = &drives;
+
     let mut appends: FuturesUnordered<_> = std::iter::zip(&layout.columns, cells)
-        .map(|(&location, cell)| async move {
+        .map(|(&location, cell)| {
             let request = AppendBlocks {
                 location,
                 epoch: segment.lease.epoch,
                 first_block: address.first_block,
                 class,
             };
-            (
-                location.drive,
-                drives.call(location.drive, &request, vec![cell]).await,
+            let permit = permit.split(address.cell_block_count as usize);
+            append_cell(
+                &context.drives,
+                request,
+                cell,
+                permit.expect("each cell has its permits"),
             )
         })
         .collect();

@@ -10,7 +10,9 @@ use parking_lot::Mutex;
 use shinglefs_protocol::cluster::ClusterParameters;
 use shinglefs_protocol::drive::IoClass;
 use shinglefs_protocol::segment::Stream;
-use shinglefs_protocol::{Result, SegmentId, ShardId};
+use shinglefs_protocol::{
+    BLOCK_SIZE_BYTES, MAX_DATA_COLUMN_COUNT, PARITY_COLUMN_COUNT, Result, SegmentId, ShardId,
+};
 use shinglefs_session::Sessions;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::task::JoinHandle;
@@ -36,6 +38,8 @@ pub struct WriterConfig {
     pub bulk_segment_count: usize,
     /// An unused segment returns to its shard's pool after this long.
     pub idle_timeout: Duration,
+    /// The most encoded bytes that wait for a socket. It is raised to two stripes.
+    pub max_unsent_bytes: usize,
 }
 
 impl Default for WriterConfig {
@@ -43,6 +47,7 @@ impl Default for WriterConfig {
         Self {
             bulk_segment_count: 2,
             idle_timeout: Duration::from_secs(1),
+            max_unsent_bytes: 200 << 20,
         }
     }
 }
@@ -50,10 +55,12 @@ impl Default for WriterConfig {
 /// What all streams of one writer share.
 pub(crate) struct WriterContext {
     pub(crate) sessions: Sessions,
-    pub(crate) drives: Arc<DriveCaller>,
+    pub(crate) drives: DriveCaller,
     pub(crate) parameters: ClusterParameters,
     pub(crate) config: WriterConfig,
     pub(crate) segment_permits: Semaphore,
+    /// One permit for each encoded block that may wait for a socket.
+    pub(crate) unsent_block_permits: Semaphore,
     hedge_budget: HedgeBudget,
     shutdown: CancellationToken,
 }
@@ -80,9 +87,15 @@ struct Inner {
 impl SegmentWriter {
     pub fn new(sessions: Sessions, config: WriterConfig) -> Self {
         let shutdown = CancellationToken::new();
+        let parameters = sessions.cluster().get_map().parameters;
+        let stripe_block_count = parameters.max_cell_block_count() as usize
+            * (MAX_DATA_COLUMN_COUNT + PARITY_COLUMN_COUNT);
+        let unsent_block_count =
+            (config.max_unsent_bytes / BLOCK_SIZE_BYTES).max(2 * stripe_block_count);
         let context = Arc::new(WriterContext {
-            drives: Arc::new(DriveCaller::new(sessions.cluster().clone())),
-            parameters: sessions.cluster().get_map().parameters,
+            drives: DriveCaller::new(sessions.cluster().clone()),
+            parameters,
+            unsent_block_permits: Semaphore::new(unsent_block_count),
             sessions,
             config,
             segment_permits: Semaphore::new(MAX_OPEN_SEGMENT_COUNT),
@@ -167,7 +180,7 @@ impl SegmentWriter {
 
 #[derive(Clone, Copy)]
 struct Write<'a> {
-    context: &'a WriterContext,
+    context: &'a Arc<WriterContext>,
     stream: &'a Arc<StreamWriter>,
     class: IoClass,
 }
@@ -204,7 +217,7 @@ impl<'a> Write<'a> {
         let length_bytes = count_bytes(&buffers);
         let (late_sender, late) = oneshot::channel();
         let task = self.context.spawn(append_stripe(
-            self.context.drives.clone(),
+            self.context.clone(),
             stripe,
             buffers.clone(),
             self.class,

@@ -27,6 +27,8 @@ use crate::workload::ROOT_NAME;
 pub const BEYOND_SESSION_TIMEOUT: Duration = Duration::from_secs(35);
 /// Below a mount's timeout for an append, after which it would discard the stripe by itself.
 const REBUILD_PAUSE: Duration = Duration::from_secs(10);
+/// In many rounds the segments of all late commits have been freed before they arrive.
+const REBUILD_ROUND_COUNT: usize = 6;
 const LEADER_KILL_COUNT: usize = 20;
 
 type Script = fn(&mut Harness) -> Result<()>;
@@ -137,11 +139,9 @@ fn pause_mount(harness: &mut Harness) -> Result<()> {
     Ok(())
 }
 
-/// Mounts are paused with stripes that are durable and not committed, and keep their sessions.
-/// Two columns of those segments are rebuilt meanwhile, up to the committed length. So a late
-/// commit would acknowledge bytes without redundancy, which two more failures make unreadable.
-fn rebuild_under_paused_mounts(harness: &mut Harness) -> Result<()> {
-    let victims = harness.choose_victims(2)?;
+/// Leaves the mounts paused, within their sessions, with stripes that are durable and not committed.
+/// Two columns of those segments are rebuilt meanwhile, up to the committed length only.
+fn pause_mounts_and_blank_drives(harness: &mut Harness, victims: &[usize]) -> Result<()> {
     log_step(format_args!("pausing nodes {victims:?}, then all mounts"));
     (victims.iter()).try_for_each(|&node| harness.cluster.pause_node(node))?;
     harness.sleep_randomly(150, 200);
@@ -150,22 +150,38 @@ fn rebuild_under_paused_mounts(harness: &mut Harness) -> Result<()> {
     (victims.iter()).try_for_each(|&node| harness.cluster.resume_node(node))?;
     // The victims complete the appends, whose replies wait in the mounts' sockets.
     sleep(Duration::from_secs(1));
-    harness.kill_nodes(&victims)?;
+    harness.kill_nodes(victims)?;
     (victims.iter()).try_for_each(|&node| blank_drives(harness, node, DriveKind::Data))?;
-    harness.start_nodes(&victims)?;
+    harness.start_nodes(victims)?;
     sleep(resume_time.saturating_duration_since(Instant::now()));
-    // Further operations would replace the files of the late commits.
-    harness.request_workload_stop()?;
-    log_step("resuming all mounts");
-    (0..MOUNT_COUNT).try_for_each(|mount| harness.cluster.resume_mount(mount))?;
+    Ok(())
+}
+
+/// A late commit that is accepted leaves two columns short. `fsck` reports that, and two more
+/// failures make the bytes unreadable.
+fn rebuild_under_paused_mounts(harness: &mut Harness) -> Result<()> {
+    let mut victims = Vec::new();
+    for round in 1..=REBUILD_ROUND_COUNT {
+        harness.wait_for_progress()?;
+        victims = harness.choose_victims(2)?;
+        pause_mounts_and_blank_drives(harness, &victims)?;
+        if round == REBUILD_ROUND_COUNT {
+            // Further operations would replace the files of the late commits.
+            harness.request_workload_stop()?;
+        }
+        log_step("resuming all mounts");
+        (0..MOUNT_COUNT).try_for_each(|mount| harness.cluster.resume_mount(mount))?;
+        harness.sleep_randomly(500, 1000);
+        harness.wait_until_healthy()?;
+        harness.cluster.admin().run_fsck()?;
+    }
     harness.stop_workload()?;
-    harness.wait_until_healthy()?;
-    let others: Vec<_> = (list_nodes().into_iter())
-        .filter(|node| !victims.contains(node))
-        .choose_multiple(&mut harness.random, 2);
     // New mounts have no cached pages.
     (0..MOUNT_COUNT).try_for_each(|mount| harness.kill_mount(mount))?;
     harness.cluster.start_missing_processes()?;
+    let others: Vec<_> = (list_nodes().into_iter())
+        .filter(|node| !victims.contains(node))
+        .choose_multiple(&mut harness.random, 2);
     harness.kill_nodes(&others)?;
     harness.read_back_files()?;
     harness.start_nodes(&others)

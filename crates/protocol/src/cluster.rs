@@ -211,6 +211,9 @@ pub struct ClusterUsage {
     pub target_writable_segment_count: u64,
     /// Indexed by [`ShardId`].
     pub shards: Vec<ShardReport>,
+    /// Drives that are so slow that readers decode their columns instead.
+    #[serde(default)]
+    pub slow_drives: BTreeSet<DriveId>,
 }
 
 impl ClusterUsage {

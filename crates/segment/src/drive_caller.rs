@@ -51,6 +51,10 @@ impl DriveCaller {
         })
     }
 
+    pub(crate) fn is_slow(&self, drive: DriveId) -> bool {
+        self.cluster.get_usage().slow_drives.contains(&drive)
+    }
+
     pub(crate) fn list_suspected_nodes(&self) -> Vec<NodeId> {
         let mut suspected_nodes = self.suspected_nodes.lock();
         suspected_nodes.retain(|_, end| *end > Instant::now());

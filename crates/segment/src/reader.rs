@@ -25,6 +25,8 @@ const HEDGE_DELAY: Duration = Duration::from_millis(500);
 /// A decode costs k reads, so more hedges than this share reduce the cluster's throughput.
 const HEDGES_PER_READ: f64 = 0.02;
 const MAX_HEDGE_BURST: f64 = 8.0;
+/// One in this many reads still goes to a slow drive, so that its recovery is measured.
+const SLOW_DRIVE_PROBE_DIVISOR: u64 = 16;
 /// How long a read waits for unreachable nodes to return before it fails. Time in which the shard
 /// is unavailable too does not count, so a read outlasts a restart of the whole cluster.
 const UNAVAILABLE_TIMEOUT: Duration = Duration::from_secs(15);
@@ -184,10 +186,7 @@ impl SegmentReader {
                 Ok(verify(&blocks).expect("decoded blocks are verified"))
             })
         };
-        if self
-            .drives
-            .is_available(layout.columns[usize::from(range.column)].drive)
-        {
+        if self.is_direct_read_preferred(layout, range.column) {
             self.hedge_budget.record_request();
             let hedge = async {
                 sleep(HEDGE_DELAY).await;
@@ -207,6 +206,21 @@ impl SegmentReader {
             }
         }
         decode().await
+    }
+
+    /// A slow drive is avoided only if k other columns are on drives that are available and fast.
+    fn is_direct_read_preferred(&self, layout: &SegmentLayout, column: u8) -> bool {
+        let drives = &self.drives;
+        let drive = layout.columns[usize::from(column)].drive;
+        if !drives.is_available(drive) || !drives.is_slow(drive) {
+            return drives.is_available(drive);
+        }
+        let sources = (layout.columns.iter()).filter(|location| {
+            drives.is_available(location.drive) && !drives.is_slow(location.drive)
+        });
+        let random_value = drives.cluster.environment().generate_u64();
+        sources.count() < layout.data_column_count().into()
+            || random_value.is_multiple_of(SLOW_DRIVE_PROBE_DIVISOR)
     }
 
     /// Bisects `range` after a media error, since a bad block erases only its own codeword.
@@ -305,7 +319,7 @@ impl SegmentReader {
         }
     }
 
-    /// Orders the columns: available ones first, rotated at random to spread the load of a rebuild.
+    /// Orders the columns: available and fast ones first, rotated at random to spread the load.
     /// `target_column` is last, because its valid blocks help only if the others do not suffice.
     fn rank_sources(&self, layout: &SegmentLayout, target_column: u8) -> Vec<u8> {
         let mut columns: Vec<u8> = (0..layout.columns.len() as u8)
@@ -315,9 +329,8 @@ impl SegmentReader {
         columns.rotate_left(rotation);
         columns.push(target_column);
         columns.sort_by_cached_key(|column| {
-            !self
-                .drives
-                .is_available(layout.columns[usize::from(*column)].drive)
+            let drive = layout.columns[usize::from(*column)].drive;
+            (!self.drives.is_available(drive), self.drives.is_slow(drive))
         });
         columns
     }

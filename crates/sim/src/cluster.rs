@@ -44,6 +44,8 @@ pub struct ClusterOptions {
     pub lost_timeout: Duration,
     /// Replaces the default bandwidth of rebuilds that are not urgent.
     pub repair_bytes_per_second: Option<u64>,
+    /// Replaces the default size of a node's read cache.
+    pub read_cache_bytes: Option<u64>,
     pub client: ClientConfig,
     pub log_level: Option<Level>,
 }
@@ -69,6 +71,7 @@ impl Default for ClusterOptions {
             max_drive_latency_ms: 2,
             lost_timeout: Duration::from_secs(600),
             repair_bytes_per_second: None,
+            read_cache_bytes: None,
             client: ClientConfig::default(),
             log_level: None,
         }
@@ -251,6 +254,9 @@ impl Cluster {
         let mut options = NodeOptions::new(config, self.options.data_geometry.zone_size_bytes);
         options.cluster.lost_timeout = self.options.lost_timeout;
         options.replication.replacement_grace = self.options.lost_timeout;
+        if let Some(capacity_bytes) = self.options.read_cache_bytes {
+            options.drive.read_cache = shinglefs_storage::ReadCache::new(capacity_bytes);
+        }
         if let Some(rate) = self.options.repair_bytes_per_second {
             options.maintenance.repair_bytes_per_second = rate;
         }

@@ -53,6 +53,8 @@ const COLUMN_COUNT_HALF_LIFE: Duration = Duration::from_secs(10);
 /// A drive is slow if it is this much slower than the median, and needs `SLOW_CELL_SECONDS`.
 const SLOW_DRIVE_FACTOR: f64 = 3.0;
 const SLOW_CELL_SECONDS: f64 = 0.1;
+/// A decode costs k reads, so readers avoid slow drives only while at most one in this many is slow.
+const SLOW_DRIVE_DIVISOR: usize = 10;
 /// Pacing would spread the remaining writable segments over this time.
 const PACING_HORIZON: Duration = Duration::from_millis(500);
 /// Other streams get one segment in this time from the space that is held for a burst.
@@ -232,6 +234,7 @@ impl Placer {
             writable_segment_count: self.count_writable_segments(),
             target_writable_segment_count: 0,
             shards,
+            slow_drives: self.list_slow_drives(),
         };
         usage.target_writable_segment_count = capacity.compute_target(
             usage.live_bytes(),
@@ -563,6 +566,15 @@ impl Placer {
             drive.is_slow =
                 (drive.report.as_ref()).is_some_and(|report| report.seconds_per_byte > threshold);
         }
+    }
+
+    fn list_slow_drives(&self) -> BTreeSet<DriveId> {
+        let slow_drives = self.drives.iter().filter(|drive| drive.is_slow);
+        let is_minority = slow_drives.clone().count() <= self.drives.len() / SLOW_DRIVE_DIVISOR;
+        slow_drives
+            .filter(|_| is_minority)
+            .map(|drive| drive.id)
+            .collect()
     }
 
     fn grant_zones(&mut self, indexes: &[usize], load: f32, now: Instant) -> Vec<DriveId> {

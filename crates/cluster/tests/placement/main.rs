@@ -254,6 +254,21 @@ fn slow_drive_and_drive_without_open_zone_slot_are_last_resorts() {
 }
 
 #[test]
+fn slow_drives_are_published_only_while_they_are_few() {
+    let mut model = Model::new(20, 1, 1000, 7);
+    for (slow_count, expected_count) in [(0, 0), (2, 2), (3, 0), (1, 1)] {
+        for (index, report) in model.reports.iter_mut().enumerate() {
+            report.seconds_per_byte = if index < slow_count { 5e-8 } else { 5e-9 };
+        }
+        let usage = model.advance_time(TICK);
+        let expected = model.reports[..expected_count]
+            .iter()
+            .map(|report| report.drive);
+        assert_eq!(usage.slow_drives, expected.collect());
+    }
+}
+
+#[test]
 fn pooled_segment_is_preferred_unless_bulk_writer_would_share_its_drives() {
     let mut model = Model::new(20, 2, 1000, 8);
     let drives = model.allocate(BULK).unwrap();

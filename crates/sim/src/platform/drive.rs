@@ -32,6 +32,8 @@ pub struct PendingFaults {
     pub command_count_until_crash: Option<u32>,
     pub next_write_fault: Option<Fault>,
     pub stall_end_ms: u64,
+    /// Added to the service time of every command.
+    pub extra_latency_ms: u64,
 }
 
 #[derive(Clone, Default)]
@@ -194,7 +196,8 @@ impl AttachedDrive {
         while process.observer.get_time_ms() < drive.pending_faults.lock().stall_end_ms {
             sleep(STALL_POLL_INTERVAL).await;
         }
-        let delay_ms = drive.environment.generate_u64() % (drive.max_latency_ms + 1);
+        let delay_ms = drive.environment.generate_u64() % (drive.max_latency_ms + 1)
+            + drive.pending_faults.lock().extra_latency_ms;
         if delay_ms > 0 {
             sleep(Duration::from_millis(delay_ms)).await;
         }

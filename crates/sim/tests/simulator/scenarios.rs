@@ -16,7 +16,7 @@ use shinglefs_sim::files::{
     Path, create_path, find_inode, generate_content, read_file, write_file,
 };
 use shinglefs_sim::{Cluster, ClusterOptions};
-use shinglefs_zone::Fault;
+use shinglefs_zone::{Fault, ZonedDevice};
 
 /// A file in the root directory is named by its length, which also selects its content.
 pub fn get_path(length_bytes: usize) -> Path {
@@ -222,6 +222,36 @@ fn read_is_hedged_around_a_stalled_drive() {
     stall_data_drive(&cluster, node);
     let duration = measure_duration(&mut cluster, |cluster| verify_files(cluster, &[100_000]));
     assert!(duration < Duration::from_secs(2), "{duration:?}");
+}
+
+#[test]
+fn reads_avoid_a_slow_drive_until_it_recovers() {
+    let options = ClusterOptions {
+        read_cache_bytes: Some(0),
+        ..ClusterOptions::default()
+    };
+    let mut cluster = Cluster::start(3, options);
+    write_files(&mut cluster, &[3_000_000]);
+    let node = list_column_nodes(&mut cluster)[0];
+    let drive = cluster.hosts[node].drives[1].clone();
+    let mut measure_read_bytes = |extra_latency_ms, round_count| {
+        drive.pending_faults.lock().extra_latency_ms = extra_latency_ms;
+        let mut read_bytes = 0;
+        for _ in 0..round_count {
+            cluster.run_for(Duration::from_secs(3));
+            let initial_bytes = drive.emulator.get_statistics().read_bytes;
+            verify_files(&mut cluster, &[3_000_000]);
+            read_bytes = drive.emulator.get_statistics().read_bytes - initial_bytes;
+        }
+        read_bytes
+    };
+    let healthy_bytes = measure_read_bytes(0, 1);
+    let slow_bytes = measure_read_bytes(1000, 3);
+    assert!(
+        slow_bytes < healthy_bytes / 3,
+        "{slow_bytes} of {healthy_bytes}"
+    );
+    assert!(measure_read_bytes(0, 20) > healthy_bytes * 2 / 3);
 }
 
 #[test]

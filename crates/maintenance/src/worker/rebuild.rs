@@ -1,5 +1,7 @@
 //! Rebuilds or moves one column into a zone of this node.
 
+use bytes::Bytes;
+use futures::future::try_join;
 use shinglefs_protocol::drive::{AppendBlocks, FinishZone, IoClass};
 use shinglefs_protocol::worker::RebuildColumn;
 use shinglefs_protocol::{BLOCK_SIZE_BYTES, LeaseEpoch, Result};
@@ -9,7 +11,8 @@ use super::{STEP_TIMEOUT, Worker};
 use crate::query::run_with_timeout;
 
 impl Worker {
-    /// Appends only blocks that passed their writer's hashes (I9).
+    /// Appends only blocks that passed their writer's hashes (I9). Each cell is appended while
+    /// the next one is read, so a task holds one cell outside the memory budget.
     pub async fn rebuild_column(&self, drive: &DriveService, request: RebuildColumn) -> Result<()> {
         let RebuildColumn {
             layout,
@@ -20,6 +23,19 @@ impl Worker {
         } = request;
         let cell_block_count = self.cluster.get_map().parameters.max_cell_block_count();
         let source_count = usize::from(layout.data_column_count());
+        let append_cell = async |cell: Option<(u32, Bytes)>| {
+            let Some((first_block, blocks)) = cell else {
+                return Ok(());
+            };
+            let append = AppendBlocks {
+                location,
+                epoch: LeaseEpoch(0),
+                first_block,
+                class,
+            };
+            drive.append_blocks(append, blocks).await
+        };
+        let mut previous_cell = None;
         for first_block in (0..block_count).step_by(cell_block_count as usize) {
             let block_count = cell_block_count.min(block_count - first_block);
             let length_bytes = block_count as usize * BLOCK_SIZE_BYTES;
@@ -37,15 +53,11 @@ impl Worker {
             let read = self
                 .reader
                 .read_column(&layout, column, first_block, block_count, class);
-            let blocks = run_with_timeout(STEP_TIMEOUT, "a column read", read).await?;
-            let append = AppendBlocks {
-                location,
-                epoch: LeaseEpoch(0),
-                first_block,
-                class,
-            };
-            drive.append_blocks(append, blocks).await?;
+            let read = run_with_timeout(STEP_TIMEOUT, "a column read", read);
+            let ((), blocks) = try_join(append_cell(previous_cell.take()), read).await?;
+            previous_cell = Some((first_block, blocks));
         }
+        append_cell(previous_cell).await?;
         drive.finish_zone(FinishZone { location }).await
     }
 }

@@ -125,6 +125,7 @@ async fn serve_mount(
     let client = Client::new(cluster, client_config);
     let mut options = MountOptions::default();
     options.thread_count = options.thread_count.min(worker_count);
+    options.readahead_bytes /= config.cluster.scale.get() as usize;
     options.is_privileged_content_allowed =
         settings.allow_setuid == Some(true) && !arguments.flags.is_privileged_content_denied;
     options.is_read_only = arguments.flags.is_read_only;

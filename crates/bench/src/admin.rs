@@ -45,6 +45,7 @@ pub struct DriveStatus {
     pub read_count: u64,
     pub repair_busy_seconds: f64,
     pub repair_bytes: u64,
+    pub repair_written_bytes: u64,
 }
 
 /// A fault of an emulated drive.

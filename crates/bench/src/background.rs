@@ -1,4 +1,5 @@
-//! The load that runs beside a measurement: paced readers of the corpus and paced, skewed churn.
+//! The load that runs beside a measurement: paced readers of the corpus, paced and skewed churn,
+//! and the metadata probe.
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -12,6 +13,7 @@ use serde::Serialize;
 use crate::dataset::{ChurnDistribution, Dataset, FileSet};
 use crate::harness::Harness;
 use crate::hosts::HostGroup;
+use crate::metadata_probe::{add_probe_to_report, run_probe};
 use crate::parallel::{Pacer, StopFlag, run_threads};
 use crate::report::{Report, format_bytes, format_verdict};
 
@@ -95,6 +97,7 @@ impl ReadRecorder {
             p50_seconds: self.get_latency_seconds(0.5),
             p99_seconds,
             max_seconds: self.get_latency_seconds(1.0),
+            bytes_by_second: self.bytes_by_second,
             is_guard_met: overall_pace >= MIN_OVERALL_PACE
                 && worst_window_pace >= MIN_WINDOW_PACE
                 && p99_seconds < MAX_P99_SECONDS,
@@ -111,6 +114,7 @@ pub struct ReaderSummary {
     p50_seconds: f64,
     p99_seconds: f64,
     max_seconds: f64,
+    bytes_by_second: Vec<u64>,
     is_guard_met: bool,
 }
 
@@ -131,12 +135,45 @@ impl ReaderSummary {
     }
 }
 
-/// Lets the foreground wait, and learn that the background load has failed.
-pub struct Background<'a>(&'a StopFlag);
+/// A period of foreground work, in seconds since the start of the background load.
+#[derive(Serialize)]
+pub struct Event {
+    pub name: &'static str,
+    pub start_seconds: f64,
+    pub end_seconds: f64,
+}
 
-impl Background<'_> {
+/// Lets the foreground wait, record its events, and learn that the background load has failed.
+pub struct Background {
+    stop: StopFlag,
+    start: Instant,
+    events: Mutex<Vec<Event>>,
+}
+
+impl Background {
+    fn new(start: Instant) -> Self {
+        Self {
+            stop: StopFlag::default(),
+            start,
+            events: Mutex::default(),
+        }
+    }
+
+    /// Records that the foreground did `name` during the last `seconds`.
+    pub fn record_event(&self, name: &'static str, seconds: f64) {
+        let end_seconds = self.start.elapsed().as_secs_f64();
+        self.events.lock().push(Event {
+            name,
+            start_seconds: end_seconds - seconds,
+            end_seconds,
+        });
+    }
+
     pub fn sleep_until(&self, deadline: Instant) -> Result<()> {
-        ensure!(self.0.sleep_until(deadline), "the background load failed");
+        ensure!(
+            self.stop.sleep_until(deadline),
+            "the background load failed"
+        );
         Ok(())
     }
 }
@@ -148,18 +185,20 @@ pub fn run_with_background<T>(
     report: &mut Report,
     foreground: impl FnOnce(&Background) -> Result<T>,
 ) -> Result<T> {
-    let stop = &StopFlag::default();
     let Some(dataset) = dataset else {
-        return foreground(&Background(stop));
+        return foreground(&Background::new(Instant::now()));
     };
     let settings = &harness.settings;
     let hosts = &harness.hosts;
     let start = hosts.wait_for_start()?.unwrap_or_else(Instant::now);
-    let (result, duration, readers, churn) = std::thread::scope(|scope| {
+    let background = Background::new(start);
+    let stop = &background.stop;
+    let (result, duration, readers, probe, churn) = std::thread::scope(|scope| {
         let readers = (settings.has_readers)
             .then(|| scope.spawn(|| run_readers(harness, &dataset.corpus, start, stop)));
         let churn = scope.spawn(|| run_churn(harness, &dataset.tree, start, stop));
-        let result = foreground(&Background(stop));
+        let probe = scope.spawn(|| run_probe(harness, start, stop));
+        let result = foreground(&background);
         let duration = start.elapsed();
         stop.set();
         let readers = readers.map(|readers| readers.join().expect("a reader panicked"));
@@ -167,11 +206,12 @@ pub fn run_with_background<T>(
             result,
             duration,
             readers,
+            probe.join().expect("a probe thread panicked"),
             churn.join().expect("a churn thread panicked"),
         )
     });
     // An error of the background load is the cause of the foreground's error.
-    let (readers, churn_bytes, result) = (readers.transpose()?, churn?, result?);
+    let (readers, rounds, churn_bytes, result) = (readers.transpose()?, probe?, churn?, result?);
     let durations = hosts.gather_values(duration)?;
     let duration = durations.iter().sum::<Duration>() / durations.len() as u32;
     let host_count = settings.hosts.host_count as f64;
@@ -193,6 +233,10 @@ pub fn run_with_background<T>(
         ),
     );
     report.add_field("churn_pace", churn_pace);
+    let rounds: Vec<_> = hosts.gather_values(rounds)?.into_iter().flatten().collect();
+    let events = background.events.into_inner();
+    add_probe_to_report(&rounds, &events, report);
+    report.add_field("events", events);
     Ok(result)
 }
 

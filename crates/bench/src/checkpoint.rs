@@ -189,6 +189,7 @@ pub fn run_checkpoint(arguments: &CheckpointArguments) -> Result<Report> {
                 }
                 None => {
                     let times = store.save_checkpoint(|_| Ok(()))?;
+                    background.record_event("checkpoint", times.rename_seconds);
                     store.verify_latest()?;
                     (times, None)
                 }

@@ -21,8 +21,9 @@ use crate::settings::{
     DEPLOYMENT_DRIVE_COUNT, DRIVE_SEEK_SECONDS, Profile, Settings, SetupArguments, parse_seconds,
 };
 
-/// Fits one block. It is not scaled, because seeks and not bytes limit small files.
-const SMALL_FILE_SIZE_BYTES: u64 = 4000;
+/// Small files are this share of the churn tree. A set of its own would fill only a few segments,
+/// and so measure only a few drives.
+const SMALL_FILE_DIVISOR: usize = 8;
 const ZIPF_EXPONENT: f64 = 1.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, clap::ValueEnum)]
@@ -32,7 +33,7 @@ enum Pattern {
     Large,
     /// Lognormal files in shuffled order, each at most once
     Mixed,
-    /// Files of 4,000 bytes in shuffled order, each at most once
+    /// The smallest eighth of the lognormal files in shuffled order, each at most once
     Small,
     /// Lognormal files, chosen with a Zipf distribution of exponent 1
     Zipf,
@@ -41,7 +42,7 @@ enum Pattern {
 #[derive(Debug, clap::Args)]
 pub struct CorpusArguments {
     /// Access patterns to measure
-    #[arg(long, value_delimiter = ',', default_value = "large,mixed,small,zipf")]
+    #[arg(long, value_delimiter = ',', default_value = "small,large,mixed,zipf")]
     patterns: Vec<Pattern>,
     /// Time limit of each pattern
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds, default_value = "20")]
@@ -49,9 +50,6 @@ pub struct CorpusArguments {
     /// Concurrent readers [default: four per drive, at most 2048]
     #[arg(long = "threads", value_name = "COUNT")]
     thread_count: Option<NonZeroUsize>,
-    /// Number of small files [default: 500 per drive]
-    #[arg(long = "small-files", value_name = "COUNT")]
-    small_file_count: Option<NonZeroUsize>,
     #[command(flatten)]
     setup: SetupArguments,
 }
@@ -73,14 +71,10 @@ pub fn run_corpus(arguments: &CorpusArguments) -> Result<Report> {
     let settings = Settings::new(&arguments.setup, Profile::ModelSmall)?;
     settings.require_fill()?;
     let drive_count = settings.cluster.drive_count();
-    let small_file_count = arguments
-        .small_file_count
-        .map_or(500 * drive_count, NonZeroUsize::get);
-    let small_files = FileSet::new("small", vec![SMALL_FILE_SIZE_BYTES; small_file_count]);
     let thread_count = arguments
         .thread_count
         .map_or((4 * drive_count).min(2048), NonZeroUsize::get);
-    let harness = Harness::start(&arguments.setup, settings, small_files.total_bytes())?;
+    let harness = Harness::start(&arguments.setup, settings, 0)?;
     let (dataset, store) = harness.prepare_data(count_reserved_checkpoints(0))?;
     let dataset = dataset.expect("the fill level is positive");
     let mut report = harness.create_report("corpus");
@@ -88,15 +82,7 @@ pub fn run_corpus(arguments: &CorpusArguments) -> Result<Report> {
     for &pattern in &arguments.patterns {
         let files = match pattern {
             Pattern::Large => &dataset.corpus,
-            Pattern::Mixed | Pattern::Zipf => &dataset.tree,
-            Pattern::Small => {
-                // The churn mounts do not read, so no reading mount has cached these files.
-                harness.run_untimed(|| {
-                    small_files
-                        .create_files(&harness.mounts.churn, harness.settings.fill_thread_count)
-                })?;
-                &small_files
-            }
+            Pattern::Small | Pattern::Mixed | Pattern::Zipf => &dataset.tree,
         };
         let record = measure_pattern(&harness, files, pattern, thread_count, arguments.duration)?;
         let label = format!("{pattern:?}").to_lowercase();
@@ -146,7 +132,6 @@ fn measure_pattern(
     thread_count: usize,
     duration: Duration,
 ) -> Result<PatternRecord> {
-    let thread_count = thread_count.min(files.file_count().div_ceil(2));
     let roots: Vec<_> = harness
         .mounts
         .ranks
@@ -154,6 +139,11 @@ fn measure_pattern(
         .chain(&harness.mounts.readers)
         .collect();
     let mut order = Vec::from_iter(0..files.file_count());
+    if pattern == Pattern::Small {
+        order.sort_by_key(|&index| files.size_bytes(index));
+        order.truncate(order.len().div_ceil(SMALL_FILE_DIVISOR));
+    }
+    let thread_count = thread_count.min(order.len().div_ceil(2));
     order.shuffle(&mut rand::rng());
     let zipf = Zipf::new(order.len() as f64, ZIPF_EXPONENT)?;
     let next_position = AtomicUsize::new(0);
@@ -196,7 +186,10 @@ fn measure_pattern(
         .sum();
     let seek_seconds =
         request_count as f64 * DRIVE_SEEK_SECONDS / harness.settings.cluster.drive_count() as f64;
-    let total_bytes = files.total_bytes() as f64;
+    let total_bytes = order
+        .iter()
+        .map(|&index| files.size_bytes(index))
+        .sum::<u64>() as f64;
     Ok(PatternRecord {
         pattern,
         thread_count,

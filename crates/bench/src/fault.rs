@@ -11,7 +11,7 @@ use shinglefs_protocol::InodeId;
 use crate::admin::{ClusterStatus, DriveFault};
 use crate::local_cluster::LocalCluster;
 
-const SLOW_FACTOR: u32 = 10;
+pub const SLOW_FACTOR: u32 = 10;
 const LEADER_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, clap::ValueEnum)]

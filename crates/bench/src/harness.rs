@@ -9,10 +9,11 @@ use bytesize::ByteSize;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
 
-use crate::admin::{Admin, ClusterStatus};
+use crate::admin::{Admin, ClusterStatus, DriveFault};
 use crate::checkpoint_store::CheckpointStore;
 use crate::content::create_directory;
 use crate::dataset::{ChurnDistribution, Dataset, Layout};
+use crate::fault::SLOW_FACTOR;
 use crate::hosts::HostGroup;
 use crate::local_cluster::LocalCluster;
 use crate::parallel::Progress;
@@ -23,6 +24,7 @@ pub const SHARED_MEMORY_DIRECTORY: &str = "/dev/shm";
 /// All files of a benchmark are in this directory of the filesystem under test.
 const ROOT_NAME: &str = "shinglefs-bench";
 const STATUS_TIMEOUT: Duration = Duration::from_secs(30);
+const CONVERSION_POLL_INTERVAL: Duration = Duration::from_secs(3);
 
 /// The benchmark's root directory, as each group of clients sees it.
 pub struct Mounts {
@@ -208,7 +210,7 @@ impl Harness {
         retained_count: usize,
     ) -> Result<(Option<Dataset>, CheckpointStore<'_>)> {
         let settings = &self.settings;
-        self.run_untimed(|| {
+        let data = self.run_untimed(|| {
             let mut store =
                 CheckpointStore::create(settings, &self.mounts, &self.hosts, retained_count)?;
             if settings.fill == 0.0 {
@@ -244,8 +246,35 @@ impl Harness {
                     start.elapsed()
                 ));
             }
+            self.wait_for_conversion()?;
             Ok((Some(dataset), store))
-        })
+        })?;
+        let drives_per_node = settings.cluster.drives_per_node;
+        for index in 0..self.arguments.slow_drive_count {
+            let fault = DriveFault::Slow {
+                factor: SLOW_FACTOR,
+            };
+            self.require_admin()?.set_drive_fault(
+                index / drives_per_node,
+                index % drives_per_node,
+                fault,
+            )?;
+        }
+        Ok(data)
+    }
+
+    /// A fill at full speed leaves many small files in 1+2 staging. Under the timing model their
+    /// conversion would load the drives for minutes.
+    fn wait_for_conversion(&self) -> Result<()> {
+        let mut previous_bytes = u64::MAX;
+        while self.has_timing_model()
+            && let Some(status) = self.get_status()?
+            && status.live_raw_bytes < previous_bytes
+        {
+            previous_bytes = status.live_raw_bytes;
+            std::thread::sleep(CONVERSION_POLL_INTERVAL);
+        }
+        Ok(())
     }
 
     fn get_manifest_path(&self) -> PathBuf {

@@ -21,6 +21,7 @@ mod fault;
 mod harness;
 mod hosts;
 mod local_cluster;
+mod metadata_probe;
 mod parallel;
 mod rebuild;
 mod report;

@@ -6,11 +6,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use serde::Serialize;
+use shinglefs_protocol::MAX_DATA_COLUMN_COUNT;
 
 use crate::admin::{ClusterStatus, DriveFault, DriveStatus};
 use crate::background::{Background, run_with_background};
 use crate::checkpoint::count_reserved_checkpoints;
+use crate::checkpoint_store::CheckpointStore;
 use crate::harness::Harness;
+use crate::parallel::StopFlag;
 use crate::report::{Report, format_bytes, format_verdict};
 use crate::settings::{DEPLOYMENT_DRIVE_COUNT, Profile, Settings, SetupArguments, parse_seconds};
 
@@ -20,6 +23,8 @@ const WINDOW_SECONDS: f64 = 10.0;
 const DEPLOYMENT_DRIVE_BYTES: f64 = 17e12;
 const MIN_PARTICIPATION: f64 = 0.8;
 const MAX_NODE_TRAFFIC_RATIO: f64 = 2.0;
+/// The share of any 10 s that a drive may spend on repair that is not urgent.
+const REPAIR_BUDGET: f64 = 0.3;
 
 #[derive(Debug, clap::Args)]
 pub struct RebuildArguments {
@@ -29,6 +34,17 @@ pub struct RebuildArguments {
     /// Fail all data drives of each such node, instead of one
     #[arg(long)]
     whole_node: bool,
+    /// The data drive that fails on each such node. Choose another one when reusing a directory
+    #[arg(
+        long = "drive",
+        value_name = "INDEX",
+        default_value_t = 0,
+        conflicts_with = "whole_node"
+    )]
+    drive_index: usize,
+    /// Also save a checkpoint every this many seconds, from before the failure
+    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
+    checkpoint_interval: Option<Duration>,
     /// Fail if the rebuild takes longer
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds, default_value = "1800")]
     timeout: Duration,
@@ -72,10 +88,15 @@ struct RebuildSummary {
     rebuilt_bytes: u64,
     /// The fraction of the other nodes' drives that did repair I/O.
     participation: f64,
-    /// The largest fraction of any 10 s that one drive spent on repair.
+    /// The largest fraction of any 10 s that one drive spent on repair, after re-protection.
     max_drive_time_share: f64,
-    /// The repair traffic of the busiest node, divided by the mean.
+    /// The repair bytes that the busiest node sent and received, divided by the mean.
     max_node_traffic_ratio: f64,
+}
+
+/// A node sends each byte that it reads, and receives k bytes for each one that it writes.
+fn compute_traffic_bytes(drive: &DriveStatus) -> u64 {
+    drive.repair_bytes + (MAX_DATA_COLUMN_COUNT as u64 - 1) * drive.repair_written_bytes
 }
 
 fn summarize_samples(samples: &[Sample], failed_node_count: usize) -> RebuildSummary {
@@ -87,16 +108,20 @@ fn summarize_samples(samples: &[Sample], failed_node_count: usize) -> RebuildSum
     let mut node_bytes: BTreeMap<usize, u64> = BTreeMap::new();
     let mut active_count = 0;
     for (key, drive) in &drives[samples.len() - 1] {
-        let bytes = drive
-            .repair_bytes
-            .saturating_sub(drives[0].get(key).map_or(0, |drive| drive.repair_bytes));
+        let bytes = compute_traffic_bytes(drive)
+            .saturating_sub(drives[0].get(key).copied().map_or(0, compute_traffic_bytes));
         *node_bytes.entry(drive.node).or_default() += bytes;
         active_count += usize::from(bytes > 0);
     }
     let mean_node_bytes = node_bytes.values().sum::<u64>() as f64 / node_bytes.len() as f64;
 
+    let last_unprotected = samples
+        .iter()
+        .rposition(|sample| sample.status.unprotected_segment_count.unwrap_or(0) > 0);
+    // Urgent repair has no budget.
+    let first_budgeted = last_unprotected.map_or(0, |index| index + 1);
     let mut max_drive_time_share: f64 = 0.0;
-    for (start, sample) in samples.iter().enumerate() {
+    for (start, sample) in samples.iter().enumerate().skip(first_budgeted) {
         let end = samples
             .partition_point(|later| later.seconds < sample.seconds + WINDOW_SECONDS)
             .min(samples.len() - 1);
@@ -108,9 +133,7 @@ fn summarize_samples(samples: &[Sample], failed_node_count: usize) -> RebuildSum
             max_drive_time_share = max_drive_time_share.max(busy_seconds / window_seconds);
         }
     }
-    let last_unprotected = samples
-        .iter()
-        .rposition(|sample| sample.status.unprotected_segment_count.unwrap_or(0) > 0);
+
     RebuildSummary {
         rebuild_seconds: last.seconds,
         reprotect_seconds: last_unprotected
@@ -137,7 +160,7 @@ fn sample_rebuild(
     timeout: Duration,
 ) -> Result<Vec<Sample>> {
     let admin = harness.require_admin()?;
-    background.sleep_until(Instant::now() + harness.settings.default_interval() / 4)?;
+    background.sleep_until(Instant::now() + harness.settings.default_interval() / 2)?;
     let status = admin.wait_for_status(timeout, |status| status.degraded_segment_count == 0)?;
     let initial_repair_bytes = status.repair_bytes_written;
     let mut samples = vec![Sample {
@@ -163,6 +186,7 @@ fn sample_rebuild(
             status,
         });
         if has_started && degraded_count == 0 {
+            background.record_event("rebuild", start.elapsed().as_secs_f64());
             return Ok(samples);
         }
         ensure!(
@@ -179,6 +203,24 @@ fn sample_rebuild(
     }
 }
 
+/// Saves checkpoints until `stop` is set, and returns their times in seconds.
+fn save_checkpoints(
+    store: &mut CheckpointStore,
+    background: &Background,
+    interval: Duration,
+    stop: &StopFlag,
+) -> Result<Vec<f64>> {
+    let (mut due_time, mut times) = (Instant::now() + interval / 4, Vec::new());
+    while stop.sleep_until(due_time) {
+        let seconds = store.save_checkpoint(|_| Ok(()))?.rename_seconds;
+        background.record_event("checkpoint", seconds);
+        times.push(seconds);
+        store.apply_retention()?;
+        due_time += interval;
+    }
+    Ok(times)
+}
+
 pub fn run_rebuild(arguments: &RebuildArguments) -> Result<Report> {
     let settings = Settings::new(&arguments.setup, Profile::ModelSmall)?;
     settings.require_fill()?;
@@ -188,13 +230,19 @@ pub fn run_rebuild(arguments: &RebuildArguments) -> Result<Report> {
     );
     let options = settings.cluster.clone();
     let failed_node_count = usize::from(arguments.failed_node_count);
-    let drives_per_node = if arguments.whole_node {
+    ensure!(
+        arguments.drive_index < options.drives_per_node,
+        "--drive is {}, expected less than {}",
+        arguments.drive_index,
         options.drives_per_node
+    );
+    let indexes = if arguments.whole_node {
+        0..options.drives_per_node
     } else {
-        1
+        arguments.drive_index..arguments.drive_index + 1
     };
     let drives: Vec<_> = (0..failed_node_count)
-        .flat_map(|node| (0..drives_per_node).map(move |drive| (node, drive)))
+        .flat_map(|node| indexes.clone().map(move |drive| (node, drive)))
         .collect();
     let surviving_count = options.drive_count() - drives.len();
     let final_fill = settings.fill * options.drive_count() as f64 / surviving_count as f64;
@@ -209,11 +257,39 @@ pub fn run_rebuild(arguments: &RebuildArguments) -> Result<Report> {
         settings,
         drives.len() as u64 * options.drive_size_bytes(),
     )?;
-    let (dataset, store) = harness.prepare_data(count_reserved_checkpoints(0))?;
+    let (dataset, mut store) = harness.prepare_data(count_reserved_checkpoints(0))?;
     let mut report = harness.create_report("rebuild");
-    let samples = run_with_background(&harness, dataset.as_ref(), &mut report, |background| {
-        sample_rebuild(&harness, background, &drives, arguments.timeout)
-    })?;
+    let (samples, checkpoint_times) =
+        run_with_background(&harness, dataset.as_ref(), &mut report, |background| {
+            let stop = StopFlag::default();
+            std::thread::scope(|scope| {
+                let saver = scope.spawn(|| match arguments.checkpoint_interval {
+                    Some(interval) => save_checkpoints(&mut store, background, interval, &stop),
+                    None => Ok(Vec::new()),
+                });
+                let samples = sample_rebuild(&harness, background, &drives, arguments.timeout);
+                stop.set();
+                Ok((samples?, saver.join().expect("a rank panicked")?))
+            })
+        })?;
+    if !checkpoint_times.is_empty() {
+        report.add_times(
+            "checkpoint time",
+            checkpoint_times,
+            harness.settings.checkpoint_size_bytes(),
+            None,
+        );
+    }
+    let get_cleaner_bytes = |index: usize| samples[index].status.cleaner_bytes_written;
+    let cleaner_bytes = get_cleaner_bytes(samples.len() - 1).saturating_sub(get_cleaner_bytes(0));
+    report.add_row(
+        "cleaner",
+        format!(
+            "copied {} during the rebuild",
+            format_bytes(cleaner_bytes as f64)
+        ),
+    );
+    report.add_field("cleaner_bytes", cleaner_bytes);
     let summary = summarize_samples(&samples, failed_node_count);
     let size = format_bytes(summary.rebuilt_bytes as f64);
     report.add_row(
@@ -249,8 +325,9 @@ pub fn run_rebuild(arguments: &RebuildArguments) -> Result<Report> {
     report.add_row(
         "busiest drive",
         format!(
-            "{:.0}% of its time on repair in the worst 10 s",
-            100.0 * summary.max_drive_time_share
+            "{:.1}% of its time on repair in the worst 10 s; budget of 30% {}",
+            100.0 * summary.max_drive_time_share,
+            format_verdict(summary.max_drive_time_share <= REPAIR_BUDGET)
         ),
     );
     if options.has_timing_model {
@@ -295,15 +372,15 @@ mod tests {
             create_sample(0.0, 0, [0, 0, 5, 0, 0, 7]),
             create_sample(10.0, 2, [0, 9, 6, 1, 1, 7]),
             create_sample(20.0, 0, [0, 9, 9, 2, 2, 7]),
-            create_sample(30.0, 0, [0, 9, 9, 2, 2, 7]),
+            create_sample(30.0, 0, [0, 9, 9, 4, 2, 7]),
         ];
         let expected = RebuildSummary {
             rebuild_seconds: 30.0,
             reprotect_seconds: Some(20.0),
-            rebuilt_bytes: 17,
+            rebuilt_bytes: 19,
             participation: 0.75,
-            max_drive_time_share: 0.3,
-            max_node_traffic_ratio: 1.5,
+            max_drive_time_share: 0.2,
+            max_node_traffic_ratio: 1.6,
         };
         assert_eq!(summarize_samples(&samples, 1), expected);
     }

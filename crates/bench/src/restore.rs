@@ -39,6 +39,7 @@ pub fn run_restore(arguments: &RestoreArguments) -> Result<Report> {
             background
                 .sleep_until(std::time::Instant::now() + harness.settings.default_interval() / 4)?;
             let times = store.restore_latest()?;
+            background.record_event("restore", times.rank_file_seconds);
             progress.print_line(&format!(
                 "restore {number}/{count}: {:.3} s (shared file read at {:.3})",
                 times.rank_file_seconds, times.shared_file_seconds

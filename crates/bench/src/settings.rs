@@ -93,6 +93,14 @@ pub struct SetupArguments {
     /// Run without the paced readers
     #[arg(long)]
     pub no_readers: bool,
+    /// Make this many data drives ten times slower once the data is prepared, starting on node 0
+    #[arg(
+        long = "slow-drives",
+        value_name = "COUNT",
+        default_value_t = 0,
+        conflicts_with = "existing_mounts"
+    )]
+    pub slow_drive_count: usize,
     /// Threads that fill, age and verify [default: 16 per core, at most 512]
     #[arg(long = "fill-threads", value_name = "COUNT")]
     pub fill_thread_count: Option<NonZeroUsize>,

@@ -120,11 +120,7 @@ fn restore_and_corpus_report_results_and_delete_only_their_files() {
     fs::write(directory.path().join("unrelated"), "content").unwrap();
     let report = run_on_directory("restore --restores 2", directory.path()).unwrap();
     assert_eq!(report["restores"].as_array().unwrap().len(), 2);
-    let report = run_on_directory(
-        "corpus --duration 1 --threads 2 --small-files 50",
-        directory.path(),
-    )
-    .unwrap();
+    let report = run_on_directory("corpus --duration 1 --threads 2", directory.path()).unwrap();
     let patterns = report["patterns"].as_array().unwrap();
     assert_eq!(patterns.len(), 4);
     assert!(

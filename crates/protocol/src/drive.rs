@@ -131,4 +131,7 @@ pub struct DriveReport {
     pub busy_seconds: f64,
     pub repair_bytes: u64,
     pub repair_busy_seconds: f64,
+    /// The part of `repair_bytes` that was written.
+    #[serde(default)]
+    pub repair_written_bytes: u64,
 }

@@ -33,7 +33,8 @@ pub(crate) struct LoadMeter {
     recent_times: [DecayingTime; 2],
     seconds_per_byte: f64,
     min_sample_bytes: u64,
-    repair_bytes: u64,
+    /// Indexed by [`Direction`].
+    repair_bytes: [u64; 2],
     repair_time: Duration,
 }
 
@@ -47,14 +48,20 @@ impl LoadMeter {
             }),
             seconds_per_byte: 0.0,
             min_sample_bytes,
-            repair_bytes: 0,
+            repair_bytes: [0; 2],
             repair_time: Duration::ZERO,
         }
     }
 
-    pub fn record_transfer(&mut self, class: IoClass, length_bytes: u64, drive_time: Duration) {
+    pub fn record_transfer(
+        &mut self,
+        class: IoClass,
+        direction: Direction,
+        length_bytes: u64,
+        drive_time: Duration,
+    ) {
         if is_repair(class) {
-            self.repair_bytes += length_bytes;
+            self.repair_bytes[direction as usize] += length_bytes;
         }
         if length_bytes >= self.min_sample_bytes {
             let sample = drive_time.as_secs_f64() / length_bytes as f64;
@@ -93,7 +100,8 @@ impl LoadMeter {
             (seconds / LOAD_WINDOW_SECONDS) as f32
         });
         report.seconds_per_byte = self.seconds_per_byte;
-        report.repair_bytes = self.repair_bytes;
+        report.repair_bytes = self.repair_bytes.iter().sum();
+        report.repair_written_bytes = self.repair_bytes[Direction::Write as usize];
         report.repair_busy_seconds = self.repair_time.as_secs_f64();
     }
 }

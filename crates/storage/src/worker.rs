@@ -173,9 +173,15 @@ impl Worker {
         zone_error
     }
 
-    fn record_transfer(&self, class: IoClass, length_bytes: u64, start: Instant) {
+    fn record_transfer(
+        &self,
+        class: IoClass,
+        direction: Direction,
+        length_bytes: u64,
+        start: Instant,
+    ) {
         let load = &mut self.shared.state.lock().load;
-        load.record_transfer(class, length_bytes, start.elapsed());
+        load.record_transfer(class, direction, length_bytes, start.elapsed());
     }
 
     /// If the oldest job is a read, takes it and the reads near it, and returns their range.
@@ -221,7 +227,7 @@ impl Worker {
         let command = self.device.read(zone, range.start, length_bytes as usize);
         match self.await_command(command).await {
             Ok(data) => {
-                self.record_transfer(class, length_bytes, start);
+                self.record_transfer(class, Direction::Read, length_bytes, start);
                 Ok(Some(data))
             }
             Err(ZoneError::Unreadable { .. }) => Ok(None),
@@ -375,7 +381,12 @@ impl Worker {
             }
             return None;
         }
-        self.record_transfer(class, get_block_offset(block_count) - offset_bytes, start);
+        self.record_transfer(
+            class,
+            Direction::Write,
+            get_block_offset(block_count) - offset_bytes,
+            start,
+        );
         Some(Completion::Appended { block_count })
     }
 }

@@ -9,6 +9,7 @@ mod drive_caller;
 mod hedge_budget;
 mod open_segment;
 mod reader;
+mod source_latency;
 mod stream_writer;
 mod writer;
 mod written;

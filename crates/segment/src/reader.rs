@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::drive_caller::DriveCaller;
 use crate::hedge_budget::HedgeBudget;
+use crate::source_latency::SourceLatencies;
 
 /// How long a read waits for one column before it also asks others.
 const HEDGE_DELAY: Duration = Duration::from_millis(500);
@@ -36,6 +37,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 pub struct SegmentReader {
     drives: Arc<DriveCaller>,
     hedge_budget: Arc<HedgeBudget>,
+    source_latencies: Arc<SourceLatencies>,
 }
 
 /// Consecutive blocks of one column.
@@ -59,6 +61,7 @@ impl SegmentReader {
         Self {
             drives: Arc::new(DriveCaller::new(cluster)),
             hedge_budget: Arc::new(HedgeBudget::new(HEDGES_PER_READ, MAX_HEDGE_BURST)),
+            source_latencies: Arc::default(),
         }
     }
 
@@ -273,8 +276,11 @@ impl SegmentReader {
                 range.column,
             )
         };
-        let fetch =
-            |column| async move { (column, self.fetch_blocks(layout, column, range).await) };
+        let fetch = |column: u8| async move {
+            let drive = layout.columns[usize::from(column)].drive;
+            let _timer = self.source_latencies.start_timer(drive);
+            (column, self.fetch_blocks(layout, column, range).await)
+        };
         let mut sources = self.rank_sources(layout, range.column).into_iter();
         let mut fetches: FuturesUnordered<_> = sources
             .by_ref()
@@ -319,7 +325,7 @@ impl SegmentReader {
         }
     }
 
-    /// Orders the columns: available and fast ones first, rotated at random to spread the load.
+    /// Orders the columns: available and fast ones first, then by recent latency, then at random.
     /// `target_column` is last, because its valid blocks help only if the others do not suffice.
     fn rank_sources(&self, layout: &SegmentLayout, target_column: u8) -> Vec<u8> {
         let mut columns: Vec<u8> = (0..layout.columns.len() as u8)
@@ -327,6 +333,10 @@ impl SegmentReader {
             .collect();
         let rotation = self.drives.cluster.environment().generate_u64() as usize % columns.len();
         columns.rotate_left(rotation);
+        columns.sort_by_cached_key(|column| {
+            self.source_latencies
+                .estimate_latency(layout.columns[usize::from(*column)].drive)
+        });
         columns.push(target_column);
         columns.sort_by_cached_key(|column| {
             let drive = layout.columns[usize::from(*column)].drive;

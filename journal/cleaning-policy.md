@@ -71,3 +71,42 @@ target: 2.21 against 2.0.** No variation reached 2.0.
 - Wrong guess: predicting lifetimes at write time should have reached about 1.9. Alone it gained 0.02, because hot and
   cold survivors meet again in generation 0. Keeping them apart gave 2.06. That needs a lifetime per file name, which
   shards do not track, so it exists only in the model.
+
+## On a real cluster
+
+All at 85%, on a machine with a load average of 130 to 440 on 32 cores. A round writes as much as the free space.
+
+On `model-small`, ageing first had a WA near 10. Of 103 free segments, 24 were the drives' reserves, about 25 were tails
+of idle pooled segments, 12 were leased tails and 7 were survivor tails. The changes below were not measured singly; the
+gains are counts of segments, at the model's 0.25 of uniform WA per 1%.
+
+| Change | Space returned to the cleaner |
+|---|---|
+| Reserve of 1/256 of the zones instead of 1.5%; one zone on nodes with four or more drives | 26 of 2,455 segments on `capacity`; 12 of 756 on `model-small` |
+| Target of 1.5 bursts within a fifth of the free space, instead of 3 within a third | Up to 14 on `model-small` |
+| Pooled segments of mounts compete as victims | None at first: 13 pooled bulk segments stayed half empty |
+| Placement prefers the oldest pooled segment | 2 to 4 pooled bulk segments remained on `capacity` |
+
+The third failed alone because placement took the least loaded pooled segment. A trickle of large files then touched
+all of them in turn, and none looked idle. [small-flush.md](small-flush.md) has the gain from denser stripes.
+
+Then, on `capacity`, in this order on one cluster:
+
+| Workload | Empty zones | WA by round | Target |
+|---|---|---|---|
+| Uniform, right after the fill | about 700 | 3.17, 4.59, 4.87, 4.79 | 4.0 |
+| Uniform, after a restart | about 260 | 4.15, 4.24 | 4.0 |
+| Skewed, **not in steady state** | about 220 | 2.82, 2.62 | 2.0 |
+| Retention, **not in steady state** | 1,172 | 1.70 | 1.1 |
+
+- **Uniform misses its target.** The fill's one burst of large files holds the cleaner's target at its cap for an hour,
+  which costs 0.6. A restart forgets it. Requiring a burst to recur would leave a first checkpoint without space.
+- About 75 segments were open or awaiting conversion, and their tails and replicas held about 1.2% of the capacity.
+- The other two runs were stopped for lack of time. Skewed churn was still separating hot from cold files, and retention
+  was paying once to compact the garbage of the earlier churn.
+- With 128 zones a drive, uniform WA is 7: the open segments and reserves do not shrink with the drives.
+- Not tried: fewer generations on small clusters, and lifetimes predicted from the replaced file.
+
+A churn test at 85% on 12 drives of 64 zones got ENOSPC with a node down. Cleaning moves all data to the other eleven
+nodes, where it is 98% of the space outside the reserves. The test now deletes a twelfth first. That run preceded the
+fix that stops counting unreadable columns as yield, and was not repeated with it.

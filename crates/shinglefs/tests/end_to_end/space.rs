@@ -240,7 +240,7 @@ fn writers_finish_and_survive_kills_while_open_zones_are_exhausted() {
     const RECORD_COUNT: usize = 3;
     /// Packed, staged and packed.
     const SMALL_SIZES_BYTES: [usize; RECORD_COUNT] = [40_000, 3000, 40_000];
-    let (mount_count, shard_count, writer_count) = select_size((16, 16, 256), (256, 4, 512));
+    let (mount_count, shard_count, writer_count) = select_size((24, 16, 384), (256, 4, 512));
     let cluster = TestCluster::start_with_options(ClusterOptions {
         mount_count,
         shard_count,
@@ -253,14 +253,15 @@ fn writers_finish_and_survive_kills_while_open_zones_are_exhausted() {
             .join(format!("{directory}/{name}-{writer}"))
     };
     for directory in 0..writer_count / mount_count {
-        fs::create_dir(cluster.mount_path(0).join(directory.to_string())).unwrap();
+        // One mount would put all directories on one shard.
+        fs::create_dir(cluster.mount_path(directory).join(directory.to_string())).unwrap();
     }
     let content = generate_content(0, RECORD_COUNT * RECORD_BYTES + writer_count);
     let get_content =
         |writer: usize, record_count| &content[writer..][..record_count * RECORD_BYTES];
     let barrier = Barrier::new(writer_count);
     // Returns the number of records whose fsync has succeeded. A small file precedes each.
-    let write_records = |writer: usize, name: &str| {
+    let write_records = |writer: usize, name: &str, after_record: &(dyn Fn() + Sync)| {
         barrier.wait();
         let Ok(mut file) = File::create(get_path(writer, writer, name)) else {
             return 0;
@@ -271,7 +272,7 @@ fn writers_finish_and_survive_kills_while_open_zones_are_exhausted() {
                 &record[..SMALL_SIZES_BYTES[index]],
             )?;
             file.write_all(record)?;
-            file.sync_all()
+            file.sync_all().map(|()| after_record())
         };
         let records = get_content(writer, RECORD_COUNT)
             .chunks(RECORD_BYTES)
@@ -296,32 +297,30 @@ fn writers_finish_and_survive_kills_while_open_zones_are_exhausted() {
             );
         })
     };
-    let count_refused_binds = || sum_status_field(&cluster, "drives", "refused_bind_count");
 
-    let record_counts = run_threads(writer_count, |writer| write_records(writer, "first"));
+    let record_counts = run_threads(writer_count, |writer| {
+        write_records(writer, "first", &|| {})
+    });
     assert_eq!(record_counts, vec![RECORD_COUNT; writer_count]);
     verify_records("first", &record_counts);
-    let refused_bind_count = count_refused_binds();
+    let refused_bind_count = sum_status_field(&cluster, "drives", "refused_bind_count");
     println!("refused_bind_count={refused_bind_count}");
     assert!(refused_bind_count > 0);
 
     let is_killed = |writer: usize| (writer % mount_count).is_multiple_of(4);
-    let written_bytes = cluster.admin().get_status().unwrap().user_bytes_written;
-    let record_counts = std::thread::scope(|scope| {
-        scope.spawn(|| {
-            wait_until(|| {
-                let status = cluster.admin().get_status().unwrap();
-                status.user_bytes_written > written_bytes + (writer_count * RECORD_BYTES) as u64
-                    && count_refused_binds() > refused_bind_count
-            });
+    let synced_count = AtomicUsize::new(0);
+    let kill_processes = || {
+        if synced_count.fetch_add(1, Relaxed) == writer_count {
+            for node in [2, 9] {
+                cluster.kill_node(node).unwrap();
+            }
             for mount in (0..mount_count).filter(|&mount| is_killed(mount)) {
                 cluster.kill_mount(mount).unwrap();
             }
-            [2, 9]
-                .into_iter()
-                .for_each(|node| cluster.kill_node(node).unwrap());
-        });
-        run_threads(writer_count, |writer| write_records(writer, "second"))
+        }
+    };
+    let record_counts = run_threads(writer_count, |writer| {
+        write_records(writer, "second", &kill_processes)
     });
     for (writer, &record_count) in record_counts.iter().enumerate() {
         assert!(
@@ -329,13 +328,12 @@ fn writers_finish_and_survive_kills_while_open_zones_are_exhausted() {
             "writer={writer}"
         );
     }
-    println!(
-        "interrupted writers: {}",
-        record_counts
-            .iter()
-            .filter(|&&count| count < RECORD_COUNT)
-            .count()
-    );
+    let interrupted_count = record_counts
+        .iter()
+        .filter(|&&count| count < RECORD_COUNT)
+        .count();
+    println!("interrupted_count={interrupted_count}");
+    assert!(interrupted_count > 0);
     cluster.start_missing_processes().unwrap();
     verify_records("second", &record_counts);
     let status = cluster

@@ -13,11 +13,12 @@ use crate::network::SNAPSHOT_STEP_TIMEOUT;
 use crate::replica::{Replica, convert_raft_error};
 use crate::state_machine::{ErasedState, RaftAdapter, Snapshot, SnapshotData};
 use crate::store::{ReplicaLog, SnapshotWriter, StoreError};
-use crate::types::{Raft, Vote, get_entry_size_bytes};
+use crate::types::{Raft, Vote};
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
-/// Entries that one purge drops. Bounds the time that the store is locked.
-const PURGE_STEP_COUNT: u64 = 16 << 10;
+/// Entries that one purge drops. Raft commits nothing meanwhile, so a step must take much less than
+/// [`PURGE_STEP_INTERVAL`].
+const PURGE_STEP_COUNT: u64 = 2 << 10;
 const PURGE_STEP_INTERVAL: Duration = Duration::from_millis(5);
 /// The lowest limit of a log, as a multiple of the lowest snapshot threshold.
 const MAX_LOG_FACTOR: u64 = 4;
@@ -130,7 +131,7 @@ impl Replica {
                     .range(..meta.last_log_id.next_index())
                     .rev()
                     .find(|(_, stored)| {
-                        retained_bytes += get_entry_size_bytes(&stored.entry);
+                        retained_bytes += stored.get_size_bytes();
                         retained_bytes > self.get_base_threshold_bytes() / 2
                     });
                 (

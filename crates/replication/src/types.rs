@@ -27,6 +27,9 @@ pub type ReplicaId = u64;
 /// The id of no replica. A vote for it consumes a term without electing a leader.
 pub(crate) const NULL_REPLICA: ReplicaId = 0;
 
+/// An upper bound of the encoded size of a command entry without its command.
+pub(crate) const ENTRY_OVERHEAD_BYTES: u64 = 40;
+
 /// One replica of a group.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
@@ -88,9 +91,8 @@ pub(crate) fn create_membership(members: &[Member]) -> Membership {
 
 /// Returns an upper bound of the encoded size of a command entry. Other entries are rare and small.
 pub(crate) fn get_entry_size_bytes(entry: &Entry) -> u64 {
-    const OVERHEAD_BYTES: u64 = 40;
     match &entry.payload {
-        EntryPayload::Normal(command) => OVERHEAD_BYTES + command.0.len() as u64,
-        EntryPayload::Blank | EntryPayload::Membership(_) => OVERHEAD_BYTES,
+        EntryPayload::Normal(command) => ENTRY_OVERHEAD_BYTES + command.0.len() as u64,
+        EntryPayload::Blank | EntryPayload::Membership(_) => ENTRY_OVERHEAD_BYTES,
     }
 }

@@ -11,7 +11,7 @@ use tokio::sync::Notify;
 
 use super::record::Record;
 use super::{Store, StoreError};
-use crate::types::{Entry, LogId, RaftTypes, ReplicaId, Vote, get_entry_size_bytes};
+use crate::types::{Entry, LogId, RaftTypes, ReplicaId, Vote};
 
 /// Entry bytes in one replication request, which shares its connection with heartbeats.
 const MAX_REQUEST_BYTES: u64 = 512 << 10;
@@ -64,7 +64,7 @@ impl RaftLogReader<RaftTypes> for RaftLog {
                 .range((range.start_bound(), std::ops::Bound::Unbounded));
             entries
                 .take_while(|(index, _)| range.contains(index))
-                .map(|(_, stored)| stored.entry.clone())
+                .map(|(&index, stored)| stored.to_entry(index))
                 .collect()
         })?)
     }
@@ -73,16 +73,15 @@ impl RaftLogReader<RaftTypes> for RaftLog {
         let limit_bytes = MAX_REQUEST_BYTES.min(self.store.in_flight_limit_bytes / 4);
         Ok(self.store.read_log(self.replica, |log| {
             let mut size_bytes = 0;
-            let entries = log
-                .entries
-                .range(start..end.max(start))
-                .map(|(_, stored)| &stored.entry);
-            let entries = entries.take_while(|entry| {
+            let entries = log.entries.range(start..end.max(start));
+            let entries = entries.take_while(|(_, stored)| {
                 let has_room = size_bytes < limit_bytes;
-                size_bytes += get_entry_size_bytes(entry);
+                size_bytes += stored.get_size_bytes();
                 has_room
             });
-            entries.cloned().collect()
+            entries
+                .map(|(&index, stored)| stored.to_entry(index))
+                .collect()
         })?)
     }
 

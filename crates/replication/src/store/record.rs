@@ -11,10 +11,9 @@ use serde::{Deserialize, Serialize};
 use shinglefs_protocol::{GroupId, codec};
 
 use super::StoreError;
+use super::entry::StoredEntry;
 use super::snapshot::SnapshotLayout;
-use crate::types::{
-    Entry, LogId, ReplicaId, SnapshotMeta, StoredMembership, Vote, get_entry_size_bytes,
-};
+use crate::types::{Entry, LogId, ReplicaId, SnapshotMeta, StoredMembership, Vote, create_log_id};
 
 /// Everything that is stored about a replica, except its entries.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -57,12 +56,6 @@ pub fn decode_record(batch: &mut &[u8]) -> Result<(ReplicaId, Record), StoreErro
     })
 }
 
-pub struct StoredEntry {
-    pub entry: Entry,
-    /// Number of the batch that holds the latest copy.
-    pub batch: u64,
-}
-
 #[derive(Default)]
 pub struct ReplicaLog {
     /// `None` only during replay, because a header can follow the entries of its replica.
@@ -91,7 +84,7 @@ impl ReplicaLog {
         let last_entry = self
             .entries
             .last_key_value()
-            .map(|(_, stored)| stored.entry.log_id);
+            .map(|(&index, stored)| create_log_id(stored.term, index));
         last_entry.or(self.get_header().last_purged)
     }
 
@@ -128,16 +121,17 @@ impl ReplicaLog {
                 StoredMembership::new(Some(entry.log_id), membership.clone()),
             );
         }
-        self.size_bytes += get_entry_size_bytes(&entry);
-        if let Some(replaced) = self.entries.insert(index, StoredEntry { entry, batch }) {
-            self.size_bytes -= get_entry_size_bytes(&replaced.entry);
+        let stored = StoredEntry::new(entry, batch);
+        self.size_bytes += stored.get_size_bytes();
+        if let Some(replaced) = self.entries.insert(index, stored) {
+            self.size_bytes -= replaced.get_size_bytes();
         }
     }
 
     fn remove_entries(&mut self, indexes: std::ops::Range<u64>) {
         self.memberships.retain(|index, _| !indexes.contains(index));
         for (_, stored) in self.entries.extract_if(indexes, |_, _| true) {
-            self.size_bytes -= get_entry_size_bytes(&stored.entry);
+            self.size_bytes -= stored.get_size_bytes();
         }
     }
 }

@@ -48,8 +48,8 @@ fn list_entries(store: &Store, replica: ReplicaId) -> Vec<Entry> {
     store
         .read_log(replica, |log| {
             log.entries
-                .values()
-                .map(|stored| stored.entry.clone())
+                .iter()
+                .map(|(&index, stored)| stored.to_entry(index))
                 .collect()
         })
         .unwrap()

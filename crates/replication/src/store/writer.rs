@@ -13,7 +13,6 @@ use shinglefs_protocol::ZoneId;
 use super::frame::{FrameHeader, FrameKind, Position, encode_frame};
 use super::record::Record;
 use super::{Store, StoreError, StoreState};
-use crate::types::get_entry_size_bytes;
 
 /// Relocated bytes per batch, beyond the batch's own size. Bounds the latency that reclamation adds.
 const RELOCATION_STEP_BYTES: u64 = 128 << 10;
@@ -180,9 +179,8 @@ fn relocate_records(state: &mut StoreState, last_batch: u64) -> bool {
             }
             log.relocation_index = index + 1;
             if stored.batch <= last_batch {
-                remaining_bytes =
-                    remaining_bytes.saturating_sub(get_entry_size_bytes(&stored.entry));
-                entries.push(stored.entry.clone());
+                remaining_bytes = remaining_bytes.saturating_sub(stored.get_size_bytes());
+                entries.push(stored.to_entry(index));
             }
         }
         if !entries.is_empty() {

@@ -23,8 +23,12 @@ use crate::source_latency::SourceLatencies;
 
 /// How long a read waits for one column before it also asks others.
 const HEDGE_DELAY: Duration = Duration::from_millis(500);
-/// A decode costs k reads, so more hedges than this share reduce the cluster's throughput.
-const HEDGES_PER_READ: f64 = 0.02;
+/// A decode costs k reads. In a saturated cluster many reads exceed `HEDGE_DELAY`, and this share
+/// then takes 2% of the drives' time.
+const EARLY_HEDGES_PER_READ: f64 = 0.0025;
+/// A read that waits this long is probably on a stalled or overloaded drive, and has a larger budget.
+const LATE_HEDGE_DELAY: Duration = Duration::from_millis(1500);
+const LATE_HEDGES_PER_READ: f64 = 0.02;
 const MAX_HEDGE_BURST: f64 = 8.0;
 /// One in this many reads still goes to a slow drive, so that its recovery is measured.
 const SLOW_DRIVE_PROBE_DIVISOR: u64 = 16;
@@ -36,7 +40,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 #[derive(Clone)]
 pub struct SegmentReader {
     drives: Arc<DriveCaller>,
-    hedge_budget: Arc<HedgeBudget>,
+    early_hedge_budget: Arc<HedgeBudget>,
+    late_hedge_budget: Arc<HedgeBudget>,
     source_latencies: Arc<SourceLatencies>,
 }
 
@@ -60,7 +65,8 @@ impl SegmentReader {
     pub fn new(cluster: ClusterClient) -> Self {
         Self {
             drives: Arc::new(DriveCaller::new(cluster)),
-            hedge_budget: Arc::new(HedgeBudget::new(HEDGES_PER_READ, MAX_HEDGE_BURST)),
+            early_hedge_budget: Arc::new(HedgeBudget::new(EARLY_HEDGES_PER_READ, MAX_HEDGE_BURST)),
+            late_hedge_budget: Arc::new(HedgeBudget::new(LATE_HEDGES_PER_READ, MAX_HEDGE_BURST)),
             source_latencies: Arc::default(),
         }
     }
@@ -190,10 +196,14 @@ impl SegmentReader {
             })
         };
         if self.is_direct_read_preferred(layout, range.column) {
-            self.hedge_budget.record_request();
+            self.early_hedge_budget.record_request();
+            self.late_hedge_budget.record_request();
             let hedge = async {
+                let start_time = Instant::now();
                 sleep(HEDGE_DELAY).await;
-                while range.class != IoClass::Read || !self.hedge_budget.try_take_token() {
+                while range.class != IoClass::Read
+                    || !self.try_take_hedge_token(start_time.elapsed())
+                {
                     sleep(HEDGE_DELAY).await;
                 }
                 decode().await
@@ -209,6 +219,11 @@ impl SegmentReader {
             }
         }
         decode().await
+    }
+
+    fn try_take_hedge_token(&self, waited: Duration) -> bool {
+        waited >= LATE_HEDGE_DELAY && self.late_hedge_budget.try_take_token()
+            || self.early_hedge_budget.try_take_token()
     }
 
     /// A slow drive is avoided only if k other columns are on drives that are available and fast.

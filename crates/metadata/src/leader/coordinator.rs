@@ -12,10 +12,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
+use shinglefs_protocol::file::DIRECTORY_LEASE_DURATION;
 use shinglefs_protocol::session::RequestId;
 use shinglefs_protocol::{Error, FileError, InodeId, Result, ShardId};
+use tokio::time::Instant;
 
 use super::ShardLeader;
+use super::keyed_mutex::KeyedGuard;
 use crate::state::{
     Change, NamespaceChange, Operation, Participant, Plan, Refusal, RequestResult, ShardState,
 };
@@ -26,6 +29,9 @@ use crate::transaction::{
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(2);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
+/// After two conflicts a retry also waits as long as its attempt took, up to this. Attempts that
+/// hold an intent while they wait out a lease would otherwise abort each other for ever.
+const MAX_ATTEMPT_BACKOFF: Duration = DIRECTORY_LEASE_DURATION.saturating_mul(3);
 
 /// Returns the entry that `operation` changes on the coordinator.
 fn get_entry_key(operation: &Operation) -> (InodeId, Bytes) {
@@ -50,11 +56,18 @@ impl ShardLeader {
                 .take_if(|shard| usize::from(shard.0) >= shard_count());
         }
         let mut retry_delay = MIN_RETRY_DELAY;
+        // Held during the backoff too, or the client's resent requests would retry meanwhile.
+        let mut name_guard = None;
         let result = loop {
-            match self.try_operation(id, &operation).await {
+            let start_time = Instant::now();
+            match self.try_operation(id, &operation, &mut name_guard).await {
                 Ok(Some(result)) => break result,
                 Ok(None) => {
-                    tokio::time::sleep(self.environment.add_jitter(retry_delay)).await;
+                    let mut delay = retry_delay;
+                    if retry_delay > MIN_RETRY_DELAY * 2 {
+                        delay += start_time.elapsed().min(MAX_ATTEMPT_BACKOFF);
+                    }
+                    tokio::time::sleep(self.environment.add_jitter(delay)).await;
                     retry_delay = MAX_RETRY_DELAY.min(retry_delay * 2);
                 }
                 Err(error) => {
@@ -78,10 +91,11 @@ impl ShardLeader {
     }
 
     /// Makes one attempt. Returns `None` after a conflict.
-    async fn try_operation(
-        self: &Arc<Self>,
+    async fn try_operation<'a>(
+        self: &'a Arc<Self>,
         id: RequestId,
         operation: &Operation,
+        name_guard: &mut Option<KeyedGuard<'a, (InodeId, Bytes)>>,
     ) -> Result<Option<RequestResult>> {
         let mut change = Box::new(NamespaceChange {
             operation: operation.clone(),
@@ -92,7 +106,6 @@ impl ShardLeader {
             transaction: TransactionId::default(),
             participants: Vec::new(),
         });
-        let mut name_guard = None;
         let (plan, mount_id) = loop {
             let planned = self.wait_until(&self.intent_finished, |state| {
                 plan_request(state, id, &change)
@@ -108,11 +121,11 @@ impl ShardLeader {
                 }
                 // The state machine finds the same result, or else refuses the change as outdated.
                 Planned::Failed(_) | Planned::Concluded => {
-                    drop(name_guard);
+                    *name_guard = None;
                     return self.try_change(id, Change::Namespace(change)).await;
                 }
                 _ if name_guard.is_none() => {
-                    name_guard = Some(self.name_mutex.lock(get_entry_key(operation)).await);
+                    *name_guard = Some(self.name_mutex.lock(get_entry_key(operation)).await);
                 }
                 _ if change.observed_entries.is_none()
                     && self.observe_entries(&mut change).await? => {}

@@ -1,4 +1,4 @@
-//! A power loss at each step of the two-phase commit and of cleaning.
+//! A power loss at each step of the two-phase commit and of cleaning, and conflicting commits.
 
 use std::time::Duration;
 
@@ -188,4 +188,59 @@ fn files_are_intact_after_a_crash_at_each_step_of_cleaning() {
         let report = cluster.run_on_admin(Auditor::check_filesystem);
         assert!(report.is_clean(), "{step}: {report:?}");
     }
+}
+
+/// Each attempt waits out a lease on one shard while it holds an intent on another. Unless the
+/// backoff exceeds that wait, the two transactions abort each other for ever.
+#[test]
+fn conflicting_directory_exchanges_both_finish() {
+    (0..4).for_each(exchange_directories);
+}
+
+fn exchange_directories(seed: u64) {
+    let options = ClusterOptions {
+        node_count: 5,
+        shard_count: 3,
+        ..ClusterOptions::default()
+    };
+    let mut cluster = Cluster::start(seed, options);
+    let paths = cluster.run_on_client(0, async |client| {
+        let mut paths = Vec::new();
+        for shard in 0..3 {
+            let parent_path = create_path(InodeId::ROOT, shard);
+            let parent = create_directory_on(&client, &parent_path, shard).await;
+            let path = create_path(parent, "moved");
+            create_directory_on(&client, &path, 2).await;
+            paths.push(path);
+        }
+        paths
+    });
+    cluster.run_for(Duration::from_secs(2));
+    let tasks = [1, 0].map(|index| {
+        let client = cluster.run_on_client(index, async |client| client);
+        let (source, target) = (paths[index].clone(), paths[index + 1].clone());
+        let request = RenameEntry {
+            source_parent: source.0,
+            source_name: source.1,
+            target_parent: target.0,
+            target_name: target.1,
+            mode: RenameMode::Exchange,
+        };
+        let host_index = cluster.options.node_count + index;
+        let task = cluster.spawn_task(
+            host_index,
+            async move { client.rename_entry(request).await },
+        );
+        cluster.run_for(Duration::from_millis(170));
+        task
+    });
+    cluster.run_for(Duration::from_secs(30));
+    for task in tasks {
+        assert!(
+            task.is_finished(),
+            "seed={seed}: an exchange is still being retried"
+        );
+        assert_eq!(cluster.wait_for_task("an exchange", task), Ok(()));
+    }
+    assert!(cluster.run_on_admin(Auditor::check_filesystem).is_clean());
 }

@@ -27,8 +27,10 @@ checker was written without sharing code with the filesystem. All runs were on a
 4. **`fsync` failed with `ENOSPC` at 45% fill** in `three-dead`. By the capacity formula, when nine whole nodes and one with a single drive
    remain, every 8+2 segment needs that drive and the capacity halves. A ten-node cluster would meet this after one lost drive. The full
    width is now the one that stores the most.
-5. **Open: the cleaner copies without gain while three nodes' drives are dead:** 2.8 and 3.3 GB in two runs, against 0.1 to 0.3 GB in most
-   scenarios. No data was wrong, and it ended when the drives returned. The unconfirmed guess is that narrow destinations qualify as victims again.
+5. **The cleaner copied without gain while three nodes' drives were dead:** 2.8 and 3.3 GB in two runs, against 0.1 to 0.3 GB in most
+   scenarios. The likely cause is bug 11 in [simulator.md](simulator.md): stripes for eight data columns went into segments with seven, and
+   their padding made each copy a victim again. Later builds did not repeat the 3 GB: two runs of `three-dead` copied 254 and 282 MB
+   without that fix, and 184 and 205 MB with it.
 
 ## Faults in the test
 
@@ -37,6 +39,10 @@ checker was written without sharing code with the filesystem. All runs were on a
   each, and the same timeouts, all nine passed.
 - The four directories were on only two shards, because a mount keeps quick `mkdir` calls together. They are now on four.
 
+A review of these two changes found the checker and all timeouts unchanged, and the new sessions equal to those of `local up`. The same commit
+also changed the choice of victims: a shard leader is drawn on purpose for 60% of first and 40% of second victims instead of 75%, in favour of
+the map leader and fellow voters. So a seed picks other victims than before, and that commit alone does not isolate the cause of the timeouts.
+
 ## Result
 
 With fixes 1 to 4, all 54 scenarios passed with seed 1 in one run of a development build: 59 to 164 s each, six at a time.
@@ -44,5 +50,9 @@ They recorded 308,744 operations. `quick` took 137 s on two cores that other pro
 
 Without the data flush, `cluster-crash` had 774 failed operations when it was stopped after 220 s. Without the read hash,
 `three-corrupt` had 874 wrong reads. Without the retry check, `leader-kills` had one history that was not linearizable and three errors.
-Removing the lease check was missed, probably because a late commit does harm only while its segment is being cleaned or rebuilt, and a
-paused mount resumes long after that.
+
+Removing the lease check was missed at first. A mount that is paused beyond its session is stopped by the session check, a commit to a freed
+segment is still refused, and a commit to a segment that is being cleaned only keeps it alive. The harmful history needs a live session, and
+a rebuild between a stripe and its commit: the new column then ends before the stripe. `mount-pause-rebuild` builds it. With one round it caught
+the mutation in three of five runs, because most late commits name a segment that is already freed. With six rounds it caught it in four of
+four runs, and passed three of three without the mutation.

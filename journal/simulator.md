@@ -61,21 +61,49 @@ separately.
 
 The first attempt at bug 8 took copied bytes as the cleaner's progress. The seed still failed.
 
-Bugs 7 and 8 have one root that remains: a cleaning task does not reserve its whole destination before
-it starts. With a reserve of two zones per drive and a missing drive, the cleaner can still use up its
-reserve. Writers then get `ENOSPC`, and repair waits until files are deleted or the drive returns.
+Bugs 7 and 8 had one more root, bug 12.
+
+## Seed runs
+
+Each seed ran once. A binary was built from the named commit.
+
+| Seeds | Commit | Failed seeds |
+|---|---|---|
+| 0 to 5199 | f7e6d37 | 238, 831, 1030, 2783, 4839 |
+| 5200 to 7999 | c218250, which fixes all below except bug 10 | None |
+| 8000 to 11599 | 2131b7a | 8872, 11435 |
+| 11600 to 12699 | 45ed59b, which fixes bug 10 | None |
+
+Seeds 4839 and 11435 were attributed to a bug by the same cycle of requests in their traces. A failed seed takes another path after
+any change, so each fix of the system has a test. Those of bugs 9 and 10 failed without their fix, and
+earlier forms of those of bugs 11 and 12 showed the symptoms below.
+
+| # | Seeds | Symptom | Cause | Fix |
+|---|---|---|---|---|
+| 9 | 238, 4839 | Closing a client never finished | Releasing the segments closed each one that a pending write had just acquired | The release queues behind waiting writes. Scenario test |
+| 10 | 8872, 11435 | Two directory renames aborted each other for 300 s | Each attempt held an intent for 1 s while it waited out a lease, and backed off for at most 250 ms | The backoff includes the attempt's duration. Scenario test |
+| 11 | None | With nine nodes, filling a cluster neither finished nor gave `ENOSPC` in 300 s | The cleaner packed stripes for eight data columns. With seven, the remainder takes a padded row: by calculation 24% of a copy with 256 KiB zones, and 43% with 128 KiB. So each copy was a victim again | Stripes have the destination's width. Scenario test |
+| 12 | None | A full cluster of ten nodes with a dead drive still had 20 degraded segments and none writable, 70 s after a third of its files was deleted | Partial copies used up the cleaner's reserve, and bug 11 made them larger than planned | While nothing is writable, a copy leases its whole destination or gives its empty segments back. Scenario test |
+| | 831, 1030, 2783 | A node stayed down | A mistake in the simulator: ending the faults did not end a stall for a waiting command, so a starting node exited after 30 s | Waiting commands see the end of a stall |
+
+The fixes of bugs 11 and 12 were not measured separately. Reserving for every copy was rejected without measuring, because each task
+would hold two open segments. The first fix of bug 10 changed nothing: the client resends every 5 s, and its duplicates retried during
+the backoff. The name's mutex is now held across the retries.
+
+Crashes at a request's arrival did not show that the steps between requests were hit, so the coordinator, the participant and the
+cleaner now emit trace events. In the first 6,000 or so seeds with them, each step of two-phase commit and of cleaning had at least 54 crashes, but
+snapshot transfer only one. Random seeds do not show that opposing renames were in flight; `step_crashes.rs` does.
 
 ## Mutations
 
-The four mutations of `tests/mutations/run.py` were compiled into one binary and selected at run time,
-because the script's five builds took too long on the loaded machine. Seeds ran from 0 upwards.
+One full run of `tests/mutations/run.py`, with seeds 0 to 199 in four jobs, took about ten minutes. All 200 passed without a mutation.
 
-| Mutation | First failing seed | Violation |
+| Mutation | First reported seed | Violation |
 |---|---|---|
-| `data-flush` | 0 | I3: a committed block was not flushed |
-| `lease-fence` | 3 | I3: the committed length exceeded a column |
-| `retry-fence` | 1 | A repeated rename failed, and its entry was at no expected path |
-| `read-hash` | 2 | P5: a log had a corrupt record |
+| `data-flush` | 2 | I3: a committed block was not flushed |
+| `lease-fence` | 79 | I6: a sealed segment grew |
+| `retry-fence` | 1 | A repeated request failed with `ENOENT` |
+| `read-hash` | 15 | P5: a file had wrong bytes |
 
 ## Mistakes in the tests
 

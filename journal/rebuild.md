@@ -4,7 +4,7 @@
 
 A lost 20 TB drive at 85% holds 17 TB in about 63,000 columns. Rebuilding them at 8+2 reads 136 TB. The target (T7) is
 2 h with readers at 90%, and 15 min for the segments that lost two columns. SMR adds that the destination must be
-written sequentially. All figures here are arithmetic; none is a measurement.
+written sequentially. The figures before "Measurements" are arithmetic.
 
 ## Options
 
@@ -30,10 +30,29 @@ written sequentially. All figures here are arithmetic; none is a measurement.
 - **Damage marks do not count towards that limit.** A mark may stand for one bad block, and three marked columns are
   almost always decodable block by block. After a failure the next attempt takes the next column.
 - **One task per two drives.** A task has one request outstanding on each of its eight sources, so this queues about
-  four per drive. The drive scheduler's budget then sets the rate, and not the planner.
+  four per drive.
 - **A full scan, not an index of degraded segments.** Health changes with the cluster map, not with the segment table,
   so an index would be rebuilt on each map change anyway. Scans are spaced by 10 µs per segment: 1.9 s for 190,000
   segments, whose tasks take longer than that, and 20 ms for a small table.
+
+## Measurements
+
+`model-small` (scale model), 50% full, with readers and churn. Single runs at a load average of 170 to 400, with the cluster at a
+raised scheduling priority. Each row lost another drive and includes the changes above it. Hours are extrapolations to 17 TB.
+
+| Change | One drive | MB/s | Hours |
+|---|---|---|---|
+| None | 140 MB in 70.9 s | 1.97 | 2.42 |
+| Append a cell while the next is read | 170 MB in 70.4 s | 2.42 | 1.97 |
+| Omit the source with the highest recent latency, instead of a random one | 193 MB in 69.0 s | 2.79 | 1.71 |
+| Roofline: 27% of every drive | | 8.7 | 0.55 |
+
+The gains are uncertain: all three runs took about 70 s, and only the lost drive's contents grew. A drive has only about 40 columns,
+so the slowest task sets the time. A whole node keeps all tasks busy, and gave 1.45 h with both changes; it was not run without them.
+
+**A wrong guess:** that the drives' budget would set the rate. In the node's rebuild they spent about 11% of their time on repair, not 27%.
+A step waits for the busiest of eight drives, and where readers are queued, repair gets 8% of the time. Deeper pipelining was not
+built: at full size the default `repair_memory` holds seven steps per node, which is already fewer than its tasks.
 
 ## Reconciliation
 

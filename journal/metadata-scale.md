@@ -53,8 +53,21 @@ entry costs more there than its encoded size, and a snapshot was due only at a q
 | 1/12 | 256 to 261; 267 | 15,000 creates/s |
 
 The loads differ, so part of that gain is not from the change. The cost is up to 12 snapshot bytes per log byte. The limit at which a
-leader refuses commands stayed where it was. The target is still missed at the peak. Reading old entries back from the drive
-would close the gap, and was not built.
+leader refuses commands stayed where it was. The target was still missed at the peak.
+
+**Compact entries.** By calculation from the types, an entry cost about 175 bytes besides its command: openraft's entry has room for a
+membership, a `BTreeMap` with ascending keys is half empty, and the first clone of a `Bytes` allocates a reference count. The leader also
+kept the encoder's spare capacity. A command of up to 1 KiB is now an exact allocation beside its term and batch number, about 75 bytes,
+and each read copies it. The on-drive format is unchanged.
+
+| Peak resident memory | Before | After |
+|---|---|---|
+| Leader, writing 2.5 million files at 20,000 to 22,000/s | 995 MiB | 836 and 910 MiB |
+| Five nodes, above the state's estimate, at 5,000 creates/s after a restart; alternating runs at 3.3 to 3.9 million files | 231 to 265; 220 to 260 MiB | 195 to 227; 189 to 220 MiB |
+| Five nodes, after the cleaner has converted 2.5 million staged files | 1,036 to 1,153 MiB | 1,032 to 1,097 MiB |
+
+The last row barely moved. Conversion rewrites every extent, so the likely cause is pages that are copied while a snapshot holds the old
+ones. Reading old entries back from the drive was not built.
 
 ## Latency during a snapshot
 
@@ -70,8 +83,30 @@ There were three causes.
 3. **The generator** let lookups queue behind creates in one worker, which charged them with its backlog. The recorded figures use
    one process per operation.
 
-The p99 of a typical second is now 70 ms, but that of the whole run was 165 ms. All replicas snapshot at about the same log
-position. Staggering them would leave a quorum with a quiet drive, and is the next thing to try.
+The p99 of a typical second was then 70 ms, but that of the whole run was 165 ms. The tail was examined at 2.5 to 3.9 million files, with
+5,000 creates/s and 20,000 lookups/s, while sampling each node's run-queue delay from `schedstat` every second. A snapshot second below is one
+with a median above 35 ms.
+
+| Version | Workers per client | Create p99 of the median snapshot second | Snapshot seconds above 100 ms | Whole run's p99 |
+|---|---|---|---|---|
+| Before | 32 | 103 ms | 18 of 29 | 96 ms |
+| Before | 256 | 68; 60; 61 ms | 2 of 16; 1 of 14; 0 of 18 | 76; 63; 61 ms |
+| Compact entries, purge steps of 2,048 | 256 | 65; 52; 52 ms | 0 of 14; 1 of 15; 0 of 19 | 74; 100; 56 ms |
+
+- **The generator added to the tail.** Each worker has its own arrival times. With 32 workers, those of the busiest client were half utilized
+  at 46 ms per create, and queued. The first two rows differ in the worker counts, not in the server.
+- **Slow seconds also occur outside snapshots**, with a p99 of up to 94 ms, and lookups, which use no drive, are slow in the same seconds. The leader's
+  threads waited for a core 1.3 to 4.7 s per second. That points to scheduling on the overloaded machine; an idle machine was not available to confirm it.
+- **Purging** was suspected, because one slow second followed the end of the leader's snapshot. Steps went from 16,384 to 2,048 entries. The
+  difference is within the noise of the table, and was not measured by itself.
+- **Dropping the state's clone** was a wrong guess: the encoder consumes it page by page.
+- **Smaller snapshot writes** were not tried. In the model a write's transfer is 4.6 ms of a 33 ms cycle, and the snapshot would take longer.
+- **Staggering** was not built. All five replicas do finish within 4 s of each other. But each spends about 40% of the time in a snapshot at this
+  rate, so a quorum of idle drives needs an exact schedule, and none exists at a higher rate.
+- **At saturation**, 2,048 creates in flight gave a p99 of 137 ms at 24,900/s before, and 127 ms at 30,200/s after, on a less loaded machine.
+- **Conversion of staged files remains a defect.** One run started right after the fill. The cleaner's moves caused back-to-back snapshots, and the leader
+  got one core while its threads waited 4 to 6 s per second. Creates had a p99 of 606 ms, and lookups fell behind by up to 8 s. The next run, after the conversion, had 74 ms.
+  The conversion does not slow down for foreground load that writes no data.
 
 ## 1,500 clients
 

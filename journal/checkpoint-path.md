@@ -82,3 +82,17 @@ One run each, peak resident memory:
 | Random 64 KiB reads through 2,000 handles on 512 files | 180 MiB | 156 MiB |
 
 The write and read budgets are separate, so a mount that fills both at once can still exceed 1 GiB.
+
+## Overlap that stays in the pool
+
+On the cluster that is 15% full, ten checkpoints took 1.0 to 1.4 s, and the next ten 1.5 to 1.9 s. The pool had grown beyond its limit of
+one segment for every ten drives, so a burst had to take pooled segments even if they shared drives, and took the oldest first.
+
+| Rule for bulk segments | Checkpoints | Median | Worst | Pooled at the end |
+|---|---|---|---|---|
+| Oldest first; no new one once the pool covers all drives | 22 | 1.17 s; the last eight were all above 1.27 s | 1.86 s | 23 |
+| Oldest first; up to three times as many | 22 | 1.06 s | 2.00 s, the last | 31 |
+| **Newest first**; up to three times as many | 26 | 1.11 s | 1.64 s | 15 |
+
+A new segment is placed beside those that are in use, so the newest segments are disjoint from each other, and the oldest are not. These are single runs with 4 or 5 s between
+checkpoints. An aged run of 20 under the first rule had a median of 1.25 s and a worst of 1.65 s.

@@ -73,3 +73,8 @@ Linux 6.16. So the mount leases the new name before it replies, for one more RPC
 - All twelve real programs passed on their first run. The slowest against a local disk were those
   that create many small files or take many locks: tar 22 s, git 63 s, rsync 27 s and SQLite 22 s,
   against 0.06, 1.1, 0.3 and 0.2 s, which were measured at a lower load.
+
+## A million fsx operations
+
+`tests/posix/run-fsx 1000000 40` passed in 1,410 s: 40 processes of 25,000 operations each, with mmap on. The cleaner relocated 7.5 GB
+meanwhile, and fsck was clean. The build was from shortly before `586353d`. An earlier attempt with ten processes was interrupted before its end, without a failure.

@@ -47,8 +47,10 @@ const LIGHT_GRANT_LOAD: f32 = 0.25;
 /// A pooled bulk segment is preferred unless its busiest drive is this much busier than a new one's.
 const POOLED_COST_TOLERANCE: f32 = 0.5;
 /// An older pooled segment wins unless its busiest drive is this much busier. So light traffic
-/// fills one segment, and the idle ones become victims of the cleaner.
+/// fills one segment, and the idle ones become victims of the cleaner. A burst prefers newer ones.
 const POOLED_AGE_PREFERENCE: f32 = 0.25;
+/// A pool of this many times the disjoint segments gets no new one, even if its segments overlap.
+const MAX_POOLED_BURST_COUNT: u64 = 3;
 const COLUMN_COUNT_HALF_LIFE: Duration = Duration::from_secs(10);
 /// A drive is slow if it is this much slower than the median, and needs `SLOW_CELL_SECONDS`.
 const SLOW_DRIVE_FACTOR: f64 = 3.0;
@@ -281,7 +283,8 @@ impl Placer {
         let new_drives = self.choose_new_drives(request, load_weight, now);
         if let Some((segment, drives, pooled_cost)) = pooled {
             let is_new_better = is_bulk
-                && (request.pooled_segments.len() as u64) < self.count_disjoint_segments()
+                && (request.pooled_segments.len() as u64)
+                    < MAX_POOLED_BURST_COUNT * self.count_disjoint_segments()
                 && self.has_room_for_open_segment()
                 && new_drives.as_ref().is_ok_and(|indexes| {
                     // An open-zone budget that is half used is worth more than an idle drive.
@@ -371,7 +374,12 @@ impl Placer {
         // it would open a new segment for each of them; a conflict only costs the shard a retry.
         let is_bulk = matches!(request.stream, Stream::Bulk(_));
         let mut best: Option<(SegmentId, &[DriveId], f32)> = None;
-        for (segment, drives) in &request.pooled_segments {
+        // The newest bulk segments were placed beside each other, so they share no drive.
+        let mut candidates: Vec<_> = request.pooled_segments.iter().collect();
+        if is_bulk {
+            candidates.reverse();
+        }
+        for (segment, drives) in candidates {
             if let Some(index) = self
                 .grants
                 .iter()

@@ -260,6 +260,11 @@ impl Placer {
         self.get_usage()
     }
 
+    fn is_exhausted_for(&self, duration: Duration, now: Instant) -> bool {
+        self.exhaustion_start_time
+            .is_some_and(|time| now >= time + duration)
+    }
+
     fn is_cleaner_stalled(&self, now: Instant) -> bool {
         now >= self.progress_time.max(self.last_foreground_grant_time) + CLEANER_STALL_TIMEOUT
     }
@@ -424,14 +429,15 @@ impl Placer {
             &mut self.generator,
             |_, _| Some(0.0),
         );
+        // A victim that has lost two columns frees this many zones. Narrower segments would use up
+        // the cleaner's reserve before any victim is copied completely.
+        let reduced_width = (self.compute_min_width() - PARITY_COLUMN_COUNT).max(MIN_COLUMN_COUNT);
         let min_width = match request.stream {
             Stream::Staging => MIN_COLUMN_COUNT,
             Stream::Survivor(_) if self.is_cleaner_stalled(now) => MIN_COLUMN_COUNT,
-            // A victim that has lost two columns frees this many zones. Narrower destinations would
-            // use up the reserve before any victim is copied completely.
-            Stream::Survivor(_) => {
-                (self.compute_min_width() - PARITY_COLUMN_COUNT).max(MIN_COLUMN_COUNT)
-            }
+            Stream::Survivor(_) => reduced_width,
+            // The last empty zones may be on too few nodes for a full-width segment.
+            _ if self.is_exhausted_for(EXHAUSTION_TIMEOUT, now) => reduced_width,
             Stream::Packed(_) | Stream::Bulk(_) => self.compute_min_width(),
         };
         if candidates.len() < min_width {
@@ -541,10 +547,7 @@ impl Placer {
         } else {
             EXHAUSTION_TIMEOUT
         };
-        let is_exhausted = self
-            .exhaustion_start_time
-            .is_some_and(|time| now >= time + timeout);
-        if is_exhausted && class == AllocationClass::Foreground {
+        if self.is_exhausted_for(timeout, now) && class == AllocationClass::Foreground {
             return FileError::NoSpace.into();
         }
         create_wait_error(format!(

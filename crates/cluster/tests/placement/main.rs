@@ -204,7 +204,7 @@ fn no_space_is_deferred_while_garbage_is_reclaimable() {
     model.shard.live_bytes = model.advance_time(TICK).capacity_bytes / 10 * 9;
     model.shard.maintenance.reclaimable_zone_count = 50;
     model.shard.maintenance.best_victim_score = 1.0;
-    set_available_zones(&mut model, 0..3, 0);
+    set_available_zones(&mut model, 0..5, 0);
     assert_eq!(model.advance_time(40 * SECOND).writable_segment_count, 0);
     assert!(is_waiting(model.allocate(BULK)));
     model.shard.maintenance = Default::default();
@@ -221,8 +221,21 @@ fn no_space_ends_the_wait_for_a_cleaner_that_makes_nothing_writable() {
     model.shard.live_bytes = model.advance_time(TICK).capacity_bytes / 10 * 9;
     model.shard.maintenance.reclaimable_zone_count = 50;
     model.shard.maintenance.best_victim_score = 1.0;
-    set_available_zones(&mut model, 0..3, 0);
+    set_available_zones(&mut model, 0..5, 0);
     model.advance_time(100 * SECOND);
+    assert_eq!(model.allocate(BULK), Err(NO_SPACE));
+}
+
+#[test]
+fn segment_loses_up_to_two_columns_before_no_space() {
+    let mut model = Model::new(12, 1, 1000, 6);
+    model.shard.live_bytes = model.advance_time(TICK).capacity_bytes / 10 * 9;
+    set_available_zones(&mut model, 0..4, 0);
+    model.advance_time(2 * SECOND);
+    assert!(is_waiting(model.allocate(BULK)));
+    model.advance_time(4 * SECOND);
+    assert_eq!(model.allocate(BULK).unwrap().len(), 8);
+    set_available_zones(&mut model, 0..5, 0);
     assert_eq!(model.allocate(BULK), Err(NO_SPACE));
 }
 

@@ -107,6 +107,58 @@ Then, on `capacity`, in this order on one cluster:
 - With 128 zones a drive, uniform WA is 7: the open segments and reserves do not shrink with the drives.
 - Not tried: fewer generations on small clusters, and lifetimes predicted from the replaced file.
 
-A churn test at 85% on 12 drives of 64 zones got ENOSPC with a node down. Cleaning moves all data to the other eleven
-nodes, where it is 98% of the space outside the reserves. The test now deletes a twelfth first. That run preceded the
-fix that stops counting unreadable columns as yield, and was not repeated with it.
+## Review of two changed space tests
+
+After failures, the churn test had been changed to delete a twelfth of its files before a node is killed, and the refill
+test to fill three times instead of ten. A reviewer who wrote neither change restored both. **Both failed.** The runs
+used 12 nodes with one drive of 64 zones of 1 MiB, 4 shards and the dev profile, at a load average of 140 to 270.
+
+### Churn at 85% with a node down
+
+The cleaner stopped with 38 of 693 zones empty, 18 MiB of garbage and no victim. ENOSPC followed after 60 s.
+
+The down node's columns do not help. A round leaves about 22% of every segment dead, and a degraded segment occupies
+nine reachable zones for data that a copy puts in 7.8. So all data must move to eleven nodes. With Z zones a drive:
+
+| Zones | Formula | Z = 64 | Z = 168 |
+|---|---|---|---|
+| Data zones of eleven nodes | 11 (Z - 1) | 693 | 1,837 |
+| Live data at 85% of raw capacity, with parity, headers and trailers | 10.28 Z | 658 | 1,727 |
+| The cleaner's reserve | 22 | 22 | 22 |
+| A segment for new writes, and eight temporary files of up to 1 MiB | 20 | 20 | 20 |
+| Garbage below one segment, which a shard cannot free | Up to 10 a shard | 40 | 40 |
+| Garbage and padding below the minimum yield | Up to 1/64 | 10 | 27 |
+| Remainder | | **-57** | 1 |
+
+**Verdict.** At 64 zones, only 13 zones remain beside the live data and the reserve. No cleaning policy makes that enough
+while four shards own separate segments. The arithmetic does not exclude every system: one with a single log and a
+reserve of one segment would have about five zones to spare. So this is a limit of the design on very small drives.
+
+The deletion alone was not as strict as the original, because no test then kept 85% of all nodes through an outage.
+There are now two tests, each at the worst-case bound of the table. Smaller margins may pass, but are not guaranteed to.
+
+| Test | Result |
+|---|---|
+| The original workload on 168 zones | Passed twice, once in 96 s |
+| 64 zones with a twelfth deleted: 603 live zones, against a bound of 601 | Passed twice, once in 56 s |
+
+Tried without success: granting writers segments as narrow as 1+2 while a node is down. The original test then wrote
+36 MiB more, and got ENOSPC with 24 zones empty and 20 MiB of garbage spread over the shards.
+
+### Ten fills
+
+The eighth fill got ENOSPC at 93.76%, below the limit of 94%, so three fills had hidden a defect. Writers were refused
+whenever fewer than ten nodes had a zone outside the reserve. They now get a narrower segment before they get ENOSPC.
+
+| Variant | Fills | Used at ENOSPC |
+|---|---|---|
+| Full width only | 8 | 93.76 to 95.81% |
+| Full width only, 168 zones | 10 | 96.01 to 97.12% |
+| Down to 1+2 | 10 | 95.00 to 95.77% |
+| **Down to 6+2** | 2 x 10 | 94.85 to 96.00% |
+
+6+2 is the cleaner's own limit. Cleaning a narrower segment would take reserved zones on many nodes and free zones on
+few. On 64 zones, 94% remains a measurement and no guarantee: the shards' unfreeable garbage can reach 5%.
+Ten fills took 281 and 285 s on the loaded machine, so the default stays at three. A placement test covers the fix.
+
+The open-zone test with 256 mounts and 512 writers passed in 21 s, with 41,278 refused binds and at most 118 open zones.

@@ -201,18 +201,32 @@ fn full_cluster_serves_reads_and_frees_space_with_node_down() {
     cluster.assert_consistent();
 }
 
+/// `journal/cleaning-policy.md` derives 168 as the lowest zone count at which eleven nodes hold the
+/// live data beside the cleaner's fixed overhead.
 #[test]
 fn churn_at_85_percent_never_fails_also_with_node_down() {
-    let cluster = start_capacity_cluster();
+    let options = select_size(create_options(1, 168), create_options(2, 1024));
+    run_churn_with_node_down(options, 0);
+}
+
+/// With 64 zones a drive, the same bound is 85% of the remaining nodes.
+#[test]
+fn churn_on_small_drives_never_fails_at_85_percent_of_remaining_nodes() {
+    run_churn_with_node_down(create_options(1, 64), 1);
+}
+
+/// Churns at 85% full, deletes `deleted_twelfth_count` twelfths of the files, kills a node and
+/// churns again.
+fn run_churn_with_node_down(options: ClusterOptions, deleted_twelfth_count: usize) {
+    let cluster = TestCluster::start_with_options(options);
     let files = FileSet::new(&cluster);
     let capacity_bytes = cluster.options().raw_capacity_bytes() as usize * 4 / 5;
     let mut file_counts = files.write_files(capacity_bytes / 100 * 85);
     assert!(get_space_fractions(&cluster).0 > 0.84);
     for round in 0..2 {
         if round == 1 {
-            // The cleaner moves all data to the other eleven nodes, which become 85% full.
             for (thread, file_count) in file_counts.iter_mut().enumerate() {
-                let indexes = *file_count * 11 / 12..*file_count;
+                let indexes = *file_count * (12 - deleted_twelfth_count) / 12..*file_count;
                 *file_count = indexes.start;
                 indexes.for_each(|index| fs::remove_file(files.get_file(thread, index).0).unwrap());
             }

@@ -107,6 +107,16 @@ Then, on `capacity`, in this order on one cluster:
 - With 128 zones a drive, uniform WA is 7: the open segments and reserves do not shrink with the drives.
 - Not tried: fewer generations on small clusters, and lifetimes predicted from the replaced file.
 
+Retention was repeated on `capacity` with 256 zones a drive, once per row, at a load average of 140 to 300:
+
+| Before the first round | WA by round |
+|---|---|
+| Filled to 85% | 1.00 in all eight rounds |
+| Filled, then skewed churn of the free space | 1.43, 1.17, 1.05, 1.05, 1.03, 1.00 |
+
+So the 1.70 is consistent with a one-time cost: the cleaner compacts earlier garbage and charges it to the first
+checkpoints. **Retention meets its target in steady state.** Neither run had churn beside the checkpoints.
+
 ## Review of two changed space tests
 
 After failures, the churn test had been changed to delete a twelfth of its files before a node is killed, and the refill
@@ -147,18 +157,23 @@ Tried without success: granting writers segments as narrow as 1+2 while a node i
 
 ### Ten fills
 
-The eighth fill got ENOSPC at 93.76%, below the limit of 94%, so three fills had hidden a defect. Writers were refused
-whenever fewer than ten nodes had a zone outside the reserve. They now get a narrower segment before they get ENOSPC.
+The eighth fill got ENOSPC at 93.76%, below the limit of 94%, which three fills did not reach. One defect was that
+writers were refused whenever fewer than ten nodes had a zone outside the reserve. They now get a narrower segment
+before they get ENOSPC.
 
 | Variant | Fills | Used at ENOSPC |
 |---|---|---|
 | Full width only | 8 | 93.76 to 95.81% |
 | Full width only, 168 zones | 10 | 96.01 to 97.12% |
 | Down to 1+2 | 10 | 95.00 to 95.77% |
-| **Down to 6+2** | 2 x 10 | 94.85 to 96.00% |
+| **Down to 6+2** | 10, 10 and 4 | 93.85 to 96.00% |
 
 6+2 is the cleaner's own limit. Cleaning a narrower segment would take reserved zones on many nodes and free zones on
-few. On 64 zones, 94% remains a measurement and no guarantee: the shards' unfreeable garbage can reach 5%.
-Ten fills took 281 and 285 s on the loaded machine, so the default stays at three. A placement test covers the fix.
+few. Ten fills took 281 and 285 s on the loaded machine, so the default stays at three.
+
+**The fix is incomplete.** A third run failed in its fourth fill at 93.85%; the other 23 fills reached at least 94.85%.
+The samples are too few to show how much the fix gains. The state at both failures was not captured, so their cause is
+inferred: on 64 zones the reserve takes 3.2% and the shards' unfreeable garbage up to 5.3%. Every test that fills such
+a cluster can therefore fail. On 168 zones these take 3.2% together.
 
 The open-zone test with 256 mounts and 512 writers passed in 21 s, with 41,278 refused binds and at most 118 open zones.

@@ -96,7 +96,7 @@ with a median above 35 ms.
 - **The generator added to the tail.** Each worker has its own arrival times. With 32 workers, those of the busiest client were half utilized
   at 46 ms per create, and queued. The first two rows differ in the worker counts, not in the server.
 - **Slow seconds also occur outside snapshots**, with a p99 of up to 94 ms, and lookups, which use no drive, are slow in the same seconds. The leader's
-  threads waited for a core 1.3 to 4.7 s per second. That points to scheduling on the overloaded machine; an idle machine was not available to confirm it.
+  threads waited for a core 1.3 to 4.7 s per second. That points to scheduling on the overloaded machine, and the run at 17 million files below agrees.
 - **Purging** was suspected, because one slow second followed the end of the leader's snapshot. Steps went from 16,384 to 2,048 entries. The
   difference is within the noise of the table, and was not measured by itself.
 - **Dropping the state's clone** was a wrong guess: the encoder consumes it page by page.
@@ -107,6 +107,22 @@ with a median above 35 ms.
 - **Conversion of staged files remains a defect.** One run started right after the fill. The cleaner's moves caused back-to-back snapshots, and the leader
   got one core while its threads waited 4 to 6 s per second. Creates had a p99 of 606 ms, and lookups fell behind by up to 8 s. The next run, after the conversion, had 74 ms.
   The conversion does not slow down for foreground load that writes no data.
+
+## Second run at 16 million files
+
+One run, with compact entries, 16.0 million files of 100 bytes and 0.8 to 1.5 million empty ones. Bytes per file count both kinds.
+
+- Filling at 27,600 files/s with the timing model off peaked at 4,038 to 4,120 MiB, or 252 to 258 bytes per file. Without the empty files and their
+  estimated memory it is 257 to 263. The first fill had 283 to 314, but also the larger snapshot threshold.
+- A restart on the timing model took 22 s until the first answer.
+- For 40 s within one snapshot, at 5,000 creates/s from 256 workers per client and 20,000 lookups/s, creates had a p99 of 69 ms and lookups of 13 ms.
+  The worst second had 80 ms. In the three samples that were read, each node's threads waited for a core at most 17 ms per second. Six further
+  seconds at 15,000 creates/s each had a p99 of 91 to 99 ms.
+- A load of 20 writes/s was meant to postpone the conversion of staged files, and did not: the cleaner copied 432 MiB after the restart. Nodes grew from
+  about 4,300 to between 5,153 and 5,387 MiB, or 309 to 323 bytes per file. The run was stopped before the snapshot ended, because it had reached its memory budget.
+
+So the latency target holds when the nodes get their cores, and the memory target does not. Two changes remain untried: pausing the conversion while the
+leader writes a snapshot, and encoding the extents and the segment index first, so that the snapshot releases their pages early.
 
 ## 1,500 clients
 

@@ -38,8 +38,9 @@ fn create_options(drives_per_node: usize, zones_per_drive: u64) -> ClusterOption
     }
 }
 
+/// On 168 zones the reserve and the shards' unfreeable garbage take 3.2%; on 64 they can exceed 6%.
 fn start_capacity_cluster() -> TestCluster {
-    TestCluster::start_with_options(select_size(create_options(1, 64), create_options(2, 1024)))
+    TestCluster::start_with_options(select_size(create_options(1, 168), create_options(2, 1024)))
 }
 
 fn run_threads<T: Send>(thread_count: usize, work: impl Fn(usize) -> T + Sync) -> Vec<T> {

@@ -176,7 +176,8 @@ The samples are too few to show how much the fix gains. The state at both failur
 inferred: on 64 zones the reserve takes 3.2% and the shards' unfreeable garbage up to 5.3%. Every test that fills such
 a cluster can therefore fail. On 168 zones these take 3.2% together.
 
-The 94% limit is specified for drives of 1,024 zones, so the tests that fill a cluster were wrong to apply it to 64. They now use 168 zones,
-with the same workload and assertions. The early ENOSPC on 64 zones is not fixed, and no test covers it.
+The 94% limit is specified for drives of 1,024 zones, so the tests that fill a cluster were wrong to apply it to 64. They now apply it to 168
+zones. An independent review rejected a first version that dropped the 64-zone runs, so those remain, with the 91.5% that the arithmetic gives, and all
+fills must also come within 3 points of the first. The early ENOSPC on 64 zones is not fixed.
 
 The open-zone test with 256 mounts and 512 writers passed in 21 s, with 41,278 refused binds and at most 118 open zones.

@@ -56,3 +56,7 @@ segment is still refused, and a commit to a segment that is being cleaned only k
 a rebuild between a stripe and its commit: the new column then ends before the stripe. `mount-pause-rebuild` builds it. With one round it caught
 the mutation in three of five runs, because most late commits name a segment that is already freed. With six rounds it caught it in four of
 four runs, and passed three of three without the mutation.
+
+## Repeat after the later fixes
+
+All 55 scenarios passed in one run on `67ef1dd` with the placement change of `2ed27a8`: 338,755 operations in 9 minutes, with seven jobs.

@@ -204,8 +204,10 @@ fn no_space_is_deferred_while_garbage_is_reclaimable() {
     model.shard.live_bytes = model.advance_time(TICK).capacity_bytes / 10 * 9;
     model.shard.maintenance.reclaimable_zone_count = 50;
     model.shard.maintenance.best_victim_score = 1.0;
-    set_available_zones(&mut model, 0..5, 0);
+    set_available_zones(&mut model, 0..3, 0);
     assert_eq!(model.advance_time(40 * SECOND).writable_segment_count, 0);
+    assert!(is_waiting(model.allocate(BULK)));
+    set_available_zones(&mut model, 0..5, 0);
     assert!(is_waiting(model.allocate(BULK)));
     model.shard.maintenance = Default::default();
     model.advance_time(2 * SECOND);

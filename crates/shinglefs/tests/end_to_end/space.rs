@@ -19,6 +19,12 @@ use crate::fixture::{
 };
 
 const THREAD_COUNT: usize = 8;
+/// The used fraction below which ENOSPC is early, on drives of at least 168 zones.
+const MIN_FILL: f64 = 0.94;
+/// The same on 64 zones, where the reserve takes 3.2% and the shards' unfreeable garbage up to 5.3%.
+const MIN_SMALL_DRIVE_FILL: f64 = 0.915;
+/// How much less than the first fill a later one may store.
+const MAX_FILL_LOSS: f64 = 0.03;
 
 fn select_size<T>(default_size: T, full_size: T) -> T {
     match std::env::var_os("SHINGLEFS_TEST_FULL_SIZE") {
@@ -38,7 +44,6 @@ fn create_options(drives_per_node: usize, zones_per_drive: u64) -> ClusterOption
     }
 }
 
-/// On 168 zones the reserve and the shards' unfreeable garbage take 3.2%; on 64 they can exceed 6%.
 fn start_capacity_cluster() -> TestCluster {
     TestCluster::start_with_options(select_size(create_options(1, 168), create_options(2, 1024)))
 }
@@ -137,17 +142,17 @@ impl<'a> FileSet<'a> {
         });
     }
 
-    /// Writes until ENOSPC, which must not come early.
-    fn fill_cluster(&self) -> Vec<usize> {
+    /// Writes until ENOSPC, which must not come below `min_fill`. Returns the used fraction too.
+    fn fill_cluster(&self, min_fill: f64) -> (Vec<usize>, f64) {
         let file_counts = self.write_files(usize::MAX);
         let (used, available) = get_space_fractions(self.cluster);
         println!("ENOSPC with {used:.4} of the capacity used and {available:.4} available");
-        assert!(used >= 0.94, "used={used}");
+        assert!(used >= min_fill, "used={used}");
         assert!(
-            available <= 0.015,
+            available <= 0.955 - min_fill,
             "df hides the reserve: available={available}"
         );
-        file_counts
+        (file_counts, used)
     }
 
     fn delete_files(&self, file_counts: &[usize]) {
@@ -158,19 +163,48 @@ impl<'a> FileSet<'a> {
 
 #[test]
 fn capacity_returns_after_each_fill() {
-    let cluster = start_capacity_cluster();
+    run_fills(start_capacity_cluster(), MIN_FILL);
+}
+
+#[test]
+fn capacity_of_small_drives_returns_after_each_fill() {
+    run_fills(
+        TestCluster::start_with_options(create_options(1, 64)),
+        MIN_SMALL_DRIVE_FILL,
+    );
+}
+
+fn run_fills(cluster: TestCluster, min_fill: f64) {
     let files = FileSet::new(&cluster);
+    let mut first_fill = None;
     for _ in 0..select_size(3, 10) {
-        files.delete_files(&files.fill_cluster());
+        let (file_counts, fill) = files.fill_cluster(min_fill);
+        let first_fill = *first_fill.get_or_insert(fill);
+        assert!(
+            fill >= first_fill - MAX_FILL_LOSS,
+            "fill={fill} first_fill={first_fill}"
+        );
+        files.delete_files(&file_counts);
     }
     cluster.assert_consistent();
 }
 
 #[test]
 fn full_cluster_serves_reads_and_frees_space_with_node_down() {
-    let cluster = start_capacity_cluster();
+    run_full_cluster_with_node_down(start_capacity_cluster(), MIN_FILL);
+}
+
+#[test]
+fn full_small_drives_serve_reads_and_free_space_with_node_down() {
+    run_full_cluster_with_node_down(
+        TestCluster::start_with_options(create_options(1, 64)),
+        MIN_SMALL_DRIVE_FILL,
+    );
+}
+
+fn run_full_cluster_with_node_down(cluster: TestCluster, min_fill: f64) {
     let files = FileSet::new(&cluster);
-    let file_counts = files.fill_cluster();
+    let (file_counts, _) = files.fill_cluster(min_fill);
     cluster.kill_node(3).unwrap();
     files.for_each_file(&file_counts, |path, content| {
         assert_content(path, content);
@@ -198,7 +232,7 @@ fn full_cluster_serves_reads_and_frees_space_with_node_down() {
     }
     files.delete_files(&file_counts);
     cluster.start_missing_processes().unwrap();
-    files.fill_cluster();
+    files.fill_cluster(min_fill);
     cluster.assert_consistent();
 }
 

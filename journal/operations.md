@@ -33,6 +33,14 @@ The slowest cycle of a save and a verification took 3.3 s and 1.3 s.
 | With unreadable segments, `status` said both to keep the failed drives and to replace them | It omits the second |
 | An idle dead drive stayed `healthy`, because only a failed command reveals it | None: scrub reads each drive regularly. The rehearsal starts a scrub |
 
+## The procedures on separate machines
+
+Commit 679e488 was installed from the .deb on 13 storage and two client virtual machines without systemd. Twelve nodes were set up from
+`docs/operations`. Under the fault test's workload on four mounts, a dead drive was replaced, the 13th node was added, a node was
+drained (204 columns in 12 s), removed and revoked, and all twelve nodes were restarted in turn (55 s). Each command worked as written.
+None of 41,716 operations failed, and the longest system call took 4.3 s. The [fault run](power-loss.md#twenty-minutes-of-random-faults)
+that followed found one omission: after a node returns with blank drives, its old drives stay listed as failed until they are removed.
+
 ## The cluster in the test machine
 
 The first run of `tests/kernel/run` with a cluster failed in `create`, on a 3 s timeout: the host had

@@ -29,3 +29,38 @@ Afterwards the cluster was healthy, fsck was clean and `rejected_write_count` wa
 
 The nodes were then restarted with `fsync` and `fdatasync` replaced by no-ops through `LD_PRELOAD`, and all lost power after 10 s of load. The checker
 reported 151 lost writes and 102 violations of atomic rename. So this test does depend on the flushes.
+
+## Twenty minutes of random faults
+
+Commit 679e488 ran on twelve two-core virtual machines, each with two emulated drives of 112 zones of 1 MiB, and a `grace_period` of 60 s.
+Two four-core machines ran two mounts each. Live data grew from 35 to 50% of the capacity, and the cleaner copied 11.4 GiB for 14.4 GiB
+written. The workload ran for 22 minutes: first through the [operator procedures](operations.md#the-procedures-on-separate-machines), then
+through 70 faults, mostly drawn at random and 3 to 9 s apart.
+
+| Count | Fault |
+|---|---|
+| 9 | Power loss on all nodes, for 2 s |
+| 11 | Power loss on one or two nodes, for 1 to 8 s |
+| 4 | One or two nodes paused, for 3 to 40 s |
+| 25 | Two nodes partitioned for 10 to 12 s: from all machines (10), from the other nodes only (8), or from the mounts only (7) |
+| 11 | Two nodes unable to send, or unable to receive, for 10 s |
+| 3 | The disks of two nodes limited to 30 operations and 2 MiB per second, for 12 s |
+| 5 | The clocks of one or two nodes stepped by one or two hours, and back |
+| 2 | One node destroyed and, after the repair, two at once. Each time all others lost power before blank machines took the addresses |
+
+Then all nodes lost power again, and new mounts read every path back with two nodes still off.
+
+No operation of 382,181 failed. The longest took 18.6 s, when all nodes restarted without the two destroyed ones: their groups waited for
+`recovery_timeout`. Afterwards the cluster was healthy, fsck was clean and `rejected_write_count` was 0.
+
+The clocks of the two recording machines differed by 30 ms at the end, measured with a round trip of 2.4 ms. The one history was
+checked with several bounds:
+
+| `--clock-skew-ms` | Result |
+|---|---|
+| 10, 20 | 201 and 2 violations. These bounds are below the measured difference, so the order of operations that they assume is wrong |
+| 30, 40, 50 | No violation and exit code 0, in 8, 12 and 27 s |
+| 100, the planned bound | No result: stopped after 138 s, and on another host at 14 GB of memory |
+
+The bound lengthens every operation, so the search for a linearization of the contended names grows exponentially. A history that
+is linearizable under a smaller bound is also linearizable under a larger one.

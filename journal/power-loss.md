@@ -60,7 +60,8 @@ checked with several bounds:
 |---|---|
 | 10, 20 | 201 and 2 violations. These bounds are below the measured difference, so the order of operations that they assume is wrong |
 | 30, 40, 50 | No violation and exit code 0, in 8, 12 and 27 s |
-| 100, the planned bound | No result: stopped after 138 s, and on another host at 14 GB of memory |
+| 70 | No result: stopped after 65 s |
+| 100, the planned bound | No result: stopped after 138 s. On another host it exhausted a limit of 20 GB of memory |
 
 The bound lengthens every operation, so the search for a linearization of the contended names grows exponentially. A history that
 is linearizable under a smaller bound is also linearizable under a larger one.

@@ -96,3 +96,9 @@ one segment for every ten drives, so a burst had to take pooled segments even if
 
 A new segment is placed beside those that are in use, so the newest segments are disjoint from each other, and the oldest are not. These are single runs with 4 or 5 s between
 checkpoints. An aged run of 20 under the first rule had a median of 1.25 s and a worst of 1.65 s.
+
+## A whole tree followed the burst
+
+Filling `model-full` on one machine failed with ENOSPC after a million files. The probable cause, not confirmed in that run: every mount had
+just written the corpus, so all of its next directories went to the few shards of those bursts, and `local up` gives each of 64 shards only 67 MiB. Now only a
+directory that follows a pause follows the burst. The tree then spread over 53 shards, but was written at 2% in 30 s, and the run was stopped. Why it is that slow is not known.

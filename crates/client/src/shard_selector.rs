@@ -11,7 +11,7 @@ use shinglefs_protocol::cluster::ClusterUsage;
 use tokio::time::Instant;
 
 const MAX_BATCH_DIRECTORY_COUNT: u32 = 256;
-const MAX_BURST_BATCH_COUNT: u32 = 32;
+const MAX_BURST_DIRECTORY_COUNT: u32 = 32;
 const BATCH_IDLE_TIMEOUT: Duration = Duration::from_millis(250);
 
 struct Batch {
@@ -23,8 +23,9 @@ struct Batch {
 #[derive(Default)]
 pub struct ShardSelector {
     batch: Option<Batch>,
-    /// The shard of the latest burst, and the batches that have started there because of it.
+    /// The shard of the latest burst, and the directories that have followed it.
     burst: Option<(ShardId, u32)>,
+    previous_selection_time: Option<Instant>,
 }
 
 impl ShardSelector {
@@ -42,24 +43,23 @@ impl ShardSelector {
         random_value: u64,
     ) -> ShardId {
         let now = Instant::now();
+        // Only a directory that follows a pause follows the burst. A whole tree could fill that shard.
+        let previous_time = self.previous_selection_time.replace(now);
+        if previous_time.is_none_or(|time| now >= time + BATCH_IDLE_TIMEOUT)
+            && let Some((shard, directory_count)) = &mut self.burst
+            && *directory_count < MAX_BURST_DIRECTORY_COUNT
+        {
+            *directory_count += 1;
+            return *shard;
+        }
         self.batch.take_if(|batch| {
             batch.expiry <= now || batch.directory_count >= MAX_BATCH_DIRECTORY_COUNT
         });
         let batch = self.batch.get_or_insert_with(|| {
-            let burst_shard = self
-                .burst
-                .as_mut()
-                .filter(|(_, count)| *count < MAX_BURST_BATCH_COUNT)
-                .map(|(shard, count)| {
-                    *count += 1;
-                    *shard
-                });
             let [first, second] = [random_value, random_value >> 32]
                 .map(|value| ShardId((value as u32 % shard_count.max(1) as u32) as u16));
             Batch {
-                shard: burst_shard.unwrap_or_else(|| {
-                    std::cmp::min_by_key(first, second, |&shard| get_memory_bytes(usage, shard))
-                }),
+                shard: std::cmp::min_by_key(first, second, |&shard| get_memory_bytes(usage, shard)),
                 directory_count: 0,
                 expiry: now,
             }
@@ -115,9 +115,10 @@ mod tests {
     async fn directories_follow_latest_burst_up_to_limit() {
         let usage = ClusterUsage::default();
         let mut selector = ShardSelector::default();
-        for _ in 0..MAX_BURST_BATCH_COUNT {
+        for _ in 0..MAX_BURST_DIRECTORY_COUNT {
             selector.record_burst(ShardId(3));
             assert_eq!(selector.select_shard(4, &usage, 1), ShardId(3));
+            assert_eq!(selector.select_shard(4, &usage, 2), ShardId(2));
             tokio::time::advance(BATCH_IDLE_TIMEOUT).await;
         }
         assert_eq!(selector.select_shard(4, &usage, 1), ShardId(1));

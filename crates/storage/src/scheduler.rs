@@ -1,7 +1,8 @@
 //! Chooses the I/O class that the drive serves next, by measured drive time.
 //!
 //! Two levels of start-time fair queuing: writes against all other classes, then those classes
-//! against each other. The drive idles only if nothing but repair is queued and repair is at its cap.
+//! against each other. A short burst of writes goes before both levels. The drive idles only if
+//! nothing but repair is queued and repair is at its cap.
 
 use std::time::Duration;
 
@@ -29,6 +30,37 @@ const MAX_CHARGE: Duration = Duration::from_secs(1);
 const REPAIR_PACING_FACTOR: f64 = 0.9;
 /// How far repair may fall behind its pace and still catch up.
 const MAX_REPAIR_CREDIT: Duration = Duration::from_millis(200);
+/// After a quiet period, writes take this much drive time before any other class is served. It
+/// covers a checkpoint, which then needs no seek, and keeps a read's wait under one second.
+const MAX_WRITE_BURST_TIME: Duration = Duration::from_millis(650);
+/// The write burst's allowance returns while writes take less than this share of the drive.
+const WRITE_BURST_RATE: f64 = 0.15;
+
+/// A token bucket of drive time.
+struct TimeBudget {
+    /// Drive time earned per unit of wall time.
+    rate: f64,
+    /// The wall time in which an empty bucket fills.
+    fill_time: Duration,
+    /// When the drive time that was used is paid off.
+    full_time: Instant,
+}
+
+impl TimeBudget {
+    fn get_ready_time(&self) -> Instant {
+        self.full_time - self.fill_time
+    }
+
+    fn is_available(&self, now: Instant) -> bool {
+        self.full_time <= now + self.fill_time
+    }
+
+    fn charge_time(&mut self, start: Instant, drive_time: Duration) {
+        // Time that is used while the bucket is empty leaves no more debt than one batch.
+        self.full_time =
+            self.full_time.clamp(start, start + self.fill_time) + drive_time.div_f64(self.rate);
+    }
+}
 
 /// Divides time among `N` queues by weight. An idle queue saves no credit.
 struct FairShare<const N: usize> {
@@ -73,9 +105,8 @@ pub(crate) enum Decision {
 pub(crate) struct Scheduler {
     groups: FairShare<2>,
     classes: FairShare<{ CLASS_COUNT - 1 }>,
-    repair_rate: f64,
-    /// When the repair time that was used is paid off.
-    repair_ready_time: Instant,
+    repair_budget: TimeBudget,
+    write_burst_budget: TimeBudget,
 }
 
 impl Scheduler {
@@ -83,15 +114,26 @@ impl Scheduler {
         Self {
             groups: FairShare::new(GROUP_WEIGHTS),
             classes: FairShare::new(CLASS_WEIGHTS),
-            repair_rate: max_repair_share * REPAIR_PACING_FACTOR,
-            repair_ready_time: now,
+            repair_budget: TimeBudget {
+                rate: max_repair_share * REPAIR_PACING_FACTOR,
+                fill_time: MAX_REPAIR_CREDIT,
+                full_time: now,
+            },
+            write_burst_budget: TimeBudget {
+                rate: WRITE_BURST_RATE,
+                fill_time: MAX_WRITE_BURST_TIME.mul_f64(1.0 / WRITE_BURST_RATE - 1.0),
+                full_time: now,
+            },
         }
     }
 
     pub fn choose_class(&mut self, is_queued: impl Fn(IoClass) -> bool, now: Instant) -> Decision {
-        let is_repair_allowed = self.repair_ready_time <= now + MAX_REPAIR_CREDIT;
+        let is_repair_allowed = self.repair_budget.is_available(now);
         let is_ready = |class| is_queued(class) && (class != IoClass::Repair || is_repair_allowed);
         let groups = [&CLASSES[..1], &CLASSES[1..]];
+        if is_queued(IoClass::Write) && self.write_burst_budget.is_available(now) {
+            return Decision::Serve(IoClass::Write);
+        }
         let group = self
             .groups
             .choose_queue(|group| groups[group].iter().any(|&class| is_ready(class)));
@@ -104,7 +146,7 @@ impl Scheduler {
                 Decision::Serve(groups[1][index.expect("the group has a ready class")])
             }
             None => Decision::Idle(
-                is_queued(IoClass::Repair).then(|| self.repair_ready_time - MAX_REPAIR_CREDIT),
+                is_queued(IoClass::Repair).then(|| self.repair_budget.get_ready_time()),
             ),
         }
     }
@@ -114,13 +156,13 @@ impl Scheduler {
         let drive_time = drive_time.min(MAX_CHARGE);
         if class == IoClass::Write {
             self.groups.charge_queue(0, drive_time);
+            self.write_burst_budget.charge_time(start, drive_time);
         } else {
             self.groups.charge_queue(1, drive_time);
             self.classes.charge_queue(class as usize - 1, drive_time);
         }
         if class == IoClass::Repair {
-            self.repair_ready_time =
-                self.repair_ready_time.max(start) + drive_time.div_f64(self.repair_rate);
+            self.repair_budget.charge_time(start, drive_time);
         }
     }
 }
@@ -159,6 +201,22 @@ mod tests {
         let shares = measure_shares(&CLASSES.map(|class| (class, 12 + 15 * class as u64)));
         assert!((shares[0] - 0.75).abs() < 0.01, "{shares:?}");
         assert!(shares.iter().all(|&share| share > 0.0), "{shares:?}");
+    }
+
+    #[test]
+    fn write_burst_goes_first_again_after_quiet_period() {
+        let mut now = Instant::now();
+        let mut scheduler = Scheduler::new(0.3, now);
+        let batch_time = Duration::from_millis(10);
+        for _ in 0..2 {
+            let start = now;
+            while scheduler.choose_class(|_| true, now) == Decision::Serve(IoClass::Write) {
+                scheduler.charge_class(IoClass::Write, now, batch_time);
+                now += batch_time;
+            }
+            assert!((now - start).abs_diff(MAX_WRITE_BURST_TIME) <= 2 * batch_time);
+            now += Duration::from_secs(5);
+        }
     }
 
     #[test]

@@ -240,6 +240,8 @@ pub struct PlaceSegment {
     pub avoided_nodes: Vec<NodeId>,
     /// The shard's pooled segments of `stream`, with their drives.
     pub pooled_segments: Vec<(SegmentId, Vec<DriveId>)>,
+    /// The drives of each of [`crate::segment::AcquireSegment::filled_segments`].
+    pub filled_segments: Vec<Vec<DriveId>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

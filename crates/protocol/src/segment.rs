@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use crate::drive::{AllocationClass, ColumnLocation};
 use crate::file::Timestamp;
 use crate::{
-    BLOCK_PAYLOAD_BYTES, LeaseEpoch, NodeId, PARITY_COLUMN_COUNT, SegmentId, SessionId, ShardId,
-    define_mutations, define_queries,
+    BLOCK_PAYLOAD_BYTES, DriveId, LeaseEpoch, NodeId, PARITY_COLUMN_COUNT, SegmentId, SessionId,
+    ShardId, define_mutations, define_queries,
 };
 
 /// The expected lifetime of a file's data.
@@ -49,6 +49,10 @@ pub struct SegmentLayout {
 }
 
 impl SegmentLayout {
+    pub fn list_drives(&self) -> impl Iterator<Item = DriveId> {
+        self.columns.iter().map(|column| column.drive)
+    }
+
     pub fn data_column_count(&self) -> u8 {
         (self.columns.len() - PARITY_COLUMN_COUNT) as u8
     }
@@ -158,6 +162,8 @@ pub struct AcquireSegment {
     /// Nodes that the caller found slow or unreachable. They get no column, if any placement
     /// without them exists.
     pub avoided_nodes: Vec<NodeId>,
+    /// The caller's segments that take no further stripe, so that their drives are about to be idle.
+    pub filled_segments: Vec<SegmentId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -103,6 +103,10 @@ impl OpenSegment {
         self.state.lock().next_block == 0
     }
 
+    pub(crate) fn is_filled(&self) -> bool {
+        self.state.lock().next_block == self.end_block
+    }
+
     fn get_row_bytes(&self) -> usize {
         usize::from(self.layout.data_column_count()) * BLOCK_PAYLOAD_BYTES
     }
@@ -264,11 +268,7 @@ pub(crate) async fn append_stripe(
     );
     drop(buffers);
     let start_time = Instant::now();
-    let mut outstanding: BTreeSet<DriveId> = layout
-        .columns
-        .iter()
-        .map(|location| location.drive)
-        .collect();
+    let mut outstanding: BTreeSet<DriveId> = layout.list_drives().collect();
 
     let mut appends: FuturesUnordered<_> = std::iter::zip(&layout.columns, cells)
         .map(|(&location, cell)| {

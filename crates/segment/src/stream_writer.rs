@@ -265,10 +265,15 @@ impl StreamWriter {
             }
         }
         let session = sessions.get_session(self.shard).await?;
+        let filled_segments = (self.state.lock().segments.iter())
+            .filter(|segment| segment.is_filled())
+            .map(|segment| segment.layout.id)
+            .collect();
         let request = AcquireSegment {
             shard: self.shard,
             stream: self.stream,
             avoided_nodes,
+            filled_segments,
         };
         let acquired = sessions.mutate_in(session, request).await?;
         Ok(Arc::new(OpenSegment::new(

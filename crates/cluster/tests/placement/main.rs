@@ -34,6 +34,7 @@ fn offer_pooled_segment(model: &mut Model, stream: Stream, drives: &[usize]) -> 
     let request = PlaceSegment {
         stream,
         avoided_nodes: Vec::new(),
+        filled_segments: Vec::new(),
         pooled_segments: vec![(SegmentId(9), drives)],
     };
     model.placer.place_segment(&request, model.now).unwrap()
@@ -90,6 +91,53 @@ fn bulk_burst_shares_no_drive_despite_uneven_space_and_background_load() {
                     .len(),
                 10
             );
+            assert!(
+                drives.into_iter().all(|drive| used_drives.insert(drive)),
+                "seed {seed}"
+            );
+        }
+    }
+}
+
+/// Each of 14 writers takes a segment, fills it, and takes another while some have not started.
+#[test]
+fn burst_stays_disjoint_while_pooled_segments_fill_and_are_replaced() {
+    for seed in 0..5 {
+        let mut model = Model::new(20, 8, 63, seed);
+        let to_ids =
+            |drives: Vec<usize>| drives.iter().map(|&index| DriveId(index as u64)).collect();
+        let mut request = PlaceSegment {
+            stream: BULK,
+            avoided_nodes: Vec::new(),
+            pooled_segments: (0..14)
+                .map(|id| (SegmentId(id), to_ids(model.allocate(BULK).unwrap())))
+                .collect(),
+            filled_segments: Vec::new(),
+        };
+        model.advance_time(20 * SECOND);
+        let mut used_drives = BTreeSet::new();
+        for _ in 0..14 {
+            request.filled_segments.clear();
+            let placement = model.placer.place_segment(&request, model.now).unwrap();
+            let (_, filled_drives) = (request.pooled_segments)
+                .extract_if(.., |(id, _)| placement == Placement::Pooled(*id))
+                .next()
+                .expect("every pooled segment is continued");
+            for (_, drives) in &request.pooled_segments {
+                assert!(drives.iter().all(|drive| !used_drives.contains(drive)));
+            }
+            let replacement = PlaceSegment {
+                filled_segments: vec![filled_drives],
+                pooled_segments: (request.pooled_segments.iter())
+                    // A segment with an unknown drive is not usable, but its drives are avoided.
+                    .map(|(id, drives)| (*id, [&drives[..], &[DriveId(999)]].concat()))
+                    .collect(),
+                ..request.clone()
+            };
+            let Ok(Placement::New(drives)) = model.placer.place_segment(&replacement, model.now)
+            else {
+                panic!("no pooled segment is usable");
+            };
             assert!(
                 drives.into_iter().all(|drive| used_drives.insert(drive)),
                 "seed {seed}"

@@ -113,6 +113,7 @@ impl Model {
             stream,
             avoided_nodes,
             pooled_segments: Vec::new(),
+            filled_segments: Vec::new(),
         };
         let Placement::New(drives) = self.placer.place_segment(&request, self.now)? else {
             panic!("no pooled segment was offered");

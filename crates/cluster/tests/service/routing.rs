@@ -10,6 +10,7 @@ use crate::fixture::*;
 const BULK_REQUEST: PlaceSegment = PlaceSegment {
     stream: Stream::Bulk(Lifetime::Short),
     avoided_nodes: Vec::new(),
+    filled_segments: Vec::new(),
     pooled_segments: Vec::new(),
 };
 

@@ -87,8 +87,17 @@ impl ShardLeader {
         let AcquireSegment {
             stream,
             mut avoided_nodes,
+            filled_segments,
             ..
         } = request;
+        let filled_segments: Vec<_> = self.group.read(|state| {
+            let segments = filled_segments
+                .iter()
+                .filter_map(|&id| state.get_segment(id).ok());
+            segments
+                .map(|segment| segment.layout.list_drives().collect())
+                .collect()
+        });
         let mut failed_attempt_count = 0;
         let mut reason = format!("other writers took all {MAX_PLACEMENT_COUNT} placed segments");
         for _ in 0..MAX_PLACEMENT_COUNT {
@@ -97,6 +106,7 @@ impl ShardLeader {
                 stream,
                 avoided_nodes: avoided_nodes.clone(),
                 pooled_segments,
+                filled_segments: filled_segments.clone(),
             };
             let timeout = self.config.bind_timeout * (1 << failed_attempt_count);
             let attempt = match self.cluster.place_segment(placement).await? {

@@ -84,17 +84,7 @@ impl ShardLeader {
                     !soft.reserved_segments.contains(&segment.layout.id) && is_reusable(segment)
                 })
                 .take(MAX_POOLED_CANDIDATE_COUNT)
-                .map(|segment| {
-                    (
-                        segment.layout.id,
-                        segment
-                            .layout
-                            .columns
-                            .iter()
-                            .map(|column| column.drive)
-                            .collect(),
-                    )
-                })
+                .map(|segment| (segment.layout.id, segment.layout.list_drives().collect()))
                 .collect()
         })
     }

@@ -24,6 +24,7 @@ fn build_acquire(shard: ShardId) -> AcquireSegment {
         shard,
         stream: Stream::Staging,
         avoided_nodes: Vec::new(),
+        filled_segments: Vec::new(),
     }
 }
 

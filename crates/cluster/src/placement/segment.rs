@@ -1,0 +1,192 @@
+//! Places a segment: continues a pooled one, or chooses the drives of a new one.
+
+use std::collections::BTreeSet;
+
+use rand::seq::SliceRandom;
+use shinglefs_protocol::cluster::{DriveHealth, NodeMode, PlaceSegment, Placement};
+use shinglefs_protocol::drive::AllocationClass;
+use shinglefs_protocol::segment::Stream;
+use shinglefs_protocol::{DriveId, FileError, PARITY_COLUMN_COUNT, Result, SegmentId};
+use tokio::time::Instant;
+
+use super::candidates::{compute_rack_limit, rank_candidates, select_drives};
+use super::grants::WriterKind;
+use super::usage::EXHAUSTION_TIMEOUT;
+use super::{CLAIM_DELAY, MIN_COLUMN_COUNT, Placer, create_wait_error};
+
+/// A pooled bulk segment is preferred unless its busiest drive is this much busier than a new one's.
+const POOLED_COST_TOLERANCE: f32 = 0.5;
+/// An older pooled segment wins unless its busiest drive is this much busier. So light traffic
+/// fills one segment, and the idle ones become victims of the cleaner. A burst prefers newer ones.
+const POOLED_AGE_PREFERENCE: f32 = 0.25;
+/// The cost of a drive that a pooled bulk segment uses: above the tie-breakers, and below a writer.
+const POOLED_DRIVE_COST: f32 = 0.6;
+/// A pool of this many times the disjoint segments gets no new one, even if its segments overlap.
+const MAX_POOLED_BURST_COUNT: u64 = 3;
+
+impl Placer {
+    pub fn place_segment(&mut self, request: &PlaceSegment, now: Instant) -> Result<Placement> {
+        self.expire_grants(now);
+        for drives in &request.filled_segments {
+            self.end_grants(drives);
+        }
+        if self.nodes.len() < MIN_COLUMN_COUNT {
+            return Err(create_wait_error(format!(
+                "{} nodes are writable, but {MIN_COLUMN_COUNT} are required",
+                self.nodes.len()
+            )));
+        }
+        let is_foreground = request.stream.allocation_class() == AllocationClass::Foreground;
+        if is_foreground && self.usage.capacity_bytes > 0 && self.usage.available_bytes() == 0 {
+            return Err(FileError::NoSpace.into());
+        }
+        let is_bulk = matches!(request.stream, Stream::Bulk(_));
+        let kind = if is_bulk {
+            WriterKind::Bulk
+        } else {
+            WriterKind::Light
+        };
+        let load_weight = self.compute_load_weight() * if is_bulk { 1.0 } else { 0.5 };
+        let pooled = self.choose_pooled_segment(request, load_weight, now);
+        let new_drives = self.choose_new_drives(request, load_weight, now);
+        if let Some((segment, drives, pooled_cost)) = pooled {
+            let is_new_better = is_bulk
+                && (request.pooled_segments.len() as u64)
+                    < MAX_POOLED_BURST_COUNT * self.count_disjoint_segments()
+                && self.has_room_for_open_segment()
+                && new_drives.as_ref().is_ok_and(|indexes| {
+                    // An open-zone budget that is half used is worth more than an idle drive.
+                    indexes
+                        .iter()
+                        .map(|&index| &self.drives[index])
+                        .all(|drive| {
+                            drive.get_open_zone_usage() < 0.5
+                                && drive.get_write_cost(load_weight) + POOLED_COST_TOLERANCE
+                                    < pooled_cost
+                        })
+                });
+            if !is_new_better {
+                self.record_grant(drives.to_vec(), kind, now);
+                return Ok(Placement::Pooled(segment));
+            }
+        }
+        let mut indexes = new_drives?;
+        // Parity columns serve no reads, so they must not always land on the costliest drives.
+        indexes.shuffle(&mut self.generator);
+        if is_bulk {
+            self.bursts.record_segment();
+        }
+        if is_foreground {
+            self.last_foreground_grant_time = now;
+        }
+        Ok(Placement::New(self.grant_zones(&indexes, kind, now)))
+    }
+
+    /// Returns the usable pooled segment whose busiest drive is cheapest, with that cost.
+    fn choose_pooled_segment<'a>(
+        &mut self,
+        request: &'a PlaceSegment,
+        load_weight: f32,
+        now: Instant,
+    ) -> Option<(SegmentId, &'a [DriveId], f32)> {
+        // Other writers, the cleaner above all, return a segment sooner than `CLAIM_DELAY`. Skipping
+        // it would open a new segment for each of them; a conflict only costs the shard a retry.
+        let is_bulk = matches!(request.stream, Stream::Bulk(_));
+        let mut best: Option<(SegmentId, &[DriveId], f32)> = None;
+        // The newest bulk segments were placed beside each other, so they share no drive.
+        let mut candidates: Vec<_> = request.pooled_segments.iter().collect();
+        if is_bulk {
+            candidates.reverse();
+        }
+        for (segment, drives) in candidates {
+            if let Some(grant) = self.find_grant(drives) {
+                if is_bulk && now < grant.time + CLAIM_DELAY {
+                    // A concurrent request of the same shard was probably granted this segment.
+                    continue;
+                }
+                // The writer of that grant has returned the segment.
+                self.end_grants(drives);
+            }
+            let cost = drives.iter().try_fold(0.0, |max_cost: f32, &drive| {
+                let (node, info) = self.map.find_drive_node(drive)?;
+                let is_usable = self.map.get_drive_health(drive) == DriveHealth::Healthy
+                    && info.mode == NodeMode::Active
+                    && !request.avoided_nodes.contains(&node);
+                let state = &self.drives[self.find_drive_index(drive)?];
+                is_usable.then(|| max_cost.max(state.get_write_cost(load_weight)))
+            });
+            if let Some(cost) = cost
+                && best.is_none_or(|(_, _, best_cost)| cost + POOLED_AGE_PREFERENCE < best_cost)
+            {
+                best = Some((*segment, drives, cost));
+            }
+        }
+        best
+    }
+
+    fn choose_new_drives(
+        &mut self,
+        request: &PlaceSegment,
+        load_weight: f32,
+        now: Instant,
+    ) -> Result<Vec<usize>> {
+        let class = request.stream.allocation_class();
+        // Keeping the pool's bulk segments disjoint lets the next burst use all of them at once.
+        let pooled_drives: BTreeSet<DriveId> = (request.pooled_segments.iter())
+            .filter(|_| matches!(request.stream, Stream::Bulk(_)))
+            .flat_map(|(_, drives)| drives.iter().copied())
+            .collect();
+        let mut candidates = rank_candidates(
+            &self.nodes,
+            &self.drives,
+            class,
+            load_weight,
+            &mut self.generator,
+            |_, index| {
+                Some(f32::from(pooled_drives.contains(&self.drives[index].id)) * POOLED_DRIVE_COST)
+            },
+        );
+        // A victim that has lost two columns frees this many zones. Narrower segments would use up
+        // the cleaner's reserve before any victim is copied completely.
+        let reduced_width = (self.compute_min_width() - PARITY_COLUMN_COUNT).max(MIN_COLUMN_COUNT);
+        let min_width = match request.stream {
+            Stream::Staging => MIN_COLUMN_COUNT,
+            Stream::Survivor(_) if self.is_cleaner_stalled(now) => MIN_COLUMN_COUNT,
+            Stream::Survivor(_) => reduced_width,
+            // The last empty zones may be on too few nodes for a full-width segment.
+            _ if self.is_exhausted_for(EXHAUSTION_TIMEOUT, now) => reduced_width,
+            Stream::Packed(_) | Stream::Bulk(_) => self.compute_min_width(),
+        };
+        if candidates.len() < min_width {
+            return Err(self.create_shortage_error(class, candidates.len(), min_width, now));
+        }
+        if class == AllocationClass::Foreground {
+            self.check_pace(request.stream, now)?;
+        }
+        // Drop the avoided nodes, the costliest first, while a segment remains possible.
+        for index in (0..candidates.len()).rev() {
+            if candidates.len() > MIN_COLUMN_COUNT
+                && request.avoided_nodes.contains(&candidates[index].node)
+            {
+                candidates.remove(index);
+            }
+        }
+        let width = match request.stream {
+            Stream::Staging => MIN_COLUMN_COUNT,
+            _ => candidates.len().min(self.full_width),
+        };
+        Ok(select_drives(
+            &candidates,
+            width,
+            compute_rack_limit(width, self.racks.len()),
+        ))
+    }
+
+    /// Returns the fewest nodes with an empty zone that a foreground segment of full width needs.
+    fn compute_min_width(&self) -> usize {
+        (self.nodes.len() + self.absent_node_count)
+            .min(self.full_width)
+            .saturating_sub(self.absent_node_count)
+            .max(MIN_COLUMN_COUNT)
+    }
+}

@@ -1,0 +1,186 @@
+//! Summarizes the cluster's space, and paces or refuses writers as it runs out.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use shinglefs_protocol::cluster::{ClusterMap, ClusterUsage, ShardReport};
+use shinglefs_protocol::drive::AllocationClass;
+use shinglefs_protocol::segment::Stream;
+use shinglefs_protocol::{Error, FileError, MAX_DATA_COLUMN_COUNT, Result};
+use tokio::time::Instant;
+
+use super::space::{Capacity, count_segments};
+use super::{MAX_COLUMN_COUNT, MIN_COLUMN_COUNT, Placer, create_wait_error};
+
+const COLUMN_COUNT_HALF_LIFE: Duration = Duration::from_secs(10);
+/// Pacing would spread the remaining writable segments over this time.
+const PACING_HORIZON: Duration = Duration::from_millis(500);
+/// Other streams get one segment in this time from the space that is held for a burst.
+const HELD_GRANT_INTERVAL: Duration = Duration::from_secs(2);
+/// Writers get `NoSpace` after nothing has been writable or reclaimable for this long.
+pub(super) const EXHAUSTION_TIMEOUT: Duration = Duration::from_secs(5);
+/// The same while a tenth of the capacity is available, which open segments hold until they seal,
+/// or while a node is absent, whose empty zones return with it.
+const EARLY_EXHAUSTION_TIMEOUT: Duration = Duration::from_secs(60);
+/// A cleaner that makes no segment writable for this long has lost its reserve or its yield. It
+/// exceeds the session timeout, after which a crashed worker's destinations are freed.
+const CLEANER_STALL_TIMEOUT: Duration = Duration::from_secs(45);
+
+impl Placer {
+    /// Takes over the summary of an earlier map leader, and with it the size of recent bursts.
+    pub(crate) fn restore_usage(&mut self, usage: Arc<ClusterUsage>, now: Instant) {
+        self.bursts
+            .record_burst(usage.target_writable_segment_count * 2 / 3, now);
+        self.usage = usage;
+    }
+
+    pub(crate) fn get_usage(&self) -> Arc<ClusterUsage> {
+        self.usage.clone()
+    }
+
+    /// Returns the capacity that `map`, which may be hypothetical, gives with the known reserves.
+    pub(crate) fn compute_capacity(&self, map: &ClusterMap) -> Capacity {
+        Capacity::compute(map, |id| {
+            let report =
+                (self.find_drive_index(id)).and_then(|index| self.drives[index].report.as_ref());
+            report.map_or(0, |report| report.reserved_zone_count)
+        })
+    }
+
+    /// Recomputes the summary and everything else that changes with time. Call it periodically.
+    ///
+    /// `is_complete` says that every shard's report is recent.
+    pub fn update_usage(
+        &mut self,
+        shards: Vec<ShardReport>,
+        is_complete: bool,
+        now: Instant,
+    ) -> Arc<ClusterUsage> {
+        self.bursts.advance_time(now);
+        self.mark_slow_drives();
+        let decay = 0.5f32.powf((now - self.usage_time).div_duration_f32(COLUMN_COUNT_HALF_LIFE));
+        for drive in &mut self.drives {
+            drive.column_count *= decay;
+        }
+        let capacity = self.compute_capacity(&self.map);
+        let mut usage = ClusterUsage {
+            capacity_bytes: capacity.total_bytes(),
+            reserved_bytes: capacity.reserved_bytes,
+            writable_segment_count: self.count_writable_segments(),
+            target_writable_segment_count: 0,
+            shards,
+            slow_drives: self.list_slow_drives(),
+        };
+        usage.target_writable_segment_count = capacity.compute_target(
+            usage.live_bytes(),
+            self.bursts
+                .get_largest_burst()
+                .max(self.count_disjoint_segments()),
+        );
+        if !is_complete || usage.writable_segment_count > 0 {
+            self.progress_time = now;
+        }
+        let is_reclaimable = !self.is_cleaner_stalled(now)
+            && usage.shards.iter().any(|shard| {
+                shard.maintenance.reclaimable_zone_count > 0
+                    && shard.maintenance.best_victim_score > 0.0
+            });
+        let is_exhausted = is_complete && usage.writable_segment_count == 0 && !is_reclaimable;
+        self.exhaustion_start_time =
+            is_exhausted.then(|| self.exhaustion_start_time.unwrap_or(now));
+        self.usage = Arc::new(usage);
+        self.usage_time = now;
+        self.get_usage()
+    }
+
+    pub(super) fn is_exhausted_for(&self, duration: Duration, now: Instant) -> bool {
+        self.exhaustion_start_time
+            .is_some_and(|time| now >= time + duration)
+    }
+
+    pub(super) fn is_cleaner_stalled(&self, now: Instant) -> bool {
+        now >= self.progress_time.max(self.last_foreground_grant_time) + CLEANER_STALL_TIMEOUT
+    }
+
+    /// Returns the segments that share no drive: as many as a burst can use at once.
+    pub(super) fn count_disjoint_segments(&self) -> u64 {
+        (self.drives.len() / MAX_COLUMN_COUNT) as u64
+    }
+
+    /// Whether the writable segments are those of the next burst, and the cleaner can add more.
+    fn is_burst_space_held(&self) -> bool {
+        let target_count = self.usage.target_writable_segment_count;
+        let reclaimable_zone_count = self
+            .usage
+            .sum_shards(|shard| shard.maintenance.reclaimable_zone_count);
+        self.count_writable_segments() < self.count_disjoint_segments().min(target_count * 2 / 3)
+            && reclaimable_zone_count >= target_count * MAX_COLUMN_COUNT as u64
+    }
+
+    /// Whether open segments, whose tails the cleaner cannot use, take under half of the free space.
+    pub(super) fn has_room_for_open_segment(&self) -> bool {
+        let segment_bytes =
+            self.map.parameters.column_payload_bytes() * MAX_DATA_COLUMN_COUNT as u64;
+        let open_segment_count = self.usage.sum_shards(|shard| shard.open_segment_count);
+        2 * open_segment_count * segment_bytes <= self.usage.available_bytes()
+    }
+
+    fn count_writable_segments(&self) -> u64 {
+        let zone_counts: Vec<u64> = (self.nodes.iter())
+            .map(|node| node.count_available_zones(&self.drives, AllocationClass::Foreground))
+            .collect();
+        count_segments(
+            &zone_counts,
+            self.nodes.len().clamp(MIN_COLUMN_COUNT, self.full_width),
+        )
+    }
+
+    /// Spaces foreground grants further apart as the writable segments fall below a threshold.
+    /// The threshold of bulk streams is lower, because the cleaner keeps that space for bursts.
+    pub(super) fn check_pace(&self, stream: Stream, now: Instant) -> Result<()> {
+        let is_bulk = matches!(stream, Stream::Bulk(_));
+        if !is_bulk
+            && self.is_burst_space_held()
+            && now < self.last_foreground_grant_time + HELD_GRANT_INTERVAL
+        {
+            return Err(create_wait_error(
+                "the writable segments are held for a burst".to_owned(),
+            ));
+        }
+        let divisor = if is_bulk { 8 } else { 2 };
+        let threshold = self.usage.target_writable_segment_count / divisor;
+        let writable_count = self.count_writable_segments().max(1);
+        if writable_count >= threshold {
+            return Ok(());
+        }
+        let interval = PACING_HORIZON.mul_f64(1.0 / writable_count as f64 - 1.0 / threshold as f64);
+        if now >= self.last_foreground_grant_time + interval {
+            return Ok(());
+        }
+        Err(create_wait_error(format!(
+            "{writable_count} segments are writable, so grants are paced to one per {interval:?}"
+        )))
+    }
+
+    pub(super) fn create_shortage_error(
+        &self,
+        class: AllocationClass,
+        node_count: usize,
+        min_width: usize,
+        now: Instant,
+    ) -> Error {
+        let timeout = if self.absent_node_count > 0
+            || self.usage.available_bytes() > self.usage.capacity_bytes / 10
+        {
+            EARLY_EXHAUSTION_TIMEOUT
+        } else {
+            EXHAUSTION_TIMEOUT
+        };
+        if self.is_exhausted_for(timeout, now) && class == AllocationClass::Foreground {
+            return FileError::NoSpace.into();
+        }
+        create_wait_error(format!(
+            "{node_count} nodes have an empty zone for {class:?}, but {min_width} are required"
+        ))
+    }
+}

@@ -1,13 +1,14 @@
 //! The history: one file of JSON lines per thread, in one directory.
 //!
 //! An invocation is written before its first system call, so an operation that never returns is
-//! in the history too. Times are microseconds of the recording host's wall clock.
+//! in the history too. Times are microseconds since 1970 on the recording host.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::sync::LazyLock;
+use std::time::{Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
@@ -17,8 +18,11 @@ use crate::content::{ContentId, Run};
 pub type Time = i64;
 const EXTENSION: &str = "jsonl";
 
+/// Reads the wall clock once per process, so that a later step of it cannot reorder a history.
 pub fn get_time() -> Time {
-    let elapsed = SystemTime::now().duration_since(UNIX_EPOCH);
+    static ORIGIN: LazyLock<(SystemTime, Instant)> =
+        LazyLock::new(|| (SystemTime::now(), Instant::now()));
+    let elapsed = (ORIGIN.0 + ORIGIN.1.elapsed()).duration_since(UNIX_EPOCH);
     elapsed.expect("the clock is after 1970").as_micros() as Time
 }
 
@@ -183,6 +187,18 @@ pub struct Operation {
 }
 
 impl Operation {
+    /// The recording process. All of its operations are timed by one clock.
+    pub fn get_client(&self) -> &str {
+        (self.mount.split_once('.')).map_or(&self.mount, |(client, _)| client)
+    }
+
+    /// Whether this operation certainly took effect before `other` was invoked.
+    pub fn precedes(&self, other: &Self, clock_skew: Time) -> bool {
+        let deadline = self.get_effect_deadline();
+        deadline < other.start_time
+            || (deadline - clock_skew < other.start_time && self.get_client() == other.get_client())
+    }
+
     pub fn has_unknown_outcome(&self) -> bool {
         matches!(self.outcome, Outcome::Failed(_) | Outcome::Pending)
     }
@@ -213,6 +229,8 @@ pub struct History {
     /// Sorted by `start_time`.
     pub operations: Vec<Operation>,
     pub exemptions: Vec<Exemption>,
+    /// The bound that is included in each `end_time`.
+    pub clock_skew: Time,
 }
 
 pub fn list_history_files(directory: &Path) -> Result<Vec<PathBuf>> {
@@ -236,10 +254,13 @@ pub fn parse_events(text: &str) -> impl Iterator<Item = serde_json::Result<Event
 impl History {
     /// Loads every file of `directories`. No two clocks may differ by more than `clock_skew`.
     pub fn load(directories: &[PathBuf], clock_skew: Time) -> Result<Self> {
-        let mut history = Self::default();
+        let mut history = Self {
+            clock_skew,
+            ..Self::default()
+        };
         for directory in directories {
             for path in list_history_files(directory)? {
-                (history.load_file(&path, clock_skew))
+                (history.load_file(&path))
                     .with_context(|| format!("cannot load {}", path.display()))?;
             }
         }
@@ -247,7 +268,8 @@ impl History {
         Ok(history)
     }
 
-    fn load_file(&mut self, path: &Path, clock_skew: Time) -> Result<()> {
+    fn load_file(&mut self, path: &Path) -> Result<()> {
+        let clock_skew = self.clock_skew;
         let mut pending = BTreeMap::new();
         for event in parse_events(&fs::read_to_string(path)?) {
             match event? {

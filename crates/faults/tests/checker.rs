@@ -86,6 +86,7 @@ fn list_all_rules(mut operations: Vec<Operation>, exemptions: Vec<Exemption>) ->
     let history = History {
         operations,
         exemptions,
+        clock_skew: 0,
     };
     check_history(&history).violations.into_keys().collect()
 }

@@ -206,7 +206,7 @@ pub fn check_history(history: &History) -> Report {
         check_file(&operations[..], &mut report);
     }
     for (group, operations) in groups {
-        namespace::check_group(group, &operations, &mut report);
+        namespace::check_group(group, &operations, history.clock_skew, &mut report);
     }
     report
 }

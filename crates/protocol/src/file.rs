@@ -336,13 +336,13 @@ pub struct FindLockConflict {
 }
 
 define_queries! {
-    410: LookUp => LookUpResponse, Client, |request| request.parent.shard();
-    411: GetAttributes => GetAttributesResponse, Client, |request| request.inode.shard();
+    410: LookUp => LookUpResponse, Client, |request| request.parent.shard(), IS_POINT_READ;
+    411: GetAttributes => GetAttributesResponse, Client, |request| request.inode.shard(), IS_POINT_READ;
     412: ReadDirectory => DirectoryPage, Client, |request| request.directory.shard();
-    413: ReadSymlink => Bytes, Client, |request| request.inode.shard();
-    414: OpenFile => ExtentPage, Client, |request| request.inode.shard();
+    413: ReadSymlink => Bytes, Client, |request| request.inode.shard(), IS_POINT_READ;
+    414: OpenFile => ExtentPage, Client, |request| request.inode.shard(), IS_POINT_READ;
     415: GetExtents => ExtentPage, Client, |request| request.inode.shard();
-    416: GetXattrs => Vec<(Bytes, Bytes)>, Client, |request| request.inode.shard();
+    416: GetXattrs => Vec<(Bytes, Bytes)>, Client, |request| request.inode.shard(), IS_POINT_READ;
     417: FindLockConflict => Option<FileLock>, Client, |request| request.inode.shard();
 }
 

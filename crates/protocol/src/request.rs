@@ -27,17 +27,22 @@ pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
     /// The lowest role that may make this request.
     const ROLE: Role;
     const LANE: Lane;
+    /// Whether the handler usually answers from memory within microseconds. Such requests are
+    /// batched under load, and their handlers start on the connection's task.
+    const IS_POINT_READ: bool = false;
     type Response: Serialize + DeserializeOwned + Send + 'static;
 }
 
 /// Implements [`Request`] for each `method: Type => Response, Role, Lane;` row.
+/// A row may end in `, IS_POINT_READ`.
 #[macro_export]
 macro_rules! define_requests {
-    ($($method:literal: $request:ty => $response:ty, $role:ident, $lane:ident;)+) => {$(
+    ($($method:literal: $request:ty => $response:ty, $role:ident, $lane:ident $(, $flag:ident)?;)+) => {$(
         impl $crate::Request for $request {
             const METHOD: u16 = $method;
             const ROLE: $crate::Role = $crate::Role::$role;
             const LANE: $crate::Lane = $crate::Lane::$lane;
+            $(const $flag: bool = true;)?
             type Response = $response;
         }
     )+};

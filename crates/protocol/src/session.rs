@@ -78,8 +78,8 @@ macro_rules! define_mutations {
 /// Implements [`ShardRequest`] for each `method: Type => Response, Role, |request| shard;` row.
 #[macro_export]
 macro_rules! define_queries {
-    ($($method:literal: $type:ty => $response:ty, $role:ident, |$request:ident| $shard:expr;)+) => {$(
-        $crate::define_requests! { $method: $type => $response, $role, Control; }
+    ($($method:literal: $type:ty => $response:ty, $role:ident, |$request:ident| $shard:expr $(, $flag:ident)?;)+) => {$(
+        $crate::define_requests! { $method: $type => $response, $role, Control $(, $flag)?; }
         impl $crate::session::ShardRequest for $type {
             fn shard(&self) -> $crate::ShardId {
                 let $request = self;

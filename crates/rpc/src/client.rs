@@ -7,8 +7,9 @@
 //! - The reader never waits for a caller, so a server can always deliver its responses.
 //! - A stalled connection gets no new calls, but its calls in flight keep their own timeouts: a
 //!   slow server is indistinguishable from a partition and may still answer them.
+//! - Only point reads are delayed to form a batch, and only behind other point reads.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
@@ -36,6 +37,10 @@ use crate::{Connection, Network};
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A connection is stalled if it received nothing for this long since an abandoned call began.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// With fewer point reads in transit, a further one is sent at once.
+const MIN_BATCHING_READ_COUNT: usize = 4;
+/// Limit of the time for which point reads wait for a larger batch.
+const MAX_BATCHING_DELAY: Duration = Duration::from_millis(10);
 
 /// A shared handle to a pool of connections, which are established on first use.
 #[derive(Clone)]
@@ -77,7 +82,7 @@ impl RpcClient {
     ) -> Result<(R::Response, Bytes)> {
         let frame = Frame::encode(R::METHOD, FrameKind::Request, request, payload)?;
         let (body, payload) = self
-            .exchange_frames(address, R::LANE, frame, timeout)
+            .exchange_frames(address, R::LANE, R::IS_POINT_READ, frame, timeout)
             .await?;
         Ok((codec::decode(&body)?, payload))
     }
@@ -86,11 +91,12 @@ impl RpcClient {
         &self,
         address: &Address,
         lane: Lane,
+        is_point_read: bool,
         frame: Frame,
         timeout: Duration,
     ) -> Reply {
         let channel = self.get_channel(address, lane);
-        let (_guard, receiver) = channel.calls.start_call(frame)?;
+        let (_guard, receiver) = channel.calls.start_call(frame, is_point_read)?;
         // Waking a task is cheap from another task, but takes a thread switch from other threads.
         let is_sent =
             lane == Lane::Control && tokio::task::try_id().is_none() && channel.task.try_poll();
@@ -151,6 +157,22 @@ struct CallState {
     /// The start of the earliest call that was sent and abandoned with nothing received since.
     abandoned_call: Option<CallStart>,
     failure: Option<Error>,
+    /// The point reads after the last call that the server is known to have received.
+    point_read_ids: VecDeque<u64>,
+    /// The last call that is not a point read.
+    urgent_call_id: Option<u64>,
+}
+
+impl CallState {
+    /// Whether the unsent frames are point reads, and fewer than those in transit. A busy
+    /// connection thus carries about two batches per round trip, however its calls arrive.
+    fn is_batching(&self) -> bool {
+        let unsent_count = self.unsent_frames.len();
+        let in_transit_count = self.point_read_ids.len().saturating_sub(unsent_count);
+        in_transit_count >= MIN_BATCHING_READ_COUNT
+            && unsent_count < in_transit_count
+            && self.unsent_frames.keys().next().copied() > self.urgent_call_id
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -160,7 +182,11 @@ struct CallStart {
 }
 
 impl CallTable {
-    fn start_call(&self, mut frame: Frame) -> Result<(CallGuard<'_>, oneshot::Receiver<Reply>)> {
+    fn start_call(
+        &self,
+        mut frame: Frame,
+        is_point_read: bool,
+    ) -> Result<(CallGuard<'_>, oneshot::Receiver<Reply>)> {
         let start = CallStart {
             time: Instant::now(),
             received_bytes: self.received_bytes.load(Ordering::Relaxed),
@@ -175,6 +201,11 @@ impl CallTable {
         frame.header.call_id = call_id;
         state.unsent_frames.insert(call_id, frame);
         state.reply_senders.insert(call_id, sender);
+        if is_point_read {
+            state.point_read_ids.push_back(call_id);
+        } else {
+            state.urgent_call_id = Some(call_id);
+        }
         drop(state);
         Ok((
             CallGuard {
@@ -198,23 +229,52 @@ impl CallTable {
         state.failure.is_none() && !is_stalled
     }
 
-    /// Checks the queue at every poll, also without a wake-up.
-    async fn wait_for_batch(&self) -> Batch {
+    /// Checks `condition` at every poll, also without a wake-up.
+    async fn wait_until(&self, condition: impl Fn(&CallState) -> bool) {
         std::future::poll_fn(|context| {
-            let mut batch = Batch::default();
+            let state = self.state.lock();
+            if condition(&state) {
+                return Poll::Ready(());
+            }
+            self.send_loop.register(context.waker());
+            Poll::Pending
+        })
+        .await
+    }
+
+    async fn wait_for_batch(&self) -> Batch {
+        let mut batch = Batch::default();
+        while batch.is_empty() {
+            (self.wait_until(|state| !state.unsent_frames.is_empty())).await;
+            let batching = self.wait_until(|state| !state.is_batching());
+            let _ = tokio::time::timeout(MAX_BATCHING_DELAY, batching).await;
             let mut state = self.state.lock();
             while !batch.is_full()
                 && let Some((_, frame)) = state.unsent_frames.pop_first()
             {
                 batch.push(frame);
             }
-            if batch.is_empty() {
-                self.send_loop.register(context.waker());
-                return Poll::Pending;
-            }
-            Poll::Ready(batch)
-        })
-        .await
+        }
+        batch
+    }
+
+    fn finish_call(&self, call_id: u64, reply: Reply) {
+        let mut state = self.state.lock();
+        let was_batching = state.is_batching();
+        // An earlier read that is still unanswered waits in its handler, and delays no other.
+        while state
+            .point_read_ids
+            .pop_front_if(|id| *id <= call_id)
+            .is_some()
+        {}
+        if was_batching && !state.is_batching() {
+            self.send_loop.wake();
+        }
+        let sender = state.reply_senders.remove(&call_id);
+        drop(state);
+        if let Some(sender) = sender {
+            let _ = sender.send(reply);
+        }
     }
 
     fn fail_calls(&self, failure: Error) {
@@ -318,9 +378,6 @@ async fn receive_responses(
                 )));
             }
         };
-        let sender = calls.state.lock().reply_senders.remove(&header.call_id);
-        if let Some(sender) = sender {
-            let _ = sender.send(reply);
-        }
+        calls.finish_call(header.call_id, reply);
     }
 }

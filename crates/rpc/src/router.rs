@@ -15,6 +15,7 @@ pub(crate) struct Route {
     pub request_name: &'static str,
     role: Role,
     pub lane: Lane,
+    pub is_point_read: bool,
     /// Takes the body and the payload of a request.
     pub handler: Box<Handler>,
 }
@@ -22,7 +23,7 @@ pub(crate) struct Route {
 /// Handlers by method number.
 ///
 /// A handler is called in the order in which a connection's requests arrive, and must not block.
-/// The future that it returns runs as a task of its own.
+/// The future that it returns runs as a task of its own; that of a point read only once it waits.
 #[derive(Default)]
 pub struct Router {
     pub(crate) routes: BTreeMap<u16, Route>,
@@ -54,6 +55,7 @@ impl Router {
             request_name,
             role: R::ROLE,
             lane: R::LANE,
+            is_point_read: R::IS_POINT_READ,
             handler,
         };
         if let Some(existing) = self.routes.insert(R::METHOD, route) {

@@ -12,6 +12,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use shinglefs_protocol::{Address, Error, Result, Role};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::mpsc;
@@ -176,13 +177,22 @@ impl Dispatcher<'_> {
         Ok((route.handler)(&body, payload).map(|handler| {
             let responses = self.responses.clone();
             let budget = self.budgets.responses.clone();
-            self.handlers.spawn(async move {
+            let respond = async move {
                 let result = handler.await;
                 let frame =
                     result.unwrap_or_else(|error| Frame::encode_error(header.method, &error));
                 let admitted = budget.admit_response(&frame.header, reservation);
                 queue_response(&responses, &header, admitted.map(|held| (frame, held))).await;
-            });
+            };
+            if !route.is_point_read {
+                self.handlers.spawn(respond);
+                return;
+            }
+            // Without a task per request, the responses to one batch leave in one write.
+            let mut respond = Box::pin(respond);
+            if respond.as_mut().now_or_never().is_none() {
+                self.handlers.spawn(respond);
+            }
         }))
     }
 }

@@ -36,6 +36,9 @@ pub struct Administer;
 pub struct Vote;
 #[derive(Serialize, Deserialize)]
 pub struct Unregistered;
+/// Sleeps for this many milliseconds, and returns them.
+#[derive(Serialize, Deserialize)]
+pub struct PointRead(pub u64);
 
 define_requests! {
     1: Echo => u64, Client, Bulk;
@@ -46,6 +49,7 @@ define_requests! {
     6: Administer => (), Admin, Control;
     7: Vote => (), Node, Control;
     8: Unregistered => (), Client, Control;
+    9: PointRead => u64, Client, Control, IS_POINT_READ;
 }
 
 pub type RecordedValues = Arc<Mutex<Vec<u64>>>;
@@ -82,6 +86,12 @@ pub fn create_router(recorded_values: RecordedValues) -> Router {
     });
     router.add::<Administer>(|_| async { Ok(()) });
     router.add::<Vote>(|_| async { Err(FileError::NotFound.into()) });
+    router.add(|PointRead(delay_ms)| async move {
+        if delay_ms > 0 {
+            tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+        }
+        Ok(delay_ms)
+    });
     router
 }
 

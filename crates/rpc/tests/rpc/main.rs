@@ -1,5 +1,6 @@
 //! Tests of the crate's public interface.
 
+mod batching;
 mod calls;
 mod credentials;
 mod faults;

@@ -153,8 +153,8 @@ impl DeviceStatistics {
                 self.written_bytes += length_bytes;
             }
             Command::Flush => self.flush_count += 1,
-            Command::Reset => self.reset_count += 1,
-            Command::Finish | Command::Other => {}
+            Command::Change(ZoneAction::Reset) => self.reset_count += 1,
+            Command::Change(_) | Command::Report => {}
         }
     }
 }
@@ -165,10 +165,16 @@ pub(crate) enum Command {
     Read(ZoneId, u64, u64),
     Write(ZoneId, u64, u64),
     Flush,
+    Change(ZoneAction),
+    Report,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum ZoneAction {
+    Open,
+    Close,
     Finish,
     Reset,
-    /// A report, open or close.
-    Other,
 }
 
 impl Command {
@@ -199,7 +205,8 @@ pub trait ZonedDevice: Send + Sync {
         buffers: Vec<Bytes>,
     ) -> Result<(), ZoneError>;
 
-    /// Reads whole blocks. Blocks that were not written since the last reset contain filler.
+    /// Reads whole blocks. Blocks that were not written since the last reset contain filler, which
+    /// in a full zone of a real drive is a pattern of the drive's choice.
     async fn read(
         &self,
         zone: ZoneId,
@@ -215,7 +222,7 @@ pub trait ZonedDevice: Send + Sync {
     /// Closes the zone. It still counts against the open-zone limit unless it is empty.
     async fn close_zone(&self, zone: ZoneId) -> Result<(), ZoneError>;
 
-    /// Makes the zone full, which erases its write pointer.
+    /// Makes the zone full, which erases its write pointer. An empty zone needs a free open slot.
     async fn finish_zone(&self, zone: ZoneId) -> Result<(), ZoneError>;
 
     async fn reset_zone(&self, zone: ZoneId) -> Result<(), ZoneError>;

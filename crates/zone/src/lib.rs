@@ -3,6 +3,7 @@
 //! Every persistent byte of a cluster passes through [`ZonedDevice`] (I1).
 
 mod device;
+mod dispatch;
 mod emulator;
 mod error;
 mod label;

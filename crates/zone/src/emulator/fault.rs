@@ -43,13 +43,6 @@ pub(super) struct MediumFaults {
 }
 
 impl MediumFaults {
-    pub fn check_writable(&self, zone: ZoneId) -> Result<(), ZoneError> {
-        match self.failed_zones.get(&zone) {
-            Some(&condition) => Err(ZoneError::ZoneFailed { zone, condition }),
-            None => Ok(()),
-        }
-    }
-
     pub fn check_readable(
         &self,
         zone: ZoneId,
@@ -57,7 +50,8 @@ impl MediumFaults {
         length_bytes: u64,
     ) -> Result<(), ZoneError> {
         if self.failed_zones.get(&zone) == Some(&ZoneCondition::Offline) {
-            return self.check_writable(zone);
+            let condition = ZoneCondition::Offline;
+            return Err(ZoneError::ZoneFailed { zone, condition });
         }
         let first = (zone, offset_bytes / BLOCK_BYTES);
         let end = (zone, (offset_bytes + length_bytes) / BLOCK_BYTES);

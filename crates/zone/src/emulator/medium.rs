@@ -1,4 +1,4 @@
-//! The zone rules, the volatile write cache and the faults of the medium, over any backing.
+//! The zone table, the volatile write cache and the faults of the medium, over any backing.
 //!
 //! Invariants:
 //! - A rejected command changes nothing but the rejection counter.
@@ -14,7 +14,8 @@ use shinglefs_protocol::{BLOCK_SIZE_BYTES, ZoneId};
 
 use super::backing::{Backing, MemoryBacking, PersistentCounters, ZonePointer};
 use super::fault::MediumFaults;
-use crate::device::{BLOCK_BYTES, FILLER_BYTE, sum_lengths};
+use crate::device::{BLOCK_BYTES, FILLER_BYTE, ZoneAction, sum_lengths};
+use crate::dispatch::Zones;
 use crate::{DeviceGeometry, ZoneCondition, ZoneError, ZoneReport};
 
 /// What a crash can revert a zone to.
@@ -76,17 +77,17 @@ pub struct DriveImage {
     backing: MemoryBacking,
 }
 
-pub(super) struct Medium {
+pub(crate) struct Medium {
     geometry: DeviceGeometry,
     table: ZoneTable,
     backing: Box<dyn Backing>,
     generator: ChaCha8Rng,
-    pub counters: PersistentCounters,
-    pub faults: MediumFaults,
+    pub(super) counters: PersistentCounters,
+    pub(super) faults: MediumFaults,
 }
 
 impl Medium {
-    pub fn new(
+    pub(super) fn new(
         geometry: DeviceGeometry,
         backing: Box<dyn Backing>,
         pointers: Vec<ZonePointer>,
@@ -103,60 +104,18 @@ impl Medium {
         }
     }
 
-    pub fn report_zones(&self) -> Vec<ZoneReport> {
-        (0..self.geometry.zone_count)
-            .map(|index| self.report_zone(ZoneId(index)))
-            .collect()
-    }
-
-    fn report_zone(&self, zone: ZoneId) -> ZoneReport {
-        let pointer = self.table.get_pointer(zone);
-        let active_condition = self.table.active_zones.get(&zone).copied();
-        let (condition, write_pointer_bytes) = match self.faults.failed_zones.get(&zone) {
-            Some(&condition) => (condition, self.geometry.zone_size_bytes),
-            None if pointer.is_full => (ZoneCondition::Full, self.geometry.zone_size_bytes),
-            None => (
-                active_condition.unwrap_or(ZoneCondition::Empty),
-                pointer.written_bytes,
-            ),
-        };
-        ZoneReport {
-            condition,
-            write_pointer_bytes,
-        }
-    }
-
     pub fn count_rejection(&mut self) -> Result<(), ZoneError> {
         self.counters.rejected_write_count += 1;
         self.backing.store_counters(self.counters)
     }
 
-    fn check_writable(&self, zone: ZoneId) -> Result<(), ZoneError> {
-        self.geometry.check_zone(zone)?;
-        self.faults.check_writable(zone)
-    }
-
-    /// Counts the active zones. A failed zone gives up its slot.
-    fn count_active_zones(&self) -> u32 {
-        let zones = self.table.active_zones.keys();
-        zones
-            .filter(|zone| !self.faults.failed_zones.contains_key(zone))
-            .count() as u32
-    }
-
-    /// Ensures that `zone` can become active.
-    fn check_open_slot(&mut self, zone: ZoneId) -> Result<(), ZoneError> {
+    /// Prepares for `zone` to become active, so that no crash exceeds the open-zone limit.
+    fn claim_open_slot(&mut self, zone: ZoneId) -> Result<(), ZoneError> {
         if self.table.active_zones.contains_key(&zone) {
             return Ok(());
         }
         let active_count = self.count_active_zones();
         let max_open_zone_count = self.geometry.max_open_zone_count;
-        if active_count >= max_open_zone_count {
-            return Err(ZoneError::TooManyOpenZones {
-                zone,
-                max_open_zone_count,
-            });
-        }
         if active_count + self.table.deactivated_zones.len() as u32 >= max_open_zone_count {
             self.flush()?;
         }
@@ -164,35 +123,6 @@ impl Medium {
             self.counters.max_open_zone_count = active_count + 1;
             self.backing.store_counters(self.counters)?;
         }
-        Ok(())
-    }
-
-    pub fn write(
-        &mut self,
-        zone: ZoneId,
-        offset_bytes: u64,
-        buffers: &[Bytes],
-    ) -> Result<(), ZoneError> {
-        let length_bytes = sum_lengths(buffers);
-        self.geometry
-            .check_range(zone, offset_bytes, length_bytes)?;
-        self.faults.check_writable(zone)?;
-        self.report_zone(zone).check_offset(zone, offset_bytes)?;
-        self.check_open_slot(zone)?;
-        if let Some((target_zone, target_offset_bytes)) = self.faults.misdirection.take() {
-            let filler = vec![FILLER_BYTE; length_bytes as usize];
-            self.backing.write(zone, offset_bytes, &[filler.into()])?;
-            self.overwrite(target_zone, target_offset_bytes, buffers.concat())?;
-        } else {
-            self.backing.write(zone, offset_bytes, buffers)?;
-        }
-        let written_bytes = offset_bytes + length_bytes;
-        let pointer = ZonePointer {
-            written_bytes,
-            is_full: written_bytes == self.geometry.zone_size_bytes,
-        };
-        self.table.active_zones.insert(zone, ZoneCondition::Open);
-        self.table.set_pointer(zone, pointer);
         Ok(())
     }
 
@@ -230,77 +160,11 @@ impl Medium {
         Ok(data)
     }
 
-    pub fn read(
-        &self,
-        zone: ZoneId,
-        offset_bytes: u64,
-        length_bytes: usize,
-    ) -> Result<Bytes, ZoneError> {
-        self.geometry
-            .check_range(zone, offset_bytes, length_bytes as u64)?;
-        self.faults
-            .check_readable(zone, offset_bytes, length_bytes as u64)?;
-        Ok(self
-            .read_with_filler(zone, offset_bytes, length_bytes)?
-            .into())
-    }
-
     pub fn flip_bit(&mut self, zone: ZoneId, block: u32, bit: u32) -> Result<(), ZoneError> {
         let offset_bytes = u64::from(block) * BLOCK_BYTES;
         let mut data = self.read_with_filler(zone, offset_bytes, BLOCK_SIZE_BYTES)?;
         data[bit as usize / 8 % BLOCK_SIZE_BYTES] ^= 1 << (bit % 8);
         self.overwrite(zone, offset_bytes, data)
-    }
-
-    pub fn flush(&mut self) -> Result<(), ZoneError> {
-        let zones = self.table.unflushed_zones.keys();
-        let pointers: Vec<_> = zones
-            .map(|&zone| (zone, self.table.get_pointer(zone)))
-            .collect();
-        if !pointers.is_empty() {
-            self.backing.commit(&pointers)?;
-        }
-        self.table.unflushed_zones.clear();
-        self.table.deactivated_zones.clear();
-        Ok(())
-    }
-
-    pub fn open_zone(&mut self, zone: ZoneId) -> Result<(), ZoneError> {
-        self.check_writable(zone)?;
-        if !self.table.get_pointer(zone).is_full {
-            self.check_open_slot(zone)?;
-            self.table.active_zones.insert(zone, ZoneCondition::Open);
-        }
-        Ok(())
-    }
-
-    pub fn close_zone(&mut self, zone: ZoneId) -> Result<(), ZoneError> {
-        self.check_writable(zone)?;
-        if self.table.active_zones.remove(&zone).is_some()
-            && self.table.get_pointer(zone).written_bytes > 0
-        {
-            self.table.active_zones.insert(zone, ZoneCondition::Closed);
-        }
-        Ok(())
-    }
-
-    pub fn finish_zone(&mut self, zone: ZoneId) -> Result<(), ZoneError> {
-        self.check_writable(zone)?;
-        let pointer = ZonePointer {
-            is_full: true,
-            ..self.table.get_pointer(zone)
-        };
-        self.table.set_pointer(zone, pointer);
-        Ok(())
-    }
-
-    pub fn reset_zone(&mut self, zone: ZoneId) -> Result<(), ZoneError> {
-        self.check_writable(zone)?;
-        self.backing.reset(zone)?;
-        self.table.set_pointer(zone, ZonePointer::default());
-        let unreadable_blocks = &mut self.faults.unreadable_blocks;
-        unreadable_blocks.retain(|&(faulty_zone, _)| faulty_zone != zone);
-        Ok(())
     }
 
     /// Keeps a random prefix of each zone's unflushed commands and closes all zones.
@@ -339,6 +203,120 @@ impl Medium {
         assert_eq!(image.geometry, self.geometry, "geometry of the image");
         *self.get_memory_backing() = image.backing.clone();
         self.table = image.table.clone();
+    }
+}
+
+impl Zones for Medium {
+    fn geometry(&self) -> DeviceGeometry {
+        self.geometry
+    }
+
+    fn report_zones(&mut self) -> Result<Vec<ZoneReport>, ZoneError> {
+        let zones = (0..self.geometry.zone_count).map(ZoneId);
+        Ok(zones.map(|zone| self.get_report(zone)).collect())
+    }
+
+    fn get_report(&self, zone: ZoneId) -> ZoneReport {
+        let pointer = self.table.get_pointer(zone);
+        let active_condition = self.table.active_zones.get(&zone).copied();
+        let (condition, write_pointer_bytes) = match self.faults.failed_zones.get(&zone) {
+            Some(&condition) => (condition, self.geometry.zone_size_bytes),
+            None if pointer.is_full => (ZoneCondition::Full, self.geometry.zone_size_bytes),
+            None => (
+                active_condition.unwrap_or(ZoneCondition::Empty),
+                pointer.written_bytes,
+            ),
+        };
+        ZoneReport {
+            condition,
+            write_pointer_bytes,
+        }
+    }
+
+    /// A failed zone gives up its slot.
+    fn count_active_zones(&self) -> u32 {
+        let zones = self.table.active_zones.keys();
+        zones
+            .filter(|zone| !self.faults.failed_zones.contains_key(zone))
+            .count() as u32
+    }
+
+    fn write(
+        &mut self,
+        zone: ZoneId,
+        offset_bytes: u64,
+        buffers: &[Bytes],
+    ) -> Result<(), ZoneError> {
+        let length_bytes = sum_lengths(buffers);
+        self.claim_open_slot(zone)?;
+        if let Some((target_zone, target_offset_bytes)) = self.faults.misdirection.take() {
+            let filler = vec![FILLER_BYTE; length_bytes as usize];
+            self.backing.write(zone, offset_bytes, &[filler.into()])?;
+            self.overwrite(target_zone, target_offset_bytes, buffers.concat())?;
+        } else {
+            self.backing.write(zone, offset_bytes, buffers)?;
+        }
+        let written_bytes = offset_bytes + length_bytes;
+        let pointer = ZonePointer {
+            written_bytes,
+            is_full: written_bytes == self.geometry.zone_size_bytes,
+        };
+        self.table.active_zones.insert(zone, ZoneCondition::Open);
+        self.table.set_pointer(zone, pointer);
+        Ok(())
+    }
+
+    fn read(
+        &mut self,
+        zone: ZoneId,
+        offset_bytes: u64,
+        length_bytes: usize,
+    ) -> Result<Bytes, ZoneError> {
+        self.faults
+            .check_readable(zone, offset_bytes, length_bytes as u64)?;
+        Ok(self
+            .read_with_filler(zone, offset_bytes, length_bytes)?
+            .into())
+    }
+
+    fn flush(&mut self) -> Result<(), ZoneError> {
+        let zones = self.table.unflushed_zones.keys();
+        let pointers: Vec<_> = zones
+            .map(|&zone| (zone, self.table.get_pointer(zone)))
+            .collect();
+        if !pointers.is_empty() {
+            self.backing.commit(&pointers)?;
+        }
+        self.table.unflushed_zones.clear();
+        self.table.deactivated_zones.clear();
+        Ok(())
+    }
+
+    fn change_zone(&mut self, zone: ZoneId, action: ZoneAction) -> Result<(), ZoneError> {
+        let pointer = self.table.get_pointer(zone);
+        match action {
+            ZoneAction::Open => {
+                self.claim_open_slot(zone)?;
+                self.table.active_zones.insert(zone, ZoneCondition::Open);
+            }
+            ZoneAction::Close if pointer.written_bytes == 0 => {
+                self.table.active_zones.remove(&zone);
+            }
+            ZoneAction::Close => {
+                self.table.active_zones.insert(zone, ZoneCondition::Closed);
+            }
+            ZoneAction::Finish => {
+                let is_full = true;
+                (self.table).set_pointer(zone, ZonePointer { is_full, ..pointer });
+            }
+            ZoneAction::Reset => {
+                self.backing.reset(zone)?;
+                self.table.set_pointer(zone, ZonePointer::default());
+                let unreadable_blocks = &mut self.faults.unreadable_blocks;
+                unreadable_blocks.retain(|&(faulty_zone, _)| faulty_zone != zone);
+            }
+        }
+        Ok(())
     }
 }
 

@@ -1,7 +1,7 @@
 //! An emulated host-managed SMR drive, in a file or in memory.
 //!
 //! Commands execute one at a time, in arrival order. This module adds the queue, the timing model
-//! and the faults of the whole drive to the zone rules in [`medium`]. An in-memory drive uses no
+//! and the faults of the whole drive to the zones of [`medium`]. An in-memory drive uses no
 //! thread and no entropy of its own, so a seeded simulation replays exactly.
 
 mod backing;
@@ -14,11 +14,8 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use async_trait::async_trait;
-use bytes::Bytes;
 use parking_lot::Mutex;
 use shinglefs_environment::Environment;
-use shinglefs_protocol::ZoneId;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
@@ -30,8 +27,9 @@ pub use self::medium::DriveImage;
 use self::medium::Medium;
 pub use self::timing::TimingModel;
 use self::timing::{Cost, VirtualClock};
-use crate::device::{BLOCK_BYTES, Command, sum_lengths};
-use crate::{DeviceGeometry, DeviceStatistics, ZoneCondition, ZoneError, ZoneReport, ZonedDevice};
+use crate::device::{BLOCK_BYTES, Command, ZoneAction};
+use crate::dispatch::CommandQueue;
+use crate::{DeviceGeometry, DeviceStatistics, ZoneCondition, ZoneError};
 
 /// On tmpfs, a transfer up to this size is short enough to save the hop to a blocking thread.
 const MAX_INLINE_TMPFS_BYTES: u64 = 1 << 20;
@@ -233,43 +231,6 @@ impl Emulator {
         self.0.medium.lock().restore_image(image);
         self.simulate_crash();
     }
-
-    /// Queues a command, runs `operation` on the medium and waits out the modelled service time.
-    async fn execute<T: Send + 'static>(
-        &self,
-        command: Command,
-        operation: impl FnOnce(&mut Medium) -> Result<T, ZoneError> + Send + 'static,
-    ) -> Result<T, ZoneError> {
-        let drive = &self.0;
-        let crash_count = drive.controller.lock().crash_count;
-        let queue_guard = drive.queue.clone().lock_owned().await;
-        drive.wait_for_stall_end().await;
-        let start = Instant::now();
-        let timing = drive.schedule_command(command, crash_count, start)?;
-        // A flush takes effect at the end of its service time, any other command at the start:
-        // that exposes the most unflushed data to a crash.
-        if let (Command::Flush, Some((_, completion))) = (command, timing) {
-            sleep_until(completion).await;
-        }
-        let (result, _queue_guard) = if drive.is_inline(command) {
-            (drive.apply(command, crash_count, operation), queue_guard)
-        } else {
-            let drive = drive.clone();
-            let apply = move || (drive.apply(command, crash_count, operation), queue_guard);
-            tokio::task::spawn_blocking(apply)
-                .await
-                .map_err(ZoneError::from_fatal)?
-        };
-        if let Some((_, completion)) = timing.filter(|timing| timing.1 > Instant::now()) {
-            sleep_until(completion).await;
-        }
-        let now = Instant::now();
-        let mut controller = drive.controller.lock();
-        controller.clock.record_return(now);
-        controller.statistics.busy_time += timing.map_or(now - start, |timing| timing.0);
-        controller.check_alive(crash_count)?;
-        result
-    }
 }
 
 impl Drive {
@@ -310,8 +271,10 @@ impl Drive {
                     Err(_) => Cost::Free,
                 }
             }
-            Command::Flush | Command::Finish | Command::Reset => Cost::Command,
-            Command::Other => Cost::Free,
+            Command::Flush | Command::Change(ZoneAction::Finish | ZoneAction::Reset) => {
+                Cost::Command
+            }
+            Command::Change(_) | Command::Report => Cost::Free,
         };
         let factor = controller.slowdown_factor.map_or(1, u32::from);
         let clock = &mut controller.clock;
@@ -321,8 +284,8 @@ impl Drive {
     fn is_inline(&self, command: Command) -> bool {
         let touched_bytes = match command {
             Command::Read(_, _, length_bytes) | Command::Write(_, _, length_bytes) => length_bytes,
-            Command::Reset => self.geometry.zone_size_bytes,
-            Command::Flush | Command::Finish | Command::Other => 0,
+            Command::Change(ZoneAction::Reset) => self.geometry.zone_size_bytes,
+            Command::Flush | Command::Change(_) | Command::Report => 0,
         };
         self.max_inline_bytes
             .is_some_and(|limit| touched_bytes <= limit)
@@ -369,68 +332,51 @@ impl Drive {
     }
 }
 
-#[async_trait]
-impl ZonedDevice for Emulator {
-    fn geometry(&self) -> DeviceGeometry {
+impl CommandQueue for Emulator {
+    type Zones = Medium;
+
+    fn get_geometry(&self) -> DeviceGeometry {
         self.0.geometry
     }
 
-    fn get_statistics(&self) -> DeviceStatistics {
+    fn copy_statistics(&self) -> DeviceStatistics {
         self.0.controller.lock().statistics
     }
 
-    async fn report_zones(&self) -> Result<Vec<ZoneReport>, ZoneError> {
-        self.execute(Command::Other, |medium| Ok(medium.report_zones()))
-            .await
-    }
-
-    async fn write(
+    /// Queues a command, runs `operation` on the medium and waits out the modelled service time.
+    async fn execute<T: Send + 'static>(
         &self,
-        zone: ZoneId,
-        offset_bytes: u64,
-        buffers: Vec<Bytes>,
-    ) -> Result<(), ZoneError> {
-        let command = Command::Write(zone, offset_bytes, sum_lengths(&buffers));
-        self.execute(command, move |medium| {
-            medium.write(zone, offset_bytes, &buffers)
-        })
-        .await
-    }
-
-    async fn read(
-        &self,
-        zone: ZoneId,
-        offset_bytes: u64,
-        length_bytes: usize,
-    ) -> Result<Bytes, ZoneError> {
-        let command = Command::Read(zone, offset_bytes, length_bytes as u64);
-        self.execute(command, move |medium| {
-            medium.read(zone, offset_bytes, length_bytes)
-        })
-        .await
-    }
-
-    async fn flush(&self) -> Result<(), ZoneError> {
-        self.execute(Command::Flush, Medium::flush).await
-    }
-
-    async fn open_zone(&self, zone: ZoneId) -> Result<(), ZoneError> {
-        self.execute(Command::Other, move |medium| medium.open_zone(zone))
-            .await
-    }
-
-    async fn close_zone(&self, zone: ZoneId) -> Result<(), ZoneError> {
-        self.execute(Command::Other, move |medium| medium.close_zone(zone))
-            .await
-    }
-
-    async fn finish_zone(&self, zone: ZoneId) -> Result<(), ZoneError> {
-        self.execute(Command::Finish, move |medium| medium.finish_zone(zone))
-            .await
-    }
-
-    async fn reset_zone(&self, zone: ZoneId) -> Result<(), ZoneError> {
-        self.execute(Command::Reset, move |medium| medium.reset_zone(zone))
-            .await
+        command: Command,
+        operation: impl FnOnce(&mut Medium) -> Result<T, ZoneError> + Send + 'static,
+    ) -> Result<T, ZoneError> {
+        let drive = &self.0;
+        let crash_count = drive.controller.lock().crash_count;
+        let queue_guard = drive.queue.clone().lock_owned().await;
+        drive.wait_for_stall_end().await;
+        let start = Instant::now();
+        let timing = drive.schedule_command(command, crash_count, start)?;
+        // A flush takes effect at the end of its service time, any other command at the start:
+        // that exposes the most unflushed data to a crash.
+        if let (Command::Flush, Some((_, completion))) = (command, timing) {
+            sleep_until(completion).await;
+        }
+        let (result, _queue_guard) = if drive.is_inline(command) {
+            (drive.apply(command, crash_count, operation), queue_guard)
+        } else {
+            let drive = drive.clone();
+            let apply = move || (drive.apply(command, crash_count, operation), queue_guard);
+            tokio::task::spawn_blocking(apply)
+                .await
+                .map_err(ZoneError::from_fatal)?
+        };
+        if let Some((_, completion)) = timing.filter(|timing| timing.1 > Instant::now()) {
+            sleep_until(completion).await;
+        }
+        let now = Instant::now();
+        let mut controller = drive.controller.lock();
+        controller.clock.record_return(now);
+        controller.statistics.busy_time += timing.map_or(now - start, |timing| timing.0);
+        controller.check_alive(crash_count)?;
+        result
     }
 }

@@ -1,8 +1,7 @@
 //! Blocking commands on a zoned block device.
 //!
 //! Invariants:
-//! - A copy of the zone table is checked first, so the device never sees a non-sequential write.
-//!   The open-zone limit counts closed zones too, although SMR drives would not.
+//! - The copy of the zone table follows every command, and is reread after a failed one.
 //! - A write is issued in pieces that the kernel does not split, one at a time, so its order does
 //!   not depend on the I/O scheduler.
 
@@ -13,18 +12,18 @@ use std::path::{Path, PathBuf};
 
 use bytes::{Buf, Bytes, BytesMut};
 use rustix::fs::OFlags;
-use rustix::ioctl::Opcode;
 use shinglefs_protocol::{BLOCK_SIZE_BYTES, ZoneId};
 
 use super::kernel::{self, SequentialZone, read_queue_limit};
-use crate::device::{BLOCK_BYTES, FILLER_BYTE, sum_lengths};
+use crate::device::{BLOCK_BYTES, FILLER_BYTE, ZoneAction, sum_lengths};
+use crate::dispatch::{Zones, get_writable_report};
 use crate::open::open_exclusively;
 use crate::{DEFAULT_MAX_OPEN_ZONE_COUNT, DeviceGeometry, ZoneCondition, ZoneError, ZoneReport};
 
 /// The 256 pages of one `bio`.
 const MAX_REQUEST_BYTES: u64 = 1 << 20;
 
-pub(super) struct BlockDrive {
+pub(crate) struct BlockDrive {
     file: File,
     path: PathBuf,
     pub geometry: DeviceGeometry,
@@ -122,34 +121,6 @@ impl BlockDrive {
         Ok(())
     }
 
-    pub fn report_zones(&mut self) -> Result<Vec<ZoneReport>, ZoneError> {
-        self.refresh_zones(0, self.zones.len())?;
-        Ok(self.zones.iter().map(|zone| zone.report).collect())
-    }
-
-    fn get_writable_zone(&self, zone: ZoneId) -> Result<SequentialZone, ZoneError> {
-        self.geometry.check_zone(zone)?;
-        let descriptor = self.zones[zone.0 as usize];
-        match descriptor.report.condition {
-            condition @ (ZoneCondition::ReadOnly | ZoneCondition::Offline) => {
-                Err(ZoneError::ZoneFailed { zone, condition })
-            }
-            _ => Ok(descriptor),
-        }
-    }
-
-    fn check_open_slot(&self, zone: ZoneId, report: ZoneReport) -> Result<(), ZoneError> {
-        let max_open_zone_count = self.geometry.max_open_zone_count;
-        if report.condition == ZoneCondition::Empty && self.active_zone_count >= max_open_zone_count
-        {
-            return Err(ZoneError::TooManyOpenZones {
-                zone,
-                max_open_zone_count,
-            });
-        }
-        Ok(())
-    }
-
     /// Rereads the state of `zone` after a command, and attributes a failure to it if it failed.
     fn complete_command(
         &mut self,
@@ -158,7 +129,7 @@ impl BlockDrive {
         result: io::Result<()>,
     ) -> Result<(), ZoneError> {
         self.refresh_zones(zone.0 as usize, 1)?;
-        self.get_writable_zone(zone)?;
+        get_writable_report(self, zone)?;
         result.map_err(|error| ZoneError::from_io(operation, &self.path, error))
     }
 
@@ -178,19 +149,34 @@ impl BlockDrive {
         self.file
             .write_all_at(&self.write_buffer[..filled_length], position)
     }
+}
 
-    pub fn write(
+impl Zones for BlockDrive {
+    fn geometry(&self) -> DeviceGeometry {
+        self.geometry
+    }
+
+    fn get_report(&self, zone: ZoneId) -> ZoneReport {
+        self.zones[zone.0 as usize].report
+    }
+
+    fn count_active_zones(&self) -> u32 {
+        self.active_zone_count
+    }
+
+    fn report_zones(&mut self) -> Result<Vec<ZoneReport>, ZoneError> {
+        self.refresh_zones(0, self.zones.len())?;
+        Ok(self.zones.iter().map(|zone| zone.report).collect())
+    }
+
+    fn write(
         &mut self,
         zone: ZoneId,
         offset_bytes: u64,
         buffers: &[Bytes],
     ) -> Result<(), ZoneError> {
         let length_bytes = sum_lengths(buffers);
-        self.geometry
-            .check_range(zone, offset_bytes, length_bytes)?;
-        let descriptor = self.get_writable_zone(zone)?;
-        descriptor.report.check_offset(zone, offset_bytes)?;
-        self.check_open_slot(zone, descriptor.report)?;
+        let descriptor = self.zones[zone.0 as usize];
         if let Err(error) = self.write_requests(descriptor.start_bytes + offset_bytes, buffers) {
             return self.complete_command("write", zone, Err(error));
         }
@@ -208,14 +194,12 @@ impl BlockDrive {
         Ok(())
     }
 
-    pub fn read(
+    fn read(
         &mut self,
         zone: ZoneId,
         offset_bytes: u64,
         length_bytes: usize,
     ) -> Result<Bytes, ZoneError> {
-        self.geometry
-            .check_range(zone, offset_bytes, length_bytes as u64)?;
         let zone_index = zone.0 as usize;
         let descriptor = self.zones[zone_index];
         // Some drives refuse to read beyond the write pointer.
@@ -243,25 +227,14 @@ impl BlockDrive {
     }
 
     /// A failed flush may have dropped cached writes of any zone, so it fails the drive.
-    pub fn flush(&mut self) -> Result<(), ZoneError> {
+    fn flush(&mut self) -> Result<(), ZoneError> {
         self.file
             .sync_data()
             .map_err(|error| self.convert_fatal_error("flush", error))
     }
 
-    pub fn manage_zone<const OPCODE: Opcode>(&mut self, zone: ZoneId) -> Result<(), ZoneError> {
-        let descriptor = self.get_writable_zone(zone)?;
-        // Devices differ on whether a transition that changes nothing is an error.
-        match (OPCODE, descriptor.report.condition) {
-            (kernel::BLKOPENZONE | kernel::BLKCLOSEZONE, ZoneCondition::Full)
-            | (kernel::BLKCLOSEZONE, ZoneCondition::Empty) => return Ok(()),
-            // Finishing an empty zone opens it first.
-            (kernel::BLKOPENZONE | kernel::BLKFINISHZONE, _) => {
-                self.check_open_slot(zone, descriptor.report)?;
-            }
-            _ => {}
-        }
-        let result = kernel::manage_zone::<OPCODE>(&self.file, &descriptor);
+    fn change_zone(&mut self, zone: ZoneId, action: ZoneAction) -> Result<(), ZoneError> {
+        let result = kernel::change_zone(&self.file, &self.zones[zone.0 as usize], action);
         self.complete_command("change a zone of", zone, result)
     }
 }

@@ -7,19 +7,21 @@ use std::path::Path;
 
 use rustix::ioctl::{Opcode, Setter, Updater, ioctl, opcode};
 
+use crate::device::ZoneAction;
 use crate::open::is_block_device;
 use crate::{ZoneCondition, ZoneReport};
 
 const SECTOR_BYTES: u64 = 512;
-const BLK_ZONE_TYPE_CONVENTIONAL: u8 = 1;
+/// `BLK_ZONE_TYPE_SEQWRITE_REQ` and `_PREF`. Other zones are conventional or invalid.
+const SEQUENTIAL_ZONE_TYPES: [u8; 2] = [2, 3];
 const BLK_ZONE_REP_CAPACITY: u32 = 1;
 const MAX_ZONES_PER_REPORT: usize = 1024;
 
 const BLKREPORTZONE: Opcode = opcode::read_write::<ReportHeader>(0x12, 130);
-pub(super) const BLKRESETZONE: Opcode = opcode::write::<ZoneRange>(0x12, 131);
-pub(super) const BLKOPENZONE: Opcode = opcode::write::<ZoneRange>(0x12, 134);
-pub(super) const BLKCLOSEZONE: Opcode = opcode::write::<ZoneRange>(0x12, 135);
-pub(super) const BLKFINISHZONE: Opcode = opcode::write::<ZoneRange>(0x12, 136);
+const BLKRESETZONE: Opcode = opcode::write::<ZoneRange>(0x12, 131);
+const BLKOPENZONE: Opcode = opcode::write::<ZoneRange>(0x12, 134);
+const BLKCLOSEZONE: Opcode = opcode::write::<ZoneRange>(0x12, 135);
+const BLKFINISHZONE: Opcode = opcode::write::<ZoneRange>(0x12, 136);
 
 /// `struct blk_zone`, in sectors.
 #[repr(C)]
@@ -124,30 +126,32 @@ pub(super) fn report_sequential_zones(
         zones.extend(
             descriptors
                 .iter()
-                .filter(|zone| zone.zone_type != BLK_ZONE_TYPE_CONVENTIONAL)
+                .filter(|zone| SEQUENTIAL_ZONE_TYPES.contains(&zone.zone_type))
                 .map(|zone| SequentialZone::from_descriptor(zone, has_capacity)),
         );
     }
     Ok(zones)
 }
 
-/// Opens, closes, finishes or resets `zone`.
-pub(super) fn manage_zone<const OPCODE: Opcode>(
+pub(super) fn change_zone(
     file: &File,
     zone: &SequentialZone,
+    action: ZoneAction,
 ) -> io::Result<()> {
-    const {
-        assert!(matches!(
-            OPCODE,
-            BLKRESETZONE | BLKOPENZONE | BLKCLOSEZONE | BLKFINISHZONE
-        ))
-    };
     let range = ZoneRange {
         sector: zone.start_bytes / SECTOR_BYTES,
         sector_count: zone.length_bytes / SECTOR_BYTES,
     };
-    // SAFETY: each of the opcodes above only reads one `blk_zone_range`.
-    Ok(unsafe { ioctl(file, Setter::<OPCODE, _>::new(range)) }?)
+    // SAFETY: each of these opcodes only reads one `blk_zone_range`.
+    let result = unsafe {
+        match action {
+            ZoneAction::Open => ioctl(file, Setter::<BLKOPENZONE, _>::new(range)),
+            ZoneAction::Close => ioctl(file, Setter::<BLKCLOSEZONE, _>::new(range)),
+            ZoneAction::Finish => ioctl(file, Setter::<BLKFINISHZONE, _>::new(range)),
+            ZoneAction::Reset => ioctl(file, Setter::<BLKRESETZONE, _>::new(range)),
+        }
+    };
+    Ok(result?)
 }
 
 fn read_queue_attribute(path: &Path, name: &str) -> io::Result<String> {

@@ -1,4 +1,4 @@
-//! [`ZonedDevice`] on a Linux zoned block device. Commands run in arrival order on blocking threads.
+//! The back end for a Linux zoned block device. Commands run in arrival order on blocking threads.
 
 mod drive;
 mod kernel;
@@ -6,17 +6,14 @@ mod kernel;
 use std::path::Path;
 use std::sync::Arc;
 
-use async_trait::async_trait;
-use bytes::Bytes;
 use parking_lot::Mutex;
-use shinglefs_protocol::ZoneId;
 use tokio::time::Instant;
 
 use self::drive::BlockDrive;
 pub(crate) use self::kernel::is_zoned_block_device;
-use self::kernel::{BLKCLOSEZONE, BLKFINISHZONE, BLKOPENZONE, BLKRESETZONE};
-use crate::device::{Command, sum_lengths};
-use crate::{DeviceGeometry, DeviceStatistics, ZoneError, ZoneReport, ZonedDevice};
+use crate::device::Command;
+use crate::dispatch::CommandQueue;
+use crate::{DeviceGeometry, DeviceStatistics, ZoneError};
 
 pub(crate) struct LinuxDevice {
     geometry: DeviceGeometry,
@@ -36,6 +33,18 @@ impl LinuxDevice {
             drive: Arc::new(drive.into()),
             statistics: Arc::new(statistics.into()),
         })
+    }
+}
+
+impl CommandQueue for LinuxDevice {
+    type Zones = BlockDrive;
+
+    fn get_geometry(&self) -> DeviceGeometry {
+        self.geometry
+    }
+
+    fn copy_statistics(&self) -> DeviceStatistics {
+        *self.statistics.lock()
     }
 
     async fn execute<T: Send + 'static>(
@@ -61,78 +70,5 @@ impl LinuxDevice {
             result
         });
         task.await.map_err(ZoneError::from_fatal)?
-    }
-}
-
-#[async_trait]
-impl ZonedDevice for LinuxDevice {
-    fn geometry(&self) -> DeviceGeometry {
-        self.geometry
-    }
-
-    fn get_statistics(&self) -> DeviceStatistics {
-        *self.statistics.lock()
-    }
-
-    async fn report_zones(&self) -> Result<Vec<ZoneReport>, ZoneError> {
-        self.execute(Command::Other, BlockDrive::report_zones).await
-    }
-
-    async fn write(
-        &self,
-        zone: ZoneId,
-        offset_bytes: u64,
-        buffers: Vec<Bytes>,
-    ) -> Result<(), ZoneError> {
-        let command = Command::Write(zone, offset_bytes, sum_lengths(&buffers));
-        self.execute(command, move |drive| {
-            drive.write(zone, offset_bytes, &buffers)
-        })
-        .await
-    }
-
-    async fn read(
-        &self,
-        zone: ZoneId,
-        offset_bytes: u64,
-        length_bytes: usize,
-    ) -> Result<Bytes, ZoneError> {
-        let command = Command::Read(zone, offset_bytes, length_bytes as u64);
-        self.execute(command, move |drive| {
-            drive.read(zone, offset_bytes, length_bytes)
-        })
-        .await
-    }
-
-    async fn flush(&self) -> Result<(), ZoneError> {
-        self.execute(Command::Flush, BlockDrive::flush).await
-    }
-
-    async fn open_zone(&self, zone: ZoneId) -> Result<(), ZoneError> {
-        self.execute(Command::Other, move |drive| {
-            drive.manage_zone::<BLKOPENZONE>(zone)
-        })
-        .await
-    }
-
-    async fn close_zone(&self, zone: ZoneId) -> Result<(), ZoneError> {
-        self.execute(Command::Other, move |drive| {
-            drive.manage_zone::<BLKCLOSEZONE>(zone)
-        })
-        .await
-    }
-
-    async fn finish_zone(&self, zone: ZoneId) -> Result<(), ZoneError> {
-        self.execute(Command::Finish, move |drive| {
-            drive.manage_zone::<BLKFINISHZONE>(zone)
-        })
-        .await
-    }
-
-    async fn reset_zone(&self, zone: ZoneId) -> Result<(), ZoneError> {
-        self.execute(Command::Reset, move |drive| {
-            drive.manage_zone::<BLKRESETZONE>(zone)
-        })
-        .await
     }
 }

@@ -106,6 +106,8 @@ async fn check_open_zone_limit(device: &dyn ZonedDevice) {
     device.close_zone(ZoneId(0)).await.unwrap();
     let result = device.write(ZoneId(limit), 0, create_blocks(1)).await;
     assert!(matches!(result, Err(ZoneError::TooManyOpenZones { .. })));
+    let result = device.finish_zone(ZoneId(limit)).await;
+    assert!(matches!(result, Err(ZoneError::TooManyOpenZones { .. })));
     let result = device.open_zone(ZoneId(limit)).await;
     assert!(matches!(result, Err(ZoneError::TooManyOpenZones { .. })));
     device.finish_zone(ZoneId(0)).await.unwrap();

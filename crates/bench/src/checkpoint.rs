@@ -13,7 +13,9 @@ use crate::harness::Harness;
 use crate::hosts::HostArguments;
 use crate::parallel::Progress;
 use crate::report::{Report, format_bytes};
-use crate::settings::{Profile, RAW_BYTES_PER_BYTE, Settings, SetupArguments, parse_seconds};
+use crate::settings::{
+    AGED_FILL, DEFAULT_AGE, Profile, RAW_BYTES_PER_BYTE, Settings, SetupArguments, parse_seconds,
+};
 
 /// The length of a recorded run.
 const DEFAULT_CHECKPOINT_COUNT: usize = 20;
@@ -229,7 +231,7 @@ pub fn run_checkpoint(arguments: &CheckpointArguments) -> Result<Report> {
             describe_checkpoint(&record.times, record.fault),
         );
     }
-    add_validity(&mut report, &records);
+    add_validity(&mut report, &harness.settings, &records);
     report.add_field("interval_seconds", interval.as_secs_f64());
     report.add_field("checkpoints", records);
     harness.verify_final_state(dataset.as_ref(), &store, &mut report)?;
@@ -246,8 +248,9 @@ fn describe_checkpoint(times: &SaveTimes, fault: Option<NodeFault>) -> String {
     )
 }
 
-/// A run counts as aged only if the cleaner copied live data in three quarters of its intervals.
-fn add_validity(report: &mut Report, records: &[CheckpointRecord]) {
+/// A run counts as aged only if the cluster was filled and churned as for the main job, and the
+/// cleaner copied live data in three quarters of its intervals.
+fn add_validity(report: &mut Report, settings: &Settings, records: &[CheckpointRecord]) {
     let Some(cleaner_bytes) = records
         .iter()
         .map(|record| record.cleaner_bytes)
@@ -256,7 +259,9 @@ fn add_validity(report: &mut Report, records: &[CheckpointRecord]) {
         return;
     };
     let active_count = cleaner_bytes.iter().filter(|&&bytes| bytes > 0).count();
-    let is_valid = 4 * active_count >= 3 * records.len();
+    let is_valid = settings.fill >= AGED_FILL
+        && settings.age >= DEFAULT_AGE
+        && 4 * active_count >= 3 * records.len();
     report.add_row(
         "cleaner",
         format!(

@@ -26,6 +26,9 @@ const READER_BYTES_PER_SECOND: f64 = 100e9;
 const CHURN_BYTES_PER_SECOND: f64 = 2e9;
 const MEAN_FILE_SIZE_BYTES: u64 = 3_000_000;
 const LARGE_FILE_SIZE_BYTES: u64 = 1 << 30;
+pub const AGED_FILL: f64 = 0.85;
+/// Churn before a run, as a multiple of the free space.
+pub const DEFAULT_AGE: f64 = 2.0;
 const MAX_FILL: f64 = 0.98;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, clap::ValueEnum)]
@@ -169,8 +172,8 @@ impl Settings {
         let (load_share, fill, rank_mount_count, reader_mount_count, churn_mount_count) =
             match profile {
                 Profile::Plain | Profile::Hdd => (drive_share, 0.0, 1, 1, 1),
-                Profile::Capacity => (drive_share, 0.85, 1, 1, 2),
-                Profile::ModelSmall => (1.0 / 16.0, 0.85, 4, 6, 2),
+                Profile::Capacity => (drive_share, AGED_FILL, 1, 1, 2),
+                Profile::ModelSmall => (1.0 / 16.0, AGED_FILL, 4, 6, 2),
                 Profile::ModelFull => (1.0, 0.2, 64, 32, 8),
             };
         let rank_count = arguments
@@ -184,7 +187,9 @@ impl Settings {
             (0.0..=MAX_FILL).contains(&fill),
             "--fill is {fill}, expected a fraction from 0 to {MAX_FILL}"
         );
-        let age = arguments.age.unwrap_or(if fill >= 0.5 { 2.0 } else { 0.0 });
+        let age = arguments
+            .age
+            .unwrap_or(if fill >= 0.5 { DEFAULT_AGE } else { 0.0 });
         ensure!(
             (0.0..=1000.0).contains(&age),
             "--age is {age}, expected a multiple from 0 to 1000"

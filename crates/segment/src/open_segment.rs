@@ -317,6 +317,7 @@ pub(crate) async fn append_stripe(
         }
     };
     drop(appends);
+    tracing::trace!(?address, elapsed = ?start_time.elapsed(), is_durable, "appended a stripe");
     {
         let mut state = segment.state.lock();
         state.pending_stripe_count -= 1;

@@ -276,6 +276,7 @@ impl StreamWriter {
             filled_segments,
         };
         let acquired = sessions.mutate_in(session, request).await?;
+        tracing::trace!(stream = ?self.stream, ?acquired, "leased a segment");
         Ok(Arc::new(OpenSegment::new(
             acquired,
             session,

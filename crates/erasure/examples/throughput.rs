@@ -30,7 +30,7 @@ fn main() {
             Vec::from_iter(pieces[0].chunks(cell_bytes).map(<[u8]>::to_vec))
         });
         let encode = measure_throughput(stripe_bytes, encode_cells);
-        let cells = encode_cells();
+        let cells = Vec::from_iter(encode_cells().iter().map(|cell| Bytes::from(cell.concat())));
         let mut output = Vec::new();
         let extract = measure_throughput(cell_bytes, || {
             output.clear();

@@ -14,6 +14,17 @@ const FIRST_BLOCK: u32 = 7;
 const BLOCK_COUNT: u32 = 3;
 const CELL_PAYLOAD_BYTES: usize = BLOCK_COUNT as usize * 4080;
 
+fn encode_whole_cells(
+    segment: SegmentId,
+    first_block: u32,
+    block_count: u32,
+    k: u8,
+    pieces: &[Bytes],
+) -> Vec<Bytes> {
+    let cells = encode_stripe(segment, first_block, block_count, k, pieces);
+    cells.iter().map(|cell| cell.concat().into()).collect()
+}
+
 fn get_address(column: usize, index: usize) -> BlockAddress {
     BlockAddress {
         segment: SEGMENT,
@@ -29,7 +40,7 @@ fn generate_bytes(seed: u64, length_bytes: usize) -> Bytes {
 }
 
 fn encode(k: usize, pieces: &[Bytes]) -> Vec<Bytes> {
-    encode_stripe(SEGMENT, FIRST_BLOCK, BLOCK_COUNT, k as u8, pieces)
+    encode_whole_cells(SEGMENT, FIRST_BLOCK, BLOCK_COUNT, k as u8, pieces)
 }
 
 fn encode_random(k: usize, seed: u64) -> Vec<Bytes> {
@@ -121,7 +132,7 @@ fn encode_matches_reference_for_any_split_into_pieces() {
 fn encode_of_tall_stripe_round_trips_through_parity() {
     let (block_count, cell_bytes) = (21, 21 * 4080);
     let payload = generate_bytes(9, 3 * cell_bytes);
-    let cells = encode_stripe(
+    let cells = encode_whole_cells(
         SEGMENT,
         FIRST_BLOCK,
         block_count,
@@ -239,7 +250,8 @@ fn reconstruct_detects_wrong_source_with_valid_checksums() {
                 Err(Error::Undecodable { .. })
             ));
         }
-        let foreign_cells = encode_stripe(SegmentId(9), FIRST_BLOCK, BLOCK_COUNT, k as u8, &[]);
+        let foreign_cells =
+            encode_whole_cells(SegmentId(9), FIRST_BLOCK, BLOCK_COUNT, k as u8, &[]);
         let columns = erase_columns(&foreign_cells, &[0]);
         assert!(matches!(
             reconstruct(&columns, 0),

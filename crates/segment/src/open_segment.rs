@@ -209,7 +209,7 @@ impl Drop for StripeGuard {
     }
 }
 
-/// A cell that closes a channel when the transport drops it.
+/// The last buffer of a cell. It closes a channel when the transport drops it.
 struct TrackedCell {
     cell: Bytes,
     _sent: oneshot::Sender<()>,
@@ -225,11 +225,12 @@ impl AsRef<[u8]> for TrackedCell {
 async fn append_cell(
     drives: &DriveCaller,
     request: AppendBlocks,
-    cell: Bytes,
+    mut payload: Vec<Bytes>,
     permit: SemaphorePermit<'_>,
 ) -> (DriveId, Result<Bytes>) {
     let (_sent, sent) = oneshot::channel();
-    let payload = vec![Bytes::from_owner(TrackedCell { cell, _sent })];
+    let cell = payload.pop().expect("a cell has a block");
+    payload.push(Bytes::from_owner(TrackedCell { cell, _sent }));
     let release_permit = async move {
         let _ = sent.await;
         drop(permit);

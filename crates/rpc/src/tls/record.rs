@@ -13,7 +13,6 @@ use rustls::{ConnectionTrafficSecrets, ContentType, Error, InvalidMessage, PeerM
 pub(super) const HEADER_BYTES: usize = 5;
 pub(super) const MAX_PLAINTEXT_BYTES: usize = 1 << 14;
 const MAX_CIPHERTEXT_BYTES: usize = MAX_PLAINTEXT_BYTES + 256;
-pub(super) const MAX_RECORD_BYTES: usize = HEADER_BYTES + MAX_CIPHERTEXT_BYTES;
 
 pub(super) fn convert_error(error: impl Into<Error>) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, error.into())

@@ -18,13 +18,14 @@ use rustls::{AlertDescription, ContentType, Error, ExtractedSecrets, InvalidMess
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 
 use super::record::{
-    HEADER_BYTES, MAX_PLAINTEXT_BYTES, MAX_RECORD_BYTES, RecordCipher, convert_error,
-    parse_record_length,
+    HEADER_BYTES, MAX_PLAINTEXT_BYTES, RecordCipher, convert_error, parse_record_length,
 };
 use crate::Stream;
 
 /// The most bytes of one system call. They stay in the L2 cache between the cipher and the kernel.
 const BULK_BUFFER_BYTES: usize = 256 << 10;
+/// The plaintext of the records that fill such a buffer.
+const MAX_BATCH_BYTES: usize = BULK_BUFFER_BYTES - MAX_PLAINTEXT_BYTES;
 const IDLE_BUFFER_BYTES: usize = 4 << 10;
 /// A `KeyUpdate` message that requests no update in return, and one that does.
 const KEY_UPDATE: &[u8] = &[24, 0, 0, 1, 0];
@@ -132,11 +133,20 @@ impl<S: Stream, Data> RecordStream<S, Data> {
 
     /// Queues a prefix of `slices` and returns its length. Short slices share a record.
     fn queue_slices(&mut self, slices: &[IoSlice]) -> io::Result<usize> {
-        let total_bytes: usize = slices.iter().map(|slice| slice.len()).sum();
-        let length_bytes = total_bytes.min(BULK_BUFFER_BYTES - MAX_RECORD_BYTES);
-        (self.output).reserve_exact(BULK_BUFFER_BYTES.min(length_bytes + length_bytes / 64 + 64));
-        let (mut gathered, mut remaining_bytes) = (Vec::new(), length_bytes);
-        for slice in slices {
+        let mut length_bytes = 0;
+        let slice_count = slices
+            .iter()
+            .take_while(|slice| {
+                let is_taken = length_bytes < MAX_BATCH_BYTES;
+                length_bytes = MAX_BATCH_BYTES.min(length_bytes + slice.len());
+                is_taken
+            })
+            .count();
+        self.output
+            .reserve_exact(length_bytes + length_bytes / 64 + 64);
+        let mut gathered = Vec::with_capacity(length_bytes.min(MAX_PLAINTEXT_BYTES));
+        let mut remaining_bytes = length_bytes;
+        for slice in &slices[..slice_count] {
             let slice = &slice[..slice.len().min(remaining_bytes)];
             remaining_bytes -= slice.len();
             for part in slice.chunks(MAX_PLAINTEXT_BYTES) {

@@ -3,6 +3,9 @@
 //! The inner hash is coded with the payload and is non-linear, so it verifies a decode. The outer
 //! CRC is not coded, so a drive can verify a parity block without the other columns.
 
+use std::ops::Range;
+
+use bytes::Bytes;
 use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, BLOCK_SIZE_BYTES, FORMAT_VERSION, SegmentId};
 use twox_hash::XxHash3_64;
 
@@ -74,6 +77,31 @@ pub fn verify_block(address: BlockAddress, data_column_count: u8, block: &[u8]) 
     })
 }
 
+/// Verifies the block that holds the start of `payload`, and removes that block's part from the
+/// range. Returns where that part is in `blocks`.
+fn take_verified_part(
+    first: BlockAddress,
+    blocks: &[u8],
+    payload: &mut Range<usize>,
+) -> Result<Range<usize>, CorruptBlock> {
+    let (index, offset) = (
+        payload.start / BLOCK_PAYLOAD_BYTES,
+        payload.start % BLOCK_PAYLOAD_BYTES,
+    );
+    let address = BlockAddress {
+        block: first.block.wrapping_add(index as u32),
+        ..first
+    };
+    let block = blocks.as_chunks().0.get(index);
+    if !block.is_some_and(|block| verify_hash(address, block)) {
+        return Err(CorruptBlock { address });
+    }
+    let length_bytes = payload.len().min(BLOCK_PAYLOAD_BYTES - offset);
+    payload.start += length_bytes;
+    let start = index * BLOCK_SIZE_BYTES + offset;
+    Ok(start..start + length_bytes)
+}
+
 /// Appends payload bytes `skip_bytes..skip_bytes + length_bytes` of `blocks` to `output`.
 ///
 /// `blocks` are consecutive blocks of a data column, starting at `first`. Only the blocks that the
@@ -86,29 +114,31 @@ pub fn extract_payload(
     length_bytes: usize,
     output: &mut Vec<u8>,
 ) -> Result<(), CorruptBlock> {
-    let (blocks, _) = blocks.as_chunks::<BLOCK_SIZE_BYTES>();
     let original_length = output.len();
-    output.reserve(length_bytes.min(blocks.len() * BLOCK_PAYLOAD_BYTES));
-    let mut index = skip_bytes / BLOCK_PAYLOAD_BYTES;
-    let mut offset = skip_bytes % BLOCK_PAYLOAD_BYTES;
-    let mut remaining_bytes = length_bytes;
-    while remaining_bytes > 0 {
-        let address = BlockAddress {
-            block: first.block.wrapping_add(index as u32),
-            ..first
-        };
-        let Some(block) = blocks
-            .get(index)
-            .filter(|block| verify_hash(address, block))
-        else {
-            output.truncate(original_length);
-            return Err(CorruptBlock { address });
-        };
-        let copied_bytes = remaining_bytes.min(BLOCK_PAYLOAD_BYTES - offset);
-        output.extend_from_slice(&block[offset..offset + copied_bytes]);
-        remaining_bytes -= copied_bytes;
-        index += 1;
-        offset = 0;
+    output.reserve(length_bytes.min(blocks.len()));
+    let mut payload = skip_bytes..skip_bytes + length_bytes;
+    while !payload.is_empty() {
+        let part = take_verified_part(first, blocks, &mut payload)
+            .inspect_err(|_| output.truncate(original_length))?;
+        output.extend_from_slice(&blocks[part]);
     }
     Ok(())
+}
+
+/// Returns what [`extract_payload`] appends, in the memory of `blocks` unless that is shared.
+pub fn convert_to_payload(
+    first: BlockAddress,
+    blocks: Bytes,
+    skip_bytes: usize,
+    length_bytes: usize,
+) -> Result<Bytes, CorruptBlock> {
+    let mut buffer = Vec::from(blocks);
+    let mut payload = skip_bytes..skip_bytes + length_bytes;
+    while !payload.is_empty() {
+        let target = payload.start - skip_bytes;
+        let part = take_verified_part(first, &buffer, &mut payload)?;
+        buffer.copy_within(part, target);
+    }
+    buffer.truncate(length_bytes);
+    Ok(buffer.into())
 }

@@ -4,7 +4,8 @@ use bytes::Bytes;
 use rand::{Rng, RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use shinglefs_erasure::{
-    BlockAddress, CorruptBlock, encode_stripe, extract_payload, reconstruct_column, verify_block,
+    BlockAddress, CorruptBlock, convert_to_payload, encode_stripe, extract_payload,
+    reconstruct_column, verify_block,
 };
 use shinglefs_protocol::{Error, Result, SegmentId};
 use twox_hash::XxHash3_64;
@@ -354,7 +355,13 @@ fn fuzzed_columns_yield_original_bytes_or_error() {
         let blocks = columns[column].clone().unwrap_or_default();
         let (skip, length) = (random.random_range(0..9000), random.random_range(0..9000));
         let mut output = Vec::new();
-        match extract_payload(get_address(column, 0), &blocks, skip, length, &mut output) {
+        let result = extract_payload(get_address(column, 0), &blocks, skip, length, &mut output);
+        let converted = convert_to_payload(get_address(column, 0), blocks.clone(), skip, length);
+        assert!(
+            converted == result.map(|()| output.clone().into()),
+            "seed={seed}"
+        );
+        match result {
             Ok(()) => {
                 let expected = &payload[column * CELL_PAYLOAD_BYTES + skip..][..length];
                 assert!(output == expected, "seed={seed}");

@@ -10,7 +10,7 @@ use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use shinglefs_cluster::ClusterClient;
-use shinglefs_erasure::{BlockAddress, extract_payload, reconstruct_column, verify_block};
+use shinglefs_erasure::{BlockAddress, convert_to_payload, reconstruct_column, verify_block};
 use shinglefs_protocol::cluster::DriveHealth;
 use shinglefs_protocol::drive::{IoClass, ReadBlocks};
 use shinglefs_protocol::segment::{Extent, GetSegment, SegmentLayout};
@@ -91,12 +91,9 @@ impl SegmentReader {
                     column,
                     block: first_block,
                 };
-                let extract = |blocks: &Bytes| {
-                    let mut payload = Vec::with_capacity(cell_range.len());
+                let extract = |blocks| {
                     let skip_bytes = cell_range.start % BLOCK_PAYLOAD_BYTES;
-                    extract_payload(first, blocks, skip_bytes, cell_range.len(), &mut payload)
-                        .ok()?;
-                    Some(Bytes::from(payload))
+                    convert_to_payload(first, blocks, skip_bytes, cell_range.len()).ok()
                 };
                 self.read_verified(
                     layout,
@@ -122,7 +119,7 @@ impl SegmentReader {
         block_count: u32,
         class: IoClass,
     ) -> Result<Bytes> {
-        let verify = |blocks: &Bytes| {
+        let verify = |blocks: Bytes| {
             let is_valid = |(block, bytes)| {
                 verify_block(
                     BlockAddress {
@@ -139,7 +136,7 @@ impl SegmentReader {
                 && (first_block..)
                     .zip(blocks.chunks(BLOCK_SIZE_BYTES))
                     .all(is_valid))
-            .then(|| blocks.clone())
+            .then_some(blocks)
         };
         let range = ColumnRange {
             column,
@@ -154,7 +151,7 @@ impl SegmentReader {
         &self,
         layout: &SegmentLayout,
         range: ColumnRange,
-        verify: impl Fn(&Bytes) -> Option<Bytes>,
+        verify: impl Fn(Bytes) -> Option<Bytes>,
     ) -> Result<Bytes> {
         let mut layout = Cow::Borrowed(layout);
         let mut waited = Duration::ZERO;
@@ -186,13 +183,13 @@ impl SegmentReader {
         &self,
         layout: &SegmentLayout,
         range: &ColumnRange,
-        verify: &impl Fn(&Bytes) -> Option<Bytes>,
+        verify: &impl Fn(Bytes) -> Option<Bytes>,
     ) -> Result<Bytes, DecodeFailure> {
         // Boxed, so that the common path's future stays small.
         let decode = || {
             Box::pin(async {
                 let blocks = self.decode_range(layout, range).await?;
-                Ok(verify(&blocks).expect("decoded blocks are verified"))
+                Ok(verify(blocks).expect("decoded blocks are verified"))
             })
         };
         if self.is_direct_read_preferred(layout, range.column) {
@@ -211,7 +208,7 @@ impl SegmentReader {
             tokio::select! {
                 biased;
                 result = self.fetch_blocks(layout, range.column, range) => {
-                    if let Some(bytes) = result.ok().as_ref().and_then(verify) {
+                    if let Some(bytes) = result.ok().and_then(verify) {
                         return Ok(bytes);
                     }
                 }

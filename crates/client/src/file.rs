@@ -113,6 +113,7 @@ impl File {
         if let Err(error) = self.check_write(position, data.len() as u64) {
             return Some(Err(error));
         }
+        self.inode.client.balance_buffers();
         if !self.inode.client.has_space(data.len() as u64)
             || self.inode.find_doubtful_session().is_some()
         {
@@ -166,6 +167,7 @@ impl File {
     }
 
     async fn prepare_write(&self, position: WritePosition, length_bytes: u64) -> Result<()> {
+        self.inode.client.balance_buffers();
         self.check_write(position, length_bytes)?;
         self.inode.confirm_locks().await?;
         self.inode.client.check_space(length_bytes).await

@@ -44,7 +44,8 @@ use write::WritePipeline;
 pub struct ClientConfig {
     /// Written bytes that are not committed yet. Writes stall above it.
     pub write_buffer_bytes: usize,
-    /// Prefetched bytes that are not read yet. Prefetching pauses above it.
+    /// Prefetched bytes that are not read yet. Prefetching pauses above it. Up to three quarters
+    /// of it are lent to writes; see [`Self::get_prefetch_limit`].
     pub read_buffer_bytes: usize,
 }
 
@@ -57,6 +58,16 @@ impl Default for ClientConfig {
     }
 }
 
+impl ClientConfig {
+    /// Returns the limit of prefetched bytes beside `written_bytes` of buffered writes. Together
+    /// they take at most the read buffer, or the write buffer and a quarter of the read buffer.
+    pub fn get_prefetch_limit(&self, written_bytes: usize) -> usize {
+        let total_bytes =
+            (self.write_buffer_bytes + self.read_buffer_bytes / 4).max(self.read_buffer_bytes);
+        self.read_buffer_bytes.min(total_bytes - written_bytes)
+    }
+}
+
 /// One mount's view of the filesystem. Its methods must be called inside a tokio runtime.
 #[derive(Clone)]
 pub struct Client {
@@ -64,6 +75,7 @@ pub struct Client {
 }
 
 struct ClientState {
+    config: ClientConfig,
     cluster: ClusterClient,
     sessions: Sessions,
     pipeline: WritePipeline,
@@ -86,6 +98,7 @@ impl Client {
         );
         let cell_bytes = cluster.get_map().parameters.max_cell_payload_bytes();
         let state = ClientState {
+            config,
             pipeline: WritePipeline::new(writer, sessions.clone(), config.write_buffer_bytes),
             reader: SegmentReader::new(cluster.clone()),
             prefetch_cache: Mutex::new(PrefetchCache::new(
@@ -105,6 +118,15 @@ impl Client {
 
     pub fn cluster(&self) -> &ClusterClient {
         &self.state.cluster
+    }
+
+    /// Adapts the prefetch budget to the buffered writes. Called before each read and write.
+    fn balance_buffers(&self) {
+        let state = &self.state;
+        let limit_bytes = state
+            .config
+            .get_prefetch_limit(state.pipeline.count_buffered_bytes());
+        state.prefetch_cache.lock().set_budget(limit_bytes as u64);
     }
 
     /// Returns the wall time that this mount gives to modifications.

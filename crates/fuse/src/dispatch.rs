@@ -28,6 +28,7 @@ use crate::lazy_task::spawn_lazily;
 use crate::lookup_results::LookupResults;
 use crate::partial_pages::PartialPage;
 use crate::stale_retries::StaleRetry;
+use crate::write_copies::WriteCopies;
 
 pub struct MountState {
     pub client: Client,
@@ -46,6 +47,7 @@ pub struct MountState {
     /// Blocking lock requests, which any signal interrupts.
     pub lock_waits: Mutex<FxHashMap<RequestId, CancellationToken>>,
     pub lookup_results: LookupResults,
+    pub write_copies: Arc<WriteCopies>,
     /// By thread id.
     pub stale_retries: Mutex<FxHashMap<u32, StaleRetry>>,
 }
@@ -96,6 +98,7 @@ impl MountState {
             partial_pages: Mutex::default(),
             lock_waits: Mutex::default(),
             lookup_results: LookupResults::new(),
+            write_copies: Arc::default(),
             stale_retries: Mutex::default(),
         }
     }

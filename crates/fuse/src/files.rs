@@ -282,7 +282,7 @@ impl MountState {
             }
             Some(Ok(())) => None,
             Some(Err(error)) => return reply.error(RequestError::from(error).0),
-            None => Some(Bytes::copy_from_slice(data)),
+            None => Some(self.write_copies.copy_data(data)),
         };
         let operation = move |state: Arc<Self>| async move {
             if is_privilege_cleared {
@@ -293,7 +293,7 @@ impl MountState {
                 };
                 state.client.set_attributes(changes).await?;
             }
-            if let Some(data) = unbuffered_data {
+            if let Some((data, _guard)) = unbuffered_data {
                 open.file.write_owned(position, data).await?;
             }
             state

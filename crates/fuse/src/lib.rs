@@ -16,6 +16,7 @@ mod metadata;
 mod partial_pages;
 mod replies;
 mod stale_retries;
+mod write_copies;
 
 use std::io;
 use std::path::Path;

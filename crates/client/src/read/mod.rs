@@ -47,6 +47,7 @@ impl File {
     pub async fn read(&self, offset: u64, length_bytes: usize) -> Result<Vec<Bytes>> {
         let inode = &self.inode;
         inode.confirm_locks().await?;
+        inode.client.balance_buffers();
         let range = offset..offset.saturating_add(length_bytes as u64);
         if range.is_empty() {
             return Ok(Vec::new());

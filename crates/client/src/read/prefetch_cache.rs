@@ -5,8 +5,9 @@
 //!   never stale; only the extents that lead to it can be.
 //! - Nothing waits for the budget. Without room a prefetch is skipped, and the read fetches
 //!   exactly its own range.
-//! - A chunk is removed when all its bytes have been read, when its inode is closed, or when it
-//!   is idle while the budget is used up. Readers that hold it keep its fetch alive.
+//! - A chunk is removed when all its bytes have been read, when its inode is closed, when it
+//!   is idle while the budget is used up, or when the budget shrinks. Readers that hold it keep its
+//!   fetch alive.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -63,6 +64,29 @@ impl PrefetchCache {
             used_bytes: 0,
             inodes: BTreeMap::new(),
             next_sweep_time: Instant::now(),
+        }
+    }
+
+    /// Evicts the chunks above `budget_bytes`: first the unread ones that were requested last.
+    pub fn set_budget(&mut self, budget_bytes: u64) {
+        self.budget_bytes = budget_bytes;
+        while self.used_bytes > budget_bytes {
+            let candidates = self.inodes.iter().flat_map(|(&inode, slots)| {
+                slots.iter().map(move |(&key, slot)| {
+                    let is_unread = slot.unread_bytes == slot.length_bytes;
+                    (is_unread, slot.access_time, inode, key)
+                })
+            });
+            let (_, _, inode, key) = candidates.max().expect("a chunk is charged");
+            self.remove_slot(inode, key);
+        }
+    }
+
+    fn remove_slot(&mut self, inode: InodeId, key: (StripeAddress, u32)) {
+        let slots = self.inodes.get_mut(&inode).expect("the inode has a chunk");
+        self.used_bytes -= slots.remove(&key).expect("the chunk exists").charged_bytes;
+        if slots.is_empty() {
+            self.inodes.remove(&inode);
         }
     }
 
@@ -161,11 +185,7 @@ impl PrefetchCache {
         slot.unread_bytes = slot.unread_bytes.saturating_sub(piece.extent.length_bytes);
         slot.access_time = Instant::now();
         if slot.unread_bytes == 0 || chunk.data.get().is_some_and(Result::is_err) {
-            self.used_bytes -= slot.charged_bytes;
-            slots.remove(&key);
-            if slots.is_empty() {
-                self.inodes.remove(&inode);
-            }
+            self.remove_slot(inode, key);
         }
     }
 
@@ -268,5 +288,29 @@ mod tests {
         tokio::time::sleep(IDLE_TIMEOUT).await;
         assert!(prefetch(&mut cache, InodeId(5), 0..100));
         assert_eq!((cache.used_bytes, cache.inodes.len()), (100, 1));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn smaller_budget_evicts_latest_unread_chunks() {
+        let mut cache = PrefetchCache::new(100, 16);
+        for start in [0, 30, 60] {
+            assert!(prefetch(&mut cache, INODE, start..start + 30));
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        cache.consume_piece(INODE, &cache.find_pieces(INODE, &create_extent(0..10))[0]);
+        for (budget_bytes, expected) in [
+            (90, [true; 3]),
+            (89, [true, true, false]),
+            (30, [true, false, false]),
+        ] {
+            cache.set_budget(budget_bytes);
+            let is_cached = |start| {
+                cache.find_pieces(INODE, &create_extent(start..start + 30))[0]
+                    .source
+                    .is_some()
+            };
+            assert_eq!([0, 30, 60].map(is_cached), expected);
+        }
+        assert!(!prefetch(&mut cache, INODE, 30..60));
     }
 }

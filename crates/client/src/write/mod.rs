@@ -110,6 +110,10 @@ impl WritePipeline {
         *self.context.burst_shard.lock()
     }
 
+    pub(crate) fn count_buffered_bytes(&self) -> usize {
+        self.context.budget_bytes - self.context.budget.available_permits()
+    }
+
     /// Returns every leased segment to its shard's pool. Call it after the last flush.
     pub async fn release_segments(&self) {
         self.context.writer.release_segments().await;

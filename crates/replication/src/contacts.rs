@@ -4,7 +4,7 @@
 //! no further response in that term, even if its process was paused. So a vote or acknowledgement
 //! that its sender has since lost cannot complete a quorum later. The lost-state rule relies on it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use shinglefs_protocol::{Error, Result};
@@ -24,6 +24,8 @@ pub(crate) struct Contacts {
     responses: BTreeMap<ReplicaId, (Instant, bool)>,
     /// Since when each peer has reported in `term` that its drive is too full to follow the log.
     full_times: BTreeMap<ReplicaId, Instant>,
+    /// The peers whose last reply in `term` said that they could take over.
+    pub successors: BTreeSet<ReplicaId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -52,6 +54,7 @@ impl Contacts {
             term_deadline: now,
             responses: BTreeMap::new(),
             full_times: BTreeMap::new(),
+            successors: BTreeSet::new(),
         }
     }
 
@@ -63,6 +66,7 @@ impl Contacts {
                 (term, now, now + self.term_timeout);
             self.responses.clear();
             self.full_times.clear();
+            self.successors.clear();
         }
         if term == self.term && now < self.term_deadline {
             return Ok(());

@@ -90,50 +90,12 @@ impl Replica {
         }
     }
 
-    fn create_not_leader_error(&self) -> Error {
+    pub(crate) fn create_not_leader_error(&self) -> Error {
         let leader = self.get_leader().filter(|leader| *leader != self.member);
         Error::NotLeader {
             group: self.group,
             leader: leader.map(|leader| leader.address),
         }
-    }
-
-    pub(crate) async fn transfer_leadership(&self, node: NodeId) -> Result<()> {
-        if self.leadership.borrow().is_none() {
-            return Err(self.create_not_leader_error());
-        }
-        if node == self.member.node {
-            return Ok(());
-        }
-        let raft = self.get_raft()?;
-        let config = &self.context.config;
-        let membership = raft
-            .server_metrics()
-            .borrow_watched()
-            .membership_config
-            .clone();
-        let target = membership.voter_ids().find(|voter| {
-            membership
-                .get_node(voter)
-                .is_some_and(|member| member.node == node)
-                && self
-                    .contacts
-                    .lock()
-                    .get_health(*voter)
-                    .is_responsive(config.leader_lease)
-        });
-        let target = target.ok_or_else(|| Error::Unavailable {
-            reason: format!("{node} has no responsive voter of the {}", self.group),
-        })?;
-        let mut leadership = self.leadership.subscribe();
-        raft.trigger()
-            .transfer_leader(target)
-            .await
-            .map_err(convert_raft_error)?;
-        let result = tokio::time::timeout(config.get_term_timeout(), leadership.changed()).await;
-        result.map(drop).map_err(|_| Error::Unavailable {
-            reason: format!("{node} did not take over the {}", self.group),
-        })
     }
 
     fn get_leader(&self) -> Option<Member> {
@@ -184,7 +146,7 @@ impl<S: StateMachine> Group<S> {
     ///
     /// After `NotLeader` the command may still be applied, but before any command of a later term.
     /// After any other error it was not appended. `Unavailable` means that the log is waiting for a
-    /// snapshot, and `NoSpace` that the snapshot does not fit on the metadata drive.
+    /// snapshot or another leader, and `NoSpace` that no majority has room for the snapshot.
     pub async fn propose(&self, command: S::Command) -> Result<S::Response> {
         let command = codec::encode(&command);
         let context = &self.replica.context;

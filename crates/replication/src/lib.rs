@@ -19,6 +19,7 @@ mod snapshots;
 mod state_machine;
 mod store;
 mod supervisor;
+mod transfer;
 mod types;
 
 pub use bootstrap::{create_replicas, initialize_group};

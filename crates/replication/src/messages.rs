@@ -30,6 +30,8 @@ pub(crate) struct AppendReply {
     pub response: AppendResponse,
     /// Whether the replica's drive had no room for the latest entries or snapshot of its leader.
     pub is_drive_full: bool,
+    /// Whether the replica could take over and accept commands.
+    pub can_lead: bool,
 }
 
 /// The serializable form of [`AppendResult`].

@@ -146,6 +146,11 @@ impl PeerConnection {
         let reply = response.map_err(convert_error)?;
         let mut contacts = self.replica.contacts.lock();
         contacts.record_drive_state(self.target.replica, reply.is_drive_full);
+        if reply.can_lead {
+            contacts.successors.insert(self.target.replica);
+        } else {
+            contacts.successors.remove(&self.target.replica);
+        }
         Ok(reply.response.into())
     }
 

@@ -142,12 +142,15 @@ impl<'a> Recovery<'a> {
         let vote = context
             .store
             .read_log(member.replica, |log| log.get_header().vote)?;
-        if floor.term > vote.map_or(0, |vote| vote.leader_id.term) {
+        let is_term_lost = floor.term > vote.map_or(0, |vote| vote.leader_id.term);
+        if is_term_lost {
             context
                 .store
                 .save_vote(member.replica, Vote::new(floor.term, NULL_REPLICA))
                 .await?;
-            // openraft renews a leader's lease only from that leader's stored vote, which is lost.
+        }
+        // openraft renews a leader's lease only from that leader's committed vote, which may be lost.
+        if is_term_lost || vote.is_some_and(|vote| !vote.committed) {
             sleep_until(self.start_time + context.config.leader_lease).await;
         }
         Ok(())

@@ -41,6 +41,8 @@ pub(crate) struct Replica {
     pub leadership: watch::Sender<Option<u64>>,
     pub incoming_snapshot: tokio::sync::Mutex<Option<IncomingSnapshot>>,
     pub snapshot_request: Notify,
+    /// Signalled when a command was refused for lack of space that other voters have.
+    pub transfer_request: Notify,
     /// Requests with entries below this index fail, because openraft purges no entry that is in flight.
     pub min_replicated_index: watch::Sender<u64>,
     /// Whether the last snapshot did not fit on the drive.
@@ -79,6 +81,7 @@ impl Replica {
             leadership: watch::Sender::default(),
             incoming_snapshot: tokio::sync::Mutex::default(),
             snapshot_request: Notify::new(),
+            transfer_request: Notify::new(),
             min_replicated_index: watch::Sender::default(),
             is_out_of_space: AtomicBool::new(false),
             is_drive_full: AtomicBool::new(false),
@@ -176,6 +179,7 @@ impl Replica {
         Ok(AppendReply {
             response: result.into(),
             is_drive_full: self.is_drive_full.load(Ordering::Relaxed),
+            can_lead: self.can_lead(),
         })
     }
 

@@ -51,26 +51,32 @@ impl Replica {
         (MAX_LOG_FACTOR * self.get_base_threshold_bytes()).max(log.get_snapshot_bytes())
     }
 
-    /// Fails if the leader's log or drive has no room for a command of `size_bytes`.
+    /// Fails if the leader's log or drive has no room for a command of `size_bytes`. If the drive is
+    /// the cause and other voters have room, one of them takes over and the error is transient.
     pub fn check_log_space(&self, size_bytes: u64) -> Result<()> {
         let store = &self.context.store;
         let (log_bytes, limit_bytes) = store.read_log(self.member.replica, |log| {
             (log.size_bytes, self.get_limit_bytes(log))
         })?;
-        let result = store.check_space(size_bytes).map_err(Error::from).and_then(|()| {
-            if log_bytes <= limit_bytes {
-                return Ok(());
+        let is_out_of_space = self.is_out_of_space.load(Ordering::Relaxed);
+        let (error, is_drive_full) = match store.check_space(size_bytes) {
+            Err(error) => (error.into(), true),
+            Ok(()) if log_bytes <= limit_bytes => return Ok(()),
+            Ok(()) => {
+                let reason = format!(
+                    "the log of the {} has {log_bytes} bytes, above its limit of {limit_bytes}, \
+                     until a snapshot completes",
+                    self.group
+                );
+                (Error::Unavailable { reason }, is_out_of_space)
             }
-            let group = self.group;
-            Err(Error::Unavailable { reason: format!("the log of the {group} has {log_bytes} bytes, above its limit of {limit_bytes}, until a snapshot completes") })
-        });
-        result.map_err(|error| {
-            if self.is_out_of_space.load(Ordering::Relaxed) {
-                FileError::NoSpace.into()
-            } else {
-                error
-            }
-        })
+        };
+        if is_drive_full && self.find_successor().is_some() {
+            self.transfer_request.notify_one();
+        } else if is_out_of_space {
+            return Err(FileError::NoSpace.into());
+        }
+        Err(error)
     }
 
     /// Writes snapshots and purges the log until Raft stops or the drive fails.

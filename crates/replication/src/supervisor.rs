@@ -32,6 +32,7 @@ pub(crate) async fn run_replica(replica: &Arc<Replica>, registry: &dyn GroupRegi
     let run = async {
         let mut recovery = Recovery::new(replica);
         if replica.is_restarted {
+            replica.log.complete_snapshot_installation()?;
             futures::try_join!(recovery.adopt_term(), adapter.load_stored_snapshot())?;
         }
         let seed = context.environment.generate_u64();
@@ -122,6 +123,7 @@ async fn run_raft(
         enforce_timeouts(replica, raft),
         enable_elections,
         replace_voters(replica, raft),
+        replica.transfer_leadership_when_full(),
         wait_for_compaction
     )?;
     Ok(())

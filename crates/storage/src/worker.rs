@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use shinglefs_protocol::drive::IoClass;
 use shinglefs_protocol::{Error, Result, ZoneId};
-use shinglefs_zone::{ZoneError, ZonedDevice};
+use shinglefs_zone::{IDLE_PROBE_INTERVAL, ZoneError, ZonedDevice, probe_drive};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -22,8 +22,6 @@ use crate::{DriveConfig, ZoneState};
 /// A batch starts no further mutation after this time, so a read never waits long for one batch.
 const MAX_BATCH_TIME: Duration = Duration::from_millis(80);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
-/// An idle drive is flushed this often, so that its failure is noticed without a request.
-const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(5);
 /// Reads are merged across a gap of up to this fraction of the largest transfer: 1 MiB, which
 /// takes less than half the time of a seek.
 const MERGED_GAP_DIVISOR: u64 = 16;
@@ -80,7 +78,7 @@ impl Worker {
         loop {
             if self.is_failed() {
                 sleep(PROBE_INTERVAL).await;
-                if self.recover_drive().await.is_ok() {
+                if probe_drive(&*self.device).await.is_ok() && self.recover_drive().await.is_ok() {
                     tracing::info!(drive = %self.shared.label.drive, "drive recovered");
                 }
                 continue;
@@ -95,7 +93,7 @@ impl Worker {
             match decision {
                 Decision::Idle(None) => {
                     if timeout(IDLE_PROBE_INTERVAL, job_queued).await.is_err() {
-                        self.flush_drive().await;
+                        self.check_command(probe_drive(&*self.device)).await;
                     }
                 }
                 Decision::Idle(Some(deadline)) => drop(timeout_at(deadline, job_queued).await),
@@ -139,9 +137,9 @@ impl Worker {
             })
     }
 
-    /// Returns whether the flush succeeded. If not, the drive has failed.
-    async fn flush_drive(&self) -> bool {
-        let result = self.await_command(self.device.flush()).await;
+    /// Returns whether `command` succeeded. If not, the drive has failed.
+    async fn check_command(&self, command: impl Future<Output = Result<(), ZoneError>>) -> bool {
+        let result = self.await_command(command).await;
         if let Err(error) = &result {
             self.shared.state.lock().fail_drive(error.to_string());
         }
@@ -277,7 +275,10 @@ impl Worker {
             let completion = self.execute_mutation(class, job).await;
             completions.extend(completion.map(|completion| (zone, generation, completion)));
         }
-        if completions.is_empty() || self.is_failed() || !self.flush_drive().await {
+        if completions.is_empty()
+            || self.is_failed()
+            || !self.check_command(self.device.flush()).await
+        {
             return;
         }
         let mut state = self.shared.state.lock();

@@ -2,6 +2,8 @@
 //!
 //! The label is flushed before its zone is finished, so a crash leaves the drive blank or labelled.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use shinglefs_environment::Environment;
 use shinglefs_protocol::{BLOCK_SIZE_BYTES, ClusterId, DriveId, ZoneId};
@@ -12,6 +14,8 @@ use crate::{ZoneCondition, ZoneError, ZoneReport, ZonedDevice};
 
 /// The zone that holds the label and nothing else.
 pub const LABEL_ZONE: ZoneId = ZoneId(0);
+/// How long a drive may be idle before its owner calls [`probe_drive`].
+pub const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(5);
 const LABEL_MAGIC: &[u8; 8] = b"SHGLABEL";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,6 +103,15 @@ pub async fn load_or_create_label(
         device.flush().await?;
     }
     Ok(label)
+}
+
+/// Fails if the drive is dead. Neither command suffices alone: a flush may not reach a drive that
+/// has no write cache, and the page cache may answer a read of an emulated drive.
+pub async fn probe_drive(device: &dyn ZonedDevice) -> Result<(), ZoneError> {
+    match device.read(LABEL_ZONE, 0, BLOCK_SIZE_BYTES).await {
+        Err(error @ ZoneError::DriveFailed { .. }) => Err(error),
+        _ => device.flush().await,
+    }
 }
 
 /// Resets every zone. The label goes first, so an interrupted erase leaves a drive that is refused.

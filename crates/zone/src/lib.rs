@@ -18,7 +18,8 @@ pub use device::{
 pub use emulator::{DriveImage, Emulator, Fault, TimingModel};
 pub use error::ZoneError;
 pub use label::{
-    DriveKind, DriveLabel, LABEL_ZONE, LabelError, erase_drive, load_or_create_label, read_label,
+    DriveKind, DriveLabel, IDLE_PROBE_INTERVAL, LABEL_ZONE, LabelError, erase_drive,
+    load_or_create_label, probe_drive, read_label,
 };
 pub use open::{OpenedDevice, open_device};
 pub use shinglefs_protocol::ZoneId;

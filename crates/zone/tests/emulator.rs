@@ -334,3 +334,16 @@ fn create_and_open_refuse_other_files() {
     assert!(matches!(result, Err(ZoneError::InvalidGeometry { .. })));
     assert_eq!(std::fs::read_dir(directory.path()).unwrap().count(), 1);
 }
+
+#[tokio::test]
+async fn probe_fails_for_a_truncated_drive_file() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("drive");
+    Emulator::create_file(&path, GEOMETRY).unwrap();
+    let drive = open_drive(&path).unwrap();
+    write_blocks(&drive, LABEL_ZONE, 0, &[1]).await.unwrap();
+    probe_drive(&drive).await.unwrap();
+    std::fs::write(&path, "").unwrap();
+    let result = probe_drive(&drive).await;
+    assert!(matches!(result, Err(ZoneError::DriveFailed { .. })));
+}

@@ -41,6 +41,21 @@ impl RaftLog {
         })
     }
 
+    /// Purges a log that ends before the snapshot's last entry, as after a crash between
+    /// the installation of a snapshot and its purge. openraft does so only if the log's last term is
+    /// not above the snapshot's, but an uncommitted entry can have a higher one.
+    pub fn complete_snapshot_installation(&self) -> Result<(), StoreError> {
+        self.store.submit(|state| {
+            let log = state.get_log(self.replica)?;
+            let snapshot = log.get_header().snapshot.as_ref();
+            let snapshot_log_id = snapshot.and_then(|(meta, _)| meta.last_log_id);
+            if snapshot_log_id.next_index() <= log.get_last_log_id().next_index() {
+                return Ok(());
+            }
+            state.update_header(self.replica, |header| header.last_purged = snapshot_log_id)
+        })
+    }
+
     /// Waits until the log reaches `log_id`.
     pub async fn wait_for_log_id(&self, log_id: Option<LogId>) -> Result<(), StoreError> {
         loop {

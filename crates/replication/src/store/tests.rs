@@ -301,6 +301,30 @@ impl StateMachine for EmptyState {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn restart_purges_entries_of_a_later_term_below_an_installed_snapshot() {
+    let drive = create_drive(1);
+    let opened = open_store(&drive).await;
+    create_replicas(&opened.0).await;
+    let last_log_id = Some(create_log_id(1, 9));
+    let meta = SnapshotMeta {
+        last_log_id,
+        ..Default::default()
+    };
+    let writer = opened.0.begin_received_snapshot(1).unwrap();
+    let file = writer.finish_snapshot().await.unwrap();
+    (opened.0.publish_snapshot(IDLE_REPLICA, meta, file).await).unwrap();
+
+    let (store, _writer) = crash_and_reopen(&drive, opened).await;
+    let mut log = RaftLog::new(store, IDLE_REPLICA);
+    log.complete_snapshot_installation().unwrap();
+    let state = log.get_log_state().await.unwrap();
+    assert_eq!(
+        (state.last_purged_log_id, state.last_log_id),
+        (last_log_id, last_log_id)
+    );
+}
+
 struct SuiteBuilder;
 
 impl StoreBuilder<RaftTypes, RaftLog, RaftAdapter, AbortOnDropHandle<()>> for SuiteBuilder {

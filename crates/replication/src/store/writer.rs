@@ -9,6 +9,8 @@ use std::collections::VecDeque;
 use std::mem;
 
 use shinglefs_protocol::ZoneId;
+use shinglefs_zone::{IDLE_PROBE_INTERVAL, probe_drive};
+use tokio::time::timeout;
 
 use super::frame::{FrameHeader, FrameKind, Position, encode_frame};
 use super::record::Record;
@@ -43,7 +45,10 @@ impl LogWriter {
                 state.queue.is_empty() && !self.should_reclaim(store, &state)
             };
             if is_idle {
-                store.queue_signal.notified().await;
+                let record_queued = store.queue_signal.notified();
+                if timeout(IDLE_PROBE_INTERVAL, record_queued).await.is_err() {
+                    probe_drive(store.pool.get_device()?).await?;
+                }
             } else {
                 self.write_batch(store).await?;
                 // An in-memory drive never blocks. `yield_now` would wake another worker thread.

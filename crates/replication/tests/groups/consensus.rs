@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use shinglefs_protocol::{Error, NodeId};
 use shinglefs_replication::create_replicas;
+use shinglefs_zone::IDLE_PROBE_INTERVAL;
 use shinglefs_zone::ZonedDevice;
 use tokio::time::{Instant, sleep};
 
@@ -50,13 +51,25 @@ async fn commit_costs_one_write_and_one_flush() {
     sleep(Duration::from_secs(1)).await;
     let before = cluster.drives[0].get_statistics();
     cluster.write_keys(GROUP, 1..2).await;
-    sleep(Duration::from_secs(10)).await;
+    sleep(IDLE_PROBE_INTERVAL - Duration::from_secs(1)).await;
     let after = cluster.drives[0].get_statistics();
     assert_eq!(
         (after.write_count, after.flush_count),
         (before.write_count + 1, before.flush_count + 1)
     );
     assert!(after.busy_time - before.busy_time < Duration::from_millis(5));
+
+    // An idle drive gets only probes, each a read and a flush.
+    sleep(2 * IDLE_PROBE_INTERVAL).await;
+    let idle = cluster.drives[0].get_statistics();
+    assert_eq!(
+        (idle.write_count, idle.flush_count, idle.read_count),
+        (
+            after.write_count,
+            after.flush_count + 2,
+            after.read_count + 2
+        )
+    );
 }
 
 #[tokio::test(start_paused = true)]

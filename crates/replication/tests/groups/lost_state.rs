@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use shinglefs_protocol::NodeId;
+use shinglefs_replication::ReplicationConfig;
 use tokio::time::{Instant, sleep};
 
 use crate::fixture::*;
@@ -115,4 +117,28 @@ async fn group_recovers_when_peer_with_best_log_fails_after_its_answer() {
     cluster.crash_node(0).await;
     assert!(cluster.get_status(1, GROUP).unwrap().is_recovering);
     cluster.verify_leader(GROUP).await;
+}
+
+/// An old drive may hold the vote for a candidate, but not that the candidate won and has a lease.
+#[tokio::test(start_paused = true)]
+async fn replica_with_uncommitted_vote_waits_out_the_leader_lease() {
+    let mut cluster = Cluster::start(7, 5).await;
+    cluster.verify_voters(GROUP, &[0, 1, 2, 3, 4]).await;
+    let (_, leader) = cluster.wait_for_leader(GROUP).await;
+    let term = leader.get_status().term;
+    tokio::spawn(async move { leader.transfer_leadership(NodeId(1)).await });
+    while cluster.get_status(4, GROUP).unwrap().term == term {
+        sleep(Duration::from_millis(1)).await;
+    }
+    cluster.network.isolate_host(&get_name(4));
+    sleep(Duration::from_millis(200)).await;
+    cluster.crash_node(4).await;
+    cluster.network.heal_partitions();
+    let start_time = Instant::now();
+    cluster.start_node(4).await;
+    wait_until("Raft starts", || {
+        cluster.processes[&4].groups.get(GROUP).ok()
+    })
+    .await;
+    assert!(start_time.elapsed() >= ReplicationConfig::default().leader_lease);
 }

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use shinglefs_protocol::{FileError, ZoneId};
-use shinglefs_zone::{DeviceGeometry, Fault, ZoneCondition, ZonedDevice};
+use shinglefs_protocol::{FileError, NodeId, ZoneId};
+use shinglefs_zone::{DeviceGeometry, Emulator, Fault, ZoneCondition, ZonedDevice};
 use tokio::time::sleep;
 
 use crate::fixture::*;
@@ -156,4 +156,41 @@ async fn silent_follower_does_not_fill_log() {
     }
     cluster.network.heal_partitions();
     cluster.verify_voters(GROUP, &[0, 1, 2, 3, 4]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn leader_with_full_drive_hands_over_to_a_voter_with_room() {
+    let mut cluster = Cluster::start(8, 5).await;
+    let geometry = DeviceGeometry {
+        zone_count: 16,
+        ..TINY_DRIVE
+    };
+    cluster.crash_node(3).await;
+    cluster.drives[3] = Emulator::create_in_memory(geometry, None, cluster.environment.clone());
+    cluster.start_node(3).await;
+    sleep(Duration::from_secs(4)).await;
+    cluster.verify_voters(GROUP, &[0, 1, 2, 3, 4]).await;
+    let (_, leader) = cluster.wait_for_leader(GROUP).await;
+    leader.transfer_leadership(NodeId(3)).await.unwrap();
+    assert_eq!(cluster.wait_for_leader(GROUP).await.0, 3);
+
+    // `write_keys` panics on `NoSpace`.
+    cluster
+        .write_keys(GROUP, 0..geometry.zone_size_bytes / 12)
+        .await;
+    let (node, leader) = cluster.wait_for_leader(GROUP).await;
+    assert_ne!(node, 3);
+    assert!(leader.transfer_leadership(NodeId(3)).await.is_err());
+    cluster.verify_leader(GROUP).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn dead_drive_of_an_idle_follower_is_noticed() {
+    let cluster = Cluster::start(9, 6).await;
+    cluster.verify_voters(GROUP, &[0, 1, 2, 3, 4]).await;
+    sleep(Duration::from_secs(1)).await;
+    cluster.drives[2].inject_fault(Fault::DeadDrive).unwrap();
+    sleep(Duration::from_secs(6)).await;
+    assert!(cluster.processes[&2].host.get_drive_failure().is_some());
+    cluster.verify_voters(GROUP, &[0, 1, 3, 4, 5]).await;
 }

@@ -159,7 +159,6 @@ fn replacing_drives_causes_no_application_error() {
             "still has",
         );
         assert_success(cluster.run_admin("drive-fault --node 3 --drive 1 dead"));
-        assert_success(cluster.run_admin("scrub --node 3"));
         wait_until(|| list_drives(3)[1][2] == "failed");
         for (node, row) in [(2, drained), (3, failed)] {
             assert_success(cluster.run_admin("wait-healthy --timeout 2m"));

@@ -284,9 +284,7 @@ impl Zones for Medium {
         let pointers: Vec<_> = zones
             .map(|&zone| (zone, self.table.get_pointer(zone)))
             .collect();
-        if !pointers.is_empty() {
-            self.backing.commit(&pointers)?;
-        }
+        self.backing.commit(&pointers)?;
         self.table.unflushed_zones.clear();
         self.table.deactivated_zones.clear();
         Ok(())

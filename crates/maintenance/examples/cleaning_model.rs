@@ -9,15 +9,17 @@ use rand_chacha::ChaCha8Rng;
 use shinglefs_maintenance::policy::cleaning::{
     MIN_SCORE_RATIO, compute_max_utilization, scale_age, score_victim, select_generation,
 };
-use shinglefs_protocol::segment::{Lifetime, Stream};
+use shinglefs_protocol::segment::{Lifetime, OLDEST_GENERATION, Stream};
 
 const SEGMENT_COUNT: usize = 2450;
 const SEGMENT_BYTES: u64 = 8 << 20;
 const CAPACITY_BYTES: u64 = SEGMENT_COUNT as u64 * SEGMENT_BYTES;
 const SHARD_COUNT: usize = 4;
 const MEAN_FILE_BYTES: f64 = SEGMENT_BYTES as f64 / 680.0;
-/// The reserve and the writable target together: 2% of the segments, less the open ones.
+/// The reserve and the writable target, and the padding, staging and tails that the model lacks.
 const DEFAULT_EMPTY_SEGMENT_COUNT: usize = 42;
+/// The share of the live data that is in large files and never replaced, as in `bench churn`.
+const STATIC_FRACTION: f64 = 0.1;
 const RANK_COUNT: usize = 512;
 const RANK_BYTES: u64 = 56 * SEGMENT_BYTES / RANK_COUNT as u64;
 const CHECKPOINT_WRITER_COUNT: usize = 8;
@@ -31,22 +33,29 @@ enum Workload {
     Uniform,
 }
 
+/// Where the live data of a victim goes.
+#[derive(Clone, Copy, Debug)]
+enum Separation {
+    /// To the segments of new data.
+    None,
+    /// To the next generation.
+    Generations,
+    /// The same, but long-lived data goes to the oldest generation.
+    Prediction,
+}
+
 #[derive(Clone, Copy)]
 struct Policy {
     name: &'static str,
     score: fn(f64, f64) -> f64,
-    /// Zero: survivors share segments with new data.
-    generation_count: u8,
-    /// Whether a file that replaces a young file goes to the short-lived stream. Survivors of
-    /// the long-lived stream then go straight to the oldest generation.
-    is_lifetime_predicted: bool,
+    separation: Separation,
 }
 
 #[derive(Clone, Default)]
 struct File {
     /// Segment index and length of each extent.
     extents: Vec<(u32, u32)>,
-    write_clock_bytes: u64,
+    has_replaced_old_data: bool,
 }
 
 #[derive(Clone)]
@@ -72,11 +81,19 @@ struct Model {
     shard_written_bytes: [u64; SHARD_COUNT],
     copied_bytes: u64,
     next_shard: usize,
+    live_bytes: u64,
 }
 
 impl Model {
     fn get_written_bytes(&self) -> u64 {
         self.shard_written_bytes.iter().sum()
+    }
+
+    /// The rule of `longevity.rs` in `shinglefs-metadata`.
+    fn is_old_segment(&self, segment: &Segment) -> bool {
+        let age_bytes = self.shard_written_bytes[segment.shard] - segment.write_clock_bytes;
+        segment.stream == Stream::Survivor(OLDEST_GENERATION)
+            || age_bytes > self.live_bytes / SHARD_COUNT as u64 / 2
     }
 
     fn append_extent(&mut self, destination: Destination, file: usize, mut length_bytes: u64) {
@@ -121,13 +138,15 @@ impl Model {
     }
 
     fn write_file(&mut self, destination: Destination, file: usize, length_bytes: u64) {
+        self.files[file].has_replaced_old_data = (self.files[file].extents.first())
+            .and_then(|extent| self.segments[extent.0 as usize].as_ref())
+            .is_some_and(|segment| self.is_old_segment(segment));
         self.delete_file(file);
         while self.empty_segments.len() < self.min_empty_segment_count {
             let victim = self.select_victim();
             self.clean_segment(victim);
         }
         self.shard_written_bytes[destination.0] += length_bytes;
-        self.files[file].write_clock_bytes = self.get_written_bytes();
         self.append_extent(destination, file, length_bytes);
     }
 
@@ -161,22 +180,19 @@ impl Model {
 
     fn clean_segment(&mut self, index: usize) {
         let victim = self.segments[index].take().unwrap();
-        let stream = match self.policy.generation_count {
-            0 => Stream::Packed(Lifetime::Long),
-            count
-                if self.policy.is_lifetime_predicted
-                    && victim.stream == Stream::Packed(Lifetime::Long) =>
-            {
-                Stream::Survivor(count - 1)
-            }
-            count => Stream::Survivor(select_generation(victim.stream, count)),
-        };
+        let is_old = self.is_old_segment(&victim);
         for file in victim.files.into_iter().map(|file| file as usize) {
             let length_bytes = self.files[file]
                 .extents
                 .extract_if(.., |extent| extent.0 as usize == index)
                 .map(|extent| u64::from(extent.1))
                 .sum();
+            let is_long_lived = is_old || self.files[file].has_replaced_old_data;
+            let stream = match self.policy.separation {
+                Separation::None => Stream::Packed(Lifetime::Long),
+                Separation::Prediction if is_long_lived => Stream::Survivor(OLDEST_GENERATION),
+                _ => Stream::Survivor(select_generation(victim.stream, u64::MAX)),
+            };
             self.append_extent((victim.shard, stream, 0), file, length_bytes);
         }
         self.copied_bytes += victim.live_bytes;
@@ -215,7 +231,8 @@ fn draw_file_bytes(generator: &mut ChaCha8Rng) -> u64 {
 /// Fills the cluster, writes eight times its capacity, and measures the last three.
 fn measure_amplification(policy: Policy, workload: Workload, fill: f64, empty_count: usize) -> f64 {
     let mut generator = ChaCha8Rng::seed_from_u64(1);
-    let mut corpus_bytes = CAPACITY_BYTES as f64 * fill;
+    let static_bytes = CAPACITY_BYTES as f64 * fill * STATIC_FRACTION;
+    let mut corpus_bytes = CAPACITY_BYTES as f64 * fill - static_bytes;
     if workload == Workload::Checkpoint {
         let retained_count = RETAINED_CHECKPOINT_SPAN / 5 + 3;
         corpus_bytes -= (retained_count * RANK_COUNT) as f64 * RANK_BYTES as f64;
@@ -225,25 +242,24 @@ fn measure_amplification(policy: Policy, workload: Workload, fill: f64, empty_co
     let mut model = Model {
         policy,
         min_empty_segment_count: empty_count,
-        files: vec![File::default(); first_file + file_count],
+        files: vec![File::default(); first_file + file_count + SHARD_COUNT],
         segments: vec![None; SEGMENT_COUNT],
         empty_segments: (0..SEGMENT_COUNT).collect(),
         open_segments: BTreeMap::new(),
         shard_written_bytes: [0; SHARD_COUNT],
         copied_bytes: 0,
         next_shard: 0,
+        live_bytes: (CAPACITY_BYTES as f64 * fill) as u64,
     };
     let replace_file = |model: &mut Model, index: usize, generator: &mut ChaCha8Rng| {
-        let old_file = &model.files[first_file + index];
-        let is_young = !old_file.extents.is_empty()
-            && model.get_written_bytes() - old_file.write_clock_bytes < CAPACITY_BYTES / 2;
-        let lifetime = match policy.is_lifetime_predicted && is_young {
-            true => Lifetime::Short,
-            false => Lifetime::Long,
-        };
-        let destination = (index % SHARD_COUNT, Stream::Packed(lifetime), 0);
+        let destination = (index % SHARD_COUNT, Stream::Packed(Lifetime::Long), 0);
         model.write_file(destination, first_file + index, draw_file_bytes(generator));
     };
+    for shard in 0..SHARD_COUNT {
+        let destination = (shard, Stream::Bulk(Lifetime::Long), 0);
+        let length_bytes = static_bytes as u64 / SHARD_COUNT as u64;
+        model.write_file(destination, first_file + file_count + shard, length_bytes);
+    }
     (0..file_count).for_each(|index| replace_file(&mut model, index, &mut generator));
 
     let mut checkpoints = 0..;
@@ -274,29 +290,26 @@ fn main() -> Result<(), std::num::ParseIntError> {
         Some(argument) => argument.parse()?,
         None => DEFAULT_EMPTY_SEGMENT_COUNT,
     };
-    let create_policy = |name, score, generation_count, is_lifetime_predicted| Policy {
+    let create_policy = |name, score, separation| Policy {
         name,
         score,
-        generation_count,
-        is_lifetime_predicted,
+        separation,
     };
     let score_greedy: fn(f64, f64) -> f64 = |utilization, _| 1.0 - utilization;
     let score_lfs: fn(f64, f64) -> f64 =
         |utilization, age| age * (1.0 - utilization) / (1.0 + utilization);
     let policies = [
-        create_policy("greedy", score_greedy, 0, false),
-        create_policy("greedy", score_greedy, 2, false),
-        create_policy("cost-benefit", score_lfs, 0, false),
-        create_policy("cost-benefit", score_lfs, 2, false),
-        create_policy("cost-benefit", score_lfs, 3, false),
-        create_policy("space-time", score_victim, 1, false),
-        create_policy("space-time", score_victim, 2, false),
-        create_policy("space-time", score_victim, 3, false),
-        create_policy("space-time", score_victim, 4, false),
-        create_policy("space-time, predicted lifetime", score_victim, 3, true),
+        create_policy("greedy", score_greedy, Separation::None),
+        create_policy("cost-benefit", score_lfs, Separation::None),
+        create_policy("greedy", score_greedy, Separation::Generations),
+        create_policy("cost-benefit", score_lfs, Separation::Generations),
+        create_policy("space-time", score_victim, Separation::Generations),
+        create_policy("greedy", score_greedy, Separation::Prediction),
+        create_policy("cost-benefit", score_lfs, Separation::Prediction),
+        create_policy("space-time", score_victim, Separation::Prediction),
     ];
     println!("Write amplification at 70 / 85 / 92% full, {empty_count} empty segments (model)\n");
-    println!("| Score | Generations | Checkpoints | Skewed | Uniform |\n|---|---|---|---|---|");
+    println!("| Score | Survivors | Checkpoints | Skewed | Uniform |\n|---|---|---|---|---|");
     for policy in policies {
         let cells = std::thread::scope(|scope| {
             [Workload::Checkpoint, Workload::Skewed, Workload::Uniform]
@@ -312,8 +325,8 @@ fn main() -> Result<(), std::num::ParseIntError> {
                         .join(" / ")
                 })
         });
-        let (name, generation_count) = (policy.name, policy.generation_count);
-        println!("| {name} | {generation_count} | {} |", cells.join(" | "));
+        let (name, separation) = (policy.name, policy.separation);
+        println!("| {name} | {separation:?} | {} |", cells.join(" | "));
     }
     Ok(())
 }

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use shinglefs_cluster::ClusterClient;
-use shinglefs_protocol::maintenance::{ListLiveExtents, ListSegments};
-use shinglefs_protocol::segment::{Extent, GetSegment, Segment};
+use shinglefs_protocol::maintenance::{ListLiveExtents, ListSegments, LiveExtent};
+use shinglefs_protocol::segment::{GetSegment, Segment};
 use shinglefs_protocol::session::ShardRequest;
-use shinglefs_protocol::{DriveId, Error, InodeId, Result, SegmentId, ShardId};
+use shinglefs_protocol::{DriveId, Error, Result, SegmentId, ShardId};
 
 const SHARD_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -67,11 +67,11 @@ pub async fn list_live_extents(
     cluster: &ClusterClient,
     segment: SegmentId,
     max_count: usize,
-) -> Result<Vec<(InodeId, Extent)>> {
-    collect_pages(cluster, max_count, |last: Option<&(InodeId, Extent)>| {
+) -> Result<Vec<LiveExtent>> {
+    collect_pages(cluster, max_count, |last: Option<&LiveExtent>| {
         ListLiveExtents {
             segment,
-            after: last.map(|(inode, extent)| (*inode, extent.file_offset)),
+            after: last.map(|live| (live.inode, live.extent.file_offset)),
         }
     })
     .await

@@ -14,6 +14,14 @@ pub struct ListLiveExtents {
     pub after: Option<(InodeId, u64)>,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LiveExtent {
+    pub inode: InodeId,
+    pub extent: Extent,
+    /// Whether the shard expects the bytes to outlive most new data.
+    pub is_long_lived: bool,
+}
+
 /// A copy of `source`. Both extents have the same file offset and length.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ExtentMove {
@@ -96,7 +104,7 @@ define_mutations! {
 }
 
 define_queries! {
-    601: ListLiveExtents => Vec<(InodeId, Extent)>, Admin, |request| request.segment.shard();
+    601: ListLiveExtents => Vec<LiveExtent>, Admin, |request| request.segment.shard();
     602: SealSegment => (), Node, |request| request.segment.shard();
     603: ListSegments => Vec<Segment>, Admin, |request| request.shard;
     604: ListInodes => Vec<Attributes>, Admin, |request| request.shard;

@@ -19,6 +19,9 @@ pub enum Lifetime {
     Long,
 }
 
+/// The `Stream::Survivor` generation of long-lived data.
+pub const OLDEST_GENERATION: u8 = 3;
+
 /// A class of data that shares segments with no other class.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Stream {

@@ -7,6 +7,8 @@ use crate::segment::{Segment, SegmentLayout};
 use crate::{DriveId, InodeId, SegmentId, define_requests};
 
 /// Copies the live extents of a sealed segment to `Stream::Survivor(generation)`, which frees it.
+///
+/// Long-lived extents may go to the oldest generation instead.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CleanSegment {
     pub layout: SegmentLayout,

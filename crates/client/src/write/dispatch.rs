@@ -21,32 +21,35 @@ const BULK_CELL_COUNT: usize = 2;
 const MAX_PARTIAL_STRIPE_COUNT: usize = 2;
 /// Keeps each of a burst's segments busy until its last flush.
 const MAX_PARTIAL_BULK_STRIPE_COUNT: usize = 8;
-/// The longest that a flush waits for other files to complete a dense 8+2 stripe.
+/// The longest that a flush waits for one more file to complete a dense 8+2 stripe.
 const BATCH_DELAY: Duration = Duration::from_millis(100);
-/// The same while the cleaner is so far behind that placement paces the writers.
-const PACED_BATCH_DELAY: Duration = Duration::from_millis(400);
+/// The longest that it waits in all, while files keep arriving and new data displaces garbage.
+const CLEANING_BATCH_DELAY: Duration = Duration::from_millis(500);
 const MAX_DELAY_CREDIT: u8 = 8;
 
 /// Delays small flushes while that saves the cleaner work; see `journal/small-flush.md`.
 #[derive(Default)]
 pub(super) struct BatchDelay {
-    duration: Duration,
+    max_duration: Duration,
     /// When the delay of a waiting flush ends.
     pub(super) deadline: Option<Instant>,
     /// Rises with each batch of several files that fills a cell, and falls with every other one.
     /// So a serial writer, or a slow stream of flushes, is not delayed.
     credit: u8,
+    /// Whether the latest batch was a dense 8+2 stripe. A gap between files is then no reason to
+    /// stop waiting for the next one.
+    was_dense: bool,
 }
 
 impl BatchDelay {
     pub(super) fn record_usage(&mut self, usage: &ClusterUsage) {
-        self.duration = if 2 * usage.available_bytes() >= usage.capacity_bytes {
+        self.max_duration = if 2 * usage.available_bytes() >= usage.capacity_bytes {
             // Cleaning is cheap on a cluster that is half empty.
             Duration::ZERO
-        } else if 2 * usage.writable_segment_count > usage.target_writable_segment_count {
+        } else if usage.writable_segment_count > 4 * usage.target_writable_segment_count {
             BATCH_DELAY
         } else {
-            PACED_BATCH_DELAY
+            CLEANING_BATCH_DELAY
         };
     }
 
@@ -58,20 +61,28 @@ impl BatchDelay {
         is_stalled: bool,
         cell_bytes: usize,
     ) -> Option<(Vec<InodeId>, bool)> {
-        let get_deadline = |&inode| Some((files[&inode].queued_since? + self.duration, inode));
-        let mut waiting: Vec<_> = inodes.iter().filter_map(get_deadline).collect();
+        let get_queue_time = |&inode| Some((files[&inode].queued_since?, inode));
+        let mut waiting: Vec<_> = inodes.iter().filter_map(get_queue_time).collect();
         waiting.sort_unstable();
+        let idle_deadline = waiting.last()?.0 + BATCH_DELAY;
+        let get_deadline = |time: Instant| match self.was_dense {
+            true => time + self.max_duration,
+            false => idle_deadline.min(time + self.max_duration),
+        };
         let sizes_bytes =
             Vec::from_iter(waiting.iter().map(|(_, inode)| files[inode].queued_bytes));
         let may_wait = self.credit > 0 && !is_stalled;
         let now = Instant::now();
-        let required_count = waiting.partition_point(|&(deadline, _)| !may_wait || deadline <= now);
+        let required_count =
+            waiting.partition_point(|&(time, _)| !may_wait || get_deadline(time) <= now);
         let plan = plan_stripe(&sizes_bytes, required_count, cell_bytes);
-        if required_count == 0 && (plan.is_staged || !plan.is_dense) {
-            let deadline = waiting[0].0;
+        let is_dense = plan.is_dense && !plan.is_staged;
+        if required_count == 0 && !is_dense {
+            let deadline = get_deadline(waiting[0].0);
             self.deadline = Some(self.deadline.map_or(deadline, |other| other.min(deadline)));
             return None;
         }
+        self.was_dense = is_dense;
         self.credit = if waiting.len() > 1 && sizes_bytes.iter().sum::<usize>() >= cell_bytes {
             MAX_DELAY_CREDIT.min(self.credit + 1)
         } else {
@@ -95,7 +106,7 @@ pub(super) struct Batch {
 /// Batches in flight, by `Batch::queue` and `Batch::is_partial`.
 pub(super) type BatchCounts = BTreeMap<(Stream, bool), usize>;
 
-pub(super) fn select_queue(file: &FileState, parameters: &ClusterParameters) -> Stream {
+fn select_queue(file: &FileState, parameters: &ClusterParameters) -> Stream {
     // A file that is flushed before any of it left in a stripe was no burst.
     let is_small_flush = file.has_queued_flush()
         && file.burst_bytes == file.queued_bytes
@@ -105,6 +116,14 @@ pub(super) fn select_queue(file: &FileState, parameters: &ClusterParameters) -> 
         Stream::Bulk(file.lifetime)
     } else {
         Stream::Packed(file.lifetime)
+    }
+}
+
+/// Returns the queued bytes of `file` if it is bulk data, and otherwise 0.
+pub(super) fn count_bulk_bytes(file: &FileState, parameters: &ClusterParameters) -> usize {
+    match select_queue(file, parameters) {
+        Stream::Bulk(_) => file.queued_bytes,
+        _ => 0,
     }
 }
 

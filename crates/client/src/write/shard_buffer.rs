@@ -13,7 +13,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
 use super::Context;
-use super::dispatch::{self, Batch, BatchCounts, BatchDelay, MAX_QUEUE_TIME};
+use super::dispatch::{self, Batch, BatchCounts, BatchDelay, MAX_QUEUE_TIME, count_bulk_bytes};
 use super::file_state::FileState;
 
 /// Commits of different files that may be in flight at once.
@@ -96,18 +96,14 @@ impl ShardBuffer {
         push: impl FnOnce(&mut FileState),
     ) -> Result<()> {
         let parameters = &self.context.parameters;
-        let count_bulk_bytes = |file: &FileState| match dispatch::select_queue(file, parameters) {
-            Stream::Bulk(_) => file.queued_bytes,
-            _ => 0,
-        };
         let mut state = self.state.lock();
         let file = state.get_file(inode);
         if let Some(error) = &file.error {
             return Err(error.clone());
         }
-        let previous_bytes = count_bulk_bytes(file);
+        let previous_bytes = count_bulk_bytes(file, parameters);
         push(file);
-        state.bulk_bytes += count_bulk_bytes(file).saturating_sub(previous_bytes);
+        state.bulk_bytes += count_bulk_bytes(file, parameters).saturating_sub(previous_bytes);
         let was_clean = state.dirty_inodes.is_empty();
         state.dirty_inodes.insert(inode);
         if was_clean
@@ -178,13 +174,9 @@ impl ShardBuffer {
             is_stalled,
             parameters,
         );
-        let is_bulk =
-            |file: &&FileState| matches!(dispatch::select_queue(file, parameters), Stream::Bulk(_));
         state.bulk_bytes = dirty_inodes
             .iter()
-            .map(|inode| &files[inode])
-            .filter(is_bulk)
-            .map(|file| file.queued_bytes)
+            .map(|inode| count_bulk_bytes(&files[inode], parameters))
             .sum();
         for (inode, _) in batches.iter().flat_map(|batch| &batch.chunks) {
             state.get_file(*inode).reference_count += 1;

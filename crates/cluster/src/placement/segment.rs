@@ -73,10 +73,8 @@ impl Placer {
         let mut indexes = new_drives?;
         // Parity columns serve no reads, so they must not always land on the costliest drives.
         indexes.shuffle(&mut self.generator);
-        if is_bulk {
-            self.bursts.record_segment();
-        }
         if is_foreground {
+            self.bursts.record_segment(is_bulk);
             self.last_foreground_grant_time = now;
         }
         Ok(Placement::New(self.grant_zones(&indexes, kind, now)))

@@ -14,6 +14,8 @@ const MIN_RESERVE_FRACTION: f64 = 0.04;
 const BUCKET_DURATION: Duration = Duration::from_secs(2);
 /// Longer than the interval between checkpoints.
 const BURST_MEMORY: Duration = Duration::from_secs(3600);
+/// A burst that has not recurred while mounts wrote one in this many segments is forgotten.
+const BURST_MEMORY_CAPACITY_DIVISOR: u64 = 8;
 
 /// Returns how many segments of `width` columns on distinct nodes fit into `node_zone_counts`.
 ///
@@ -110,7 +112,7 @@ impl Capacity {
     pub fn compute_target(&self, live_bytes: u64, burst_segment_count: u64) -> u64 {
         let free_segment_count =
             self.total_bytes().saturating_sub(live_bytes) / self.segment_bytes.max(1);
-        let idle_target = (self.segment_count / 256).max(4);
+        let idle_target = (self.segment_count / 512).max(4);
         (3 * burst_segment_count)
             .div_ceil(2)
             .max(idle_target)
@@ -127,8 +129,16 @@ pub(crate) struct BurstHistory {
     bucket_start_time: Instant,
     /// The last one is current.
     buckets: [u64; 6],
-    /// Sizes descend and times ascend, so the front is the largest within `BURST_MEMORY`.
-    bursts: VecDeque<(Instant, u64)>,
+    /// All segments that mounts have opened.
+    clock_segment_count: u64,
+    /// Sizes descend and times ascend, so the front is the largest that is remembered.
+    bursts: VecDeque<Burst>,
+}
+
+struct Burst {
+    segment_count: u64,
+    time: Instant,
+    clock_segment_count: u64,
 }
 
 impl BurstHistory {
@@ -136,24 +146,30 @@ impl BurstHistory {
         Self {
             bucket_start_time: now,
             buckets: [0; 6],
+            clock_segment_count: 0,
             bursts: VecDeque::new(),
         }
     }
 
-    pub fn record_segment(&mut self) {
-        self.buckets[5] += 1;
+    pub fn record_segment(&mut self, is_bulk: bool) {
+        self.clock_segment_count += 1;
+        self.buckets[5] += u64::from(is_bulk);
     }
 
     pub fn record_burst(&mut self, segment_count: u64, now: Instant) {
         while self
             .bursts
-            .pop_back_if(|(_, count)| *count <= segment_count)
+            .pop_back_if(|burst| burst.segment_count <= segment_count)
             .is_some()
         {}
-        self.bursts.push_back((now, segment_count));
+        self.bursts.push_back(Burst {
+            segment_count,
+            time: now,
+            clock_segment_count: self.clock_segment_count,
+        });
     }
 
-    pub fn advance_time(&mut self, now: Instant) {
+    pub fn advance_time(&mut self, now: Instant, capacity_segment_count: u64) {
         while now >= self.bucket_start_time + BUCKET_DURATION {
             self.bucket_start_time += BUCKET_DURATION;
             let sum_window = |index: usize| self.buckets[index] + self.buckets[index + 1];
@@ -162,14 +178,17 @@ impl BurstHistory {
             self.buckets.rotate_left(1);
             self.buckets[5] = 0;
         }
-        while self
-            .bursts
-            .pop_front_if(|(time, _)| now > *time + BURST_MEMORY)
-            .is_some()
-        {}
+        let is_expired = |burst: &mut Burst| {
+            // The next burst is measured only after it has advanced the clock.
+            let max_age_segment_count = (capacity_segment_count / BURST_MEMORY_CAPACITY_DIVISOR)
+                .max(2 * burst.segment_count);
+            now > burst.time + BURST_MEMORY
+                || self.clock_segment_count - burst.clock_segment_count > max_age_segment_count
+        };
+        while self.bursts.pop_front_if(is_expired).is_some() {}
     }
 
     pub fn get_largest_burst(&self) -> u64 {
-        self.bursts.front().map_or(0, |&(_, count)| count)
+        self.bursts.front().map_or(0, |burst| burst.segment_count)
     }
 }

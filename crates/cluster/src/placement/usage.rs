@@ -56,13 +56,13 @@ impl Placer {
         is_complete: bool,
         now: Instant,
     ) -> Arc<ClusterUsage> {
-        self.bursts.advance_time(now);
         self.mark_slow_drives();
         let decay = 0.5f32.powf((now - self.usage_time).div_duration_f32(COLUMN_COUNT_HALF_LIFE));
         for drive in &mut self.drives {
             drive.column_count *= decay;
         }
         let capacity = self.compute_capacity(&self.map);
+        self.bursts.advance_time(now, capacity.segment_count);
         let mut usage = ClusterUsage {
             capacity_bytes: capacity.total_bytes(),
             reserved_bytes: capacity.reserved_bytes,

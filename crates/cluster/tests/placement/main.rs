@@ -416,7 +416,7 @@ fn rebuild_spreads_over_all_drives_despite_one_blank_drive() {
 fn target_follows_bursts_but_not_sustained_ingest() {
     let mut model = Model::new(20, 2, 1023, 11);
     let idle_target = model.advance_time(TICK).target_writable_segment_count;
-    assert_eq!(idle_target, 15);
+    assert_eq!(idle_target, 7);
     for _ in 0..300 {
         model.allocate(BULK).unwrap();
         model.advance_time(TICK);
@@ -440,6 +440,24 @@ fn target_follows_bursts_but_not_sustained_ingest() {
             .target_writable_segment_count,
         idle_target
     );
+}
+
+#[test]
+fn target_forgets_burst_that_does_not_recur_during_other_writes() {
+    let mut model = Model::new(20, 2, 1023, 11);
+    let idle_target = model.advance_time(TICK).target_writable_segment_count;
+    let mut allocate_segments = |stream, segment_count| {
+        for _ in 0..segment_count {
+            model.allocate(stream).unwrap();
+        }
+        let usage = model.advance_time(10 * SECOND);
+        usage.target_writable_segment_count
+    };
+    assert_eq!(allocate_segments(BULK, 40), 60);
+    assert_eq!(allocate_segments(PACKED, 400), 60);
+    assert_eq!(allocate_segments(BULK, 40), 60);
+    assert_eq!(allocate_segments(PACKED, 400), 60);
+    assert_eq!(allocate_segments(PACKED, 200), idle_target);
 }
 
 #[test]

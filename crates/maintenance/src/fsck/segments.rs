@@ -169,6 +169,7 @@ async fn list_extents(
         Err(Error::UnknownSegment { .. }) => return Ok(None),
         result => result?,
     };
+    let extents = Vec::from_iter(extents.iter().map(|live| (live.inode, live.extent)));
     let current = find_segment(cluster, listed.layout.id).await?;
     Ok(current.map(|current| (listed, extents, current)))
 }

@@ -254,11 +254,13 @@ impl Planner {
         self.cluster.get_map().shards.len().max(1)
     }
 
+    fn get_segment_bytes(&self) -> u64 {
+        self.topology.parameters.column_payload_bytes() * MAX_DATA_COLUMN_COUNT as u64
+    }
+
     fn start_tasks(&mut self) {
-        let segment_bytes =
-            self.topology.parameters.column_payload_bytes() * MAX_DATA_COLUMN_COUNT as u64;
         let max_copy_count = compute_max_task_count(
-            self.usage.capacity_bytes / segment_bytes,
+            self.usage.capacity_bytes / self.get_segment_bytes(),
             self.cluster.get_map().drives.len(),
             self.topology.writable_nodes.len(),
         );
@@ -392,7 +394,10 @@ impl Planner {
             && let Some(node) = self.select_worker()
         {
             let preemption = self.create_preemption(segment, class);
-            let task = task::clean_segment(self.cluster.clone(), node, row, class, preemption);
+            let free_bytes = (self.usage.capacity_bytes).saturating_sub(self.usage.live_bytes());
+            let free_count = free_bytes / self.get_segment_bytes() / self.count_shards() as u64;
+            let cluster = self.cluster.clone();
+            let task = task::clean_segment(cluster, node, row, free_count, class, preemption);
             self.tasks.start_task(kind, Subject::Segment(segment), task);
         }
     }

@@ -8,12 +8,12 @@ use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::cluster::NodeLiveness;
 use shinglefs_protocol::drive::IoClass;
 use shinglefs_protocol::maintenance::{AllocateColumn, ReplaceColumn, SealSegment};
-use shinglefs_protocol::segment::{GetSegment, Segment, SegmentState, Stream};
+use shinglefs_protocol::segment::{GetSegment, OLDEST_GENERATION, Segment, SegmentState, Stream};
 use shinglefs_protocol::worker::{CleanSegment, RebuildColumn};
 use shinglefs_protocol::{DriveId, Error, NodeId, Request, Result};
 use tokio_util::sync::DropGuard;
 
-use crate::policy::cleaning::{GENERATION_COUNT, select_generation};
+use crate::policy::cleaning::select_generation;
 use crate::query::query_shard;
 
 /// Only a lost reply reaches this, because a worker limits each step of a task.
@@ -62,13 +62,14 @@ pub async fn clean_segment(
     cluster: ClusterClient,
     node: NodeId,
     segment: Segment,
+    free_segment_count: u64,
     class: IoClass,
     preemption: DropGuard,
 ) -> Result<()> {
     // All pooled survivors share one destination, so that each task removes one unwritten tail.
     let generation = match (segment.state, segment.stream) {
-        (SegmentState::Pooled, Stream::Survivor(_)) => GENERATION_COUNT - 1,
-        _ => select_generation(segment.stream, GENERATION_COUNT),
+        (SegmentState::Pooled, Stream::Survivor(_)) => OLDEST_GENERATION,
+        _ => select_generation(segment.stream, free_segment_count),
     };
     let layout = seal_segment(&cluster, segment).await?.layout;
     let request = CleanSegment {

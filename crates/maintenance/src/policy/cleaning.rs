@@ -2,10 +2,10 @@
 //!
 //! `journal/cleaning-policy.md` derives the score and measures the constants.
 
-use shinglefs_protocol::segment::Stream;
+use shinglefs_protocol::segment::{OLDEST_GENERATION, Stream};
 
-/// The number of `Stream::Survivor` generations.
-pub const GENERATION_COUNT: u8 = 3;
+/// With fewer free segments per shard, the tails of several generations cost more than they save.
+const MIN_GENERATIONAL_FREE_SEGMENT_COUNT: u64 = 12;
 /// A shard cleans a victim only if it scores at least this fraction of the cluster's best.
 pub const MIN_SCORE_RATIO: f64 = 0.7;
 
@@ -45,9 +45,12 @@ pub fn score_victim(utilization: f64, age: f64) -> f64 {
 }
 
 /// Returns the survivor generation that receives the live data of a victim of `stream`.
-pub fn select_generation(stream: Stream, generation_count: u8) -> u8 {
+///
+/// `free_segment_count` is the capacity beyond the live data, per shard.
+pub fn select_generation(stream: Stream, free_segment_count: u64) -> u8 {
     match stream {
-        Stream::Survivor(generation) => generation.saturating_add(1).min(generation_count - 1),
+        _ if free_segment_count < MIN_GENERATIONAL_FREE_SEGMENT_COUNT => OLDEST_GENERATION,
+        Stream::Survivor(generation) => generation.saturating_add(1).min(OLDEST_GENERATION),
         _ => 0,
     }
 }
@@ -106,9 +109,17 @@ mod tests {
 
     #[test]
     fn generation_saturates_at_oldest() {
-        assert_eq!(select_generation(Stream::Staging, 2), 0);
-        assert_eq!(select_generation(Stream::Survivor(0), 2), 1);
-        assert_eq!(select_generation(Stream::Survivor(255), 2), 1);
+        assert_eq!(select_generation(Stream::Staging, 12), 0);
+        assert_eq!(select_generation(Stream::Survivor(0), 12), 1);
+        assert_eq!(
+            select_generation(Stream::Survivor(255), 12),
+            OLDEST_GENERATION
+        );
+    }
+
+    #[test]
+    fn survivors_share_one_generation_in_little_free_space() {
+        assert_eq!(select_generation(Stream::Staging, 11), OLDEST_GENERATION);
     }
 
     #[test]

@@ -4,8 +4,9 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use bytes::Bytes;
+use shinglefs_protocol::maintenance::LiveExtent;
 use shinglefs_protocol::segment::Extent;
-use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, InodeId, SegmentId};
+use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, InodeId, MAX_DATA_COLUMN_COUNT, SegmentId};
 
 const PAYLOAD_BYTES: u32 = BLOCK_PAYLOAD_BYTES as u32;
 /// A cell is padded by at most one part in this many, which is below the least yield of a victim.
@@ -105,6 +106,34 @@ pub fn plan_reads(extents: &[(InodeId, Extent)], max_cell_block_count: u32) -> V
 /// Returns the most bytes that a [`StripePacker`] makes of `length_bytes`.
 pub fn add_max_padding(length_bytes: usize) -> usize {
     length_bytes + length_bytes / (PADDING_DIVISOR - 1)
+}
+
+/// Removes and returns the extents that are worth a copy of their own, to the oldest generation.
+///
+/// The padding of that copy stays for as long as its data. So, unless all extents are long-lived,
+/// the copy is at least a stripe, and omits an extent that would start a mostly empty row.
+pub fn take_long_lived_extents(
+    extents: &mut Vec<LiveExtent>,
+    max_cell_bytes: usize,
+) -> Vec<LiveExtent> {
+    if extents.iter().all(|live| live.is_long_lived) {
+        return std::mem::take(extents);
+    }
+    let get_length = |live: &LiveExtent| live.extent.length_bytes as usize;
+    let long_lived = || extents.iter().filter(|live| live.is_long_lived);
+    let length_bytes: usize = long_lived().map(get_length).sum();
+    if length_bytes < MAX_DATA_COLUMN_COUNT * max_cell_bytes {
+        return Vec::new();
+    }
+    let row_bytes = MAX_DATA_COLUMN_COUNT * BLOCK_PAYLOAD_BYTES;
+    let excess_bytes = add_max_padding(length_bytes) % row_bytes;
+    let omitted = long_lived()
+        .filter(|live| (excess_bytes..row_bytes).contains(&get_length(live)))
+        .min_by_key(|live| get_length(live))
+        .copied();
+    extents
+        .extract_if(.., |live| live.is_long_lived && Some(*live) != omitted)
+        .collect()
 }
 
 /// Source bytes, or padding if `source` is `None`.
@@ -342,5 +371,39 @@ mod tests {
         let extents = [(0, 10), (10, 10), (20, 500), (520, 10), (600, 10)]
             .map(|(offset, length_bytes)| create_extent(0, offset, length_bytes));
         assert_eq!(select_short_extents(&extents, 100), extents[..2]);
+    }
+
+    #[test]
+    fn long_lived_extents_are_taken_only_in_whole_rows_of_at_least_one_stripe() {
+        let take_lengths = |long_lengths: &[u32], short_lengths: &[u32]| {
+            let lengths = long_lengths.iter().chain(short_lengths).enumerate();
+            let mut extents = Vec::from_iter(lengths.map(|(index, &length_bytes)| LiveExtent {
+                inode: InodeId(index as u64),
+                extent: Extent {
+                    file_offset: 0,
+                    length_bytes,
+                    stripe: StripeAddress {
+                        segment: SegmentId(1),
+                        first_block: 0,
+                        cell_block_count: 8,
+                    },
+                    stripe_offset: 0,
+                },
+                is_long_lived: index < long_lengths.len(),
+            }));
+            let taken = take_long_lived_extents(&mut extents, CELL_BYTES);
+            assert_eq!(
+                taken.len() + extents.len(),
+                long_lengths.len() + short_lengths.len()
+            );
+            Vec::from_iter(taken.iter().map(|live| live.extent.length_bytes))
+        };
+        assert_eq!(take_lengths(&[100, 200], &[]), [100, 200]);
+        assert_eq!(take_lengths(&[200_000], &[300_000]), [0; 0]);
+        // Ten rows have 326,400 bytes.
+        assert_eq!(
+            take_lengths(&[300_000, 20_000, 9000, 1000], &[7000]),
+            [300_000, 20_000, 1000]
+        );
     }
 }

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use shinglefs_protocol::cluster::MaintenanceReport;
 use shinglefs_protocol::file::Timestamp;
-use shinglefs_protocol::segment::{Segment, SegmentState, Stream};
+use shinglefs_protocol::segment::{OLDEST_GENERATION, Segment, SegmentState, Stream};
 use shinglefs_protocol::{BLOCK_SIZE_BYTES, PARITY_COLUMN_COUNT, SegmentId};
 
-use super::cleaning::{GENERATION_COUNT, scale_age, score_victim};
+use super::cleaning::{scale_age, score_victim};
 use super::repair::{ColumnFaults, Repair, select_repair};
 use super::topology::{FULL_COLUMN_COUNT, Topology};
 
@@ -177,7 +177,7 @@ impl Candidates {
         let entry = (score_victim(utilization, age), id);
         if is_sealed || !matches!(segment.stream, Stream::Survivor(_)) {
             self.victims.push(entry);
-        } else if segment.stream == Stream::Survivor(GENERATION_COUNT - 1)
+        } else if segment.stream == Stream::Survivor(OLDEST_GENERATION)
             && self.pooled_destination.is_none()
         {
             self.pooled_destination = Some(id);
@@ -300,7 +300,7 @@ mod tests {
         segments
             .iter_mut()
             .for_each(|segment| segment.state = SegmentState::Pooled);
-        segments[0].stream = Stream::Survivor(GENERATION_COUNT - 1);
+        segments[0].stream = Stream::Survivor(OLDEST_GENERATION);
         segments[1].stream = Stream::Survivor(0);
         assert!(
             run_survey(&create_map(12), &segments, |_| {})

@@ -16,8 +16,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use shinglefs_erasure::{BlockAddress, extract_payload};
 use shinglefs_protocol::drive::IoClass;
 use shinglefs_protocol::file::GetExtents;
-use shinglefs_protocol::maintenance::{ExtentMove, RelocateExtents};
-use shinglefs_protocol::segment::{Extent, SegmentLayout, Stream};
+use shinglefs_protocol::maintenance::{ExtentMove, LiveExtent, RelocateExtents};
+use shinglefs_protocol::segment::{Extent, OLDEST_GENERATION, SegmentLayout, Stream};
 use shinglefs_protocol::worker::{CleanSegment, DefragmentFile};
 use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, Error, InodeId, Result, SegmentId, ShardId};
 use shinglefs_segment::{SegmentWriter, WriterConfig, WrittenPiece};
@@ -25,6 +25,7 @@ use shinglefs_segment::{SegmentWriter, WriterConfig, WrittenPiece};
 use super::{STEP_TIMEOUT, Worker};
 use crate::policy::layout::{
     ColumnRun, Fragment, Piece, StripePacker, add_max_padding, plan_reads, select_short_extents,
+    take_long_lived_extents,
 };
 use crate::query::{list_live_extents, query_shard, run_with_timeout};
 
@@ -57,8 +58,28 @@ impl Worker {
         let mut extents =
             list_live_extents(&self.cluster, layout.id, MAX_TASK_EXTENT_COUNT).await?;
         // Each window is then one contiguous range of every column.
-        extents.sort_by_key(|(_, extent)| (extent.stripe.first_block, extent.stripe_offset));
-        self.copy_extents(layout.id.shard(), extents, vec![layout], generation, class)
+        extents.sort_by_key(|live| (live.extent.stripe.first_block, live.extent.stripe_offset));
+        // A second destination must not draw on the cleaner's reserve.
+        if generation < OLDEST_GENERATION && self.cluster.get_usage().writable_segment_count > 0 {
+            let cell_bytes = self.cluster.get_map().parameters.max_cell_payload_bytes();
+            let long_lived = take_long_lived_extents(&mut extents, cell_bytes);
+            self.copy_victim_extents(&layout, &long_lived, OLDEST_GENERATION, class)
+                .await?;
+        }
+        self.copy_victim_extents(&layout, &extents, generation, class)
+            .await
+    }
+
+    async fn copy_victim_extents(
+        &self,
+        victim: &SegmentLayout,
+        extents: &[LiveExtent],
+        generation: u8,
+        class: IoClass,
+    ) -> Result<()> {
+        let extents = Vec::from_iter(extents.iter().map(|live| (live.inode, live.extent)));
+        let layouts = vec![victim.clone()];
+        self.copy_extents(victim.id.shard(), extents, layouts, generation, class)
             .await
     }
 

@@ -13,9 +13,9 @@ use shinglefs_protocol::file::{
     GetAttributesResponse, GetExtents, GetXattrs, LookUp, LookUpResponse, OpenFile, ReadDirectory,
     ReadSymlink,
 };
-use shinglefs_protocol::maintenance::{ListInodes, ListLiveExtents, ListSegments};
-use shinglefs_protocol::segment::{Extent, GetSegment, Segment};
-use shinglefs_protocol::{FileError, InodeId, Result, SessionId};
+use shinglefs_protocol::maintenance::{ListInodes, ListLiveExtents, ListSegments, LiveExtent};
+use shinglefs_protocol::segment::{GetSegment, Segment};
+use shinglefs_protocol::{FileError, Result, SessionId};
 
 use super::{ShardLeader, SoftState};
 use crate::state::{ReadScope, ShardState};
@@ -224,7 +224,7 @@ impl ShardLeader {
     pub(crate) async fn list_live_extents(
         self: Arc<Self>,
         request: ListLiveExtents,
-    ) -> Result<Vec<(InodeId, Extent)>> {
+    ) -> Result<Vec<LiveExtent>> {
         self.confirm_leadership().await?;
         Ok(self
             .group

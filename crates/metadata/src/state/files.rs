@@ -59,6 +59,9 @@ impl ShardState {
         if let Some(size_bytes) = request.size_bytes {
             self.get_regular_file(request.inode)?;
             get_range_end(0, size_bytes)?;
+            if size_bytes == 0 {
+                self.record_replacement(request.inode, request.inode);
+            }
             self.unmap_range(request.inode, size_bytes..u64::MAX);
         }
         let inode = self.touch_inode(request.inode, context.time);

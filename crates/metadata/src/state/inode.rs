@@ -18,6 +18,8 @@ pub const MANY_EXTENTS_COUNT: u32 = 64;
 
 /// Marks a file that has never had a link. No other orphan can be linked.
 pub const ANONYMOUS_BIT: u16 = 1 << 15;
+/// Marks a file that has replaced long-lived data.
+pub const LONG_LIVED_BIT: u16 = 1 << 14;
 
 /// Clamps `time` to the years 1677 to 2262.
 pub fn convert_to_nanoseconds(time: Timestamp) -> i64 {
@@ -39,7 +41,7 @@ pub struct Inode {
     pub kind: FileKind,
     /// The lifetime of the parent directory's files when this inode was created.
     pub lifetime: Lifetime,
-    /// The permission bits, and [`ANONYMOUS_BIT`].
+    /// The permission bits, [`ANONYMOUS_BIT`] and [`LONG_LIVED_BIT`].
     pub mode: u16,
     pub uid: u32,
     pub gid: u32,
@@ -86,7 +88,7 @@ impl Inode {
         Attributes {
             inode,
             kind: self.kind,
-            mode: self.mode & !ANONYMOUS_BIT,
+            mode: self.mode & !(ANONYMOUS_BIT | LONG_LIVED_BIT),
             uid: self.uid,
             gid: self.gid,
             link_count: self.link_count,

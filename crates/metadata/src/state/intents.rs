@@ -216,9 +216,12 @@ impl ShardState {
                 Step::SetEntry {
                     parent,
                     name,
+                    expected,
                     target,
-                    ..
                 } => {
+                    if let (Some(replaced), Some(successor)) = (expected, target) {
+                        self.record_replacement(replaced.inode, successor.inode);
+                    }
                     self.set_entry(*parent, name, *target, time);
                 }
                 Step::CreateInode(template) => {

@@ -13,6 +13,7 @@ mod inode;
 mod intents;
 mod lifetime;
 mod locks;
+mod longevity;
 mod namespace;
 mod paged_map;
 mod queries;

@@ -9,8 +9,8 @@ use imbl::{OrdMap, OrdSet};
 use shinglefs_protocol::cluster::ShardReport;
 use shinglefs_protocol::drive::ColumnLocation;
 use shinglefs_protocol::file::{Attributes, ExtentPage, MAX_EXTENT_COUNT};
-use shinglefs_protocol::maintenance::{ListInodes, ListLiveExtents};
-use shinglefs_protocol::segment::{Extent, Segment};
+use shinglefs_protocol::maintenance::{ListInodes, ListLiveExtents, LiveExtent};
+use shinglefs_protocol::segment::Segment;
 use shinglefs_protocol::{
     BLOCK_PAYLOAD_BYTES, BLOCK_SIZE_BYTES, FileError, InodeId, PARITY_COLUMN_COUNT, SegmentId,
     SessionId, ShardId,
@@ -58,7 +58,7 @@ impl ShardState {
         Ok(page)
     }
 
-    pub fn list_live_extents(&self, request: &ListLiveExtents) -> Vec<(InodeId, Extent)> {
+    pub fn list_live_extents(&self, request: &ListLiveExtents) -> Vec<LiveExtent> {
         let (inode, offset) = request.after.unwrap_or_default();
         self.segment_index
             .iter_from((request.segment, inode, offset))
@@ -66,14 +66,13 @@ impl ShardState {
             .map(|((_, inode, offset), ())| (*inode, *offset))
             .filter(|key| Some(*key) != request.after)
             .take(MAX_EXTENT_COUNT)
-            .map(|key| {
-                (
-                    key.0,
-                    self.extents
-                        .get(&key)
-                        .expect("the index is exact")
-                        .to_extent(key.1),
-                )
+            .map(|(inode, offset)| {
+                let location = self.extents.get(&(inode, offset));
+                LiveExtent {
+                    inode,
+                    extent: location.expect("the index is exact").to_extent(offset),
+                    is_long_lived: self.is_long_lived(inode, &self.segments[&request.segment]),
+                }
             })
             .collect()
     }

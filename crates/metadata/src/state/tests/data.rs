@@ -105,7 +105,8 @@ fn writes_holes_and_stale_relocations_match_byte_model() {
                     shard.restore_from_snapshot();
                 }
                 6..20 if !listed_extents.is_empty() => {
-                    let (inode, source) = listed_extents.swap_remove(0);
+                    let live = listed_extents.swap_remove(0);
+                    let (inode, source) = (live.inode, live.extent);
                     let destination =
                         build_extent(lease.segment, 2, source.file_offset, source.length_bytes);
                     let request = RelocateExtents {

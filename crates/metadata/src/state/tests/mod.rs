@@ -3,6 +3,7 @@
 mod data;
 mod lifetimes;
 mod limits;
+mod longevity;
 mod namespace_model;
 mod transactions;
 

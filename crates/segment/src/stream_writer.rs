@@ -105,7 +105,7 @@ impl StreamWriter {
         let max_backlog = if state.acquisition_count > 0 {
             MAX_BACKLOG / 2
         } else {
-            std::env::var("BL").map_or(MAX_BACKLOG, |v| v.parse().unwrap())
+            MAX_BACKLOG
         };
         let (_, segment) = best.filter(|(backlog, _)| *backlog < max_backlog)?;
         let stripe =

@@ -36,9 +36,6 @@ const MAX_WRITE_BURST_TIME: Duration = Duration::from_millis(650);
 /// The write burst's allowance returns while writes take less than this share of the drive.
 const WRITE_BURST_RATE: f64 = 0.15;
 
-pub fn knob(n: &str, d: u64) -> u64 {
-    std::env::var(n).map_or(d, |v| v.parse().unwrap())
-}
 /// A token bucket of drive time.
 struct TimeBudget {
     /// Drive time earned per unit of wall time.
@@ -110,10 +107,6 @@ pub(crate) struct Scheduler {
     classes: FairShare<{ CLASS_COUNT - 1 }>,
     repair_budget: TimeBudget,
     write_burst_budget: TimeBudget,
-    /// The end of the wait for a burst's next append.
-    anticipation_deadline: Instant,
-    /// When that wait began to keep other requests from the drive.
-    anticipation_start: Option<Instant>,
 }
 
 impl Scheduler {
@@ -126,12 +119,9 @@ impl Scheduler {
                 fill_time: MAX_REPAIR_CREDIT,
                 full_time: now,
             },
-            anticipation_deadline: now,
-            anticipation_start: None,
             write_burst_budget: TimeBudget {
                 rate: WRITE_BURST_RATE,
-                fill_time: Duration::from_millis(knob("BURST", 650))
-                    .mul_f64(1.0 / WRITE_BURST_RATE - 1.0),
+                fill_time: MAX_WRITE_BURST_TIME.mul_f64(1.0 / WRITE_BURST_RATE - 1.0),
                 full_time: now,
             },
         }
@@ -141,17 +131,8 @@ impl Scheduler {
         let is_repair_allowed = self.repair_budget.is_available(now);
         let is_ready = |class| is_queued(class) && (class != IoClass::Repair || is_repair_allowed);
         let groups = [&CLASSES[..1], &CLASSES[1..]];
-        if let Some(start) = self.anticipation_start.take() {
-            self.write_burst_budget.charge_time(start, now - start);
-        }
-        if self.write_burst_budget.is_available(now) {
-            if is_queued(IoClass::Write) {
-                return Decision::Serve(IoClass::Write);
-            }
-            if now < self.anticipation_deadline {
-                self.anticipation_start = Some(now);
-                return Decision::Idle(Some(self.anticipation_deadline));
-            }
+        if is_queued(IoClass::Write) && self.write_burst_budget.is_available(now) {
+            return Decision::Serve(IoClass::Write);
         }
         let group = self
             .groups
@@ -168,11 +149,6 @@ impl Scheduler {
                 is_queued(IoClass::Repair).then(|| self.repair_budget.get_ready_time()),
             ),
         }
-    }
-
-    /// Keeps the drive free for a while, because a writer that streams to it will append again.
-    pub fn anticipate_write(&mut self, now: Instant) {
-        self.anticipation_deadline = now + Duration::from_millis(knob("ANT", 0));
     }
 
     /// Accounts for a batch of the class that was chosen last.

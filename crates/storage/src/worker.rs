@@ -98,15 +98,8 @@ impl Worker {
                 }
                 Decision::Idle(Some(deadline)) => drop(timeout_at(deadline, job_queued).await),
                 Decision::Serve(class) => {
-                    let written_bytes = self.device.get_statistics().written_bytes;
                     let direction = self.execute_batch(class, start).await;
                     let now = Instant::now();
-                    let written_bytes = self.device.get_statistics().written_bytes - written_bytes;
-                    if class == IoClass::Write
-                        && written_bytes >= self.shared.max_transfer_bytes / 4
-                    {
-                        self.scheduler.anticipate_write(now);
-                    }
                     self.scheduler.charge_class(class, start, now - start);
                     let load = &mut self.shared.state.lock().load;
                     load.record_batch(class, direction, now - start, now);
@@ -364,11 +357,7 @@ impl Worker {
             let mut state = self.shared.state.lock();
             let open_zone = state.open_zones.get_mut(&zone)?;
             let mut offset_bytes = get_block_offset(open_zone.dispatched_block_count);
-            let mut buffers = open_zone.dispatch_pieces(
-                self.shared.max_transfer_bytes as usize
-                    * crate::scheduler::knob("XFER", 2) as usize
-                    / 2,
-            );
+            let mut buffers = open_zone.dispatch_pieces(self.shared.max_transfer_bytes as usize);
             let block_count = open_zone.dispatched_block_count;
             if open_zone.count_queued_pieces() > 0 {
                 state.queue_mutation(class, zone, Mutation::Append);

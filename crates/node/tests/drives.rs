@@ -7,7 +7,8 @@ use shinglefs_environment::Environment;
 use shinglefs_node::{Node, NodeDrive, NodeOptions, StartError};
 use shinglefs_protocol::{ClusterId, DriveId, NodeId, Role};
 use shinglefs_rpc::MemoryNetwork;
-use shinglefs_zone::{DeviceGeometry, Emulator, Fault, read_label};
+use shinglefs_zone::record::encode_with_version;
+use shinglefs_zone::{DeviceGeometry, Emulator, Fault, LABEL_ZONE, ZonedDevice, read_label};
 
 const ZONE_SIZE_BYTES: u64 = 1 << 20;
 
@@ -145,4 +146,18 @@ async fn dropped_node_releases_all_tasks() {
             .num_alive_tasks(),
         0
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn drive_with_label_of_unknown_version_is_refused_and_unchanged() {
+    let fixture = Fixture::new(&[ZONE_SIZE_BYTES; 2]);
+    let label = encode_with_version(b"SHGLABEL", 2, &());
+    (fixture.drives[1].write(LABEL_ZONE, 0, vec![label; 2]).await).unwrap();
+    let error = fixture.start_node(1, &[1, 0]).await.unwrap_err();
+    assert_eq!(
+        error.to_string(),
+        "cannot use path 1: the drive's label is invalid: the format version is 2, expected 1"
+    );
+    assert_eq!(fixture.start_node(1, &[0, 1]).await.unwrap(), []);
+    assert_eq!(fixture.drives[1].get_statistics().write_count, 1);
 }

@@ -25,7 +25,8 @@ pub fn encode_record<T: Serialize>(magic: &[u8; 8], record: &T) -> Bytes {
     encode_with_version(magic, FORMAT_VERSION, record)
 }
 
-fn encode_with_version<T: Serialize>(magic: &[u8; 8], version: u16, record: &T) -> Bytes {
+/// Public so that tests can check the refusal of other versions.
+pub fn encode_with_version<T: Serialize>(magic: &[u8; 8], version: u16, record: &T) -> Bytes {
     let body = codec::encode(record);
     let mut block = Vec::with_capacity(BLOCK_SIZE_BYTES);
     block.put_slice(magic);

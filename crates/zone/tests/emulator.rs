@@ -347,3 +347,18 @@ async fn probe_fails_for_a_truncated_drive_file() {
     let result = probe_drive(&drive).await;
     assert!(matches!(result, Err(ZoneError::DriveFailed { .. })));
 }
+
+#[test]
+fn open_refuses_drive_file_of_unknown_version() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(
+        &file,
+        record::encode_with_version(b"SHGLDRIV", 2, &GEOMETRY),
+    )
+    .unwrap();
+    let message = open_drive(file.path()).err().unwrap().to_string();
+    assert!(
+        message.ends_with("the format version is 2, expected 1"),
+        "{message}"
+    );
+}

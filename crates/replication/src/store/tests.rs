@@ -272,10 +272,11 @@ async fn open_refuses_small_drive_and_unknown_version() {
     block[40..48].copy_from_slice(&checksum.to_le_bytes());
     let drive = create_drive(0);
     drive.write(ZoneId(1), 0, vec![block.into()]).await.unwrap();
-    assert!(matches!(
-        Store::open(Arc::new(drive.clone())).await,
-        Err(StoreError::UnsupportedVersion { version: 9, .. })
-    ));
+    let error = Store::open(Arc::new(drive.clone())).await.err().unwrap();
+    assert_eq!(
+        error.to_string(),
+        "zone 1 of the metadata drive has format version 9, expected 1"
+    );
     assert_eq!(drive.get_statistics().reset_count, 0);
 }
 

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use rand::Rng;
-use shinglefs_protocol::Error;
+use shinglefs_protocol::{Error, ZoneId};
 use shinglefs_storage::ZoneState;
-use shinglefs_zone::Fault;
+use shinglefs_zone::record::encode_with_version;
+use shinglefs_zone::{Fault, ZonedDevice};
 use tokio::time::{Instant, sleep};
 
 use super::*;
@@ -163,4 +164,26 @@ async fn hung_drive_fails_queued_requests_until_it_answers() {
         .await
         .unwrap();
     fixture.assert_no_rejection();
+}
+
+#[tokio::test(start_paused = true)]
+async fn zone_with_header_of_unknown_version_is_reported_and_never_reset() {
+    let fixture = Fixture::start().await;
+    let zone = ZoneId(7);
+    let header = encode_with_version(b"SHGLZONE", 2, &());
+    fixture.device.write(zone, 0, vec![header]).await.unwrap();
+    fixture.device.flush().await.unwrap();
+    let fixture = fixture.crash_and_restart().await;
+    let message = fixture
+        .drive
+        .load_header(zone)
+        .await
+        .unwrap_err()
+        .to_string();
+    assert!(
+        message.ends_with("the format version is 2, expected 1"),
+        "{message}"
+    );
+    assert!(fixture.drive.reset_headerless_zone(zone).await.is_err());
+    assert_eq!(fixture.drive.list_zones()[6].state, ZoneState::Finished);
 }

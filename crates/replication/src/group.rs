@@ -216,21 +216,6 @@ impl<S: StateMachine> Group<S> {
         self.replica.leadership.subscribe()
     }
 
-    /// Waits until the applied index exceeds `index`, and returns it. Fails once the replica stops.
-    pub async fn wait_for_apply(&self, index: Option<u64>) -> Result<u64> {
-        let mut progress = self.raft.data_metrics();
-        loop {
-            let applied_index = progress
-                .borrow_watched()
-                .last_applied
-                .map(|log_id| log_id.index);
-            match applied_index {
-                Some(applied_index) if Some(applied_index) > index => return Ok(applied_index),
-                _ => progress.changed().await.map_err(convert_raft_error)?,
-            }
-        }
-    }
-
     pub fn get_status(&self) -> GroupStatus {
         self.replica.get_status()
     }

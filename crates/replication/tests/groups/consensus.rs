@@ -38,10 +38,6 @@ async fn propose_returns_response_and_replicates_to_five_voters() {
     );
     assert_eq!(follower.confirm_leadership().await, Err(expected));
     assert!(cluster.processes[&5].groups.list().is_empty());
-
-    let applied_index = follower.wait_for_apply(None).await.unwrap();
-    cluster.write_keys(GROUP, 0..1).await;
-    assert!(follower.wait_for_apply(Some(applied_index)).await.unwrap() > applied_index);
 }
 
 #[tokio::test(start_paused = true)]

@@ -153,17 +153,6 @@ impl Emulator {
         }
     }
 
-    /// Returns once a [`Fault::CrashAfter`] has cut the power.
-    pub async fn wait_for_power_loss(&self) {
-        loop {
-            let changed = self.0.controller_changed.notified();
-            if self.0.controller.lock().is_powered_off {
-                return;
-            }
-            changed.await;
-        }
-    }
-
     /// Fails if the fault names a zone that does not exist.
     pub fn inject_fault(&self, fault: Fault) -> Result<(), ZoneError> {
         let lock_controller = || self.0.controller.lock();

@@ -28,7 +28,7 @@ append path, the emulator's flush, the Linux back end or TLS.
 
 ## Not fixed
 
-`docs/semantics.md` states the first five.
+`docs/semantics.md` states them.
 
 | Deviation | Why it remains |
 |---|---|
@@ -37,7 +37,6 @@ append path, the emulator's flush, the Linux back end or TLS.
 | `fstat` on an `O_PATH` descriptor within 2 ms of the lookup | A request does not identify its system call. Being exact costs one more RPC for each `stat` and `open` |
 | A directory's TTL starts when the caller resumes | FUSE has no absolute expiry. A TTL of zero is exact and costs two round trips for each path component |
 | `ENOTEMPTY` or `EINVAL` if a directory is renamed away and back during the call | Reading twice cannot see that. An exact fix holds an intent for a failed step and decides the failure in the log, which changes the stored votes |
-| A Raft leader whose own drive is full returns `ENOSPC` although its followers may have room | See below |
 
 ## Failures
 
@@ -47,4 +46,4 @@ append path, the emulator's flush, the Linux back end or TLS.
   lease is blocked, so the `rmdir` always won. Exchanging with a file produces the race.
 - A full leader handing over to a voter with room was built and removed. When all drives fill together,
   leadership moved to a voter that had not failed its snapshot yet, and counting a failed snapshot as
-  a full drive marked four working voters unhealthy.
+  a full drive marked four working voters unhealthy. [openraft-review.md](openraft-review.md) has the later fix.

@@ -31,7 +31,7 @@ The slowest cycle of a save and a verification took 3.3 s and 1.3 s.
 | Draining a dead node waited for the whole grace period, so an operator could not say that it would not return | A draining node that is down is lost at once |
 | The drain's progress counted the zones of the node's last report, which never changes on a dead node | It shows the pending repair bytes |
 | With unreadable segments, `status` said both to keep the failed drives and to replace them | It omits the second |
-| An idle dead drive stayed `healthy`, because only a failed command reveals it | None: scrub reads each drive regularly. The rehearsal starts a scrub |
+| An idle dead drive stayed `healthy`, because only a failed command reveals it | At first none. Idle data and metadata drives now get a probe that reads and flushes; see [openraft-review.md](openraft-review.md#idle-drives) |
 
 ## The procedures on separate machines
 

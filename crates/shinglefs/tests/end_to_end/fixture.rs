@@ -6,7 +6,7 @@ use std::ops::Deref;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::process::{Child, Command, Output, Stdio};
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use rand::{RngCore, SeedableRng};
@@ -14,20 +14,25 @@ use rand_chacha::ChaCha8Rng;
 use rustix::process::{Pid, Signal, kill_process};
 use shinglefs_bench::{ClusterOptions, LocalCluster};
 use tempfile::TempDir;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_shinglefs");
 pub const TIMEOUT: Duration = Duration::from_secs(120);
+const CORES_PER_CLUSTER: usize = 4;
 
-/// Lets one cluster run at a time, so that the tests fit on two cores.
-pub fn lock_host() -> MutexGuard<'static, ()> {
-    static HOST: Mutex<()> = Mutex::new(());
-    HOST.lock().unwrap_or_else(PoisonError::into_inner)
+/// Waits until the host has cores for one more cluster. One cluster may always run.
+pub fn reserve_cores() -> SemaphorePermit<'static> {
+    static CLUSTERS: LazyLock<Semaphore> = LazyLock::new(|| {
+        let core_count = std::thread::available_parallelism().unwrap().get();
+        Semaphore::new((core_count / CORES_PER_CLUSTER).max(1))
+    });
+    futures::executor::block_on(CLUSTERS.acquire()).unwrap()
 }
 
 pub struct TestCluster {
     cluster: LocalCluster,
     _directory: TempDir,
-    _host: MutexGuard<'static, ()>,
+    _cores: SemaphorePermit<'static>,
 }
 
 impl Deref for TestCluster {
@@ -48,12 +53,12 @@ impl TestCluster {
     }
 
     pub fn start_with_options(options: ClusterOptions) -> Self {
-        let (host, directory) = (lock_host(), tempfile::tempdir().unwrap());
+        let (cores, directory) = (reserve_cores(), tempfile::tempdir().unwrap());
         let path = directory.path().join("cluster");
         Self {
             cluster: LocalCluster::start(Path::new(BINARY), &path, options).unwrap(),
             _directory: directory,
-            _host: host,
+            _cores: cores,
         }
     }
 

@@ -6,8 +6,8 @@ use std::net::TcpListener;
 use tempfile::TempDir;
 
 use crate::fixture::{
-    Server, assert_content, assert_error, assert_success, generate_content, lock_host, run_binary,
-    save_file, wait_until,
+    Server, assert_content, assert_error, assert_success, generate_content, reserve_cores,
+    run_binary, save_file, wait_until,
 };
 
 const NODE_COUNT: usize = 5;
@@ -43,7 +43,7 @@ fn get_node_arguments(command: &str, node: usize) -> String {
 
 #[test]
 fn cluster_from_definition_stores_files() {
-    let (_host, directory) = (lock_host(), write_definition(&create_definition()));
+    let (_cores, directory) = (reserve_cores(), write_definition(&create_definition()));
     let directory = directory.path();
     let run = |arguments: &str| run_binary(directory, arguments);
     assert_success(run(INIT));

@@ -36,7 +36,7 @@ pub struct Corruption {
 }
 
 impl Corruption {
-    pub fn inject(path: PathBuf, zone_size_bytes: u64) -> Result<Self> {
+    pub fn corrupt_drive(path: PathBuf, zone_size_bytes: u64) -> Result<Self> {
         let file = File::options().read(true).write(true).open(&path)?;
         let mut corrupt_blocks = Vec::new();
         let offsets = FIRST_ZONE_OFFSET + zone_size_bytes..file.metadata()?.len();
@@ -56,7 +56,7 @@ impl Corruption {
     }
 
     /// Restores the blocks that have not been rewritten since.
-    pub fn revert(self) -> Result<()> {
+    pub fn restore_blocks(self) -> Result<()> {
         let file = File::options().read(true).write(true).open(&self.path)?;
         for (offset, corrupt_block) in self.corrupt_blocks {
             let mut block = [0; BLOCK_BYTES];

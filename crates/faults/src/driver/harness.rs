@@ -101,7 +101,7 @@ impl Harness {
         let mut hasher = DefaultHasher::new();
         (&options.name, options.seed).hash(&mut hasher);
         let mut harness = Self {
-            nodes: Nodes::adopt(&cluster, uses_partitions)?,
+            nodes: Nodes::adopt_processes(&cluster, uses_partitions)?,
             cluster,
             random: ChaCha8Rng::seed_from_u64(hasher.finish()),
             exemptions: HistoryWriter::create(&directory.join("history"), "exemptions")?,
@@ -309,7 +309,7 @@ impl Harness {
     }
 
     /// Checks recovery, then that everything survives a full crash and two further lost nodes.
-    pub fn finish(&mut self) -> Result<()> {
+    pub fn verify_recovery(&mut self) -> Result<()> {
         if self.workload.is_some() {
             self.wait_for_progress()?;
         }

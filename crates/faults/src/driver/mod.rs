@@ -134,7 +134,9 @@ pub fn run_scenarios(options: &RunOptions) -> Result<()> {
 pub fn run_scenario(options: &ScenarioOptions) -> Result<()> {
     let scenario = find_scenario(&options.name)?;
     let mut harness = Harness::start(options, scenario.uses_partitions())?;
-    let result = scenario.run(&mut harness).and_then(|()| harness.finish());
+    let result = scenario
+        .run_steps(&mut harness)
+        .and_then(|()| harness.verify_recovery());
     if result.is_err() {
         harness.save_evidence();
     }

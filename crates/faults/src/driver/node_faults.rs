@@ -81,7 +81,7 @@ pub fn set_drive_faults(
 
 impl NodeFault {
     /// Copies old drives from the paused node, which gives the image that a crash would leave.
-    fn prepare(self, harness: &Harness, node: usize) -> Result<()> {
+    fn prepare_fault(self, harness: &Harness, node: usize) -> Result<()> {
         if let Self::OldDrives(kind) = self {
             log_step(format_args!("copying the {kind:?} drives of node {node}"));
             harness.cluster.pause_node(node)?;
@@ -93,7 +93,7 @@ impl NodeFault {
         Ok(())
     }
 
-    fn inject(self, harness: &mut Harness, node: usize) -> Result<()> {
+    fn inject_fault(self, harness: &mut Harness, node: usize) -> Result<()> {
         log_step(format_args!("injecting {self:?} on node {node}"));
         match self {
             Self::Kill => harness.kill_nodes(&[node]),
@@ -119,14 +119,14 @@ impl NodeFault {
         }
     }
 
-    fn heal(self, harness: &mut Harness, node: usize) -> Result<()> {
+    fn heal_fault(self, harness: &mut Harness, node: usize) -> Result<()> {
         log_step(format_args!("healing {self:?} on node {node}"));
         match self {
             Self::Kill => harness.start_nodes(&[node]),
             Self::Pause => harness.cluster.resume_node(node),
             Self::Partition => network::heal_partitions(),
             // The operator swaps the dead drives for blank ones.
-            Self::DeadDrives(kind) => Self::EmptyDrives(kind).inject(harness, node),
+            Self::DeadDrives(kind) => Self::EmptyDrives(kind).inject_fault(harness, node),
             Self::EmptyDrives(_) | Self::OldDrives(_) => Ok(()),
         }
     }
@@ -136,14 +136,14 @@ impl NodeFault {
 pub fn run_fault_pair(harness: &mut Harness, faults: [NodeFault; 2]) -> Result<()> {
     let mut victims: Vec<_> = faults.into_iter().zip(harness.choose_victims(2)?).collect();
     for &(fault, node) in &victims {
-        fault.prepare(harness, node)?;
+        fault.prepare_fault(harness, node)?;
     }
     harness.sleep_randomly(1000, 3000);
     if harness.random.random() {
         victims.reverse();
     }
     for &(fault, node) in &victims {
-        fault.inject(harness, node)?;
+        fault.inject_fault(harness, node)?;
         // Either both faults strike at once, or the second one strikes during the failover.
         if harness.random.random() {
             harness.sleep_randomly(0, 2000);
@@ -156,5 +156,5 @@ pub fn run_fault_pair(harness: &mut Harness, faults: [NodeFault; 2]) -> Result<(
         (harness.cluster.admin())
             .wait_for_status(STEP_TIMEOUT, |status| status.health != "healthy")?;
     }
-    (victims.into_iter()).try_for_each(|(fault, node)| fault.heal(harness, node))
+    (victims.into_iter()).try_for_each(|(fault, node)| fault.heal_fault(harness, node))
 }

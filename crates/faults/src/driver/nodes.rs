@@ -33,7 +33,7 @@ pub fn get_process_directory(cluster: &LocalCluster, name: &str) -> Result<PathB
 
 impl Nodes {
     /// With `has_group_ids`, a restarted node runs under the group id that partitions match.
-    pub fn adopt(cluster: &LocalCluster, has_group_ids: bool) -> Result<Self> {
+    pub fn adopt_processes(cluster: &LocalCluster, has_group_ids: bool) -> Result<Self> {
         let adopt_node = |node| -> Result<Node> {
             let directory = get_process_directory(cluster, &format!("node-{node}"))?;
             let command_line = fs::read(directory.join("cmdline"))?;

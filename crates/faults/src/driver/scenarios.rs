@@ -44,7 +44,7 @@ impl Scenario {
         matches!(self, Self::Pair(faults) if faults.contains(&NodeFault::Partition))
     }
 
-    pub fn run(self, harness: &mut Harness) -> Result<()> {
+    pub fn run_steps(self, harness: &mut Harness) -> Result<()> {
         match self {
             Self::Pair(faults) => run_fault_pair(harness, faults),
             Self::Script(script) => script(harness),
@@ -306,12 +306,14 @@ fn corrupt_three_columns(harness: &mut Harness) -> Result<()> {
     ));
     let corruptions = (victims.iter())
         .flat_map(|&node| list_drive_paths(harness, node, DriveKind::Data))
-        .map(|path| Corruption::inject(path, ZONE_SIZE_BYTES))
+        .map(|path| Corruption::corrupt_drive(path, ZONE_SIZE_BYTES))
         .collect::<Result<Vec<_>>>()?;
     harness.start_all_processes()?;
     read_back_with_losses(harness)?;
     harness.kill_nodes(&list_nodes())?;
-    corruptions.into_iter().try_for_each(Corruption::revert)?;
+    corruptions
+        .into_iter()
+        .try_for_each(Corruption::restore_blocks)?;
     harness.record_exemption(ExemptionScope::Reads, start_time)?;
     harness.start_nodes(&list_nodes())
 }

@@ -290,7 +290,7 @@ impl Store {
     }
 
     /// Runs `update`, which queues records, and wakes the writer.
-    fn submit(
+    fn queue_update(
         &self,
         update: impl FnOnce(&mut StoreState) -> Result<(), StoreError>,
     ) -> Result<(), StoreError> {
@@ -303,12 +303,12 @@ impl Store {
     }
 
     /// Runs `update`, which queues at least one record, and waits until that is durable.
-    async fn commit(
+    async fn commit_update(
         &self,
         update: impl FnOnce(&mut StoreState) -> Result<(), StoreError>,
     ) -> Result<(), StoreError> {
         let (sender, receiver) = oneshot::channel();
-        self.submit(|state| {
+        self.queue_update(|state| {
             update(state)?;
             state
                 .completions
@@ -329,7 +329,7 @@ impl Store {
             last_purged: None,
             snapshot: None,
         };
-        self.commit(|state| {
+        self.commit_update(|state| {
             state.queue_record(replica, Record::Replica(Box::new(header)));
             Ok(())
         })
@@ -337,7 +337,7 @@ impl Store {
     }
 
     pub async fn delete_replica(&self, replica: ReplicaId) -> Result<(), StoreError> {
-        self.commit(|state| {
+        self.commit_update(|state| {
             state.queue_record(replica, Record::Delete);
             let snapshot = state.snapshots.remove(&replica);
             state.retire_snapshot(snapshot);
@@ -347,7 +347,7 @@ impl Store {
     }
 
     pub async fn save_vote(&self, replica: ReplicaId, vote: Vote) -> Result<(), StoreError> {
-        self.commit(|state| state.update_header(replica, |header| header.vote = Some(vote)))
+        self.commit_update(|state| state.update_header(replica, |header| header.vote = Some(vote)))
             .await
     }
 
@@ -381,7 +381,7 @@ impl Store {
         meta: SnapshotMeta,
         file: Arc<SnapshotFile>,
     ) -> Result<(), StoreError> {
-        self.commit(|state| {
+        self.commit_update(|state| {
             let mut is_published = false;
             state.update_header(replica, |header| {
                 is_published = header

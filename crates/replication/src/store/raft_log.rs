@@ -45,7 +45,7 @@ impl RaftLog {
     /// the installation of a snapshot and its purge. openraft does so only if the log's last term is
     /// not above the snapshot's, but an uncommitted entry can have a higher one.
     pub fn complete_snapshot_installation(&self) -> Result<(), StoreError> {
-        self.store.submit(|state| {
+        self.store.queue_update(|state| {
             let log = state.get_log(self.replica)?;
             let snapshot = log.get_header().snapshot.as_ref();
             let snapshot_log_id = snapshot.and_then(|(meta, _)| meta.last_log_id);
@@ -131,7 +131,7 @@ impl RaftLogStorage<RaftTypes> for RaftLog {
         I::IntoIter: Send,
     {
         let record = Record::Entries(entries.into_iter().collect());
-        self.store.submit(|state| {
+        self.store.queue_update(|state| {
             state.get_log(self.replica)?;
             state.queue_record(self.replica, record);
             state.completions.push(Box::new(move |result| {
@@ -145,7 +145,7 @@ impl RaftLogStorage<RaftTypes> for RaftLog {
 
     // Truncation and purging need not wait: whatever depends on them is queued behind them.
     async fn truncate_after(&mut self, last_log_id: Option<LogId>) -> io::Result<()> {
-        Ok(self.store.submit(|state| {
+        Ok(self.store.queue_update(|state| {
             state.get_log(self.replica)?;
             state.queue_record(self.replica, Record::Truncate(last_log_id.next_index()));
             Ok(())
@@ -153,7 +153,7 @@ impl RaftLogStorage<RaftTypes> for RaftLog {
     }
 
     async fn purge(&mut self, log_id: LogId) -> io::Result<()> {
-        Ok(self.store.submit(|state| {
+        Ok(self.store.queue_update(|state| {
             state.update_header(self.replica, |header| header.last_purged = Some(log_id))
         })?)
     }

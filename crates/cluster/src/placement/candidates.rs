@@ -35,6 +35,8 @@ pub(super) struct DriveState {
     pub pending_zones: VecDeque<Instant>,
     /// Decaying count of the rebuilt columns that were sent here.
     pub column_count: f32,
+    /// Rises with each data column and falls with each parity column; zero for a fair share.
+    pub data_column_surplus: i64,
 }
 
 impl DriveState {

@@ -71,13 +71,26 @@ impl Placer {
             }
         }
         let mut indexes = new_drives?;
-        // Parity columns serve no reads, so they must not always land on the costliest drives.
-        indexes.shuffle(&mut self.generator);
+        self.assign_columns(&mut indexes);
         if is_foreground {
             self.bursts.record_segment(is_bulk);
             self.last_foreground_grant_time = now;
         }
         Ok(Placement::New(self.grant_zones(&indexes, kind, now)))
+    }
+
+    /// Orders the drives of a new segment. Parity columns serve no reads, so they go to the drives
+    /// that have had the largest share of data columns.
+    fn assign_columns(&mut self, indexes: &mut [usize]) {
+        indexes.shuffle(&mut self.generator);
+        indexes.sort_by_key(|&index| self.drives[index].data_column_surplus);
+        let (data, parity) = indexes.split_at(indexes.len() - PARITY_COLUMN_COUNT);
+        for &index in data {
+            self.drives[index].data_column_surplus += parity.len() as i64;
+        }
+        for &index in parity {
+            self.drives[index].data_column_surplus -= data.len() as i64;
+        }
     }
 
     /// Returns the usable pooled segment whose busiest drive is cheapest, with that cost.

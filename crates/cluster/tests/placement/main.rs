@@ -183,6 +183,23 @@ fn cluster_fills_to_its_reserve_at_any_rate_and_from_uneven_start() {
 }
 
 #[test]
+fn every_drive_gets_its_share_of_parity_columns() {
+    let mut model = Model::new(20, 6, 63, 0);
+    // Five times each drive's parity columns, less all its columns.
+    let mut differences = [0i32; 120];
+    for _ in 0..400 {
+        for (column, drive) in model.allocate(BULK).unwrap().into_iter().enumerate() {
+            differences[drive] += if column < 8 { -1 } else { 4 };
+        }
+        model.advance_time(TICK);
+    }
+    assert!(
+        differences.iter().all(|difference| difference.abs() <= 5),
+        "{differences:?}"
+    );
+}
+
+#[test]
 fn grants_between_reports_never_exceed_empty_zones() {
     let mut model = Model::new(10, 1, 1000, 3);
     set_available_zones(&mut model, 0..10, 5);

@@ -1,8 +1,8 @@
 //! `bench corpus`: unpaced reads with no other load (T4, T5).
 
+use std::collections::VecDeque;
 use std::num::NonZeroUsize;
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -24,12 +24,14 @@ use crate::settings::{
 /// Small files are this share of the churn tree. A set of its own would fill only a few segments,
 /// and so measure only a few drives.
 const SMALL_FILE_DIVISOR: usize = 8;
+/// Large files are read for this fraction of `--duration` before the measurement starts.
+const WARM_UP_DIVISOR: u32 = 4;
 const ZIPF_EXPONENT: f64 = 1.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 enum Pattern {
-    /// Large files, each at most once
+    /// Large files, the least recently read one first
     Large,
     /// Lognormal files in shuffled order, each at most once
     Mixed,
@@ -146,19 +148,28 @@ fn measure_pattern(
     let thread_count = thread_count.min(order.len().div_ceil(2));
     order.shuffle(&mut rand::rng());
     let zipf = Zipf::new(order.len() as f64, ZIPF_EXPONENT)?;
-    let next_position = AtomicUsize::new(0);
+    let idle_files = Mutex::new(VecDeque::from(order.clone()));
     let choose_file = || match pattern {
-        Pattern::Zipf => order.get(zipf.sample(&mut rand::rng()) as usize - 1),
-        _ => order.get(next_position.fetch_add(1, Relaxed)),
+        Pattern::Zipf => Some(order[zipf.sample(&mut rand::rng()) as usize - 1]),
+        _ => idle_files.lock().pop_front(),
     };
 
-    let (start, end, stop) = (Instant::now(), OnceLock::new(), StopFlag::default());
+    // Prefetched bytes count only once they are read. So the measurement of large files starts,
+    // as it ends, with full prefetch buffers.
+    let is_cyclic = pattern == Pattern::Large;
+    let start = Instant::now()
+        + if is_cyclic {
+            duration / WARM_UP_DIVISOR
+        } else {
+            Duration::ZERO
+        };
+    let (end, stop) = (OnceLock::new(), StopFlag::default());
     let recorder = Mutex::new(ReadRecorder::new(start));
     let read_size_bytes = harness.settings.read_size_bytes;
     let file_counts = run_threads(thread_count, &stop, |thread| {
         let mut buffer = vec![0; read_size_bytes];
         let mut file_count = 0u64;
-        'files: while let Some(&index) = choose_file() {
+        'files: while let Some(index) = choose_file() {
             let mut read_start = Instant::now();
             let mut file = files.open_file(roots[thread % roots.len()], index)?;
             while file.remaining_bytes() > 0 {
@@ -167,12 +178,16 @@ fn measure_pattern(
                 if stop.is_set() || read_end - start > duration {
                     break 'files;
                 }
-                recorder
-                    .lock()
-                    .record_read(read_start, read_end, length_bytes);
+                if read_end >= start {
+                    let mut recorder = recorder.lock();
+                    recorder.record_read(read_start, read_end, length_bytes);
+                }
                 read_start = read_end;
             }
-            file_count += 1;
+            file_count += u64::from(read_start >= start);
+            if is_cyclic {
+                idle_files.lock().push_back(index);
+            }
         }
         stop.set();
         end.get_or_init(Instant::now);

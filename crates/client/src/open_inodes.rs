@@ -16,7 +16,7 @@ use shinglefs_session::OpenHandle;
 
 use crate::change_clock::ChangeClock;
 use crate::locks::LockState;
-use crate::read::{ExtentCache, Readahead};
+use crate::read::{ConsumerPace, ExtentCache, Readahead};
 use crate::write::FileBuffer;
 use crate::{Access, Client};
 
@@ -26,6 +26,7 @@ pub(crate) struct OpenInode {
     pub buffer: FileBuffer,
     pub extent_cache: Mutex<ExtentCache>,
     pub readahead: Mutex<Readahead>,
+    pub consumer_pace: Mutex<ConsumerPace>,
     pub locks: LockState,
     is_writable: AtomicBool,
     /// Keeps the inode alive on its shard after its last link is removed.
@@ -61,6 +62,7 @@ impl Client {
                 buffer: self.state.pipeline.open_buffer(id, lifetime),
                 extent_cache: Mutex::new(ExtentCache::new(attributes)),
                 readahead: Mutex::default(),
+                consumer_pace: Mutex::default(),
                 locks: LockState::default(),
                 is_writable: AtomicBool::new(false),
                 _handle: handle,

@@ -88,11 +88,12 @@ impl Context {
 
     async fn watch_cluster(self: Arc<Self>, request: WatchCluster) -> Result<ClusterUpdate> {
         let view = self.client.view();
-        let _ = timeout(
-            WATCH_HOLD_TIME,
-            view.wait_for_map(request.known_map_version),
-        )
-        .await;
+        let mut usage = view.usage.subscribe();
+        tokio::select! {
+            biased;
+            _ = timeout(WATCH_HOLD_TIME, view.wait_for_map(request.known_map_version)) => {}
+            _ = usage.changed() => {}
+        }
         let is_current =
             (self.last_reply_time.lock()).is_some_and(|time| time.elapsed() < STALE_VIEW_TIMEOUT);
         Ok(ClusterUpdate {

@@ -1,5 +1,7 @@
 //! Requests to the drive service. Block indexes count from the block after the zone header.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{AllocationId, DriveId, LeaseEpoch, SegmentId, ZoneId, define_requests};
@@ -87,7 +89,13 @@ pub struct ReadBlocks {
     pub first_block: u32,
     pub block_count: u32,
     pub class: IoClass,
+    /// How long after its arrival the caller needs the read. Within a class, the drive serves the
+    /// earliest deadline first. It treats larger values as [`MAX_READ_SLACK`].
+    pub slack: Duration,
 }
+
+/// Bounds the time for which later reads can overtake a queued one.
+pub const MAX_READ_SLACK: Duration = Duration::from_secs(1);
 
 define_requests! {
     200: BindZone => ZoneId, Node, Control;

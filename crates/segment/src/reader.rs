@@ -12,7 +12,7 @@ use futures::stream::FuturesUnordered;
 use shinglefs_cluster::ClusterClient;
 use shinglefs_erasure::{BlockAddress, convert_to_payload, reconstruct_column, verify_block};
 use shinglefs_protocol::cluster::DriveHealth;
-use shinglefs_protocol::drive::{IoClass, ReadBlocks};
+use shinglefs_protocol::drive::{IoClass, MAX_READ_SLACK, ReadBlocks};
 use shinglefs_protocol::segment::{Extent, GetSegment, SegmentLayout};
 use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, BLOCK_SIZE_BYTES, Error, Result};
 use tokio::time::{Instant, sleep};
@@ -21,7 +21,7 @@ use crate::drive_caller::DriveCaller;
 use crate::hedge_budget::HedgeBudget;
 use crate::source_latency::SourceLatencies;
 
-/// How long a read waits for one column before it also asks others.
+/// How long after its deadline a read waits for one column before it also asks others.
 const HEDGE_DELAY: Duration = Duration::from_millis(500);
 /// A decode costs k reads. In a saturated cluster many reads exceed `HEDGE_DELAY`, and this share
 /// then takes 2% of the drives' time.
@@ -51,6 +51,8 @@ struct ColumnRange {
     column: u8,
     blocks: Range<u32>,
     class: IoClass,
+    /// See [`ReadBlocks::slack`].
+    slack: Duration,
 }
 
 struct DecodeFailure {
@@ -80,6 +82,38 @@ impl SegmentReader {
         layout: &SegmentLayout,
         class: IoClass,
     ) -> Result<Vec<Bytes>> {
+        self.read_cells(extent, layout, class, Duration::ZERO).await
+    }
+
+    /// Like [`Self::read_extent`], for bytes that an application needs only after `slack`.
+    pub async fn prefetch_extent(
+        &self,
+        extent: &Extent,
+        layout: &SegmentLayout,
+        slack: Duration,
+    ) -> Result<Vec<Bytes>> {
+        self.read_cells(extent, layout, IoClass::Read, slack.min(MAX_READ_SLACK))
+            .await
+    }
+
+    /// Returns the number of columns that the first cell of `extent` would be decoded from, or 0.
+    pub fn count_decode_sources(&self, extent: &Extent, layout: &SegmentLayout) -> u8 {
+        let is_decoded = split_into_cells(extent).next().is_some_and(|(column, _)| {
+            !self
+                .drives
+                .is_available(layout.columns[usize::from(column)].drive)
+                || self.is_slow_and_decodable(layout, column)
+        });
+        u8::from(is_decoded) * layout.data_column_count()
+    }
+
+    async fn read_cells(
+        &self,
+        extent: &Extent,
+        layout: &SegmentLayout,
+        class: IoClass,
+        slack: Duration,
+    ) -> Result<Vec<Bytes>> {
         try_join_all(
             split_into_cells(extent).map(|(column, cell_range)| async move {
                 let first_block =
@@ -101,6 +135,7 @@ impl SegmentReader {
                         column,
                         blocks: first_block..end_block,
                         class,
+                        slack,
                     },
                     extract,
                 )
@@ -142,6 +177,7 @@ impl SegmentReader {
             column,
             blocks: first_block..first_block + block_count,
             class,
+            slack: Duration::ZERO,
         };
         self.read_verified(layout, range, verify).await
     }
@@ -186,9 +222,13 @@ impl SegmentReader {
         verify: &impl Fn(Bytes) -> Option<Bytes>,
     ) -> Result<Bytes, DecodeFailure> {
         // Boxed, so that the common path's future stays small.
-        let decode = || {
-            Box::pin(async {
-                let blocks = self.decode_range(layout, range).await?;
+        let decode = |slack| {
+            Box::pin(async move {
+                let range = ColumnRange {
+                    slack,
+                    ..range.clone()
+                };
+                let blocks = self.decode_range(layout, &range).await?;
                 Ok(verify(blocks).expect("decoded blocks are verified"))
             })
         };
@@ -196,14 +236,16 @@ impl SegmentReader {
             self.early_hedge_budget.record_request();
             self.late_hedge_budget.record_request();
             let hedge = async {
-                let start_time = Instant::now();
+                let deadline = Instant::now() + range.slack;
                 sleep(HEDGE_DELAY).await;
-                while range.class != IoClass::Read
-                    || !self.try_take_hedge_token(start_time.elapsed())
+                // The drive may have been listed as slow only after this read was queued.
+                while !self.is_slow_and_decodable(layout, range.column)
+                    && (range.class != IoClass::Read
+                        || !self.try_take_hedge_token(deadline.elapsed()))
                 {
                     sleep(HEDGE_DELAY).await;
                 }
-                decode().await
+                decode(Duration::ZERO).await
             };
             tokio::select! {
                 biased;
@@ -215,27 +257,32 @@ impl SegmentReader {
                 Ok(bytes) = hedge => return Ok(bytes),
             }
         }
-        decode().await
+        decode(range.slack).await
     }
 
-    fn try_take_hedge_token(&self, waited: Duration) -> bool {
-        waited >= LATE_HEDGE_DELAY && self.late_hedge_budget.try_take_token()
-            || self.early_hedge_budget.try_take_token()
+    fn try_take_hedge_token(&self, lateness: Duration) -> bool {
+        lateness >= LATE_HEDGE_DELAY && self.late_hedge_budget.try_take_token()
+            || lateness >= HEDGE_DELAY && self.early_hedge_budget.try_take_token()
     }
 
-    /// A slow drive is avoided only if k other columns are on drives that are available and fast.
     fn is_direct_read_preferred(&self, layout: &SegmentLayout, column: u8) -> bool {
-        let drives = &self.drives;
         let drive = layout.columns[usize::from(column)].drive;
-        if !drives.is_available(drive) || !drives.is_slow(drive) {
-            return drives.is_available(drive);
-        }
+        let is_probe = || {
+            let random_value = self.drives.cluster.environment().generate_u64();
+            random_value.is_multiple_of(SLOW_DRIVE_PROBE_DIVISOR)
+        };
+        self.drives.is_available(drive)
+            && (!self.is_slow_and_decodable(layout, column) || is_probe())
+    }
+
+    /// Whether the drive of `column` is slow, and k other columns are on available, fast drives.
+    fn is_slow_and_decodable(&self, layout: &SegmentLayout, column: u8) -> bool {
+        let drives = &self.drives;
         let sources = (layout.columns.iter()).filter(|location| {
             drives.is_available(location.drive) && !drives.is_slow(location.drive)
         });
-        let random_value = drives.cluster.environment().generate_u64();
-        sources.count() < layout.data_column_count().into()
-            || random_value.is_multiple_of(SLOW_DRIVE_PROBE_DIVISOR)
+        drives.is_slow(layout.columns[usize::from(column)].drive)
+            && sources.count() >= layout.data_column_count().into()
     }
 
     /// Bisects `range` after a media error, since a bad block erases only its own codeword.
@@ -369,6 +416,7 @@ impl SegmentReader {
             first_block: range.blocks.start,
             block_count: range.blocks.len() as u32,
             class: range.class,
+            slack: range.slack,
         };
         self.drives.call(location.drive, &request, Vec::new()).await
     }

@@ -104,6 +104,7 @@ impl Drive {
             first_block,
             block_count,
             class: IoClass::Read,
+            slack: Duration::ZERO,
         };
         let data = self.service.read_blocks(request).await.expect("read");
         assert!(data.chunks(BLOCK_SIZE_BYTES).all(|block| block[0] == 7));

@@ -9,7 +9,7 @@ use futures::FutureExt;
 use parking_lot::MutexGuard;
 use shinglefs_protocol::drive::{
     AllocationClass, AppendBlocks, BindZone, ColumnLocation, DriveReport, FinishZone, HandOverZone,
-    IoClass, ReadBlocks, ResetZone,
+    IoClass, MAX_READ_SLACK, ReadBlocks, ResetZone,
 };
 use shinglefs_protocol::{DriveId, Error, Result, ZoneId};
 use shinglefs_zone::{DeviceGeometry, DriveLabel, ZonedDevice};
@@ -20,7 +20,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::append::{OpenZone, Position, create_refusal, wait_until_durable};
 use crate::cache::{ContentId, PendingRead};
 use crate::state::{
-    BLOCK_BYTES, DriveState, Job, Mutation, ReadJob, Reply, SharedDrive, get_block_offset,
+    BLOCK_BYTES, DriveState, Mutation, ReadJob, Reply, SharedDrive, get_block_offset,
 };
 use crate::worker::Worker;
 use crate::zones::create_mismatch_error;
@@ -227,7 +227,7 @@ impl DriveService {
         wait_until_durable(progress, first_block + block_count).await?;
         if let Some(payload) = duplicate_payload
             && self
-                .read_range(location, range, class, false)
+                .read_range(location, range, class, Instant::now(), false)
                 .await?
                 .concat()
                 != payload
@@ -256,8 +256,15 @@ impl DriveService {
         }
         let range = self.check_block_range(request.first_block, length_bytes)?;
         let is_cacheable = request.class == IoClass::Read;
-        self.read_range(request.location, range, request.class, is_cacheable)
-            .await
+        let deadline = Instant::now() + request.slack.min(MAX_READ_SLACK);
+        self.read_range(
+            request.location,
+            range,
+            request.class,
+            deadline,
+            is_cacheable,
+        )
+        .await
     }
 
     async fn read_range(
@@ -265,6 +272,7 @@ impl DriveService {
         location: ColumnLocation,
         range: Range<u64>,
         class: IoClass,
+        deadline: Instant,
         is_cacheable: bool,
     ) -> Result<Vec<Bytes>> {
         let zone = location.zone;
@@ -286,7 +294,7 @@ impl DriveService {
             let reads = starts.map(|start| {
                 let piece = start..range.end.min(start + piece_bytes);
                 let mut start_read =
-                    || self.queue_data_read(&mut state, zone, piece.clone(), class);
+                    || self.queue_data_read(&mut state, zone, piece.clone(), class, deadline);
                 if is_cacheable && is_immutable {
                     self.cache.get_or_read(content, piece.clone(), start_read)
                 } else {
@@ -326,9 +334,18 @@ impl DriveService {
         zone: ZoneId,
         range: Range<u64>,
         class: IoClass,
+        deadline: Instant,
     ) -> impl Future<Output = Result<Option<Bytes>>> + use<> {
         let (reply, result) = self.create_reply();
-        state.queues[class as usize].push_back(Job::Read(ReadJob { zone, range, reply }));
+        state.queue_read(
+            class,
+            ReadJob {
+                zone,
+                range,
+                deadline,
+                reply,
+            },
+        );
         result
     }
 
@@ -338,10 +355,11 @@ impl DriveService {
         zone: ZoneId,
         range: Range<u64>,
         class: IoClass,
+        deadline: Instant,
     ) -> PendingRead {
         let (drive, read) = (
             self.id(),
-            self.queue_read(state, zone, range.clone(), class),
+            self.queue_read(state, zone, range.clone(), class, deadline),
         );
         Box::pin(async move {
             read.await?.ok_or_else(|| Error::ZoneFailed {
@@ -369,7 +387,7 @@ impl DriveService {
                     return Ok(entry.header);
                 }
                 state.check_queue_length(class, state.queues[class as usize].len())?;
-                let read = self.queue_read(&mut state, zone, 0..BLOCK_BYTES, class);
+                let read = self.queue_read(&mut state, zone, 0..BLOCK_BYTES, class, Instant::now());
                 (entry.generation, read)
             };
             let header = match read.await {

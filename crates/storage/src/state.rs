@@ -27,6 +27,7 @@ pub(crate) struct ReadJob {
     pub zone: ZoneId,
     /// In bytes from the start of the zone.
     pub range: Range<u64>,
+    pub deadline: Instant,
     /// `Ok(None)` reports a medium error.
     pub reply: Reply<Option<Bytes>>,
 }
@@ -132,6 +133,15 @@ impl DriveState {
         self.open_zones
             .get_mut(&location.zone)
             .ok_or_else(|| create_refusal(location, epoch, "the zone is finished"))
+    }
+
+    /// Queues `read` before the reads at the end of the queue that have a later deadline.
+    pub fn queue_read(&mut self, class: IoClass, read: ReadJob) {
+        let queue = &mut self.queues[class as usize];
+        let is_later =
+            |job: &&Job| matches!(job, Job::Read(other) if other.deadline > read.deadline);
+        let later_count = queue.iter().rev().take_while(is_later).count();
+        queue.insert(queue.len() - later_count, Job::Read(read));
     }
 
     pub fn queue_mutation(&mut self, class: IoClass, zone: ZoneId, mutation: Mutation) {

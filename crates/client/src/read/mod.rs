@@ -5,12 +5,14 @@
 //!   So a write that is being committed is in the sample, in the extents, or in both.
 //! - A read whose extents and data are cached completes on its first poll and copies no data.
 
+mod consumer_pace;
 mod extent_cache;
 mod prefetch_cache;
 mod readahead;
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -19,6 +21,7 @@ use shinglefs_protocol::file::GetExtents;
 use shinglefs_protocol::segment::Extent;
 use shinglefs_protocol::{Error, FileError, Result};
 
+pub(crate) use consumer_pace::ConsumerPace;
 pub(crate) use extent_cache::ExtentCache;
 pub(crate) use prefetch_cache::PrefetchCache;
 pub(crate) use readahead::Readahead;
@@ -94,7 +97,7 @@ impl File {
         let mut readahead = inode.readahead.lock();
         let mut cache = inode.client.state.prefetch_cache.lock();
         if readahead.claim_whole_file(page.size_bytes, cache.cell_bytes()) {
-            inode.prefetch_range(&mut cache, &page, 0..page.size_bytes);
+            inode.prefetch_range(&mut cache, &page, 0..page.size_bytes, |_| Duration::ZERO);
         }
     }
 
@@ -158,7 +161,11 @@ impl OpenInode {
     }
 
     /// Reads `range` of a file whose size is at least `pending_end`.
-    async fn read_committed(&self, range: Range<u64>, pending_end: u64) -> Result<Vec<Bytes>> {
+    async fn read_committed(
+        self: &Arc<Self>,
+        range: Range<u64>,
+        pending_end: u64,
+    ) -> Result<Vec<Bytes>> {
         let mut page = match self.find_page(range.start) {
             Some(page) if range.end <= page.size_bytes.max(pending_end) => page,
             _ => self.fetch_page(range.start).await?,
@@ -181,7 +188,7 @@ impl OpenInode {
     }
 
     async fn read_page(
-        &self,
+        self: &Arc<Self>,
         page: &Page,
         range: Range<u64>,
         output: &mut Vec<Bytes>,
@@ -195,6 +202,7 @@ impl OpenInode {
             .buffered(MAX_CONCURRENT_PIECE_COUNT)
             .try_collect()
             .await?;
+        self.consumer_pace.lock().record_completion();
         let mut position = range.start;
         for (piece, buffers) in pieces.iter().zip(results) {
             append_zeros(output, piece.extent.file_offset - position);
@@ -216,8 +224,13 @@ impl OpenInode {
                 .collect()
         };
         let cell_bytes = cache.cell_bytes();
+        let length_bytes = range.end - range.start;
+        let seconds_per_byte = self
+            .consumer_pace
+            .lock()
+            .record_read(length_bytes, cell_bytes);
         if readahead.claim_whole_file(page.size_bytes, cell_bytes) {
-            self.prefetch_range(&mut cache, page, 0..page.size_bytes);
+            self.prefetch_range(&mut cache, page, 0..page.size_bytes, |_| Duration::ZERO);
         }
         let mut pieces = find_pieces(&cache);
         let max_window_bytes = cache.get_max_window_bytes();
@@ -228,7 +241,10 @@ impl OpenInode {
             if has_gap {
                 window.start = window.start.min(range.start);
             }
-            let prefetched_end = self.prefetch_range(&mut cache, page, window);
+            let estimate_slack = |offset: u64| {
+                Duration::from_secs_f64(offset.saturating_sub(range.end) as f64 * seconds_per_byte)
+            };
+            let prefetched_end = self.prefetch_range(&mut cache, page, window, estimate_slack);
             if has_gap {
                 pieces = find_pieces(&cache);
             }
@@ -241,8 +257,14 @@ impl OpenInode {
     }
 
     /// Starts one drive read per cell, up to the end of the cell that holds the end of `range`.
-    /// Returns the offset at which it stopped.
-    fn prefetch_range(&self, cache: &mut PrefetchCache, page: &Page, range: Range<u64>) -> u64 {
+    /// Returns the offset at which it stopped. `estimate_slack` takes a file offset.
+    fn prefetch_range(
+        &self,
+        cache: &mut PrefetchCache,
+        page: &Page,
+        range: Range<u64>,
+        estimate_slack: impl Fn(u64) -> Duration,
+    ) -> u64 {
         let mut position = range.start.max(page.range.start);
         for extent in page.find_extents(position..range.end) {
             let Ok(layout) = page.get_layout(extent.stripe.segment) else {
@@ -250,12 +272,14 @@ impl OpenInode {
             };
             let fetch = |extent: Extent| {
                 let (reader, layout) = (self.client.state.reader.clone(), layout.clone());
-                async move { reader.read_extent(&extent, &layout, IoClass::Read).await }
+                let slack = estimate_slack(extent.file_offset);
+                async move { reader.prefetch_extent(&extent, &layout, slack).await }
             };
             while position < range.end
                 && let Some(cell) = clip_to_cell(extent, position)
             {
-                if !cache.prefetch(self.id, &cell, fetch) {
+                let source_count = self.client.state.reader.count_decode_sources(&cell, layout);
+                if !cache.prefetch(self.id, &cell, source_count, fetch) {
                     return position;
                 }
                 position = cell.end_offset();
@@ -264,11 +288,16 @@ impl OpenInode {
         position
     }
 
-    async fn read_piece(&self, page: &Page, piece: &Piece) -> Result<Vec<Bytes>> {
+    async fn read_piece(self: &Arc<Self>, page: &Page, piece: &Piece) -> Result<Vec<Bytes>> {
         let state = &self.client.state;
         if let Some((chunk, offset)) = &piece.source {
             let result = chunk.data.wait().await;
-            state.prefetch_cache.lock().consume_piece(self.id, piece);
+            // Each handle holds a reference.
+            let is_shared = Arc::strong_count(self) > 1;
+            state
+                .prefetch_cache
+                .lock()
+                .consume_piece(self.id, piece, is_shared);
             // The failure of a chunk may be old, or may lie outside this piece.
             if let Ok(buffers) = result {
                 let length_bytes = piece.extent.length_bytes as usize;

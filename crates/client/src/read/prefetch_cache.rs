@@ -8,9 +8,12 @@
 //! - A chunk is removed when all its bytes have been read, when its inode is closed, when it
 //!   is idle while the budget is used up, or when the budget shrinks. Readers that hold it keep its
 //!   fetch alive.
+//! - A fully read chunk of an inode with several handles stays until its space is needed. Each of
+//!   several concurrent opens makes the kernel drop the pages that the others have just read.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -45,14 +48,41 @@ struct Slot {
     access_time: Instant,
 }
 
+/// Adds to a total until it is dropped.
+struct DecodeCharge {
+    total_bytes: Arc<AtomicU64>,
+    length_bytes: u64,
+}
+
+impl DecodeCharge {
+    fn new(total_bytes: Arc<AtomicU64>, length_bytes: u64) -> Self {
+        total_bytes.fetch_add(length_bytes, Relaxed);
+        Self {
+            total_bytes,
+            length_bytes,
+        }
+    }
+}
+
+impl Drop for DecodeCharge {
+    fn drop(&mut self) {
+        self.total_bytes.fetch_sub(self.length_bytes, Relaxed);
+    }
+}
+
 /// Disjoint chunks, by stripe and offset in the stripe.
-type Slots = BTreeMap<(StripeAddress, u32), Slot>;
+type Slots = BTreeMap<SlotKey, Slot>;
+type SlotKey = (StripeAddress, u32);
 
 pub struct PrefetchCache {
     budget_bytes: u64,
     cell_bytes: u64,
     used_bytes: u64,
+    /// The sources of the decodes in progress, which also count against the budget.
+    decode_bytes: Arc<AtomicU64>,
     inodes: BTreeMap<InodeId, Slots>,
+    /// The chunks that were fully read and still have a slot, oldest first.
+    consumed_chunks: VecDeque<(InodeId, SlotKey)>,
     next_sweep_time: Instant,
 }
 
@@ -62,14 +92,18 @@ impl PrefetchCache {
             budget_bytes,
             cell_bytes,
             used_bytes: 0,
+            decode_bytes: Arc::default(),
             inodes: BTreeMap::new(),
+            consumed_chunks: VecDeque::new(),
             next_sweep_time: Instant::now(),
         }
     }
 
-    /// Evicts the chunks above `budget_bytes`: first the unread ones that were requested last.
+    /// Evicts the chunks above `budget_bytes`: the consumed ones, then the unread ones that were
+    /// requested last.
     pub fn set_budget(&mut self, budget_bytes: u64) {
         self.budget_bytes = budget_bytes;
+        self.evict_consumed_chunks(0);
         while self.used_bytes > budget_bytes {
             let candidates = self.inodes.iter().flat_map(|(&inode, slots)| {
                 slots.iter().map(move |(&key, slot)| {
@@ -82,7 +116,7 @@ impl PrefetchCache {
         }
     }
 
-    fn remove_slot(&mut self, inode: InodeId, key: (StripeAddress, u32)) {
+    fn remove_slot(&mut self, inode: InodeId, key: SlotKey) {
         let slots = self.inodes.get_mut(&inode).expect("the inode has a chunk");
         self.used_bytes -= slots.remove(&key).expect("the chunk exists").charged_bytes;
         if slots.is_empty() {
@@ -101,11 +135,12 @@ impl PrefetchCache {
     }
 
     /// Starts `fetch` for each part of `extent` that no chunk holds. Returns `false` if the budget
-    /// has no room.
+    /// has no room. `source_count` is the number of columns that `fetch` decodes from, or 0.
     pub fn prefetch<F: Future<Output = Result<Vec<Bytes>>> + Send + 'static>(
         &mut self,
         inode: InodeId,
         extent: &Extent,
+        source_count: u8,
         fetch: impl Fn(Extent) -> F,
     ) -> bool {
         for Piece { extent, source } in self.find_pieces(inode, extent) {
@@ -114,12 +149,18 @@ impl PrefetchCache {
             }
             let charged_bytes =
                 u64::from(extent.length_bytes).max(self.cell_bytes / MIN_CHARGE_DIVISOR);
-            if !self.reserve_bytes(charged_bytes) {
+            let decode_bytes = u64::from(extent.length_bytes) * u64::from(source_count);
+            if !self.free_space(charged_bytes + decode_bytes) {
                 return false;
             }
+            self.used_bytes += charged_bytes;
+            let charge = DecodeCharge::new(self.decode_bytes.clone(), decode_bytes);
             let data = Arc::new(SetOnce::new());
             let (future, output) = (fetch(extent), data.clone());
-            let task = tokio::spawn(async move { drop(output.set(future.await)) });
+            let task = tokio::spawn(async move {
+                let _ = output.set(future.await);
+                drop(charge);
+            });
             let slot = Slot {
                 chunk: Arc::new(Chunk {
                     data,
@@ -167,7 +208,8 @@ impl PrefetchCache {
     }
 
     /// Counts `piece` as read. A chunk whose fetch failed is removed at once.
-    pub fn consume_piece(&mut self, inode: InodeId, piece: &Piece) {
+    /// `is_shared` says that `inode` has several handles.
+    pub fn consume_piece(&mut self, inode: InodeId, piece: &Piece, is_shared: bool) {
         let (Some((chunk, offset)), Some(slots)) = (&piece.source, self.inodes.get_mut(&inode))
         else {
             return;
@@ -178,32 +220,44 @@ impl PrefetchCache {
         );
         let Some(slot) = slots
             .get_mut(&key)
-            .filter(|slot| Arc::ptr_eq(&slot.chunk, chunk))
+            .filter(|slot| Arc::ptr_eq(&slot.chunk, chunk) && slot.unread_bytes > 0)
         else {
             return;
         };
         slot.unread_bytes = slot.unread_bytes.saturating_sub(piece.extent.length_bytes);
         slot.access_time = Instant::now();
-        if slot.unread_bytes == 0 || chunk.data.get().is_some_and(Result::is_err) {
+        let is_consumed = slot.unread_bytes == 0;
+        if chunk.data.get().is_some_and(Result::is_err) || is_consumed && !is_shared {
             self.remove_slot(inode, key);
+        } else if is_consumed {
+            self.consumed_chunks.push_back((inode, key));
         }
     }
 
     pub fn remove_inode(&mut self, inode: InodeId) {
+        self.consumed_chunks.retain(|(other, _)| *other != inode);
         for slot in self.inodes.remove(&inode).unwrap_or_default().values() {
             self.used_bytes -= slot.charged_bytes;
         }
     }
 
-    fn reserve_bytes(&mut self, length_bytes: u64) -> bool {
-        if self.used_bytes + length_bytes > self.budget_bytes {
+    /// Returns whether `length_bytes` fit in the budget afterwards.
+    fn free_space(&mut self, length_bytes: u64) -> bool {
+        let required_bytes = length_bytes + self.decode_bytes.load(Relaxed);
+        self.evict_consumed_chunks(required_bytes);
+        if self.used_bytes + required_bytes > self.budget_bytes {
             self.evict_idle_chunks();
         }
-        let has_room = self.used_bytes + length_bytes <= self.budget_bytes;
-        if has_room {
-            self.used_bytes += length_bytes;
+        self.used_bytes + required_bytes <= self.budget_bytes
+    }
+
+    /// Precedes every other eviction, so `consumed_chunks` never names a missing slot.
+    fn evict_consumed_chunks(&mut self, required_bytes: u64) {
+        while self.used_bytes + required_bytes > self.budget_bytes
+            && let Some((inode, key)) = self.consumed_chunks.pop_front()
+        {
+            self.remove_slot(inode, key);
         }
-        has_room
     }
 
     fn evict_idle_chunks(&mut self) {
@@ -250,7 +304,9 @@ mod tests {
     }
 
     fn prefetch(cache: &mut PrefetchCache, inode: InodeId, range: Range<u32>) -> bool {
-        cache.prefetch(inode, &create_extent(range), |_| async { Ok(Vec::new()) })
+        cache.prefetch(inode, &create_extent(range), 0, |_| async {
+            Ok(Vec::new())
+        })
     }
 
     #[tokio::test(start_paused = true)]
@@ -280,7 +336,7 @@ mod tests {
         for range in [0..60, 60..100] {
             assert!(!prefetch(&mut cache, InodeId(3), 0..100));
             let pieces = cache.find_pieces(INODE, &create_extent(range));
-            cache.consume_piece(INODE, &pieces[0]);
+            cache.consume_piece(INODE, &pieces[0], false);
         }
         assert!(prefetch(&mut cache, InodeId(3), 0..100));
         cache.remove_inode(InodeId(3));
@@ -291,13 +347,44 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn consumed_chunk_of_shared_inode_stays_until_its_space_is_needed() {
+        let mut cache = PrefetchCache::new(100, 16);
+        assert!(prefetch(&mut cache, INODE, 0..60));
+        let find_piece =
+            |cache: &PrefetchCache| cache.find_pieces(INODE, &create_extent(0..60)).remove(0);
+        for _ in 0..2 {
+            cache.consume_piece(INODE, &find_piece(&cache), true);
+        }
+        assert!(prefetch(&mut cache, InodeId(3), 0..40));
+        assert!(find_piece(&cache).source.is_some());
+        assert!(prefetch(&mut cache, InodeId(3), 40..100));
+        assert!(find_piece(&cache).source.is_none());
+        assert!(!prefetch(&mut cache, InodeId(3), 100..101));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn sources_of_a_decode_count_until_it_completes() {
+        let mut cache = PrefetchCache::new(100, 16);
+        assert!(cache.prefetch(INODE, &create_extent(0..10), 8, |_| async {
+            Ok(Vec::new())
+        }));
+        assert!(!prefetch(&mut cache, INODE, 10..30));
+        tokio::task::yield_now().await;
+        assert!(prefetch(&mut cache, INODE, 10..100));
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn smaller_budget_evicts_latest_unread_chunks() {
         let mut cache = PrefetchCache::new(100, 16);
         for start in [0, 30, 60] {
             assert!(prefetch(&mut cache, INODE, start..start + 30));
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
-        cache.consume_piece(INODE, &cache.find_pieces(INODE, &create_extent(0..10))[0]);
+        cache.consume_piece(
+            INODE,
+            &cache.find_pieces(INODE, &create_extent(0..10))[0],
+            false,
+        );
         for (budget_bytes, expected) in [
             (90, [true; 3]),
             (89, [true, true, false]),

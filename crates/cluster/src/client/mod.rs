@@ -124,14 +124,14 @@ impl ClusterClient {
 
     /// Returns the cached summary. Its `capacity_bytes` is zero until the first one has arrived.
     pub fn get_usage(&self) -> Arc<ClusterUsage> {
-        self.shared.view.usage.lock().clone()
+        self.shared.view.usage.borrow().clone()
     }
 
     /// Returns the map leader's summary, or the cached one if it does not answer within a second.
     pub async fn fetch_usage(&self) -> Arc<ClusterUsage> {
         let fetch = self.call_map_leader(&GetClusterUsage);
         if let Ok(Ok(usage)) = timeout(FETCH_USAGE_TIMEOUT, fetch).await {
-            *self.shared.view.usage.lock() = usage;
+            self.shared.view.set_usage(usage);
         }
         self.get_usage()
     }

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use shinglefs_environment::Environment;
 use shinglefs_protocol::cluster::{
@@ -16,7 +15,7 @@ use shinglefs_rpc::RpcClient;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-/// How long a node holds a [`WatchCluster`] request while its map is unchanged.
+/// How long a node holds a [`WatchCluster`] request while its map and slow drives are unchanged.
 pub(crate) const WATCH_HOLD_TIME: Duration = Duration::from_secs(2);
 const WATCH_TIMEOUT: Duration = WATCH_HOLD_TIME.saturating_add(Duration::from_secs(1));
 /// The delay between the first requests to successive seeds.
@@ -27,7 +26,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 #[derive(Default)]
 pub(crate) struct View {
     pub map: watch::Sender<Arc<ClusterMap>>,
-    pub usage: Mutex<Arc<ClusterUsage>>,
+    /// Notifies only when `slow_drives` changes.
+    pub usage: watch::Sender<Arc<ClusterUsage>>,
 }
 
 impl View {
@@ -35,9 +35,15 @@ impl View {
         self.map.borrow().clone()
     }
 
+    pub fn set_usage(&self, new_usage: Arc<ClusterUsage>) {
+        self.usage.send_if_modified(|usage| {
+            std::mem::replace(usage, new_usage).slow_drives != usage.slow_drives
+        });
+    }
+
     pub fn apply_update(&self, update: ClusterUpdate) {
         if let Some(usage) = update.usage {
-            *self.usage.lock() = usage;
+            self.set_usage(usage);
         }
         if let Some(new_map) = update.map {
             self.map.send_if_modified(|map| {

@@ -51,6 +51,7 @@ async fn verify_blocks(
         first_block: blocks.start,
         block_count: blocks.len() as u32,
         class: IoClass::Scrub,
+        slack: std::time::Duration::ZERO,
     };
     match drive.read_blocks(request).await {
         Ok(data) => Ok(blocks

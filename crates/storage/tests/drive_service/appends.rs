@@ -176,6 +176,7 @@ async fn routes_reach_drive_and_signal_changes() {
         first_block,
         block_count,
         class,
+        slack: Duration::ZERO,
     };
     let reply = client
         .call_with_payload(&address, &read, Vec::new(), timeout)

@@ -135,6 +135,7 @@ impl Fixture {
             first_block,
             block_count,
             class,
+            slack: std::time::Duration::ZERO,
         };
         let data = self.drive.read_blocks(request).await?;
         let expected = create_expected(location, first_block, block_count);

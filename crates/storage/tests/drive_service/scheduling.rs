@@ -43,6 +43,43 @@ async fn nearby_reads_are_merged() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn reads_are_served_by_deadline_and_slack_is_bounded() {
+    let fixture = Fixture::start().await;
+    let location = fixture.write_column(1, 200).await;
+    let read_block = async |first_block, class, slack| {
+        let request = ReadBlocks {
+            location,
+            first_block,
+            block_count: 1,
+            class,
+            slack,
+        };
+        fixture.drive.read_blocks(request).await.unwrap();
+        Instant::now()
+    };
+    let reads = [(0, 900), (50, 0), (100, 300)]
+        .map(|(block, slack_ms)| read_block(block, IoClass::Read, Duration::from_millis(slack_ms)));
+    let times = join_all(reads).await;
+    assert!(times[1] < times[2] && times[2] < times[0], "{times:?}");
+
+    // Reads without slack keep the drive busy. They are of a class that is not cached.
+    let start = Instant::now();
+    let read_for_ever = async |first_block| loop {
+        read_block(first_block, IoClass::Clean, Duration::ZERO).await;
+    };
+    let end = tokio::select! {
+        biased;
+        _ = join_all([0, 50, 100].map(read_for_ever)) => unreachable!(),
+        end = read_block(150, IoClass::Clean, Duration::MAX) => end,
+    };
+    assert!(
+        (1.0..1.1).contains(&(end - start).as_secs_f64()),
+        "{:?}",
+        end - start
+    );
+}
+
+#[tokio::test(start_paused = true)]
 async fn cache_serves_repeated_reads_within_its_capacity() {
     let fixture = start_with_cache(40 * BLOCK).await;
     let location = fixture.write_column(1, 200).await;
@@ -87,6 +124,7 @@ async fn cache_keeps_no_unwritten_block() {
         first_block: 0,
         block_count: 2,
         class: IoClass::Read,
+        slack: Duration::ZERO,
     };
     fixture.drive.read_blocks(request).await.unwrap();
     fixture.append_blocks(location, 1, 1).await.unwrap();

@@ -1,0 +1,67 @@
+//! Estimates how fast an application consumes one inode when no read makes it wait.
+//!
+//! Only the time between a reply and the next read counts. So an application that the drives
+//! limit appears infinitely fast, and its prefetches get no slack.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+/// The estimate covers about this many of the latest cells.
+const HISTORY_CELL_COUNT: f64 = 2.0;
+/// A longer gap between two reads is a pause, and says nothing about the pace.
+const MAX_IDLE_TIME: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct ConsumerPace {
+    /// When a read last started or completed.
+    activity_time: Option<Instant>,
+    idle_seconds: f64,
+    read_bytes: f64,
+}
+
+impl ConsumerPace {
+    /// Records the start of a read. Returns the application's own seconds per byte.
+    pub fn record_read(&mut self, length_bytes: u64, cell_bytes: u64) -> f64 {
+        let now = Instant::now();
+        let idle_time = self.activity_time.replace(now).map(|time| now - time);
+        let idle_time = idle_time.filter(|time| *time <= MAX_IDLE_TIME);
+        let decay = (-(length_bytes as f64) / (HISTORY_CELL_COUNT * cell_bytes as f64)).exp();
+        self.idle_seconds = self.idle_seconds * decay + idle_time.unwrap_or_default().as_secs_f64();
+        self.read_bytes = self.read_bytes * decay + length_bytes as f64;
+        self.idle_seconds / self.read_bytes.max(cell_bytes as f64)
+    }
+
+    pub fn record_completion(&mut self) {
+        self.activity_time = Some(Instant::now());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::sleep;
+
+    use super::*;
+
+    const CELL_BYTES: u64 = 1000;
+
+    /// Reads 20 cells, and returns the estimated milliseconds per cell.
+    async fn read_cells(pace: &mut ConsumerPace, idle_ms: u64, wait_ms: u64) -> f64 {
+        let mut seconds_per_byte = 0.0;
+        for _ in 0..20 {
+            sleep(Duration::from_millis(idle_ms)).await;
+            seconds_per_byte = pace.record_read(CELL_BYTES, CELL_BYTES);
+            sleep(Duration::from_millis(wait_ms)).await;
+            pace.record_completion();
+        }
+        (seconds_per_byte * CELL_BYTES as f64 * 1e3).round()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn estimate_follows_idle_time_and_ignores_waits_and_pauses() {
+        let mut pace = ConsumerPace::default();
+        assert_eq!(read_cells(&mut pace, 120, 50).await, 120.0);
+        assert_eq!(read_cells(&mut pace, 0, 500).await, 0.0);
+        assert_eq!(read_cells(&mut pace, 5000, 0).await, 0.0);
+    }
+}

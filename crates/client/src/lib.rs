@@ -53,7 +53,7 @@ impl Default for ClientConfig {
     fn default() -> Self {
         Self {
             write_buffer_bytes: 512 << 20,
-            read_buffer_bytes: 384 << 20,
+            read_buffer_bytes: 768 << 20,
         }
     }
 }

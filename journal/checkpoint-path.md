@@ -58,8 +58,6 @@ shares drives with other mounts, and the worst checkpoint is what counts. At ful
   nodes' cleaners did neither for 30 s, so the space of deleted checkpoints stayed in use. Worker sessions are now exempt. A dead
   *mount* still delays deletions by up to 30 s after a failover.
 
-**Not tried:** more than 75% of the drive time for writes. The readers' worst 10 s window was between 90 and 97% in these runs, against a limit of 90%.
-
 ## With a failing node
 
 | Fault, a third into the checkpoint | Seconds |
@@ -96,6 +94,49 @@ one segment for every ten drives, so a burst had to take pooled segments even if
 
 A new segment is placed beside those that are in use, so the newest segments are disjoint from each other, and the oldest are not. These are single runs with 4 or 5 s between
 checkpoints. An aged run of 20 under the first rule had a median of 1.25 s and a worst of 1.65 s.
+
+## Segments that fill during a burst
+
+A burst writes 14 of a segment's 32 stripes, so every second or third burst fills all of its segments at about the same time. The placer
+still counted their drives as busy, could not tell them from those of active writers, and put the replacements on both. On `hdd` the third
+and fifth checkpoints took 1.25 to 1.37 s, and the others 0.80 to 0.90 s.
+
+A writer now names its filled segments when it asks for the next, which ends their grants. A new bulk segment also avoids the drives of
+pooled ones, so the pool stays disjoint. On `hdd`, which has no readers, the third and fifth checkpoints then took 0.94 and 0.91 s (load average 400).
+
+## Writes first
+
+With 75% of the drive time, every switch to a read costs a seek, and the ten drives of a segment fall out of step. The scheduler now gives
+writes the first 650 ms after a quiet period, and 75% after that. Single runs on one aged `model-small`, at a load average of 400 to 970:
+
+| Variant | Checkpoints | Mean | Worst | Read p99 |
+|---|---|---|---|---|
+| Before this and the previous section, 20 s apart | 8 | 1.39 s | 1.69 s | 0.68 s |
+| **With both**, 20 s apart | 8 | 1.03 s | 1.29 s | 0.76 s |
+| The same, 10 s apart, as are the rows below | 6, 6 | 1.05, 1.00 s | 1.22, 1.07 s | 0.83, 0.81 s |
+| The drive idles up to 80 ms for the next append; allowance of 850 ms | 6 | 0.96 s | 1.06 s | 0.97 s |
+| A flush after each cell instead of every two; 750 ms | 6 | 1.23 s | 1.30 s | 0.88 s |
+| That, and idling up to 50 ms; 800 ms | 6 | 1.17 s | 1.32 s | 1.00 s |
+| Three cells per transfer, six stripes queued per segment | 6 | 1.14 s | 1.32 s | 0.86 s |
+
+Commit `af5084d` has the last four. The 1.39 s is the sum of both effects: the four checkpoints that were not slowed by overlap took 1.08 to
+1.21 s, so priority alone gains about 0.15 s.
+
+A trace of every stripe (`RUST_LOG=shinglefs_segment=trace`) shows the limit that remains. A segment that is never starved finishes two cells
+every 85 ms and ends at 0.72 s. But the write buffer holds eight stripes, which is exactly one batch in progress and one queued on each of
+two segments. When one drive is late, the commits wait for it, the other segment's queue runs empty, and its drives start reads of up to 96 ms.
+
+- Idling hides those gaps, but takes the time from the readers, whose p99 then reaches the limit of 1 s.
+- Wrong guess: smaller batches would free the buffer sooner. They add flushes, and more points at which a read gets in.
+- Larger batches need more buffer than a mount's 1 GiB allows.
+
+## Three failures in a row on 64 zones
+
+With the metadata leader paused in every second checkpoint and 14 s between checkpoints, the three faulted ones took 2.7, 2.5 and **19.2 s**.
+With 20 s between them they took 2.8, 2.5 and 2.5 s, and the writable segments fell from 15 to 0. The slow one therefore probably waited for the cleaner.
+A failed node is in half of the 50 open segments of `model-small`, and sealing them turns their tails into garbage. Of about 100
+free segments, 12 are reserves and about 30 are tails, so the cleaner gains only one segment in 5 to 10 s. The deployment has
+1.8 million free segments and about as many open ones as `model-full`.
 
 ## A whole tree followed the burst
 

@@ -33,7 +33,8 @@ saturating readers, whose slowest read took 508 ms (`write_burst_takes_three_qua
 The guess that smaller transfers lower read latency was wrong for this load. Each switch between classes costs a seek, the burst lasts
 longer, and the backlog of reads grows with it. Larger transfers were better on both counts. The limit stays at 16 MiB because it applies
 to every class: a 64 MiB repair or cleaner transfer would hold a small `fsync` for 335 ms, and one batch could use up the slack of the
-repair cap. A larger limit for class `Write` alone is untried and should gain about 9%.
+repair cap. [checkpoint-path.md](checkpoint-path.md#writes-first) has the later trials on a cluster: a larger limit for
+writes lost, and strict priority for the first 650 ms won.
 
 ## Timer resolution in the timing model
 

@@ -3,7 +3,7 @@
 //! Each profile is a share of one reference deployment, with bulk byte quantities divided by the
 //! profile's scale.
 
-use std::num::{NonZeroU64, NonZeroUsize};
+use std::num::{NonZeroU8, NonZeroU64, NonZeroUsize};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -93,6 +93,9 @@ pub struct SetupArguments {
     /// Size of a rank's write and read calls [default: 1MiB]
     #[arg(long, value_name = "SIZE")]
     pub write_size: Option<ByteSize>,
+    /// Multiply the pace of the churn, for example until the cleaner never pauses
+    #[arg(long, value_name = "FACTOR")]
+    pub churn_factor: Option<NonZeroU8>,
     /// Run without the paced readers
     #[arg(long)]
     pub no_readers: bool,
@@ -209,6 +212,7 @@ impl Settings {
             rank_size_bytes > 0 && write_size_bytes > 0,
             "--rank-size is {rank_size_bytes} and --write-size is {write_size_bytes}, expected positive sizes"
         );
+        let churn_factor = arguments.churn_factor.map_or(1, NonZeroU8::get);
         let default_thread_count = (16 * std::thread::available_parallelism()?.get()).min(512);
         Ok(Self {
             profile,
@@ -226,7 +230,8 @@ impl Settings {
             has_readers: !arguments.no_readers,
             read_size_bytes: (8 << 20) / scale as usize,
             reader_bytes_per_second: READER_BYTES_PER_SECOND * load_share / scale as f64,
-            churn_bytes_per_second: CHURN_BYTES_PER_SECOND * load_share / scale as f64,
+            churn_bytes_per_second: f64::from(churn_factor) * CHURN_BYTES_PER_SECOND * load_share
+                / scale as f64,
             mean_file_size_bytes: MEAN_FILE_SIZE_BYTES / scale,
             large_file_size_bytes: LARGE_FILE_SIZE_BYTES / scale,
             fill_thread_count: arguments

@@ -1,11 +1,19 @@
-//! Detects that the thread that waits for a request is being killed.
+//! Observes the threads that send requests, through `/proc`.
 //!
-//! `FUSE_INTERRUPT` cannot tell: the kernel sends it for every signal, sends none for a fatal
-//! signal that follows a handled one, and sends none for the flush of an exiting process.
+//! `FUSE_INTERRUPT` cannot tell that one is being killed: the kernel sends it for every signal,
+//! sends none for a fatal signal that follows a handled one, and sends none for the flush of an
+//! exiting process.
 
+use std::path::Path;
 use std::time::Duration;
 
+use futures::StreamExt;
+
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
+const GRACE_POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// In units of 10 ms. User and system time are each rounded down, so this proves more than 10 ms.
+const GRACE_CPU_TICK_COUNT: u64 = 3;
+const MAX_CONCURRENT_THREAD_COUNT: usize = 32;
 const SIGKILL_MASK: u64 = 1 << 8;
 const PF_EXITING: u64 = 0x4;
 const EXIT_SIGNAL_MASK: u64 = 0x7f;
@@ -17,24 +25,58 @@ pub async fn wait_until_killed(thread_id: u32) {
     }
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
-        // Reading this file can wait for a lock that the caller holds during `execve`.
-        let path = format!("/proc/{thread_id}/task/{thread_id}/stat");
-        if let Ok(stat) = tokio::fs::read(path).await
-            && is_killed(&String::from_utf8_lossy(&stat)) == Some(true)
-        {
+        if (read_status(thread_id).await).is_some_and(|status| status.is_killed) {
             return;
         }
     }
 }
 
-/// The kernel turns a fatal signal into a pending `SIGKILL`, and later into the exit code.
-fn is_killed(stat: &str) -> Option<bool> {
+/// Waits until each thread has left the stretch of kernel code that it is in now, provided that
+/// this stretch is short and never sleeps: the thread has exited, is asleep, or has used CPU time.
+pub async fn wait_for_grace_period(thread_ids: Vec<u32>) {
+    let wait_for_thread = |thread_id| async move {
+        let mut first_tick_count = None;
+        while let Some(status) = read_status(thread_id).await
+            && status.is_runnable
+            && status.cpu_tick_count
+                < *first_tick_count.get_or_insert(status.cpu_tick_count) + GRACE_CPU_TICK_COUNT
+        {
+            tokio::time::sleep(GRACE_POLL_INTERVAL).await;
+        }
+    };
+    let waits = futures::stream::iter(thread_ids);
+    (waits.for_each_concurrent(MAX_CONCURRENT_THREAD_COUNT, wait_for_thread)).await;
+}
+
+pub fn has_exited(thread_id: u32) -> bool {
+    !Path::new(&format!("/proc/{thread_id}")).exists()
+}
+
+struct ThreadStatus {
+    is_runnable: bool,
+    cpu_tick_count: u64,
+    is_killed: bool,
+}
+
+/// Returns `None` if the thread has exited.
+async fn read_status(thread_id: u32) -> Option<ThreadStatus> {
+    // Reading this file can wait for a lock that the thread holds during `execve`.
+    let stat = tokio::fs::read(format!("/proc/{thread_id}/task/{thread_id}/stat")).await;
+    parse_status(&String::from_utf8_lossy(&stat.ok()?))
+}
+
+fn parse_status(stat: &str) -> Option<ThreadStatus> {
     let fields: Vec<&str> = stat.rsplit_once(')')?.1.split_whitespace().collect();
     // Field numbers are those of proc_pid_stat(5); number 3 follows the command name.
     let parse_field = |number: usize| fields.get(number - 3)?.parse::<u64>().ok();
+    // The kernel turns a fatal signal into a pending `SIGKILL`, and later into the exit code.
     let is_exiting = parse_field(9)? & PF_EXITING != 0;
     let has_pending_kill = parse_field(31)? & SIGKILL_MASK != 0;
-    Some(has_pending_kill || is_exiting && parse_field(52)? & EXIT_SIGNAL_MASK != 0)
+    Some(ThreadStatus {
+        is_runnable: *fields.first()? == "R",
+        cpu_tick_count: parse_field(14)? + parse_field(15)?,
+        is_killed: has_pending_kill || is_exiting && parse_field(52)? & EXIT_SIGNAL_MASK != 0,
+    })
 }
 
 #[cfg(test)]
@@ -46,7 +88,25 @@ mod tests {
     #[test]
     fn running_process_is_not_killed() {
         let stat = std::fs::read_to_string("/proc/thread-self/stat").unwrap();
-        assert_eq!(is_killed(&stat), Some(false));
+        let status = parse_status(&stat).unwrap();
+        assert!(status.is_runnable && !status.is_killed);
+    }
+
+    #[tokio::test]
+    async fn grace_period_ends_after_runnable_thread_has_used_cpu_time() {
+        let mut sleeping = Command::new("sleep").arg("60").spawn().unwrap();
+        let mut running = Command::new("sha256sum").arg("/dev/zero").spawn().unwrap();
+        let get_tick_count = async || read_status(running.id()).await.unwrap().cpu_tick_count;
+        // A process can sleep while it starts.
+        while get_tick_count().await < 2 {}
+        let first_tick_count = get_tick_count().await;
+        wait_for_grace_period(vec![sleeping.id(), running.id(), u32::MAX]).await;
+        let tick_count = get_tick_count().await - first_tick_count;
+        for child in [&mut sleeping, &mut running] {
+            child.kill().unwrap();
+            child.wait().unwrap();
+        }
+        assert!(tick_count >= GRACE_CPU_TICK_COUNT);
     }
 
     #[tokio::test]

@@ -16,7 +16,7 @@ use fuser::{
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use shinglefs_client::{Client, Directory};
-use shinglefs_protocol::InodeId;
+
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
@@ -24,9 +24,10 @@ use crate::caller::wait_until_killed;
 use crate::convert::RequestResult;
 use crate::directory_nodes::DirectoryNodes;
 use crate::files::OpenFile;
+use crate::kernel_files::KernelFiles;
 use crate::lazy_task::spawn_lazily;
 use crate::lookup_results::LookupResults;
-use crate::partial_pages::PartialPage;
+use crate::page_cache::SizeLocks;
 use crate::stale_retries::StaleRetry;
 use crate::write_copies::WriteCopies;
 
@@ -38,12 +39,8 @@ pub struct MountState {
     pub directories: Mutex<FxHashMap<u64, Arc<Directory>>>,
     pub next_directory_handle: AtomicU64,
     pub directory_nodes: RwLock<DirectoryNodes>,
-    /// For inodes that the kernel holds: a data version that none of its cached pages precede.
-    pub page_cache_versions: Mutex<FxHashMap<InodeId, u64>>,
-    /// The number of open handles of each inode that read through the page cache.
-    pub cached_handle_counts: Mutex<FxHashMap<InodeId, usize>>,
-    /// For inodes that the kernel holds.
-    pub partial_pages: Mutex<FxHashMap<InodeId, PartialPage>>,
+    pub kernel_files: KernelFiles,
+    pub size_locks: SizeLocks,
     /// Blocking lock requests, which any signal interrupts.
     pub lock_waits: Mutex<FxHashMap<RequestId, CancellationToken>>,
     pub lookup_results: LookupResults,
@@ -93,9 +90,8 @@ impl MountState {
             directories: Mutex::default(),
             next_directory_handle: AtomicU64::new(0),
             directory_nodes: RwLock::default(),
-            page_cache_versions: Mutex::default(),
-            cached_handle_counts: Mutex::default(),
-            partial_pages: Mutex::default(),
+            kernel_files: KernelFiles::default(),
+            size_locks: SizeLocks::default(),
             lock_waits: Mutex::default(),
             lookup_results: LookupResults::new(),
             write_copies: Arc::default(),

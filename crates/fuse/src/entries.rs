@@ -15,6 +15,7 @@ use shinglefs_protocol::{Error, FileError, InodeId};
 use crate::convert::{RequestResult, to_file_attr, to_ttl};
 use crate::directory_nodes::Location;
 use crate::dispatch::MountState;
+use crate::page_cache::Caller;
 use crate::replies::{GENERATION, send_attributes};
 
 /// Half of the margin by which the client shortens each lease.
@@ -26,6 +27,7 @@ impl MountState {
     }
 
     pub fn look_up_entry(self: &Arc<Self>, thread_id: u32, location: Location, reply: ReplyEntry) {
+        let caller = Caller::new(thread_id);
         let operation = move |state: Arc<Self>| async move {
             let parent = state.get_inode(location.0);
             let result = state
@@ -38,8 +40,10 @@ impl MountState {
             if is_location_cleared {
                 state.directory_nodes.write().clear_location(&location);
             }
-            let entry = result?;
-            state.prepare_size_report(entry.target.attributes).await?;
+            let mut entry = result?;
+            entry.target.attributes = state
+                .prepare_size_report(caller, entry.target.attributes)
+                .await?;
             Ok((state, location, entry))
         };
         self.dispatch(
@@ -116,13 +120,13 @@ impl MountState {
     }
 
     pub async fn get_cacheable_attributes(
-        &self, inode: InodeId,
+        &self, caller: Caller, inode: InodeId,
     ) -> RequestResult<LeasedAttributes> {
         let mut record = self.client.get_attributes(inode).await?;
         record
             .lease_expiry
             .take_if(|_| self.directory_nodes.read().has_alias(inode));
-        self.prepare_size_report(record.attributes).await?;
+        record.attributes = self.prepare_size_report(caller, record.attributes).await?;
         Ok(record)
     }
 
@@ -141,6 +145,7 @@ impl MountState {
                 ttls = [Duration::ZERO; 2];
             }
         }
+        self.kernel_files.add_lookup(&attributes);
         let file_attr = FileAttr {
             ino,
             ..to_file_attr(&attributes)

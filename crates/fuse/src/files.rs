@@ -3,10 +3,9 @@
 //! Handles that can write bypass the page cache, and the mount invalidates the pages that they
 //! overwrite. Changes by other mounts invalidate it at open and after a lock is taken.
 //!
-//! A read-only handle bypasses it too if the file is open for writing on this mount. The kernel
-//! ignores a reported size if a write overlaps the request, so cached reads could end early (P3).
+//! A read-only handle bypasses it too if the file is open for writing on this mount, which keeps
+//! those writes fast, or if its thread is invisible to the mount, which a grace period needs.
 
-use std::collections::hash_map::Entry;
 use std::io::IoSlice;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -14,8 +13,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{
-    Errno, FileHandle, FopenFlags, OpenAccMode, OpenFlags, ReplyData, ReplyEmpty, ReplyWrite,
-    Request, WriteFlags,
+    Errno, FallocateFlags, FileHandle, FopenFlags, OpenAccMode, OpenFlags, ReplyData, ReplyEmpty,
+    ReplyWrite, Request, WriteFlags,
 };
 use rustix::fs::OFlags;
 use shinglefs_client::{Access, File, NewInode, WritePosition};
@@ -25,8 +24,11 @@ use tokio_util::sync::CancellationToken;
 
 use crate::convert::{RequestError, RequestResult};
 use crate::dispatch::{ErrorReply, MountState};
+use crate::kernel_files::CachedHandle;
 use crate::lazy_task::spawn_lazily;
 use crate::metadata::clear_privilege_bits;
+use crate::page_cache::{Caller, PinnedAttributes};
+use crate::replies::send_empty;
 
 /// How long a non-blocking lock request waits. The kernel reports the last close of a file only
 /// after `close` has returned, so the closed file's lock may still be on its way out.
@@ -36,15 +38,10 @@ const SYNC_FLAGS: OFlags = OFlags::SYNC;
 
 pub struct OpenFile {
     pub file: File,
-    fopen_flags: FopenFlags,
+    /// Present if the handle reads through the page cache.
+    cached_handle: Option<CachedHandle>,
     opened_version: u64,
     is_version_recorded: AtomicBool,
-}
-
-impl OpenFile {
-    fn is_cached(&self) -> bool {
-        !self.fopen_flags.contains(FopenFlags::FOPEN_DIRECT_IO)
-    }
 }
 
 fn has_flag(flags: OpenFlags, flag: OFlags) -> bool {
@@ -92,13 +89,14 @@ impl MountState {
     }
 
     pub async fn open_file(
-        &self, thread_id: u32, inode: InodeId, flags: OpenFlags, is_unprivileged: bool,
+        &self, caller: Caller, inode: InodeId, flags: OpenFlags, is_unprivileged: bool,
     ) -> RequestResult<(FileHandle, FopenFlags)> {
         let file = self
             .open_and_truncate(inode, flags, is_unprivileged)
             .await?;
-        self.end_stale_retry(thread_id);
-        Ok(self.register_file(file, flags))
+        self.end_stale_retry(caller.thread_id);
+        let open = self.prepare_handle(caller, file, flags).await?;
+        Ok(self.register_handle(open))
     }
 
     async fn open_and_truncate(
@@ -114,14 +112,16 @@ impl MountState {
                 ..SetAttributes::default()
             };
             self.client.set_attributes(changes).await?;
+            self.kernel_files
+                .access_file(inode, |file| file.set_local_size(0));
         }
         Ok(file)
     }
 
     /// The kernel found no entry, but another mount may have created or removed one since.
     pub async fn create_file(
-        &self, new_inode: NewInode, flags: OpenFlags, is_unprivileged: bool,
-    ) -> RequestResult<(Attributes, (FileHandle, FopenFlags))> {
+        &self, caller: Caller, new_inode: NewInode, flags: OpenFlags, is_unprivileged: bool,
+    ) -> RequestResult<(PinnedAttributes, (FileHandle, FopenFlags))> {
         loop {
             match self
                 .client
@@ -129,10 +129,10 @@ impl MountState {
                 .await
             {
                 Ok(file) => {
-                    return Ok((
-                        file.get_cached_attributes(),
-                        self.register_file(file, flags),
-                    ));
+                    let attributes = file.get_cached_attributes();
+                    self.kernel_files.add_lookup(&attributes);
+                    let open = self.prepare_handle(caller, file, flags).await?;
+                    return Ok((attributes.into(), self.register_handle(open)));
                 }
                 Err(Error::File(FileError::AlreadyExists)) if !has_flag(flags, OFlags::EXCL) => {}
                 Err(error) => return Err(error.into()),
@@ -159,67 +159,73 @@ impl MountState {
                 Err(Error::File(FileError::StaleInode)) => continue,
                 result => result?,
             };
-            let attributes = self
-                .get_cacheable_attributes(existing.inode)
-                .await?
-                .attributes;
-            return Ok((attributes, self.register_file(file, flags)));
+            let attributes = self.client.get_attributes(existing.inode).await?.attributes;
+            self.kernel_files.add_lookup(&attributes);
+            let open = self.prepare_handle(caller, file, flags).await?;
+            let pinned = self.pin_size_report(caller, attributes).await?;
+            return Ok((pinned, self.register_handle(open)));
         }
     }
 
-    fn register_file(&self, file: File, flags: OpenFlags) -> (FileHandle, FopenFlags) {
+    async fn prepare_handle(
+        &self, caller: Caller, file: File, flags: OpenFlags,
+    ) -> RequestResult<OpenFile> {
         let attributes = file.get_cached_attributes();
+        let is_cacheable = caller.thread_id != 0 && !has_flag(flags, OFlags::DIRECT);
+        // Counted before the check, so that a writer that the check misses finds this handle.
+        let cached_handle = (is_cacheable && file.access() == Access::ReadOnly)
+            .then(|| self.kernel_files.add_cached_handle(attributes.inode))
+            .flatten()
+            .filter(|_| !self.client.is_writable(attributes.inode));
+        // A new handle must be able to read up to the size at its open (P3).
+        if cached_handle.is_some() {
+            self.prepare_size_report(caller, attributes).await?;
+        } else if file.access() == Access::ReadWrite {
+            self.wait_for_size_change(attributes.inode).await;
+        }
+        Ok(OpenFile {
+            file,
+            cached_handle,
+            opened_version: attributes.data_version,
+            is_version_recorded: AtomicBool::new(false),
+        })
+    }
+
+    fn register_handle(&self, open: OpenFile) -> (FileHandle, FopenFlags) {
+        let file = &open.file;
         let is_read_only = file.access() == Access::ReadOnly;
-        let is_cache_current = self.is_page_cache_current(&attributes);
+        let is_cache_current = self.is_page_cache_current(&file.get_cached_attributes());
         let mut fopen_flags = FopenFlags::empty();
         fopen_flags.set(FopenFlags::FOPEN_KEEP_CACHE, is_cache_current);
         fopen_flags.set(FopenFlags::FOPEN_NOFLUSH, is_read_only && !file.has_locks());
         fopen_flags.set(
             FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_PARALLEL_DIRECT_WRITES,
-            self.client.is_writable(attributes.inode) || has_flag(flags, OFlags::DIRECT),
+            open.cached_handle.is_none(),
         );
         if is_read_only && !is_cache_current {
             file.prefetch_small_file();
         }
         let handle = FileHandle(file.id());
-        let open = OpenFile {
-            file,
-            fopen_flags,
-            opened_version: attributes.data_version,
-            is_version_recorded: AtomicBool::new(false),
-        };
-        if open.is_cached() {
-            *(self.cached_handle_counts.lock().entry(attributes.inode)).or_default() += 1;
-        }
         self.files.write().insert(handle.0, Arc::new(open));
         (handle, fopen_flags)
     }
 
     fn is_page_cache_current(&self, attributes: &Attributes) -> bool {
-        self.page_cache_versions.lock().get(&attributes.inode) == Some(&attributes.data_version)
+        let page_version = self
+            .kernel_files
+            .access_file(attributes.inode, |file| file.page_version);
+        page_version.flatten() == Some(attributes.data_version)
     }
 
     pub fn read_file(
         self: &Arc<Self>, thread_id: u32, handle: FileHandle, offset: u64, length_bytes: u32,
         reply: ReplyData,
     ) {
+        let caller = Caller::new(thread_id);
         let operation = move |state: Arc<Self>, open: Arc<OpenFile>| async move {
-            let mut length_bytes = u64::from(length_bytes);
-            if open.is_cached() {
-                // The kernel drops older pages after the reply to the open, so only a later
-                // request proves that it has done so.
-                if !open.is_version_recorded.swap(true, Ordering::Relaxed) {
-                    let inode = open.file.get_cached_attributes().inode;
-                    state
-                        .page_cache_versions
-                        .lock()
-                        .insert(inode, open.opened_version);
-                }
-                state.record_cached_read(&open.file, offset + length_bytes);
-                // The kernel has just refreshed the size, and rounds its reads up to whole pages.
-                length_bytes = open.file.clamp_to_known_size(offset, length_bytes);
-            }
-            Ok(open.file.read(offset, length_bytes as usize).await?)
+            state
+                .read_range(caller, &open, offset, length_bytes.into())
+                .await
         };
         self.dispatch_file(
             thread_id,
@@ -232,6 +238,46 @@ impl MountState {
                 reply.data_vectored(&slices);
             },
         );
+    }
+
+    async fn read_range(
+        &self, caller: Caller, open: &OpenFile, offset: u64, length_bytes: u64,
+    ) -> RequestResult<Vec<Bytes>> {
+        let (inode, is_cached) = (
+            open.file.get_cached_attributes().inode,
+            open.cached_handle.is_some(),
+        );
+        self.kernel_files.access_file(inode, |file| {
+            // A mapping fills the page cache through any handle.
+            file.exposure_count += u64::from(offset + length_bytes > file.size_bytes());
+            if is_cached {
+                file.add_thread(caller.thread_id);
+                // The kernel drops older pages after the reply to the open, so only a later
+                // request proves that it has done so.
+                if !open.is_version_recorded.swap(true, Ordering::Relaxed) {
+                    file.page_version = Some(open.opened_version);
+                }
+            }
+        });
+        if !is_cached {
+            return Ok(open.file.read(offset, length_bytes as usize).await?);
+        }
+        // The kernel has just refreshed the size, and rounds its reads up to whole pages.
+        let clamped_bytes = open.file.clamp_to_known_size(offset, length_bytes);
+        let buffers = open.file.read(offset, clamped_bytes as usize).await?;
+        let read_bytes = buffers.iter().map(Bytes::len).sum::<usize>() as u64;
+        if read_bytes < length_bytes {
+            // The kernel lowers its size to the end of a short read.
+            let attributes = Attributes {
+                size_bytes: offset + read_bytes,
+                ..open.file.get_cached_attributes()
+            };
+            self.kernel_files.access_file(inode, |file| {
+                file.observe_size(&attributes, caller.request_time);
+                file.exposure_count += 1;
+            });
+        }
+        Ok(buffers)
     }
 
     pub fn write_file(
@@ -257,26 +303,15 @@ impl MountState {
 
         let _context = self.runtime.enter();
         self.lookup_results.discard_result(thread_id);
-        // The kernel raises its size to the end of a system call's write, and never in a write-back.
-        let end_offset = if is_system_call {
-            offset + u64::from(length_bytes)
-        } else {
-            0
-        };
-        // Older kernels drop the overwritten pages before the request or not at all, so a cached
-        // read could keep the old bytes after the write has returned.
-        let has_cached_reader =
-            is_system_call && (self.cached_handle_counts.lock()).contains_key(&attributes.inode);
+        let end_offset = offset + u64::from(length_bytes);
         let is_fast_path = !is_synchronous && !is_privilege_cleared;
         let unbuffered_data = match is_fast_path
             .then(|| open.file.try_write(position, data))
             .flatten()
         {
+            // The kernel raises its size after a system call's write, and never in a write-back.
             Some(Ok(()))
-                if !has_cached_reader
-                    && self
-                        .find_exposed_page(attributes.inode, end_offset)
-                        .is_none() =>
+                if !is_system_call || self.try_extend_size(attributes.inode, end_offset) =>
             {
                 return reply.written(length_bytes);
             }
@@ -296,11 +331,15 @@ impl MountState {
             if let Some((data, _guard)) = unbuffered_data {
                 open.file.write_owned(position, data).await?;
             }
-            state
-                .drop_exposed_page(attributes.inode, end_offset)
-                .await?;
-            if has_cached_reader {
-                (state.invalidate_range(attributes.inode, offset, length_bytes)).await?;
+            if is_system_call && !state.try_extend_size(attributes.inode, end_offset) {
+                state
+                    .prepare_local_growth(attributes.inode, end_offset)
+                    .await?;
+                // Older kernels drop the overwritten pages before the request or not at all, so a
+                // cached read could keep the old bytes after the write has returned.
+                state
+                    .invalidate_range(attributes.inode, offset, length_bytes)
+                    .await?;
             }
             if is_synchronous {
                 open.file.flush().await?;
@@ -310,20 +349,35 @@ impl MountState {
         self.dispatch(thread_id, reply, operation, ReplyWrite::written);
     }
 
+    pub fn allocate_range(
+        self: &Arc<Self>, thread_id: u32, handle: FileHandle, offset: u64, length_bytes: u64,
+        flags: FallocateFlags, reply: ReplyEmpty,
+    ) {
+        let is_hole_punched = flags.intersects(
+            FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE,
+        );
+        let is_size_extended = !flags.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE);
+        let operation = move |state: Arc<Self>, open: Arc<OpenFile>| async move {
+            let file = &open.file;
+            file.change_range(offset, length_bytes, is_hole_punched, is_size_extended)
+                .await?;
+            if is_size_extended {
+                let inode = file.get_cached_attributes().inode;
+                state
+                    .prepare_local_growth(inode, offset + length_bytes)
+                    .await?;
+            }
+            Ok(())
+        };
+        self.dispatch_file(thread_id, handle, reply, operation, send_empty);
+    }
+
     /// Replies at once, because an unanswered release occupies one of the kernel's background slots.
     pub fn release_file(&self, handle: FileHandle, reply: ReplyEmpty) {
         let open = self.files.write().remove(&handle.0);
         reply.ok();
         if let Some(open) = open {
             let inode = open.file.get_cached_attributes().inode;
-            if open.is_cached()
-                && let Entry::Occupied(mut count) = self.cached_handle_counts.lock().entry(inode)
-            {
-                *count.get_mut() -= 1;
-                if *count.get() == 0 {
-                    count.remove();
-                }
-            }
             spawn_lazily(&self.runtime, async move {
                 if let Err(error) = open.file.close().await {
                     tracing::warn!(%error, "the last close of {inode} failed");
@@ -355,18 +409,15 @@ impl MountState {
             }
             Ok(())
         };
-        self.dispatch_file(request.pid(), handle, reply, operation, |reply, ()| {
-            reply.ok()
-        });
+        self.dispatch_file(request.pid(), handle, reply, operation, send_empty);
     }
 
     async fn invalidate_stale_pages(&self, attributes: Attributes) -> RequestResult<()> {
-        self.drop_exposed_page(attributes.inode, attributes.size_bytes)
-            .await?;
         if !self.is_page_cache_current(&attributes) {
             self.invalidate_pages(attributes.inode, 0).await?;
-            let mut versions = self.page_cache_versions.lock();
-            versions.insert(attributes.inode, attributes.data_version);
+            self.kernel_files.access_file(attributes.inode, |file| {
+                file.page_version = Some(attributes.data_version);
+            });
         }
         Ok(())
     }

@@ -17,8 +17,7 @@ use fuser::{
 use shinglefs_client::{Access, SeekTarget};
 use shinglefs_protocol::InodeId;
 use shinglefs_protocol::file::{
-    Attributes, CreateLink, FileLock, RemoveEntry, RenameEntry, RenameMode, SetXattr,
-    XattrPrecondition,
+    CreateLink, FileLock, RemoveEntry, RenameEntry, RenameMode, SetXattr, XattrPrecondition,
 };
 
 use crate::convert::{
@@ -26,6 +25,7 @@ use crate::convert::{
 };
 use crate::dispatch::MountState;
 use crate::metadata::{is_xattr_supported, join_xattr_names, send_entries, send_xattr};
+use crate::page_cache::{Caller, PinnedAttributes};
 use crate::replies::{
     send_attributes, send_created_file, send_empty, send_new_entry, send_statistics,
 };
@@ -149,8 +149,9 @@ impl Filesystem for FuseFilesystem {
     }
 
     fn forget(&self, _: &Request, node: INodeNo, lookup_count: u64) {
-        self.0.page_cache_versions.lock().remove(&InodeId(node.0));
-        self.0.partial_pages.lock().remove(&InodeId(node.0));
+        self.0
+            .kernel_files
+            .forget_lookups(InodeId(node.0), lookup_count);
         self.0
             .directory_nodes
             .write()
@@ -165,12 +166,12 @@ impl Filesystem for FuseFilesystem {
         {
             return send_attributes(reply, attributes);
         }
-        let mount_state = self.0.clone();
+        let (mount_state, caller) = (self.0.clone(), Caller::new(request.pid()));
         dispatch!(
             self,
             request,
             reply,
-            |state| state.get_cacheable_attributes(inode).await,
+            |state| state.get_cacheable_attributes(caller, inode).await,
             move |reply, record| mount_state.send_leased_attributes(reply, node, record)
         );
     }
@@ -179,15 +180,15 @@ impl Filesystem for FuseFilesystem {
         &self, request: &Request, inode: INodeNo, changes: SetAttr, _: Option<FileHandle>,
         is_privilege_cleared: bool, reply: ReplyAttr,
     ) {
-        let inode = self.0.get_inode(inode);
+        let (inode, caller) = (self.0.get_inode(inode), Caller::new(request.pid()));
         dispatch!(
             self,
             request,
             reply,
             |state| state
-                .set_attributes(inode, changes, is_privilege_cleared)
+                .set_attributes(caller, inode, changes, is_privilege_cleared)
                 .await,
-            send_attributes
+            |reply, pinned: PinnedAttributes| send_attributes(reply, pinned.attributes)
         );
     }
 
@@ -217,7 +218,8 @@ impl Filesystem for FuseFilesystem {
             |state| state
                 .client
                 .create_node(new_inode, kind, device_number)
-                .await,
+                .await
+                .inspect(|attributes| state.kernel_files.add_lookup(attributes)),
             send_new_entry
         );
     }
@@ -291,6 +293,7 @@ impl Filesystem for FuseFilesystem {
     fn link(
         &self, request: &Request, inode: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry,
     ) {
+        let caller = Caller::new(request.pid());
         let link = CreateLink {
             parent: self.0.get_inode(parent),
             name: to_bytes(name),
@@ -302,7 +305,8 @@ impl Filesystem for FuseFilesystem {
             reply,
             |state| {
                 let attributes = state.client.create_link(link).await?;
-                (state.prepare_size_report(attributes).await).map(|()| attributes)
+                let pinned = state.pin_size_report(caller, attributes).await;
+                pinned.inspect(|pinned| state.kernel_files.add_lookup(&pinned.attributes))
             },
             send_new_entry
         );
@@ -312,15 +316,13 @@ impl Filesystem for FuseFilesystem {
         &self, request: &Request, inode: INodeNo, flags: OpenFlags, is_unprivileged: bool,
         reply: ReplyOpen,
     ) {
-        let (inode, thread_id) = (InodeId(inode.0), request.pid());
+        let (inode, caller) = (InodeId(inode.0), Caller::new(request.pid()));
         let respond = |reply: ReplyOpen, (handle, flags)| reply.opened(handle, flags);
         dispatch!(
             self,
             request,
             reply,
-            |state| state
-                .open_file(thread_id, inode, flags, is_unprivileged)
-                .await,
+            |state| state.open_file(caller, inode, flags, is_unprivileged).await,
             respond
         );
     }
@@ -331,11 +333,14 @@ impl Filesystem for FuseFilesystem {
         reply: ReplyCreate,
     ) {
         let new_inode = to_new_inode(self.0.get_inode(parent), name, mode, owner);
+        let caller = Caller::new(request.pid());
         dispatch!(
             self,
             request,
             reply,
-            |state| state.create_file(new_inode, flags, is_unprivileged).await,
+            |state| state
+                .create_file(caller, new_inode, flags, is_unprivileged)
+                .await,
             send_created_file
         );
     }
@@ -346,23 +351,16 @@ impl Filesystem for FuseFilesystem {
     ) {
         let new_inode = to_new_inode(self.0.get_inode(parent), OsStr::new(""), mode, owner);
         // The kernel decrements the link count of this reply.
-        let respond = |reply, (attributes, handle)| {
-            send_created_file(
-                reply,
-                (
-                    Attributes {
-                        link_count: 1,
-                        ..attributes
-                    },
-                    handle,
-                ),
-            );
+        let respond = |reply, (mut pinned, handle): (PinnedAttributes, _)| {
+            pinned.attributes.link_count = 1;
+            send_created_file(reply, (pinned, handle));
         };
+        let caller = Caller::new(request.pid());
         dispatch!(
             self,
             request,
             reply,
-            |state| state.create_file(new_inode, flags, false).await,
+            |state| state.create_file(caller, new_inode, flags, false).await,
             respond
         );
     }
@@ -593,21 +591,8 @@ impl Filesystem for FuseFilesystem {
         &self, request: &Request, _: INodeNo, handle: FileHandle, offset: u64, length_bytes: u64,
         flags: FallocateFlags, reply: ReplyEmpty,
     ) {
-        let is_hole_punched = flags.intersects(
-            FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE,
-        );
-        let is_size_extended = !flags.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE);
-        dispatch!(
-            self,
-            request,
-            handle,
-            reply,
-            |open| open
-                .file
-                .change_range(offset, length_bytes, is_hole_punched, is_size_extended)
-                .await,
-            send_empty
-        );
+        self.0
+            .allocate_range(request.pid(), handle, offset, length_bytes, flags, reply);
     }
 
     fn lseek(

@@ -6,10 +6,11 @@ use std::os::unix::ffi::OsStrExt;
 use bytes::Bytes;
 use fuser::{Errno, FileType, INodeNo, ReplyDirectory, ReplyXattr, SetAttr, TimeOrNow};
 use shinglefs_protocol::InodeId;
-use shinglefs_protocol::file::{Attributes, DirectoryEntry, SetAttributes};
+use shinglefs_protocol::file::{DirectoryEntry, SetAttributes};
 
 use crate::convert::{RequestResult, to_file_type};
 use crate::dispatch::MountState;
+use crate::page_cache::{Caller, PinnedAttributes};
 
 const SETUID: u16 = 0o4000;
 const SETGID: u16 = 0o2000;
@@ -80,8 +81,8 @@ impl MountState {
     }
 
     pub async fn set_attributes(
-        &self, inode: InodeId, changes: SetAttr, is_privilege_cleared: bool,
-    ) -> RequestResult<Attributes> {
+        &self, caller: Caller, inode: InodeId, changes: SetAttr, is_privilege_cleared: bool,
+    ) -> RequestResult<PinnedAttributes> {
         let mut mode = changes.mode.map(|mode| mode.bits());
         if is_privilege_cleared && mode.is_none() {
             mode = self.fetch_unprivileged_mode(inode).await?;
@@ -107,9 +108,11 @@ impl MountState {
         };
         let attributes = self.client.set_attributes(request).await?;
         if changes.size.is_none() {
-            self.prepare_size_report(attributes).await?;
+            return self.pin_size_report(caller, attributes).await;
         }
-        Ok(attributes)
+        // For the same reason a change of size cannot wait for the size lock.
+        (self.kernel_files).access_file(inode, |file| file.set_local_size(attributes.size_bytes));
+        Ok(attributes.into())
     }
 }
 

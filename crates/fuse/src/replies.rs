@@ -7,9 +7,10 @@ use fuser::{
 };
 use shinglefs_client::{LeasedAttributes, SpaceStatistics};
 use shinglefs_protocol::BLOCK_SIZE_BYTES;
-use shinglefs_protocol::file::{Attributes, MAX_NAME_BYTES};
+use shinglefs_protocol::file::MAX_NAME_BYTES;
 
 use crate::convert::{to_file_attr, to_ttl};
+use crate::page_cache::PinnedAttributes;
 
 /// Inode ids are never reused.
 pub const GENERATION: Generation = Generation(0);
@@ -20,8 +21,13 @@ pub fn send_empty(reply: ReplyEmpty, (): ()) {
     reply.ok();
 }
 
-pub fn send_new_entry(reply: ReplyEntry, attributes: Attributes) {
-    reply.entry(&Duration::ZERO, &to_file_attr(&attributes), GENERATION);
+pub fn send_new_entry(reply: ReplyEntry, pinned: impl Into<PinnedAttributes>) {
+    let pinned = pinned.into();
+    reply.entry(
+        &Duration::ZERO,
+        &to_file_attr(&pinned.attributes),
+        GENERATION,
+    );
 }
 
 pub fn send_attributes(reply: ReplyAttr, record: impl Into<LeasedAttributes>) {
@@ -48,11 +54,11 @@ pub fn send_statistics(reply: ReplyStatfs, statistics: SpaceStatistics) {
 }
 
 pub fn send_created_file(
-    reply: ReplyCreate, (attributes, (handle, flags)): (Attributes, (FileHandle, FopenFlags)),
+    reply: ReplyCreate, (pinned, (handle, flags)): (PinnedAttributes, (FileHandle, FopenFlags)),
 ) {
     reply.created(
         &Duration::ZERO,
-        &to_file_attr(&attributes),
+        &to_file_attr(&pinned.attributes),
         GENERATION,
         handle,
         flags,

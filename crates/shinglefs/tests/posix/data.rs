@@ -8,7 +8,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
 use memmap2::{Mmap, MmapMut, MmapOptions};
-use rustix::fs::{FallocateFlags, OFlags, SeekFrom, fallocate, seek};
+use rustix::fs::{FallocateFlags, Mode, OFlags, SeekFrom, fallocate, seek};
 use rustix::io::Errno;
 
 use crate::fixture::{
@@ -72,21 +72,38 @@ pub fn removed_file_stays_usable_until_last_close(workspace: &Workspace) -> Resu
 }
 
 pub fn tailing_readers_never_see_size_before_bytes(workspace: &Workspace) -> Result<()> {
+    let writer = workspace.open_writable(0, "a/log")?;
+    // One reader shares the writer's mount, and the others share a page cache.
+    let open_reader = |index| File::open(workspace.get_path(usize::from(index > 0), "a/log"));
+    check_tailing_readers(&writer, (0..7).map(open_reader).collect::<Result<_, _>>()?)
+}
+
+/// The readers open an idle file, which both mounts then open for writing.
+pub fn tailing_readers_follow_file_that_is_reopened_for_writing(
+    workspace: &Workspace,
+) -> Result<()> {
+    fs::write(workspace.get_path(2, "a/log"), "")?;
+    let open_reader = |index| File::open(workspace.get_path(usize::from(index > 1), "a/log"));
+    let readers = (0..7).map(open_reader).collect::<Result<_, _>>()?;
+    let _idle_writer = workspace.open_writable(1, "a/log")?;
+    check_tailing_readers(&workspace.open_writable(0, "a/log")?, readers)
+}
+
+fn check_tailing_readers(writer: &File, readers: Vec<File>) -> Result<()> {
     let mut content = generate_bytes(2, 400 * 1237);
     content.iter_mut().for_each(|byte| *byte |= 1);
-    let writer = workspace.open_writable(0, "a/log")?;
     let is_finished = AtomicBool::new(false);
-    run_threads(8, |index| {
+    run_threads(1 + readers.len(), |index| {
         if index == 0 {
+            let mut writer = writer;
             let result = content.chunks(1237).try_for_each(|record| {
-                (&writer).write_all(record)?;
+                writer.write_all(record)?;
                 writer.sync_data()
             });
             is_finished.store(true, Ordering::SeqCst);
             return Ok(result?);
         }
-        // One reader shares the writer's mount, and the others share a page cache.
-        let mut reader = File::open(workspace.get_path(usize::from(index > 1), "a/log"))?;
+        let mut reader = &readers[index - 1];
         let (mut offset, mut buffer) = (0, vec![0; 512 << (index % 4)]);
         loop {
             let is_last_round = is_finished.load(Ordering::SeqCst);
@@ -107,6 +124,23 @@ pub fn tailing_readers_never_see_size_before_bytes(workspace: &Workspace) -> Res
             }
         }
     })?;
+    Ok(())
+}
+
+pub fn path_descriptor_sees_size_after_truncation_on_other_mount(
+    workspace: &Workspace,
+) -> Result<()> {
+    let writer = workspace.open_writable(0, "a/file")?;
+    for size_bytes in 1..=300 {
+        if size_bytes % 30 == 0 {
+            // Lets the shard lease the file again.
+            std::thread::sleep(Duration::from_millis(150));
+        }
+        let path = workspace.get_path(1, "a/file");
+        let descriptor = rustix::fs::open(path, OFlags::PATH, Mode::empty())?;
+        writer.set_len(size_bytes)?;
+        assert_eq!(rustix::fs::fstat(descriptor)?.st_size as u64, size_bytes);
+    }
     Ok(())
 }
 

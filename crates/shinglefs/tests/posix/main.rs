@@ -26,45 +26,47 @@ macro_rules! list_tests {
 
 fn main() -> ExitCode {
     let tests = list_tests! {
-            data: [
-                open_sees_overwrite_after_close_on_other_mount,
-                removed_file_stays_usable_until_last_close,
-                tailing_readers_never_see_size_before_bytes,
-                open_sees_size_of_other_mount_during_local_writes,
-    cached_reader_sees_each_write_of_its_mount,
-                concurrent_appends_lose_and_split_no_record,
-                unaligned_writers_keep_each_others_bytes,
-                late_flush_keeps_explicit_modification_time,
-                synchronous_and_direct_writes_reach_other_mount,
-                shared_mapping_is_written_back_and_private_mapping_is_not,
-                holes_are_punched_and_found_on_other_mount,
-            ],
-            namespace: [
-                open_never_fails_during_rename_over,
-                open_never_fails_during_rename_over_on_stalling_mount,
-                rename_and_link_publish_buffered_writes,
-                directory_rename_publishes_buffered_writes,
-                anonymous_file_is_usable_and_linkable,
-                directory_moved_by_other_mount_can_be_moved_again,
-                rename_flags_work_across_shards,
-                exclusive_create_has_one_winner,
-                listing_returns_surviving_entries_once,
-                directory_stream_seeks_and_rewinds,
-                attributes_and_byte_names_reach_other_mount,
-                permissions_apply_on_other_mount,
-            ],
-            model: [random_operations_match_local_filesystem],
-            locks: [
-                locks_conflict_across_mounts,
-                lock_passes_data_to_next_holder,
-                locks_are_released_when_holder_is_killed,
-                session_expiry_releases_locks_and_fails_buffered_writes,
-            ],
-            limits: [
-                oversized_requests_fail_with_documented_errno,
-                full_filesystem_reports_enospc_and_recovers,
-            ],
-        };
+        data: [
+            open_sees_overwrite_after_close_on_other_mount,
+            removed_file_stays_usable_until_last_close,
+            tailing_readers_never_see_size_before_bytes,
+            tailing_readers_follow_file_that_is_reopened_for_writing,
+            path_descriptor_sees_size_after_truncation_on_other_mount,
+            open_sees_size_of_other_mount_during_local_writes,
+            cached_reader_sees_each_write_of_its_mount,
+            concurrent_appends_lose_and_split_no_record,
+            unaligned_writers_keep_each_others_bytes,
+            late_flush_keeps_explicit_modification_time,
+            synchronous_and_direct_writes_reach_other_mount,
+            shared_mapping_is_written_back_and_private_mapping_is_not,
+            holes_are_punched_and_found_on_other_mount,
+        ],
+        namespace: [
+            open_never_fails_during_rename_over,
+            open_never_fails_during_rename_over_on_stalling_mount,
+            rename_and_link_publish_buffered_writes,
+            directory_rename_publishes_buffered_writes,
+            anonymous_file_is_usable_and_linkable,
+            directory_moved_by_other_mount_can_be_moved_again,
+            rename_flags_work_across_shards,
+            exclusive_create_has_one_winner,
+            listing_returns_surviving_entries_once,
+            directory_stream_seeks_and_rewinds,
+            attributes_and_byte_names_reach_other_mount,
+            permissions_apply_on_other_mount,
+        ],
+        model: [random_operations_match_local_filesystem],
+        locks: [
+            locks_conflict_across_mounts,
+            lock_passes_data_to_next_holder,
+            locks_are_released_when_holder_is_killed,
+            session_expiry_releases_locks_and_fails_buffered_writes,
+        ],
+        limits: [
+            oversized_requests_fail_with_documented_errno,
+            full_filesystem_reports_enospc_and_recovers,
+        ],
+    };
     let fixture = Arc::new(OnceLock::new());
     let trials = tests.map(|(name, run_test)| {
         let fixture = fixture.clone();

@@ -1,0 +1,235 @@
+//! What the kernel may have cached of each regular file that it holds. It does no I/O.
+//!
+//! Invariants, while a file has a handle that reads through the page cache:
+//! - The kernel's size is at least `size_bytes`, and no cached page has zero padding below it.
+//! - Every thread that may hold a padded page, or is about to apply a size, is in `thread_ids`.
+
+use std::collections::hash_map::Entry;
+use std::sync::Arc;
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use shinglefs_protocol::InodeId;
+use shinglefs_protocol::file::{Attributes, FileKind};
+
+use crate::caller::has_exited;
+
+/// From this count on, exited threads are removed before the list of a file's threads grows.
+const MIN_PRUNED_THREAD_COUNT: usize = 64;
+
+pub struct KernelFile {
+    lookup_count: u64,
+    cached_handle_count: u32,
+    size_bytes: u64,
+    /// The data version at which `size_bytes` was last reported.
+    size_version: u64,
+    /// When a write or truncation on this mount last changed `size_bytes`.
+    resize_time: Option<Instant>,
+    /// The events since the last grace period that let a thread take a padded page or apply a size.
+    pub exposure_count: u64,
+    pub thread_ids: Vec<u32>,
+    /// A data version that none of the cached pages precede.
+    pub page_version: Option<u64>,
+}
+
+impl KernelFile {
+    pub fn size_bytes(&self) -> u64 {
+        self.size_bytes
+    }
+
+    pub fn has_cached_handle(&self) -> bool {
+        self.cached_handle_count > 0
+    }
+
+    /// Whether the mount must raise the kernel's size to `size_bytes` itself.
+    pub fn is_raise_due(&self, size_bytes: u64) -> bool {
+        self.has_cached_handle() && size_bytes > self.size_bytes
+    }
+
+    pub fn add_thread(&mut self, thread_id: u32) {
+        let thread_ids = &mut self.thread_ids;
+        if thread_ids.contains(&thread_id) {
+            return;
+        }
+        if thread_ids.len() == thread_ids.capacity() && thread_ids.len() >= MIN_PRUNED_THREAD_COUNT
+        {
+            thread_ids.retain(|thread_id| !has_exited(*thread_id));
+            thread_ids.reserve(thread_ids.len());
+        }
+        thread_ids.push(thread_id);
+    }
+
+    /// Records a truncation by another mount, and returns the size to report. A request that
+    /// started at `request_time` can return a smaller size that is only out of date.
+    pub fn observe_size(&mut self, attributes: &Attributes, request_time: Instant) -> u64 {
+        let is_outdated = attributes.data_version < self.size_version
+            || self.resize_time.is_some_and(|time| time >= request_time);
+        if attributes.size_bytes < self.size_bytes && !is_outdated {
+            self.set_reported_size(attributes);
+        }
+        attributes.size_bytes.max(self.size_bytes)
+    }
+
+    pub fn set_reported_size(&mut self, attributes: &Attributes) {
+        self.size_bytes = attributes.size_bytes;
+        self.size_version = attributes.data_version;
+    }
+
+    /// Records the size that the kernel sets after a truncation on this mount.
+    pub fn set_local_size(&mut self, size_bytes: u64) {
+        self.size_bytes = size_bytes;
+        self.resize_time = Some(Instant::now());
+    }
+
+    /// Records that the kernel raises its size to `end_offset` after a write.
+    pub fn extend_local_size(&mut self, end_offset: u64) {
+        if end_offset > self.size_bytes {
+            self.set_local_size(end_offset);
+        }
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct KernelFiles(Arc<Mutex<FxHashMap<InodeId, KernelFile>>>);
+
+/// Counts one handle that reads through the page cache, until it is dropped.
+pub struct CachedHandle {
+    files: KernelFiles,
+    inode: InodeId,
+}
+
+impl KernelFiles {
+    /// Returns `None` unless the kernel holds `inode` as a regular file.
+    pub fn access_file<T>(
+        &self, inode: InodeId, access: impl FnOnce(&mut KernelFile) -> T,
+    ) -> Option<T> {
+        self.0.lock().get_mut(&inode).map(access)
+    }
+
+    /// Counts a reply that gives the kernel a reference to the inode.
+    pub fn add_lookup(&self, attributes: &Attributes) {
+        if attributes.kind != FileKind::Regular {
+            return;
+        }
+        let mut files = self.0.lock();
+        let file = files.entry(attributes.inode).or_insert(KernelFile {
+            lookup_count: 0,
+            cached_handle_count: 0,
+            size_bytes: attributes.size_bytes,
+            size_version: attributes.data_version,
+            resize_time: None,
+            exposure_count: 0,
+            thread_ids: Vec::new(),
+            page_version: None,
+        });
+        file.lookup_count += 1;
+        if !file.has_cached_handle() {
+            file.size_bytes = file.size_bytes.min(attributes.size_bytes);
+        }
+    }
+
+    pub fn forget_lookups(&self, inode: InodeId, lookup_count: u64) {
+        if let Entry::Occupied(mut entry) = self.0.lock().entry(inode) {
+            let file = entry.get_mut();
+            file.lookup_count = file.lookup_count.saturating_sub(lookup_count);
+            if file.lookup_count == 0 {
+                entry.remove();
+            }
+        }
+    }
+
+    pub fn add_cached_handle(&self, inode: InodeId) -> Option<CachedHandle> {
+        self.access_file(inode, |file| {
+            file.cached_handle_count += 1;
+            // The kernel may have kept the last page from an earlier handle.
+            file.exposure_count += 1;
+            CachedHandle {
+                files: self.clone(),
+                inode,
+            }
+        })
+    }
+}
+
+impl Drop for CachedHandle {
+    fn drop(&mut self) {
+        self.files.access_file(self.inode, |file| {
+            // The kernel can forget the inode before this handle's release has finished.
+            file.cached_handle_count = file.cached_handle_count.saturating_sub(1);
+            if !file.has_cached_handle() {
+                file.thread_ids = Vec::new();
+            }
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shinglefs_protocol::file::Timestamp;
+
+    use super::*;
+
+    const INODE: InodeId = InodeId(7);
+
+    fn create_attributes(size_bytes: u64, data_version: u64) -> Attributes {
+        Attributes {
+            inode: INODE,
+            kind: FileKind::Regular,
+            mode: 0o644,
+            uid: 0,
+            gid: 0,
+            link_count: 1,
+            device_number: 0,
+            size_bytes,
+            allocated_bytes: size_bytes,
+            access_time: Timestamp::default(),
+            modification_time: Timestamp::default(),
+            change_time: Timestamp::default(),
+            data_version,
+        }
+    }
+
+    #[test]
+    fn size_is_lowered_only_by_current_report() {
+        let files = KernelFiles::default();
+        files.add_lookup(&create_attributes(100, 5));
+        let observe_size = |size_bytes, data_version, request_time| {
+            let attributes = create_attributes(size_bytes, data_version);
+            files.access_file(INODE, |file| file.observe_size(&attributes, request_time))
+        };
+        let early_time = Instant::now();
+        assert_eq!(observe_size(90, 4, early_time), Some(100));
+        assert_eq!(observe_size(80, 6, early_time), Some(80));
+        files.access_file(INODE, |file| file.extend_local_size(200));
+        assert_eq!(observe_size(150, 7, early_time), Some(200));
+    }
+
+    #[test]
+    fn file_is_held_until_last_lookup_is_forgotten() {
+        let files = KernelFiles::default();
+        files.add_lookup(&create_attributes(100, 1));
+        files.add_lookup(&create_attributes(200, 2));
+        files.forget_lookups(INODE, 1);
+        let _handle = files.add_cached_handle(INODE);
+        let is_raise_due = || files.access_file(INODE, |file| file.is_raise_due(200));
+        assert_eq!(is_raise_due(), Some(true));
+        files.forget_lookups(INODE, 1);
+        assert_eq!(is_raise_due(), None);
+    }
+
+    #[test]
+    fn exited_threads_are_pruned() {
+        let files = KernelFiles::default();
+        files.add_lookup(&create_attributes(0, 0));
+        let thread_ids = files.access_file(INODE, |file| {
+            file.add_thread(std::process::id());
+            // Above `PID_MAX_LIMIT`.
+            (1 << 23..(1 << 23) + 1000).for_each(|thread_id| file.add_thread(thread_id));
+            file.thread_ids.clone()
+        });
+        let thread_ids = thread_ids.unwrap();
+        assert!(thread_ids.contains(&std::process::id()));
+        assert!(thread_ids.len() <= MIN_PRUNED_THREAD_COUNT);
+    }
+}

@@ -1,0 +1,217 @@
+//! Raises the kernel's size of a file that is read through the page cache, and invalidates pages.
+//!
+//! The kernel cannot do the first safely. It pads the last cached page with zeros, and a read takes
+//! its page before it loads the size, so a larger size turns the padding into data. It also ignores
+//! the size in a reply that overlaps any other change of the inode, so a read can end early.
+//!
+//! Therefore, before any reply reports a larger size, the mount
+//! 1. invalidates the pages, after which no read can take a padded one,
+//! 2. waits for a grace period, after which no read that took one has yet to load the size,
+//! 3. stores the new last byte, which raises the size unconditionally.
+
+use std::hash::BuildHasher;
+use std::sync::Arc;
+use std::time::Instant;
+
+use fuser::{Errno, INodeNo};
+use rustc_hash::FxBuildHasher;
+use shinglefs_client::Access;
+use shinglefs_protocol::InodeId;
+use shinglefs_protocol::file::Attributes;
+use tokio::sync::{Mutex, OwnedMutexGuard};
+
+use crate::caller::wait_for_grace_period;
+use crate::convert::RequestResult;
+use crate::dispatch::MountState;
+
+const SIZE_LOCK_COUNT: usize = 1024;
+
+/// Serializes the changes of each file's size in the kernel. Inodes share the locks.
+pub struct SizeLocks([Arc<Mutex<()>>; SIZE_LOCK_COUNT]);
+
+impl Default for SizeLocks {
+    fn default() -> Self {
+        Self(std::array::from_fn(|_| Arc::default()))
+    }
+}
+
+impl SizeLocks {
+    async fn lock_inode(&self, inode: InodeId) -> OwnedMutexGuard<()> {
+        let index = FxBuildHasher.hash_one(inode) as usize % SIZE_LOCK_COUNT;
+        self.0[index].clone().lock_owned().await
+    }
+}
+
+/// The thread that waits for a request, and when the request arrived.
+#[derive(Clone, Copy)]
+pub struct Caller {
+    pub thread_id: u32,
+    pub request_time: Instant,
+}
+
+impl Caller {
+    pub fn new(thread_id: u32) -> Self {
+        Self {
+            thread_id,
+            request_time: Instant::now(),
+        }
+    }
+}
+
+/// Attributes whose size cannot become out of date in the kernel until this is dropped.
+pub struct PinnedAttributes {
+    pub attributes: Attributes,
+    _guard: Option<OwnedMutexGuard<()>>,
+}
+
+impl From<Attributes> for PinnedAttributes {
+    fn from(attributes: Attributes) -> Self {
+        Self {
+            attributes,
+            _guard: None,
+        }
+    }
+}
+
+impl MountState {
+    /// Returns `attributes` as the reply to a `LOOKUP` or a `GETATTR` may report them.
+    pub async fn prepare_size_report(
+        &self, caller: Caller, mut attributes: Attributes,
+    ) -> RequestResult<Attributes> {
+        if self.observe_size(caller, &mut attributes) {
+            let _guard = self.size_locks.lock_inode(attributes.inode).await;
+            self.raise_size(caller, &mut attributes).await?;
+        }
+        Ok(attributes)
+    }
+
+    /// Does the same for `SETATTR`, `LINK` and `CREATE`. The kernel applies their size even if it is
+    /// out of date, so a later raise waits for the reply, and for the caller to apply it.
+    pub async fn pin_size_report(
+        &self, caller: Caller, mut attributes: Attributes,
+    ) -> RequestResult<PinnedAttributes> {
+        let guard = self.size_locks.lock_inode(attributes.inode).await;
+        self.raise_size(caller, &mut attributes).await?;
+        self.kernel_files.access_file(attributes.inode, |file| {
+            file.add_thread(caller.thread_id);
+            file.exposure_count += 1;
+        });
+        Ok(PinnedAttributes {
+            attributes,
+            _guard: Some(guard),
+        })
+    }
+
+    /// Records that a write raises the kernel's size to `end_offset`. Returns `false`, and does
+    /// nothing, if the file has a handle that reads through the page cache.
+    pub fn try_extend_size(&self, inode: InodeId, end_offset: u64) -> bool {
+        let has_cached_handle = self.kernel_files.access_file(inode, |file| {
+            if !file.has_cached_handle() {
+                file.extend_local_size(end_offset);
+            }
+            file.has_cached_handle()
+        });
+        has_cached_handle != Some(true)
+    }
+
+    /// Call it before a handle that can write is opened, or a raise in progress could store its
+    /// byte over a store to a shared mapping.
+    pub async fn wait_for_size_change(&self, inode: InodeId) {
+        drop(self.size_locks.lock_inode(inode).await);
+    }
+
+    /// Call it once reads return bytes up to `end_offset`, before a reply to `WRITE` or `FALLOCATE`
+    /// makes the kernel raise its size to that.
+    pub async fn prepare_local_growth(&self, inode: InodeId, end_offset: u64) -> RequestResult<()> {
+        let _guard = self.size_locks.lock_inode(inode).await;
+        let old_size_bytes = self.kernel_files.access_file(inode, |file| {
+            (file.is_raise_due(end_offset) && file.exposure_count > 0).then(|| file.size_bytes())
+        });
+        if let Some(old_size_bytes) = old_size_bytes.flatten() {
+            self.retire_pages(inode, old_size_bytes).await?;
+        }
+        (self.kernel_files).access_file(inode, |file| file.extend_local_size(end_offset));
+        Ok(())
+    }
+
+    /// Corrects an outdated size in `attributes`, and returns whether a raise is due.
+    fn observe_size(&self, caller: Caller, attributes: &mut Attributes) -> bool {
+        let is_raise_due = self.kernel_files.access_file(attributes.inode, |file| {
+            if file.has_cached_handle() {
+                file.add_thread(caller.thread_id);
+            }
+            attributes.size_bytes = file.observe_size(attributes, caller.request_time);
+            file.is_raise_due(attributes.size_bytes)
+        });
+        is_raise_due == Some(true)
+    }
+
+    /// The caller holds the size lock, so a write on this mount invalidates the stored byte later.
+    async fn raise_size(&self, caller: Caller, attributes: &mut Attributes) -> RequestResult<()> {
+        if !self.observe_size(caller, attributes) {
+            return Ok(());
+        }
+        let (inode, last_offset) = (attributes.inode, attributes.size_bytes - 1);
+        let file = self.client.open_file(inode, Access::ReadOnly).await?;
+        self.retire_pages(inode, 0).await?;
+        match file.read(last_offset, 1).await.map(|data| data.concat()) {
+            // The file has been truncated since.
+            Ok(byte) if byte.is_empty() => return Ok(()),
+            Ok(byte) => {
+                let node = INodeNo(inode.0);
+                self.notify_kernel(move |notifier| notifier.store(node, last_offset, &byte))
+                    .await?;
+            }
+            // An unreadable byte fails the read that needs it, and not this request.
+            Err(_) => {}
+        }
+        self.kernel_files.access_file(inode, |file| {
+            if file.is_raise_due(attributes.size_bytes) {
+                file.set_reported_size(attributes);
+            }
+            // The stored byte can start a padded page.
+            file.exposure_count += 1;
+        });
+        Ok(())
+    }
+
+    /// Invalidates the pages from `offset`, and waits until no thread can use their padding.
+    async fn retire_pages(&self, inode: InodeId, offset: u64) -> RequestResult<()> {
+        let files = &self.kernel_files;
+        let exposure_count = files.access_file(inode, |file| file.exposure_count);
+        self.invalidate_pages(inode, offset).await?;
+        let thread_ids = files.access_file(inode, |file| file.thread_ids.clone());
+        wait_for_grace_period(thread_ids.unwrap_or_default()).await;
+        files.access_file(inode, |file| {
+            file.exposure_count = file
+                .exposure_count
+                .saturating_sub(exposure_count.unwrap_or(0));
+        });
+        Ok(())
+    }
+
+    /// Makes the kernel write back and drop the file's pages from the one that holds `offset`.
+    pub async fn invalidate_pages(&self, inode: InodeId, offset: u64) -> RequestResult<()> {
+        self.invalidate_range(inode, offset, 0).await
+    }
+
+    /// Does the same for the pages of a range. A `length_bytes` of 0 extends it to the end.
+    pub async fn invalidate_range(
+        &self, inode: InodeId, offset: u64, length_bytes: u32,
+    ) -> RequestResult<()> {
+        let node = INodeNo(inode.0);
+        self.notify_kernel(move |notifier| {
+            notifier.inval_inode(node, offset as i64, length_bytes.into())
+        })
+        .await
+    }
+
+    /// Uses its own thread: the kernel waits for reads and write-backs, which need the runtime.
+    pub async fn notify_kernel(
+        &self, notify: impl FnOnce(fuser::Notifier) -> std::io::Result<()> + Send + 'static,
+    ) -> RequestResult<()> {
+        let notifier = self.notifier.wait().clone();
+        let result = tokio::task::spawn_blocking(move || notify(notifier)).await;
+        Ok(result.map_err(|_| Errno::EIO)?.map_err(Errno::from)?)
+    }
+}

@@ -20,7 +20,7 @@ use crate::write::PendingWrites;
 #[derive(Clone, Copy, Debug)]
 pub struct LeasedAttributes {
     pub attributes: Attributes,
-    /// The time until which the caller may cache `attributes`. Only directories are leased.
+    /// The time until which the caller may cache `attributes`. It is set only for directories.
     pub lease_expiry: Option<Instant>,
 }
 
@@ -38,6 +38,9 @@ impl Client {
         let cache = &self.state.directory_cache;
         if let Some(record) = cache.get_attributes(inode) {
             return Ok(record);
+        }
+        if let Some(file) = self.find_leased_inode(inode) {
+            return Ok(self.observe_attributes(file.attributes, None).into());
         }
         let pending = self.sample_pending_writes(inode).await;
         let lease_request = cache.begin_request();

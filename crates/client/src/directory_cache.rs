@@ -34,7 +34,13 @@ enum Key {
 #[derive(Clone, Copy)]
 pub struct LeaseRequest {
     ticket: Ticket,
-    expiry: Instant,
+    pub start_time: Instant,
+}
+
+impl LeaseRequest {
+    fn get_expiry(&self) -> Instant {
+        self.start_time + DIRECTORY_LEASE_DURATION - LEASE_MARGIN
+    }
 }
 
 #[derive(Default)]
@@ -68,8 +74,21 @@ impl DirectoryCache {
     pub fn begin_request(&self) -> LeaseRequest {
         LeaseRequest {
             ticket: self.tables.lock().clock.get_ticket(),
-            expiry: Instant::now() + DIRECTORY_LEASE_DURATION - LEASE_MARGIN,
+            start_time: Instant::now(),
         }
+    }
+
+    /// Whether no local mutation of the entry or of `inode` has been in progress since `request`.
+    pub fn is_unchanged(
+        &self,
+        request: LeaseRequest,
+        (parent, name): &(InodeId, Bytes),
+        inode: InodeId,
+    ) -> bool {
+        let keys = [Key::Entry(*parent, name.clone()), Key::Attributes(inode)];
+        let clock = &self.tables.lock().clock;
+        keys.iter()
+            .all(|key| clock.is_unchanged(key, request.ticket))
     }
 
     /// Returns the directory that the entry names, and the expiry of the entry's lease.
@@ -99,9 +118,9 @@ impl DirectoryCache {
         if tables.entries.len() >= MAX_RECORD_COUNT {
             tables.entries.clear();
         }
-        let record = (directory, request.expiry);
+        let record = (directory, request.get_expiry());
         tables.entries.insert((parent, name.clone()), record);
-        Some(request.expiry)
+        Some(request.get_expiry())
     }
 
     pub fn insert_attributes(
@@ -117,7 +136,7 @@ impl DirectoryCache {
         let record = tables.get_or_insert_record(attributes);
         let previous = std::mem::replace(&mut record.attributes, attributes);
         copy_newer_times(&mut record.attributes, &previous);
-        record.lease_expiry = Some(request.expiry);
+        record.lease_expiry = Some(request.get_expiry());
         *record
     }
 

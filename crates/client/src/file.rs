@@ -29,7 +29,7 @@ pub struct File {
 }
 
 impl Client {
-    /// Always asks the inode's shard, so the handle sees every completed close (P3).
+    /// Asks the inode's shard unless the inode is leased, so the handle sees every completed close (P3).
     pub async fn open_file(&self, inode: InodeId, access: Access) -> Result<File> {
         let write_ticket = self.state.open_inodes.lock().write_clock.get_ticket();
         // Holding the shared state keeps `commit_count` comparable with its buffer's later counts.
@@ -37,7 +37,13 @@ impl Client {
         let commit_count = open_inode
             .as_ref()
             .map(|inode| inode.buffer.get_commit_count());
-        let (handle, page) = self.state.sessions.open_file(inode).await?;
+        let (handle, page) = match self
+            .find_leased_inode(inode)
+            .and_then(|file| file.content.clone())
+        {
+            Some(content) => content,
+            None => self.state.sessions.open_file(inode).await?,
+        };
         let is_unwritten = {
             let table = self.state.open_inodes.lock();
             table.write_clock.is_unchanged(&inode, write_ticket)

@@ -8,6 +8,7 @@ mod change_clock;
 mod directory;
 mod directory_cache;
 mod file;
+mod file_leases;
 mod locks;
 mod namespace;
 mod open_inodes;
@@ -34,6 +35,7 @@ pub use space::SpaceStatistics;
 pub use write::WritePosition;
 
 use directory_cache::DirectoryCache;
+use file_leases::FileLeases;
 use open_inodes::OpenInodeTable;
 use read::PrefetchCache;
 use shard_selector::ShardSelector;
@@ -82,6 +84,7 @@ struct ClientState {
     reader: SegmentReader,
     prefetch_cache: Mutex<PrefetchCache>,
     directory_cache: DirectoryCache,
+    file_leases: FileLeases,
     open_inodes: Mutex<OpenInodeTable>,
     shard_selector: Mutex<ShardSelector>,
 }
@@ -106,6 +109,7 @@ impl Client {
                 cell_bytes as u64,
             )),
             directory_cache: DirectoryCache::default(),
+            file_leases: FileLeases::start(),
             open_inodes: Mutex::default(),
             shard_selector: Mutex::default(),
             sessions,

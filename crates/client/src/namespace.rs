@@ -11,6 +11,7 @@ use shinglefs_protocol::session::ShardRequest;
 use shinglefs_protocol::{Error, FileError, InodeId, Result, SessionId, ShardId};
 use tokio::time::Instant;
 
+use crate::file_leases::LeasedFile;
 use crate::{Client, LeasedAttributes};
 
 /// How often a lookup is repeated when the entry's inode vanishes before its attributes are read.
@@ -65,6 +66,12 @@ impl Client {
                 lease_expiry: Some(expiry),
             });
         }
+        if let Some(file) = self.find_leased_entry(parent, &name) {
+            return Ok(Entry {
+                target: self.observe_attributes(file.attributes, None).into(),
+                lease_expiry: None,
+            });
+        }
         for _ in 0..MAX_LOOKUP_ATTEMPT_COUNT {
             if let Some(entry) = self.fetch_entry(parent, &name).await? {
                 return Ok(entry);
@@ -78,13 +85,26 @@ impl Client {
         let cache = &self.state.directory_cache;
         let lease_request = cache.begin_request();
         let write_ticket = self.state.open_inodes.lock().write_clock.get_ticket();
+        let pending_handle = self.state.sessions.reserve_handle(parent.shard());
         let create_request = |session| LookUp {
             session,
             parent,
             name: name.clone(),
+            handle_sequence: Some(pending_handle.sequence()),
         };
         let response = self.call_in_session(parent.shard(), create_request).await?;
         let inode = response.target.inode;
+        if let Some((lease, attributes)) = response.file_lease.zip(response.attributes) {
+            self.state.file_leases.insert_file(LeasedFile {
+                location: (parent, name.clone()),
+                attributes,
+                content: lease.page.map(|page| (pending_handle.finish(inode), page)),
+                request: lease_request,
+                write_ticket,
+            });
+        } else {
+            drop(pending_handle);
+        }
         let lease_expiry = response
             .is_leased
             .then(|| cache.insert_entry(lease_request, parent, name, inode))
@@ -174,6 +194,10 @@ impl Client {
     pub async fn create_link(&self, request: CreateLink) -> Result<Attributes> {
         check_name(&request.name)?;
         self.flush_inode(request.inode).await?;
+        let _guard = self
+            .state
+            .directory_cache
+            .begin_mutation(&[], Some(request.inode));
         let created = self.state.sessions.mutate(request).await?;
         Ok(self.record_created_entry(&created))
     }
@@ -215,6 +239,7 @@ impl Client {
             session,
             parent,
             name: name.clone(),
+            handle_sequence: None,
         };
         let response = self.call_in_session(parent.shard(), create_request).await?;
         if response.target.kind == FileKind::Directory {

@@ -16,7 +16,6 @@ use fuser::{
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use shinglefs_client::{Client, Directory};
-
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
@@ -26,7 +25,6 @@ use crate::directory_nodes::DirectoryNodes;
 use crate::files::OpenFile;
 use crate::kernel_files::KernelFiles;
 use crate::lazy_task::spawn_lazily;
-use crate::lookup_results::LookupResults;
 use crate::page_cache::SizeLocks;
 use crate::stale_retries::StaleRetry;
 use crate::write_copies::WriteCopies;
@@ -43,7 +41,6 @@ pub struct MountState {
     pub size_locks: SizeLocks,
     /// Blocking lock requests, which any signal interrupts.
     pub lock_waits: Mutex<FxHashMap<RequestId, CancellationToken>>,
-    pub lookup_results: LookupResults,
     pub write_copies: Arc<WriteCopies>,
     /// By thread id.
     pub stale_retries: Mutex<FxHashMap<u32, StaleRetry>>,
@@ -93,7 +90,6 @@ impl MountState {
             kernel_files: KernelFiles::default(),
             size_locks: SizeLocks::default(),
             lock_waits: Mutex::default(),
-            lookup_results: LookupResults::new(),
             write_copies: Arc::default(),
             stale_retries: Mutex::default(),
         }
@@ -107,7 +103,6 @@ impl MountState {
         F: Future<Output = RequestResult<T>> + Send + 'static,
     {
         let _context = self.runtime.enter();
-        self.lookup_results.discard_result(thread_id);
         let send_result = move |state: &Arc<Self>, result: RequestResult<T>| match result {
             Ok(value) => respond(reply, value),
             Err(error) => {

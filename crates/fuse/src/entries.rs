@@ -50,15 +50,7 @@ impl MountState {
             thread_id,
             reply,
             operation,
-            move |reply, (state, location, entry)| {
-                // A later system call can reach a directory without a lookup.
-                if entry.target.attributes.kind != FileKind::Directory {
-                    state
-                        .lookup_results
-                        .insert_result(thread_id, entry.target.attributes);
-                }
-                state.send_entry(reply, location, entry);
-            },
+            |reply, (state, location, entry)| state.send_entry(reply, location, entry),
         );
     }
 

@@ -302,7 +302,6 @@ impl MountState {
         let thread_id = if is_system_call { request.pid() } else { 0 };
 
         let _context = self.runtime.enter();
-        self.lookup_results.discard_result(thread_id);
         let end_offset = offset + u64::from(length_bytes);
         let is_fast_path = !is_synchronous && !is_privilege_cleared;
         let unbuffered_data = match is_fast_path
@@ -331,22 +330,19 @@ impl MountState {
             if let Some((data, _guard)) = unbuffered_data {
                 open.file.write_owned(position, data).await?;
             }
-            if is_system_call && !state.try_extend_size(attributes.inode, end_offset) {
-                state
-                    .prepare_local_growth(attributes.inode, end_offset)
-                    .await?;
-                // Older kernels drop the overwritten pages before the request or not at all, so a
-                // cached read could keep the old bytes after the write has returned.
-                state
-                    .invalidate_range(attributes.inode, offset, length_bytes)
-                    .await?;
-            }
             if is_synchronous {
                 open.file.flush().await?;
             }
-            Ok(length_bytes)
+            if !is_system_call {
+                return Ok(None);
+            }
+            state
+                .prepare_local_change(thread_id, attributes.inode, offset..end_offset)
+                .await
         };
-        self.dispatch(thread_id, reply, operation, ReplyWrite::written);
+        self.dispatch(thread_id, reply, operation, move |reply, _guard| {
+            reply.written(length_bytes)
+        });
     }
 
     pub fn allocate_range(
@@ -361,15 +357,17 @@ impl MountState {
             let file = &open.file;
             file.change_range(offset, length_bytes, is_hole_punched, is_size_extended)
                 .await?;
-            if is_size_extended {
-                let inode = file.get_cached_attributes().inode;
-                state
-                    .prepare_local_growth(inode, offset + length_bytes)
-                    .await?;
+            if !is_size_extended {
+                return Ok(None);
             }
-            Ok(())
+            let inode = file.get_cached_attributes().inode;
+            state
+                .prepare_local_change(thread_id, inode, offset..offset + length_bytes)
+                .await
         };
-        self.dispatch_file(thread_id, handle, reply, operation, send_empty);
+        self.dispatch_file(thread_id, handle, reply, operation, |reply, _guard| {
+            reply.ok()
+        });
     }
 
     /// Replies at once, because an unanswered release occupies one of the kernel's background slots.

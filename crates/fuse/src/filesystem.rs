@@ -160,12 +160,6 @@ impl Filesystem for FuseFilesystem {
 
     fn getattr(&self, request: &Request, node: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
         let inode = self.0.get_inode(node);
-        // An open file may have grown since the lookup, and the kernel would truncate its mappings.
-        if let Some(attributes) = self.0.lookup_results.take_result(request.pid(), inode)
-            && !self.0.client.is_open(inode)
-        {
-            return send_attributes(reply, attributes);
-        }
         let (mount_state, caller) = (self.0.clone(), Caller::new(request.pid()));
         dispatch!(
             self,

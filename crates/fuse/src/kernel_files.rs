@@ -1,7 +1,8 @@
 //! What the kernel may have cached of each regular file that it holds. It does no I/O.
 //!
 //! Invariants, while a file has a handle that reads through the page cache:
-//! - The kernel's size is at least `size_bytes`, and no cached page has zero padding below it.
+//! - No cached page has zero padding below `size_bytes`. The kernel's size is at least that, once
+//!   `extending_thread_id` has run.
 //! - Every thread that may hold a padded page, or is about to apply a size, is in `thread_ids`.
 
 use std::collections::hash_map::Entry;
@@ -29,6 +30,8 @@ pub struct KernelFile {
     /// The events since the last grace period that let a thread take a padded page or apply a size.
     pub exposure_count: u64,
     pub thread_ids: Vec<u32>,
+    /// A writer that may not have raised the kernel's size to `size_bytes` yet.
+    pub extending_thread_id: Option<u32>,
     /// A data version that none of the cached pages precede.
     pub page_version: Option<u64>,
 }
@@ -121,6 +124,7 @@ impl KernelFiles {
             resize_time: None,
             exposure_count: 0,
             thread_ids: Vec::new(),
+            extending_thread_id: None,
             page_version: None,
         });
         file.lookup_count += 1;

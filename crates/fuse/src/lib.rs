@@ -12,7 +12,6 @@ mod files;
 mod filesystem;
 mod kernel_files;
 mod lazy_task;
-mod lookup_results;
 mod metadata;
 mod page_cache;
 mod replies;

@@ -10,6 +10,7 @@
 //! 3. stores the new last byte, which raises the size unconditionally.
 
 use std::hash::BuildHasher;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -120,38 +121,59 @@ impl MountState {
         drop(self.size_locks.lock_inode(inode).await);
     }
 
-    /// Call it once reads return bytes up to `end_offset`, before a reply to `WRITE` or `FALLOCATE`
-    /// makes the kernel raise its size to that.
-    pub async fn prepare_local_growth(&self, inode: InodeId, end_offset: u64) -> RequestResult<()> {
-        let _guard = self.size_locks.lock_inode(inode).await;
+    /// Call it once reads return the new bytes of `range`, and keep the result until the reply to
+    /// the `WRITE` or `FALLOCATE` is sent, after which the thread `thread_id` raises the size.
+    pub async fn prepare_local_change(
+        &self, thread_id: u32, inode: InodeId, range: Range<u64>,
+    ) -> RequestResult<Option<OwnedMutexGuard<()>>> {
+        if self.try_extend_size(inode, range.end) {
+            return Ok(None);
+        }
+        let guard = self.size_locks.lock_inode(inode).await;
         let old_size_bytes = self.kernel_files.access_file(inode, |file| {
-            (file.is_raise_due(end_offset) && file.exposure_count > 0).then(|| file.size_bytes())
+            (file.is_raise_due(range.end) && file.exposure_count > 0).then(|| file.size_bytes())
         });
         if let Some(old_size_bytes) = old_size_bytes.flatten() {
             self.retire_pages(inode, old_size_bytes).await?;
         }
-        (self.kernel_files).access_file(inode, |file| file.extend_local_size(end_offset));
-        Ok(())
+        // Older kernels drop the overwritten pages before the request or not at all, so a cached
+        // read could keep the old bytes after the write has returned.
+        self.invalidate_range(inode, range.start, range.end - range.start)
+            .await?;
+        self.kernel_files.access_file(inode, |file| {
+            if file.is_raise_due(range.end) {
+                file.extending_thread_id = Some(thread_id);
+            }
+            file.extend_local_size(range.end);
+        });
+        Ok(Some(guard))
     }
 
-    /// Corrects an outdated size in `attributes`, and returns whether a raise is due.
+    /// Corrects an outdated size in `attributes`, and returns whether the kernel may have a smaller one.
     fn observe_size(&self, caller: Caller, attributes: &mut Attributes) -> bool {
-        let is_raise_due = self.kernel_files.access_file(attributes.inode, |file| {
+        let is_behind = self.kernel_files.access_file(attributes.inode, |file| {
             if file.has_cached_handle() {
                 file.add_thread(caller.thread_id);
             }
             attributes.size_bytes = file.observe_size(attributes, caller.request_time);
-            file.is_raise_due(attributes.size_bytes)
+            file.extending_thread_id
+                .take_if(|thread_id| *thread_id == caller.thread_id);
+            file.extending_thread_id.is_some() || file.is_raise_due(attributes.size_bytes)
         });
-        is_raise_due == Some(true)
+        is_behind == Some(true)
     }
 
     /// The caller holds the size lock, so a write on this mount invalidates the stored byte later.
     async fn raise_size(&self, caller: Caller, attributes: &mut Attributes) -> RequestResult<()> {
+        let (files, inode) = (&self.kernel_files, attributes.inode);
+        if let Some(Some(thread_id)) = files.access_file(inode, |file| file.extending_thread_id) {
+            wait_for_grace_period(vec![thread_id]).await;
+            files.access_file(inode, |file| file.extending_thread_id = None);
+        }
         if !self.observe_size(caller, attributes) {
             return Ok(());
         }
-        let (inode, last_offset) = (attributes.inode, attributes.size_bytes - 1);
+        let last_offset = attributes.size_bytes - 1;
         let file = self.client.open_file(inode, Access::ReadOnly).await?;
         self.retire_pages(inode, 0).await?;
         match file.read(last_offset, 1).await.map(|data| data.concat()) {
@@ -165,7 +187,7 @@ impl MountState {
             // An unreadable byte fails the read that needs it, and not this request.
             Err(_) => {}
         }
-        self.kernel_files.access_file(inode, |file| {
+        files.access_file(inode, |file| {
             if file.is_raise_due(attributes.size_bytes) {
                 file.set_reported_size(attributes);
             }
@@ -196,12 +218,12 @@ impl MountState {
     }
 
     /// Does the same for the pages of a range. A `length_bytes` of 0 extends it to the end.
-    pub async fn invalidate_range(
-        &self, inode: InodeId, offset: u64, length_bytes: u32,
+    async fn invalidate_range(
+        &self, inode: InodeId, offset: u64, length_bytes: u64,
     ) -> RequestResult<()> {
         let node = INodeNo(inode.0);
         self.notify_kernel(move |notifier| {
-            notifier.inval_inode(node, offset as i64, length_bytes.into())
+            notifier.inval_inode(node, offset as i64, length_bytes as i64)
         })
         .await
     }

@@ -20,6 +20,8 @@ pub const MAX_XATTR_BYTES: usize = 64 * 1024;
 pub const MAX_EXTENT_COUNT: usize = 8192;
 /// How long a mount may answer from a directory lease, counted from when it sent the request.
 pub const DIRECTORY_LEASE_DURATION: Duration = Duration::from_secs(1);
+/// The same for a [`FileLease`].
+pub const FILE_LEASE_DURATION: Duration = Duration::from_millis(10);
 /// Overrides the lifetime that the shard infers: `short` or `long`. New directories inherit it.
 pub const LIFETIME_XATTR: &[u8] = b"user.shinglefs.lifetime";
 
@@ -99,6 +101,8 @@ pub struct LookUp {
     pub session: SessionId,
     pub parent: InodeId,
     pub name: Bytes,
+    /// Asks for a [`FileLease`]. The number is used as that of `CreateInode` is.
+    pub handle_sequence: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -108,6 +112,14 @@ pub struct LookUpResponse {
     pub attributes: Option<Attributes>,
     /// Whether the entry, and `attributes` if present, are leased.
     pub is_leased: bool,
+    pub file_lease: Option<FileLease>,
+}
+
+/// The promise that no other mount changes an entry that is not a directory, or its inode.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FileLease {
+    /// For a small regular file, the response of `OpenFile`. The handle is registered.
+    pub page: Option<ExtentPage>,
 }
 
 /// A directory's existence, mode and owner are leased to `session`; its times and counts are not.

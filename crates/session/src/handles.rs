@@ -11,7 +11,7 @@ use tokio::sync::Notify;
 #[derive(Default)]
 pub(crate) struct HandleSet {
     state: Mutex<State>,
-    /// Notified when an inode's last handle closes or a creation ends.
+    /// Notified when an inode's last handle closes or a pending handle is resolved.
     pub(crate) changed: Notify,
 }
 
@@ -19,8 +19,8 @@ pub(crate) struct HandleSet {
 struct State {
     last_sequence: u64,
     handle_counts: FxHashMap<InodeId, u32>,
-    /// Sequence numbers of the creations whose inode id is not known yet.
-    creations: BTreeSet<u64>,
+    /// Sequence numbers of the pending handles.
+    pending_sequences: BTreeSet<u64>,
 }
 
 /// Keeps an inode usable after it is unlinked, until this is dropped.
@@ -29,7 +29,8 @@ pub struct OpenHandle {
     inode: InodeId,
 }
 
-pub(crate) struct Creation {
+/// A request that may return a handle on an inode whose id is not known yet.
+pub struct PendingHandle {
     set: Arc<HandleSet>,
     sequence: u64,
 }
@@ -49,12 +50,12 @@ impl HandleSet {
         )
     }
 
-    pub(crate) fn begin_creation(self: &Arc<Self>) -> Creation {
+    pub(crate) fn reserve_handle(self: &Arc<Self>) -> PendingHandle {
         let mut state = self.state.lock();
         state.last_sequence += 1;
         let sequence = state.last_sequence;
-        state.creations.insert(sequence);
-        Creation {
+        state.pending_sequences.insert(sequence);
+        PendingHandle {
             set: self.clone(),
             sequence,
         }
@@ -68,27 +69,37 @@ impl HandleSet {
     pub(crate) fn list_inodes(&self) -> (Vec<InodeId>, u64) {
         let state = self.state.lock();
         let sequence = state
-            .creations
+            .pending_sequences
             .first()
             .map_or(state.last_sequence, |oldest| oldest - 1);
         (state.handle_counts.keys().copied().collect(), sequence)
     }
 }
 
-impl Creation {
-    pub(crate) fn sequence(&self) -> u64 {
+impl PendingHandle {
+    pub fn sequence(&self) -> u64 {
         self.sequence
     }
 
-    pub(crate) fn finish(self, inode: InodeId) -> OpenHandle {
+    pub fn finish(self, inode: InodeId) -> OpenHandle {
         self.set.open(inode).0
     }
 }
 
-impl Drop for Creation {
+impl Drop for PendingHandle {
     fn drop(&mut self) {
-        self.set.state.lock().creations.remove(&self.sequence);
+        self.set
+            .state
+            .lock()
+            .pending_sequences
+            .remove(&self.sequence);
         self.set.changed.notify_one();
+    }
+}
+
+impl Clone for OpenHandle {
+    fn clone(&self) -> Self {
+        self.set.open(self.inode).0
     }
 }
 
@@ -112,12 +123,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn list_is_complete_only_below_pending_creation() {
+    fn list_is_complete_only_below_pending_handle() {
         let set = Arc::new(HandleSet::default());
-        let creation = set.begin_creation();
+        let pending = set.reserve_handle();
         let (handle, _) = set.open(InodeId(7));
         assert_eq!(set.list_inodes(), (vec![InodeId(7)], 0));
-        let _created = creation.finish(InodeId(8));
+        let _created = pending.finish(InodeId(8));
         drop(handle);
         assert_eq!(set.list_inodes(), (vec![InodeId(8)], 3));
     }

@@ -19,7 +19,7 @@ use shinglefs_protocol::session::{CloseSession, Mutation, SessionRequest, WORKER
 use shinglefs_protocol::{Error, InodeId, Result, SessionId, ShardId};
 use tokio::task::JoinSet;
 
-pub use handles::OpenHandle;
+pub use handles::{OpenHandle, PendingHandle};
 use shard_link::{Session, ShardLink};
 
 /// One process's sessions, opened on the first use of each shard and reopened after expiry.
@@ -120,17 +120,18 @@ impl Sessions {
         }
     }
 
+    pub fn reserve_handle(&self, shard: ShardId) -> PendingHandle {
+        self.get_link(shard).handles.reserve_handle()
+    }
+
     pub async fn create_file(
         &self,
         mut request: CreateInode,
     ) -> Result<(OpenHandle, CreatedEntry)> {
-        let creation = self
-            .get_link(request.parent.shard())
-            .handles
-            .begin_creation();
-        request.handle_sequence = Some(creation.sequence());
+        let pending = self.reserve_handle(request.parent.shard());
+        request.handle_sequence = Some(pending.sequence());
         let entry = self.mutate(request).await?;
-        Ok((creation.finish(entry.attributes.inode), entry))
+        Ok((pending.finish(entry.attributes.inode), entry))
     }
 
     /// Ends every session, which releases its locks and seals the segments that it still leases.

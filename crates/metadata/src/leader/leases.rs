@@ -22,10 +22,41 @@ const LEASE_DURATION: Duration = DIRECTORY_LEASE_DURATION.saturating_add(Duratio
 const MAX_LEASE_COUNT: usize = 1 << 18;
 
 /// Two expiry times answer "when do the leases of all other mounts end?" for any number of mounts.
-struct Lease {
+pub(super) struct Lease {
     latest_mount_id: u64,
     latest_expiry: Instant,
     other_mounts_expiry: Instant,
+}
+
+impl Lease {
+    pub(super) fn new(now: Instant) -> Self {
+        Self {
+            latest_mount_id: 0,
+            latest_expiry: now,
+            other_mounts_expiry: now,
+        }
+    }
+
+    pub(super) fn is_expired(&self, now: Instant) -> bool {
+        self.latest_expiry <= now
+    }
+
+    pub(super) fn extend(&mut self, mount_id: u64, expiry: Instant) {
+        if self.latest_mount_id != mount_id {
+            self.latest_mount_id = mount_id;
+            self.other_mounts_expiry = self.latest_expiry;
+        }
+        self.latest_expiry = expiry;
+    }
+
+    /// Returns when the leases of mounts other than `mount_id` end.
+    pub(super) fn get_other_expiry(&self, mount_id: u64) -> Instant {
+        if self.latest_mount_id == mount_id {
+            self.other_mounts_expiry
+        } else {
+            self.latest_expiry
+        }
+    }
 }
 
 pub struct LeaseTable {
@@ -50,29 +81,18 @@ impl LeaseTable {
             return false;
         }
         let now = Instant::now();
-        let lease = self.leases.entry(key).or_insert(Lease {
-            latest_mount_id: mount_id,
-            latest_expiry: now,
-            other_mounts_expiry: now,
-        });
-        if lease.latest_mount_id != mount_id {
-            lease.latest_mount_id = mount_id;
-            lease.other_mounts_expiry = lease.latest_expiry;
-        }
-        lease.latest_expiry = now + LEASE_DURATION;
+        let lease = self.leases.entry(key).or_insert(Lease::new(now));
+        lease.extend(mount_id, now + LEASE_DURATION);
         true
     }
 
     /// Stops grants of `key`, and returns when the leases of mounts other than `mount_id` end.
     fn block_key(&mut self, key: &LeaseKey, mount_id: u64) -> Instant {
         *self.block_counts.entry(key.clone()).or_default() += 1;
-        let expiry = self.leases.get(key).map(|lease| {
-            if lease.latest_mount_id == mount_id {
-                lease.other_mounts_expiry
-            } else {
-                lease.latest_expiry
-            }
-        });
+        let expiry = self
+            .leases
+            .get(key)
+            .map(|lease| lease.get_other_expiry(mount_id));
         expiry.map_or(self.inherited_expiry, |expiry| {
             expiry.max(self.inherited_expiry)
         })
@@ -88,7 +108,7 @@ impl LeaseTable {
 
     pub fn remove_expired_leases(&mut self) {
         let now = Instant::now();
-        self.leases.retain(|_, lease| lease.latest_expiry > now);
+        self.leases.retain(|_, lease| !lease.is_expired(now));
     }
 }
 

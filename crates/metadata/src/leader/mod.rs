@@ -10,6 +10,7 @@ mod allocation;
 mod background;
 mod columns;
 mod coordinator;
+mod file_leases;
 mod handles;
 mod keyed_mutex;
 mod leases;
@@ -46,6 +47,7 @@ use crate::state::{
 };
 use crate::transaction::TransactionId;
 use columns::PendingColumn;
+use file_leases::FileLeaseTable;
 use handles::HandleTable;
 use keyed_mutex::KeyedMutex;
 use leases::LeaseTable;
@@ -56,6 +58,7 @@ const SHARD_CALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 struct SoftState {
     leases: LeaseTable,
+    file_leases: FileLeaseTable,
     handles: HandleTable,
     last_allocation_sequence: u64,
     last_transaction_sequence: u64,
@@ -136,6 +139,7 @@ impl ShardLeader {
         });
         let soft_state = SoftState {
             leases: LeaseTable::new(),
+            file_leases: FileLeaseTable::new(),
             handles,
             last_allocation_sequence: 0,
             last_transaction_sequence: 0,
@@ -262,6 +266,7 @@ impl ShardLeader {
 
     /// Commits and applies `action`. Only a `NotLeader` error leaves it in doubt.
     async fn propose(&self, action: Action) -> Result<Result<Applied, Refusal>> {
+        let _lease_block = self.wait_for_file_leases(&action).await;
         // A guard, because a recovery task is aborted as soon as its intent is gone.
         let _notification = match &action {
             Action::Finish(_) => Some(NotifyOnDrop(&self.intent_finished)),

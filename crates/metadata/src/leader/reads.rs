@@ -17,6 +17,7 @@ use shinglefs_protocol::maintenance::{ListInodes, ListLiveExtents, ListSegments,
 use shinglefs_protocol::segment::{GetSegment, Segment};
 use shinglefs_protocol::{FileError, Result, SessionId};
 
+use super::file_leases::grant_file_lease;
 use super::{ShardLeader, SoftState};
 use crate::state::{ReadScope, ShardState};
 use crate::transaction::LeaseKey;
@@ -73,15 +74,9 @@ impl ShardLeader {
     }
 
     pub(crate) async fn look_up(self: Arc<Self>, request: LookUp) -> Result<LookUpResponse> {
-        let LookUp {
-            session,
-            parent,
-            name,
-        } = request;
+        let (session, parent, name) = (request.session, request.parent, &request.name);
         let read_entry = |state: &ShardState| {
-            let target = state
-                .find_entry(parent, &name)?
-                .ok_or(FileError::NotFound)?;
+            let target = state.find_entry(parent, name)?.ok_or(FileError::NotFound)?;
             // The caller asks again, and waits, for an inode that an intent is changing.
             let is_blocked = state.is_blocked(ReadScope::InodeAndEntries(target.inode), u64::MAX);
             let attributes = state
@@ -92,16 +87,21 @@ impl ShardLeader {
                 target,
                 attributes,
                 is_leased: false,
+                file_lease: None,
             })
         };
         let response = self
-            .read_scope(ReadScope::Entry(parent, &name), read_entry)
+            .read_scope(ReadScope::Entry(parent, name), read_entry)
             .await?;
-        if response.target.kind != FileKind::Directory {
+        if response.target.kind != FileKind::Directory && request.handle_sequence.is_none() {
             return Ok(response);
         }
         self.read_settled(|soft, state| {
             let mut response = read_entry(state)?;
+            if response.target.kind != FileKind::Directory {
+                response.file_lease = grant_file_lease(soft, state, &request, &response);
+                return Ok(response);
+            }
             let entry_key = LeaseKey {
                 directory: parent,
                 name: Some(name.clone()),
@@ -110,8 +110,7 @@ impl ShardLeader {
                 directory: response.target.inode,
                 name: None,
             };
-            response.is_leased = response.target.kind == FileKind::Directory
-                && grant_lease(soft, state, session, entry_key)
+            response.is_leased = grant_lease(soft, state, session, entry_key)
                 && (response.attributes.is_none() || grant_lease(soft, state, session, inode_key));
             Ok(response)
         })

@@ -270,6 +270,7 @@ impl Mount {
         self.cluster
             .call_shard(&LookUp {
                 session,
+                handle_sequence: None,
                 parent,
                 name: convert_name(name),
             })

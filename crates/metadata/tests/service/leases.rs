@@ -1,10 +1,12 @@
-//! Directory leases. The clock is paused, so the durations are those of the protocol.
+//! Directory and file leases. The clock is paused, so the durations are those of the protocol.
 
-use shinglefs_protocol::file::{DIRECTORY_LEASE_DURATION, SetAttributes};
+use shinglefs_protocol::file::{
+    CreateLink, DIRECTORY_LEASE_DURATION, FILE_LEASE_DURATION, LookUp, SetAttributes,
+};
 use shinglefs_protocol::{InodeId, ShardId};
 use tokio::time::{Instant, sleep};
 
-use crate::fixture::TestCluster;
+use crate::fixture::{Mount, TestCluster, convert_name};
 
 const ROOT: InodeId = InodeId::ROOT;
 
@@ -97,4 +99,89 @@ async fn renamed_directory_stays_leased_to_the_renaming_mount() {
             .unwrap();
         assert!(start.elapsed() >= DIRECTORY_LEASE_DURATION);
     }
+}
+
+async fn try_lease_file(mount: &Mount, name: &str) -> bool {
+    let pending_handle = mount.sessions.reserve_handle(ROOT.shard());
+    let request = LookUp {
+        session: mount.sessions.get_session(ROOT.shard()).await.unwrap(),
+        parent: ROOT,
+        name: convert_name(name),
+        handle_sequence: Some(pending_handle.sequence()),
+    };
+    mount
+        .cluster
+        .call_shard(&request)
+        .await
+        .unwrap()
+        .file_lease
+        .is_some()
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_change_of_a_file_waits_for_the_leases_of_other_mounts_only() {
+    let cluster = TestCluster::start(4).await;
+    let (mount, other) = (
+        cluster.create_mount("mount").await,
+        cluster.create_mount("other").await,
+    );
+    let remote = mount.create_directory(ROOT, "remote", 1).await.unwrap();
+    for (holder, is_waiting_expected) in [(&mount, false), (&other, true)] {
+        for change in ["chmod", "unlink", "move", "replace", "link"] {
+            let name = &format!("{change}-{is_waiting_expected}");
+            let inode = mount.create_file(ROOT, name).await;
+            mount.create_file(remote, name).await;
+            sleep(DIRECTORY_LEASE_DURATION).await;
+            let start = Instant::now();
+            assert!(try_lease_file(holder, name).await);
+            let result = match change {
+                "chmod" => {
+                    let request = SetAttributes {
+                        inode,
+                        mode: Some(0o700),
+                        ..SetAttributes::default()
+                    };
+                    mount.sessions.mutate(request).await.map(drop)
+                }
+                "unlink" => mount.remove_entry(ROOT, name, false).await,
+                "move" => mount.rename_entry((ROOT, name), (remote, name)).await,
+                "replace" => mount.rename_entry((remote, name), (ROOT, name)).await,
+                _ => {
+                    let request = CreateLink {
+                        parent: remote,
+                        name: convert_name(&format!("{name}-link")),
+                        inode,
+                    };
+                    mount.sessions.mutate(request).await.map(drop)
+                }
+            };
+            result.unwrap();
+            assert_eq!(
+                start.elapsed() >= FILE_LEASE_DURATION,
+                is_waiting_expected,
+                "{name}"
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn file_is_not_leased_after_change_by_other_mount_or_with_two_links() {
+    let cluster = TestCluster::start(5).await;
+    let (mount, other) = (
+        cluster.create_mount("mount").await,
+        cluster.create_mount("other").await,
+    );
+    other.sessions.get_session(ROOT.shard()).await.unwrap();
+    let inode = mount.create_file(ROOT, "file").await;
+    assert!(try_lease_file(&mount, "file").await);
+    assert!(!try_lease_file(&other, "file").await);
+    let request = CreateLink {
+        parent: ROOT,
+        name: convert_name("link"),
+        inode,
+    };
+    mount.sessions.mutate(request).await.unwrap();
+    sleep(DIRECTORY_LEASE_DURATION).await;
+    assert!(!try_lease_file(&mount, "file").await);
 }

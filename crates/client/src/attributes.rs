@@ -64,8 +64,21 @@ impl Client {
             }
             changes.modification_time.get_or_insert(self.get_time());
         }
-        if changes.modification_time.is_some() {
+        if let Some(time) = changes.modification_time {
+            // A change of nothing else is part of the commit, which saves a log entry.
+            let time_change = SetAttributes {
+                inode,
+                modification_time: Some(time),
+                ..SetAttributes::default()
+            };
+            let is_merged = changes == time_change
+                && self
+                    .find_open_inode(inode)
+                    .is_some_and(|inode| inode.buffer.set_modification_time(time));
             self.flush_inode(inode).await?;
+            if is_merged {
+                return Ok(self.get_attributes(inode).await?.attributes);
+            }
         }
         let pending = self.sample_pending_writes(inode).await;
         let _guard = self.state.directory_cache.begin_mutation(&[], Some(inode));

@@ -1,8 +1,8 @@
 //! Advisory locks, which the inode's shard holds for this mount's session.
 //!
 //! Invariants:
-//! - Buffered writes are committed before a lock is released or downgraded, and the data version
-//!   is read again after a lock is taken. So data passes from each holder to the next.
+//! - Buffered writes are committed before a lock is released or downgraded, and the reply that
+//!   grants a lock carries the data version. So data passes from each holder to the next.
 //! - An owner is recorded before its request is sent, so closing the file also releases a lock
 //!   whose request was cancelled.
 //! - I/O waits while the session that holds a lock is in doubt. Once that session has ended, I/O
@@ -115,7 +115,9 @@ impl OpenInode {
         };
         let result = Box::pin(self.client.state.sessions.mutate_in(session, request)).await;
         // Buffered writes would outlive the last handle, and commit under a later lock.
-        result.inspect_err(|error| self.buffer.discard_writes(error.clone()))
+        result
+            .map(drop)
+            .inspect_err(|error| self.buffer.discard_writes(error.clone()))
     }
 
     /// The caller holds `request_order`.
@@ -134,7 +136,10 @@ impl OpenInode {
             match sessions.mutate_in(session, request).await {
                 Err(Error::SessionExpired { .. }) if held_session.is_none() => {}
                 Err(error) => return Err(error),
-                Ok(()) => {
+                Ok(attributes) => {
+                    if let Some(attributes) = attributes {
+                        self.extent_cache.lock().observe_attributes(attributes);
+                    }
                     let mut held = self.locks.held.lock();
                     held.apply_lock(&lock, session);
                     self.buffer.require_session(held.session);
@@ -183,7 +188,7 @@ impl File {
                 result = wait_for_release => result?,
             }
         }
-        self.inode.client.get_attributes(self.inode.id).await?;
+
         Ok(())
     }
 
@@ -195,6 +200,12 @@ impl File {
     /// Whether any handle of the inode on this mount holds or has requested a lock.
     pub fn has_locks(&self) -> bool {
         !self.inode.locks.held.lock().holders.is_empty()
+    }
+
+    /// Whether `owner` holds an `fcntl` lock on the inode.
+    pub fn has_range_lock(&self, owner: u64) -> bool {
+        let held = self.inode.locks.held.lock();
+        (held.holders.get(&(false, owner))).is_some_and(|holder| !holder.ranges.is_empty())
     }
 
     /// Releases all `fcntl` locks of `owner` on the inode, as closing any descriptor must.

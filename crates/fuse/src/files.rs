@@ -18,7 +18,9 @@ use fuser::{
 };
 use rustix::fs::OFlags;
 use shinglefs_client::{Access, File, NewInode, WritePosition};
-use shinglefs_protocol::file::{Attributes, FileKind, FileLock, LockMode, SetAttributes};
+use shinglefs_protocol::file::{
+    Attributes, FileKind, FileLock, LockMode, SetAttributes, clear_privilege_bits,
+};
 use shinglefs_protocol::{Error, FileError, InodeId};
 use tokio_util::sync::CancellationToken;
 
@@ -26,7 +28,6 @@ use crate::convert::{RequestError, RequestResult};
 use crate::dispatch::{ErrorReply, MountState};
 use crate::kernel_files::CachedHandle;
 use crate::lazy_task::spawn_lazily;
-use crate::metadata::clear_privilege_bits;
 use crate::page_cache::{Caller, PinnedAttributes};
 use crate::replies::send_empty;
 
@@ -104,11 +105,10 @@ impl MountState {
     ) -> Result<File, Error> {
         let file = self.client.open_file(inode, get_access(flags)).await?;
         if has_flag(flags, OFlags::TRUNC) {
-            let mode = clear_privilege_bits(file.get_cached_attributes().mode);
             let changes = SetAttributes {
                 inode,
                 size_bytes: Some(0),
-                mode: mode.filter(|_| is_unprivileged),
+                is_privilege_cleared: is_unprivileged,
                 ..SetAttributes::default()
             };
             self.client.set_attributes(changes).await?;
@@ -249,6 +249,7 @@ impl MountState {
         );
         self.kernel_files.access_file(inode, |file| {
             // A mapping fills the page cache through any handle.
+            file.may_have_pages = true;
             file.exposure_count += u64::from(offset + length_bytes > file.size_bytes());
             if is_cached {
                 file.add_thread(caller.thread_id);
@@ -297,7 +298,7 @@ impl MountState {
         };
         let attributes = open.file.get_cached_attributes();
         let is_privilege_cleared = write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID)
-            && clear_privilege_bits(attributes.mode).is_some();
+            && clear_privilege_bits(attributes.mode) != attributes.mode;
         let length_bytes = data.len() as u32;
         let thread_id = if is_system_call { request.pid() } else { 0 };
 
@@ -322,7 +323,7 @@ impl MountState {
             if is_privilege_cleared {
                 let changes = SetAttributes {
                     inode: attributes.inode,
-                    mode: state.fetch_unprivileged_mode(attributes.inode).await?,
+                    is_privilege_cleared,
                     ..SetAttributes::default()
                 };
                 state.client.set_attributes(changes).await?;
@@ -396,6 +397,9 @@ impl MountState {
                     Err(Error::File(FileError::LockConflict)) => return Err(Errno::EINTR.into()),
                     result => result?,
                 }
+            } else if !lock.is_flock && open.file.has_range_lock(lock.owner) {
+                // The conflicting owner may be waiting for this one's range, as SQLite's writers do.
+                open.file.set_lock(lock, std::future::ready(())).await?;
             } else {
                 let grace_period = async { tokio::time::sleep(LOCK_RELEASE_GRACE_PERIOD).await };
                 open.file.set_lock(lock, grace_period).await?;

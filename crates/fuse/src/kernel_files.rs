@@ -32,6 +32,7 @@ pub struct KernelFile {
     pub thread_ids: Vec<u32>,
     /// A writer that may not have raised the kernel's size to `size_bytes` yet.
     pub extending_thread_id: Option<u32>,
+    pub may_have_pages: bool,
     /// A data version that none of the cached pages precede.
     pub page_version: Option<u64>,
 }
@@ -125,6 +126,7 @@ impl KernelFiles {
             exposure_count: 0,
             thread_ids: Vec::new(),
             extending_thread_id: None,
+            may_have_pages: false,
             page_version: None,
         });
         file.lookup_count += 1;

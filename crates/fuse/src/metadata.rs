@@ -12,20 +12,6 @@ use crate::convert::{RequestResult, to_file_type};
 use crate::dispatch::MountState;
 use crate::page_cache::{Caller, PinnedAttributes};
 
-const SETUID: u16 = 0o4000;
-const SETGID: u16 = 0o2000;
-const GROUP_EXECUTE: u16 = 0o0010;
-
-/// Returns `mode` without the bits that a write or a change of owner clears, if it has any.
-pub fn clear_privilege_bits(mode: u16) -> Option<u16> {
-    let bits = if mode & GROUP_EXECUTE == 0 {
-        SETUID
-    } else {
-        SETUID | SETGID
-    };
-    (mode & bits != 0).then_some(mode & !bits)
-}
-
 /// ACLs and security labels are not stored, so the kernel's queries for them need no RPC.
 pub fn is_xattr_supported(name: &[u8]) -> bool {
     name.starts_with(b"user.") || name.starts_with(b"trusted.")
@@ -74,19 +60,9 @@ pub fn send_entries(
 }
 
 impl MountState {
-    /// Applies [`clear_privilege_bits`] to the current mode, which another mount may have changed.
-    pub async fn fetch_unprivileged_mode(&self, inode: InodeId) -> RequestResult<Option<u16>> {
-        let attributes = self.client.get_attributes(inode).await?.attributes;
-        Ok(clear_privilege_bits(attributes.mode))
-    }
-
     pub async fn set_attributes(
         &self, caller: Caller, inode: InodeId, changes: SetAttr, is_privilege_cleared: bool,
     ) -> RequestResult<PinnedAttributes> {
-        let mut mode = changes.mode.map(|mode| mode.bits());
-        if is_privilege_cleared && mode.is_none() {
-            mode = self.fetch_unprivileged_mode(inode).await?;
-        }
         // A later write-back of mapped pages would replace the modification time. The kernel
         // suspends write-back during a change of size, so waiting for it then would deadlock.
         if changes.mtime.is_some() && changes.size.is_none() && self.client.is_writable(inode) {
@@ -99,7 +75,8 @@ impl MountState {
         };
         let request = SetAttributes {
             inode,
-            mode,
+            mode: changes.mode.map(|mode| mode.bits()),
+            is_privilege_cleared,
             uid: changes.uid,
             gid: changes.gid,
             size_bytes: changes.size,
@@ -119,12 +96,6 @@ impl MountState {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn setgid_is_cleared_only_if_group_can_execute() {
-        let actual = [0o6755, 0o6644, 0o2644, 0o1755].map(clear_privilege_bits);
-        assert_eq!(actual, [Some(0o755), Some(0o2644), None, None]);
-    }
 
     #[test]
     fn trusted_names_are_listed_only_for_root() {

@@ -176,6 +176,7 @@ impl MountState {
         let last_offset = attributes.size_bytes - 1;
         let file = self.client.open_file(inode, Access::ReadOnly).await?;
         self.retire_pages(inode, 0).await?;
+        files.access_file(inode, |file| file.may_have_pages = true);
         match file.read(last_offset, 1).await.map(|data| data.concat()) {
             // The file has been truncated since.
             Ok(byte) if byte.is_empty() => return Ok(()),
@@ -214,6 +215,13 @@ impl MountState {
 
     /// Makes the kernel write back and drop the file's pages from the one that holds `offset`.
     pub async fn invalidate_pages(&self, inode: InodeId, offset: u64) -> RequestResult<()> {
+        if self
+            .kernel_files
+            .access_file(inode, |file| file.may_have_pages)
+            == Some(false)
+        {
+            return Ok(());
+        }
         self.invalidate_range(inode, offset, 0).await
     }
 

@@ -248,7 +248,7 @@ pub struct RenameEntry {
     pub mode: RenameMode,
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SetAttributes {
     pub inode: InodeId,
     pub mode: Option<u16>,
@@ -257,6 +257,20 @@ pub struct SetAttributes {
     pub size_bytes: Option<u64>,
     pub access_time: Option<Timestamp>,
     pub modification_time: Option<Timestamp>,
+    /// Applies [`clear_privilege_bits`] to the current mode, unless `mode` is set.
+    pub is_privilege_cleared: bool,
+}
+
+/// Returns `mode` without the bits that a write or a change of owner clears.
+pub fn clear_privilege_bits(mode: u16) -> u16 {
+    const SETUID: u16 = 0o4000;
+    const SETGID: u16 = 0o2000;
+    const GROUP_EXECUTE: u16 = 0o0010;
+    if mode & GROUP_EXECUTE == 0 {
+        mode & !SETUID
+    } else {
+        mode & !(SETUID | SETGID)
+    }
 }
 
 /// The effect of `fallocate` on a byte range.
@@ -330,7 +344,7 @@ pub struct FileLock {
 }
 
 /// Takes, changes or releases a lock, or fails with `LockConflict`. Locks are replicated state,
-/// and end with their session.
+/// and end with their session. Returns the attributes of the inode, if it exists.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SetLock {
     pub inode: InodeId,
@@ -367,12 +381,18 @@ define_mutations! {
     435: ChangeRange => Attributes, Client, |request| request.inode.shard();
     436: CommitWrites => Vec<Result<Attributes, FileError>>, Client, |request| request.shard;
     437: SetXattr => (), Client, |request| request.inode.shard();
-    438: SetLock => (), Client, |request| request.inode.shard();
+    438: SetLock => Option<Attributes>, Client, |request| request.inode.shard();
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn setgid_is_cleared_only_if_group_can_execute() {
+        let actual = [0o6755, 0o6644, 0o2644, 0o1755].map(clear_privilege_bits);
+        assert_eq!(actual, [0o755, 0o2644, 0o2644, 0o1755]);
+    }
 
     #[test]
     fn timestamp_round_trips_time_before_epoch() {

@@ -199,6 +199,13 @@ impl FileState {
         (self.appended_bytes == 0).then(|| chunks.chain(tail).collect())
     }
 
+    /// Makes the last commit set `time`. Returns `false` if that commit has already been sent.
+    pub(super) fn set_modification_time(&mut self, time: Timestamp) -> bool {
+        self.close_tail();
+        let last_chunk = self.chunks.range_mut(self.committing_count..).next_back();
+        last_chunk.map(|chunk| chunk.time = time).is_some()
+    }
+
     /// Returns the sequence number to pass to [`Self::poll_flush`].
     pub(super) fn begin_flush(&mut self) -> u64 {
         self.close_tail();
@@ -422,6 +429,21 @@ mod tests {
         );
         write_bytes(&mut file, &budget, WritePosition::Append, b"e");
         assert_eq!(file.read_pending(0..9), None);
+    }
+
+    #[test]
+    fn modification_time_is_set_only_on_unsent_chunk() {
+        let (mut file, budget) = (FileState::default(), Arc::new(Semaphore::new(100)));
+        let time = Timestamp {
+            seconds: 9,
+            nanoseconds: 0,
+        };
+        assert!(!file.set_modification_time(time));
+        write_bytes(&mut file, &budget, WritePosition::At(0), b"a");
+        assert!(file.set_modification_time(time));
+        assert_eq!(file.get_pending().unwrap().modification_time, time);
+        file.committing_count = 1;
+        assert!(!file.set_modification_time(Timestamp::default()));
     }
 
     #[test]

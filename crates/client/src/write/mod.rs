@@ -186,6 +186,13 @@ impl FileBuffer {
         self.0.shard.flush_file(self.0.inode).await
     }
 
+    /// Makes the buffered writes set the modification time to `time`, or returns `false`.
+    pub fn set_modification_time(&self, time: Timestamp) -> bool {
+        self.0
+            .shard
+            .access_file(self.0.inode, |file| file.set_modification_time(time))
+    }
+
     /// Returns `None` if every write is committed.
     pub fn get_pending(&self) -> Option<PendingWrites> {
         self.0

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use shinglefs_protocol::file::{
     Attributes, ChangeRange, CommitWrites, FileKind, FileUpdate, LIFETIME_XATTR, MAX_EXTENT_COUNT,
     MAX_FILE_SIZE_BYTES, MAX_NAME_BYTES, MAX_XATTR_BYTES, SetAttributes, SetXattr,
-    XattrPrecondition,
+    XattrPrecondition, clear_privilege_bits,
 };
 use shinglefs_protocol::maintenance::{ExtentMove, RelocateExtents};
 use shinglefs_protocol::{Error, FileError, InodeId, Result, SessionId};
@@ -69,6 +69,9 @@ impl ShardState {
             inode.size_bytes = size_bytes;
             inode.data_version += 1;
             inode.modification_time_ns = inode.change_time_ns;
+        }
+        if request.is_privilege_cleared && inode.kind != FileKind::Directory {
+            inode.mode = clear_privilege_bits(inode.mode);
         }
         inode.mode = request.mode.unwrap_or(inode.mode) & MODE_MASK | inode.mode & !MODE_MASK;
         inode.uid = request.uid.unwrap_or(inode.uid);

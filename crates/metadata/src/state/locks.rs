@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use shinglefs_protocol::file::{FileLock, LockMode, SetLock};
+use shinglefs_protocol::file::{Attributes, FileLock, LockMode, SetLock};
 use shinglefs_protocol::{FileError, InodeId, SessionId};
 
 use super::{Context, ShardState, require};
@@ -55,7 +55,7 @@ impl ShardState {
         context: Context,
         session: SessionId,
         SetLock { inode, mut lock }: SetLock,
-    ) -> Result<(), FileError> {
+    ) -> Result<Option<Attributes>, FileError> {
         require(
             lock.first_offset <= lock.last_offset,
             FileError::InvalidArgument,
@@ -102,7 +102,7 @@ impl ShardState {
         }
         require(locks.len() <= MAX_LOCK_COUNT_PER_INODE, FileError::NoSpace)?;
         self.store_locks(inode, locks);
-        Ok(())
+        Ok(self.get_attributes(inode).ok())
     }
 
     /// Releases the locks of all sessions that no longer exist.

@@ -284,7 +284,9 @@ fn random_locks_match_byte_model_and_end_with_their_session() {
             last_offset: last as u64,
         };
         shard.session = sessions[index];
-        let result = shard.mutate::<()>(Change::SetLock(SetLock { inode, lock }));
+        let result = shard
+            .mutate::<Option<Attributes>>(Change::SetLock(SetLock { inode, lock }))
+            .map(drop);
         assert_eq!(
             result.err(),
             is_conflict.then_some(FileError::LockConflict.into())

@@ -26,7 +26,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::convert::{RequestError, RequestResult};
 use crate::dispatch::{ErrorReply, MountState};
-use crate::kernel_files::CachedHandle;
+use crate::kernel_files::{CachedHandle, KernelFile};
 use crate::lazy_task::spawn_lazily;
 use crate::page_cache::{Caller, PinnedAttributes};
 use crate::replies::send_empty;
@@ -47,6 +47,10 @@ pub struct OpenFile {
 
 fn has_flag(flags: OpenFlags, flag: OFlags) -> bool {
     flags.0 as u32 & flag.bits() != 0
+}
+
+fn has_privilege_bits(attributes: &Attributes) -> bool {
+    clear_privilege_bits(attributes.mode) != attributes.mode
 }
 
 fn get_access(flags: OpenFlags) -> Access {
@@ -171,17 +175,20 @@ impl MountState {
         &self, caller: Caller, file: File, flags: OpenFlags,
     ) -> RequestResult<OpenFile> {
         let attributes = file.get_cached_attributes();
-        let is_cacheable = caller.thread_id != 0 && !has_flag(flags, OFlags::DIRECT);
-        // Counted before the check, so that a writer that the check misses finds this handle.
-        let cached_handle = (is_cacheable && file.access() == Access::ReadOnly)
-            .then(|| self.kernel_files.add_cached_handle(attributes.inode))
-            .flatten()
-            .filter(|_| !self.client.is_writable(attributes.inode));
-        // A new handle must be able to read up to the size at its open (P3).
-        if cached_handle.is_some() {
+        let cached_handle = self.kernel_files.add_cached_handle(attributes.inode, || {
+            caller.thread_id != 0
+                && !has_flag(flags, OFlags::DIRECT)
+                && !self.client.is_writable(attributes.inode)
+        });
+        // A cached handle must be able to read up to this size (P3). A writable one must not map the
+        // last byte while a raise may still store it.
+        let is_raise_due = |file: &mut KernelFile| file.is_raise_due(attributes.size_bytes);
+        if self
+            .kernel_files
+            .access_file(attributes.inode, is_raise_due)
+            == Some(true)
+        {
             self.prepare_size_report(caller, attributes).await?;
-        } else if file.access() == Access::ReadWrite {
-            self.wait_for_size_change(attributes.inode).await;
         }
         Ok(OpenFile {
             file,
@@ -298,7 +305,7 @@ impl MountState {
         };
         let attributes = open.file.get_cached_attributes();
         let is_privilege_cleared = write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID)
-            && clear_privilege_bits(attributes.mode) != attributes.mode;
+            && has_privilege_bits(&attributes);
         let length_bytes = data.len() as u32;
         let thread_id = if is_system_call { request.pid() } else { 0 };
 
@@ -321,12 +328,7 @@ impl MountState {
         };
         let operation = move |state: Arc<Self>| async move {
             if is_privilege_cleared {
-                let changes = SetAttributes {
-                    inode: attributes.inode,
-                    is_privilege_cleared,
-                    ..SetAttributes::default()
-                };
-                state.client.set_attributes(changes).await?;
+                state.remove_privilege_bits(attributes.inode).await?;
             }
             if let Some((data, _guard)) = unbuffered_data {
                 open.file.write_owned(position, data).await?;
@@ -346,24 +348,37 @@ impl MountState {
         });
     }
 
+    async fn remove_privilege_bits(&self, inode: InodeId) -> Result<(), Error> {
+        let changes = SetAttributes {
+            inode,
+            is_privilege_cleared: true,
+            ..SetAttributes::default()
+        };
+        self.client.set_attributes(changes).await.map(drop)
+    }
+
     pub fn allocate_range(
-        self: &Arc<Self>, thread_id: u32, handle: FileHandle, offset: u64, length_bytes: u64,
+        self: &Arc<Self>, request: &Request, handle: FileHandle, offset: u64, length_bytes: u64,
         flags: FallocateFlags, reply: ReplyEmpty,
     ) {
+        let (thread_id, is_root) = (request.pid(), request.uid() == Some(0));
         let is_hole_punched = flags.intersects(
             FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE,
         );
         let is_size_extended = !flags.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE);
         let operation = move |state: Arc<Self>, open: Arc<OpenFile>| async move {
-            let file = &open.file;
+            let (file, attributes) = (&open.file, open.file.get_cached_attributes());
+            // The kernel leaves this to the mount, but has no flag for it in this request.
+            if !is_root && has_privilege_bits(&attributes) {
+                state.remove_privilege_bits(attributes.inode).await?;
+            }
             file.change_range(offset, length_bytes, is_hole_punched, is_size_extended)
                 .await?;
             if !is_size_extended {
                 return Ok(None);
             }
-            let inode = file.get_cached_attributes().inode;
             state
-                .prepare_local_change(thread_id, inode, offset..offset + length_bytes)
+                .prepare_local_change(thread_id, attributes.inode, offset..offset + length_bytes)
                 .await
         };
         self.dispatch_file(thread_id, handle, reply, operation, |reply, _guard| {

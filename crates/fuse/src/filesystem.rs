@@ -586,7 +586,7 @@ impl Filesystem for FuseFilesystem {
         flags: FallocateFlags, reply: ReplyEmpty,
     ) {
         self.0
-            .allocate_range(request.pid(), handle, offset, length_bytes, flags, reply);
+            .allocate_range(request, handle, offset, length_bytes, flags, reply);
     }
 
     fn lseek(

@@ -145,15 +145,18 @@ impl KernelFiles {
         }
     }
 
-    pub fn add_cached_handle(&self, inode: InodeId) -> Option<CachedHandle> {
-        self.access_file(inode, |file| {
-            file.cached_handle_count += 1;
-            // The kernel may have kept the last page from an earlier handle.
-            file.exposure_count += 1;
-            CachedHandle {
-                files: self.clone(),
-                inode,
-            }
+    /// Calls `is_permitted` while no other thread can observe the count.
+    pub fn add_cached_handle(
+        &self, inode: InodeId, is_permitted: impl FnOnce() -> bool,
+    ) -> Option<CachedHandle> {
+        let mut files = self.0.lock();
+        let file = files.get_mut(&inode).filter(|_| is_permitted())?;
+        file.cached_handle_count += 1;
+        // The kernel may have kept the last page from an earlier handle.
+        file.exposure_count += 1;
+        Some(CachedHandle {
+            files: self.clone(),
+            inode,
         })
     }
 }
@@ -217,7 +220,7 @@ mod tests {
         files.add_lookup(&create_attributes(100, 1));
         files.add_lookup(&create_attributes(200, 2));
         files.forget_lookups(INODE, 1);
-        let _handle = files.add_cached_handle(INODE);
+        let _handle = files.add_cached_handle(INODE, || true);
         let is_raise_due = || files.access_file(INODE, |file| file.is_raise_due(200));
         assert_eq!(is_raise_due(), Some(true));
         files.forget_lookups(INODE, 1);

@@ -75,7 +75,8 @@ impl From<Attributes> for PinnedAttributes {
 }
 
 impl MountState {
-    /// Returns `attributes` as the reply to a `LOOKUP` or a `GETATTR` may report them.
+    /// Returns `attributes` as the reply to a `LOOKUP` or a `GETATTR` may report them, once the
+    /// kernel has their size.
     pub async fn prepare_size_report(
         &self, caller: Caller, mut attributes: Attributes,
     ) -> RequestResult<Attributes> {
@@ -113,12 +114,6 @@ impl MountState {
             file.has_cached_handle()
         });
         has_cached_handle != Some(true)
-    }
-
-    /// Call it before a handle that can write is opened, or a raise in progress could store its
-    /// byte over a store to a shared mapping.
-    pub async fn wait_for_size_change(&self, inode: InodeId) {
-        drop(self.size_locks.lock_inode(inode).await);
     }
 
     /// Call it once reads return the new bytes of `range`, and keep the result until the reply to

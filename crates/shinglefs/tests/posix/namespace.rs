@@ -299,7 +299,6 @@ pub fn permissions_apply_on_other_mount(workspace: &Workspace) -> Result<()> {
     chown(workspace.get_path(0, "a"), None, Some(GROUP_ID))?;
     set_mode("a", 0o3777)?;
     fs::write(workspace.get_path(0, "a/file"), "content")?;
-    set_mode("a/file", 0o4777)?;
 
     assert_eq!(run_as_user(&|| fs::create_dir(get_path("a/own")))?, None);
     let metadata = fs::metadata(workspace.get_path(2, "a/own"))?;
@@ -308,9 +307,22 @@ pub fn permissions_apply_on_other_mount(workspace: &Workspace) -> Result<()> {
     let remove_file = || fs::remove_file(get_path("a/file"));
     assert_eq!(run_as_user(&remove_file)?, Some(Errno::PERM));
     let append = || (File::options().append(true).open(get_path("a/file"))?).write_all(b"more");
-    assert_eq!(run_as_user(&append)?, None);
-    let mode = fs::metadata(workspace.get_path(2, "a/file"))?.mode();
-    assert_eq!(mode & 0o7777, 0o777);
+    let allocate = || {
+        let file = File::options().write(true).open(get_path("a/file"))?;
+        Ok(rustix::fs::fallocate(
+            file,
+            rustix::fs::FallocateFlags::empty(),
+            0,
+            100,
+        )?)
+    };
+    let truncate = || File::create(get_path("a/file")).map(drop);
+    for change_data in [&append as &(dyn Fn() -> _ + Sync), &allocate, &truncate] {
+        set_mode("a/file", 0o4777)?;
+        assert_eq!(run_as_user(change_data)?, None);
+        let mode = fs::metadata(workspace.get_path(2, "a/file"))?.mode();
+        assert_eq!(mode & 0o7777, 0o777);
+    }
     set_mode("a/file", 0o644)?;
     assert_eq!(run_as_user(&append)?, Some(Errno::ACCESS));
     let read_file = || fs::read(get_path("a/file")).map(drop);

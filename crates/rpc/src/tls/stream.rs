@@ -8,6 +8,7 @@
 //! - A key protects at most the cipher suite's limit of records. rustls derives the next key.
 //! - An idle stream holds no large buffer.
 
+use std::cell::RefCell;
 use std::io::{self, IoSlice};
 use std::ops::Range;
 use std::pin::{Pin, pin};
@@ -30,6 +31,32 @@ const IDLE_BUFFER_BYTES: usize = 4 << 10;
 /// A `KeyUpdate` message that requests no update in return, and one that does.
 const KEY_UPDATE: &[u8] = &[24, 0, 0, 1, 0];
 const REQUESTING_KEY_UPDATE: &[u8] = &[24, 0, 0, 1, 1];
+
+thread_local! {
+    /// At most two empty bulk buffers, which are probably still in this core's cache.
+    static SPARE_BUFFERS: RefCell<Vec<Vec<u8>>> = const { RefCell::new(Vec::new()) };
+}
+
+/// Moves the contents of `buffer` to a bulk buffer, unless it is one.
+fn enlarge_buffer(buffer: &mut Vec<u8>) {
+    if buffer.capacity() < BULK_BUFFER_BYTES {
+        let spare = SPARE_BUFFERS.with_borrow_mut(Vec::pop);
+        let mut bulk = spare.unwrap_or_else(|| Vec::with_capacity(BULK_BUFFER_BYTES));
+        bulk.append(buffer);
+        *buffer = bulk;
+    }
+}
+
+/// Replaces an empty bulk buffer with a small one.
+fn shrink_buffer(buffer: &mut Vec<u8>) {
+    if buffer.is_empty() && buffer.capacity() >= BULK_BUFFER_BYTES {
+        let bulk = std::mem::replace(buffer, Vec::with_capacity(IDLE_BUFFER_BYTES));
+        SPARE_BUFFERS.with_borrow_mut(|spares| {
+            spares.truncate(1);
+            spares.push(bulk);
+        });
+    }
+}
 
 pub(super) struct RecordStream<S, Data> {
     socket: S,
@@ -65,7 +92,7 @@ impl<S: Stream, Data> RecordStream<S, Data> {
             send_cipher: RecordCipher::new(secrets.tx),
             max_record_count: suite.common.confidentiality_limit,
             is_key_update_requested: false,
-            output: Vec::new(),
+            output: Vec::with_capacity(IDLE_BUFFER_BYTES),
             sent_bytes: 0,
             is_shut_down: false,
         }
@@ -105,12 +132,10 @@ impl<S: Stream, Data> RecordStream<S, Data> {
         let was_filled = self.input.len() == self.input.capacity();
         self.input.drain(..std::mem::take(&mut self.record_offset));
         if was_filled {
-            (self.input).reserve_exact(BULK_BUFFER_BYTES.saturating_sub(self.input.len()));
+            enlarge_buffer(&mut self.input);
         }
         let result = pin!(self.socket.read_buf(&mut self.input)).poll(context);
-        if self.input.is_empty() && self.input.capacity() > IDLE_BUFFER_BYTES {
-            self.input = Vec::with_capacity(IDLE_BUFFER_BYTES);
-        }
+        shrink_buffer(&mut self.input);
         Poll::Ready(match ready!(result)? {
             0 => Err(io::ErrorKind::UnexpectedEof.into()),
             _ => Ok(()),
@@ -142,8 +167,9 @@ impl<S: Stream, Data> RecordStream<S, Data> {
                 is_taken
             })
             .count();
-        self.output
-            .reserve_exact(length_bytes + length_bytes / 64 + 64);
+        if length_bytes > IDLE_BUFFER_BYTES / 2 {
+            enlarge_buffer(&mut self.output);
+        }
         let mut gathered = Vec::with_capacity(length_bytes.min(MAX_PLAINTEXT_BYTES));
         let mut remaining_bytes = length_bytes;
         for slice in &slices[..slice_count] {
@@ -235,7 +261,7 @@ impl<S: Stream, Data> AsyncWrite for RecordStream<S, Data> {
     fn poll_flush(self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
         let this = self.get_mut();
         ready!(this.poll_send(context))?;
-        this.output = Vec::new();
+        shrink_buffer(&mut this.output);
         Pin::new(&mut this.socket).poll_flush(context)
     }
 

@@ -56,7 +56,7 @@ async fn data_crosses_record_and_buffer_boundaries_in_both_directions() {
             }
         }
         assert!(futures::poll!(pin!(client.read_u8())).is_pending());
-        assert!(client.input.capacity() + client.output.capacity() <= IDLE_BUFFER_BYTES);
+        assert!(client.input.capacity() + client.output.capacity() <= 2 * IDLE_BUFFER_BYTES);
     }
 }
 

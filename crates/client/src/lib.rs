@@ -47,7 +47,7 @@ pub struct ClientConfig {
     /// Written bytes that are not committed yet. Writes stall above it.
     pub write_buffer_bytes: usize,
     /// Prefetched bytes that are not read yet. Prefetching pauses above it. Up to three quarters
-    /// of it are lent to writes; see [`Self::get_prefetch_limit`].
+    /// of it are lent to writes; see [`Self::get_total_bytes`].
     pub read_buffer_bytes: usize,
 }
 
@@ -61,12 +61,9 @@ impl Default for ClientConfig {
 }
 
 impl ClientConfig {
-    /// Returns the limit of prefetched bytes beside `written_bytes` of buffered writes. Together
-    /// they take at most the read buffer, or the write buffer and a quarter of the read buffer.
-    pub fn get_prefetch_limit(&self, written_bytes: usize) -> usize {
-        let total_bytes =
-            (self.write_buffer_bytes + self.read_buffer_bytes / 4).max(self.read_buffer_bytes);
-        self.read_buffer_bytes.min(total_bytes - written_bytes)
+    /// Returns the most bytes that both buffers hold together.
+    pub fn get_total_bytes(&self) -> usize {
+        (self.write_buffer_bytes + self.read_buffer_bytes / 4).max(self.read_buffer_bytes)
     }
 }
 
@@ -127,9 +124,8 @@ impl Client {
     /// Adapts the prefetch budget to the buffered writes. Called before each read and write.
     fn balance_buffers(&self) {
         let state = &self.state;
-        let limit_bytes = state
-            .config
-            .get_prefetch_limit(state.pipeline.count_buffered_bytes());
+        let free_bytes = state.config.get_total_bytes() - state.pipeline.count_buffered_bytes();
+        let limit_bytes = free_bytes.min(state.config.read_buffer_bytes);
         state.prefetch_cache.lock().set_budget(limit_bytes as u64);
     }
 

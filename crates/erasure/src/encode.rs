@@ -17,6 +17,8 @@ use crate::code::Code;
 /// hardware prefetcher; a tile of all columns must fit the L2 cache (`journal/block-format.md`).
 const TILE_BLOCK_COUNT: u32 = 8;
 
+/// Parity buffers are as large as those of writes, so that the heap does not fragment.
+const PARITY_BUFFER_BYTES: usize = 1 << 20;
 const TRAILER_BYTES: usize = BLOCK_SIZE_BYTES - BLOCK_PAYLOAD_BYTES;
 
 static PADDING: Bytes = Bytes::from_static(&[0; BLOCK_PAYLOAD_BYTES]);
@@ -90,14 +92,15 @@ pub fn encode_stripe(
         next_cursor.advance(cell_payload_bytes, |_, _| {});
     }
     let mut cursors = cell_starts.clone();
-    let create_buffers = |buffer_count, bytes_per_block: usize| {
-        let create_buffer = |_| Vec::with_capacity(cell_block_count as usize * bytes_per_block);
-        (0..buffer_count)
-            .map(create_buffer)
-            .collect::<Vec<Vec<u8>>>()
-    };
-    let mut trailers = create_buffers(data_cell_count, TRAILER_BYTES);
-    let mut parity_cells = create_buffers(PARITY_COLUMN_COUNT, BLOCK_SIZE_BYTES);
+    let cell_bytes = cell_block_count as usize * BLOCK_SIZE_BYTES;
+    let create_trailers = |_| Vec::with_capacity(cell_block_count as usize * TRAILER_BYTES);
+    let mut trailers: Vec<Vec<u8>> = (0..data_cell_count).map(create_trailers).collect();
+    let mut parity_cells: [Vec<Vec<u8>>; PARITY_COLUMN_COUNT] = std::array::from_fn(|_| {
+        let starts = (0..cell_bytes).step_by(PARITY_BUFFER_BYTES);
+        starts
+            .map(|start| Vec::with_capacity(PARITY_BUFFER_BYTES.min(cell_bytes - start)))
+            .collect()
+    });
     let mut parity = [[0; BLOCK_SIZE_BYTES]; PARITY_COLUMN_COUNT];
     let tile_block_count = TILE_BLOCK_COUNT.min(cell_block_count) as usize;
     let mut tile_bytes = Vec::with_capacity(data_cell_count * tile_block_count * BLOCK_SIZE_BYTES);
@@ -130,16 +133,18 @@ pub fn encode_stripe(
                 *block = &column_blocks[row];
             }
             code.compute_parity(&data[..data_cell_count], &mut parity);
+            let buffer_index =
+                (index - first_block) as usize * BLOCK_SIZE_BYTES / PARITY_BUFFER_BYTES;
             for (column, (cell, block)) in
                 (data_cell_count..).zip(parity_cells.iter_mut().zip(&mut parity))
             {
                 write_outer_trailer(get_address(column, index), block);
-                cell.extend_from_slice(block);
+                cell[buffer_index].extend_from_slice(block);
             }
         }
     }
     std::iter::zip(cell_starts, trailers)
         .map(|(cursor, trailers)| cursor.interleave_trailers(trailers.into()))
-        .chain(parity_cells.into_iter().map(|cell| vec![cell.into()]))
+        .chain(parity_cells.map(|cell| cell.into_iter().map(Bytes::from).collect()))
         .collect()
 }

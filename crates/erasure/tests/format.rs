@@ -131,7 +131,7 @@ fn encode_matches_reference_for_any_split_into_pieces() {
 
 #[test]
 fn encode_of_tall_stripe_round_trips_through_parity() {
-    let (block_count, cell_bytes) = (21, 21 * 4080);
+    let (block_count, cell_bytes) = (533, 533 * 4080);
     let payload = generate_bytes(9, 3 * cell_bytes);
     let cells = encode_whole_cells(
         SEGMENT,

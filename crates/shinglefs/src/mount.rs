@@ -16,7 +16,7 @@ use tokio::time::timeout;
 use crate::admin::{Connector, follow_renewals, follow_revocations};
 use crate::config::{Budgets, ConfigFile, MountConfig, Period};
 use crate::mount_point::{check_fuse_device, detach_mount};
-use crate::process::{count_cores, run_on_workers, watch_termination};
+use crate::process::{count_cores, limit_free_memory, run_on_workers, watch_termination};
 
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(20);
 /// Sessions and segment leases that are not released in this time expire by themselves.
@@ -122,6 +122,7 @@ async fn serve_mount(
         write_buffer_bytes: budgets.write_buffer.resolve_bytes(settings.write_buffer) as usize,
         read_buffer_bytes: budgets.read_buffer.resolve_bytes(settings.read_buffer) as usize,
     };
+    tokio::spawn(limit_free_memory(client_config.get_total_bytes()));
     let client = Client::new(cluster, client_config);
     let mut options = MountOptions::default();
     options.thread_count = options.thread_count.min(worker_count);

@@ -1,5 +1,6 @@
 //! Process-wide set-up: allocator, limits, logs, panics, signals and the async runtime.
 
+use std::convert::Infallible;
 use std::io::{self, IsTerminal, Write};
 use std::time::Duration;
 
@@ -21,6 +22,35 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 pub enum LogFormat {
     Text,
     Json,
+}
+
+/// Returns freed memory to the kernel whenever the resident set grows well beyond `buffer_bytes`.
+/// Reads and writes allocate different sizes, so one cannot reuse all that the other has freed.
+pub async fn limit_free_memory(buffer_bytes: usize) -> procfs::ProcResult<Infallible> {
+    const CHECK_INTERVAL: Duration = Duration::from_millis(50);
+    const OVERHEAD_BYTES: u64 = 192 << 20;
+    const MIN_GROWTH_BYTES: u64 = 32 << 20;
+    let process = procfs::process::Process::myself()?;
+    let read_resident_bytes = || {
+        process
+            .statm()
+            .map(|memory| memory.resident * procfs::page_size())
+    };
+    let mut lowest_bytes = 0;
+    loop {
+        tokio::time::sleep(CHECK_INTERVAL).await;
+        // It fails while all file descriptors are in use.
+        let Ok(resident_bytes) = read_resident_bytes() else {
+            continue;
+        };
+        lowest_bytes = resident_bytes.min(lowest_bytes);
+        if resident_bytes
+            > (buffer_bytes as u64 + OVERHEAD_BYTES).max(lowest_bytes + MIN_GROWTH_BYTES)
+        {
+            mimalloc::collect(true);
+            lowest_bytes = resident_bytes;
+        }
+    }
 }
 
 pub fn initialize_process(log_format: LogFormat, is_server: bool) -> Result<()> {

@@ -39,6 +39,12 @@ MUTATIONS = {
         "self.results.get(&(id.session, id.sequence)).cloned()",
         "None",
     ),
+    # A shard accepts the cleaner's copy of bytes that have been overwritten since.
+    "relocation-check": Mutation(
+        "crates/metadata/src/state/files.rs",
+        "source.clip(range.clone())? == overlap",
+        "true",
+    ),
     # A read returns blocks without checking their writer's hash.
     "read-hash": Mutation(
         "crates/erasure/src/block.rs",

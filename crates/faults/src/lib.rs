@@ -3,6 +3,7 @@
 //! The workload records a history, the checker judges it, and the driver injects faults. Only the
 //! driver knows that the filesystem is shinglefs, and it uses the command line.
 
+pub mod breakpoint;
 pub mod check;
 pub mod content;
 mod driver;

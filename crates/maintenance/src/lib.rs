@@ -20,3 +20,22 @@ mod worker;
 pub use fsck::{FsckReport, check_filesystem};
 pub use query::list_segments;
 pub use service::{MaintenanceConfig, MaintenanceService};
+
+/// The steps of cleaning a sealed victim, in order, at which fault tests interrupt a node.
+///
+/// A type name is the arrival of that request. The others are trace messages of the worker.
+pub const CLEANING_STEPS: &[&str] = &[
+    "CleanSegment",
+    "ListLiveExtents",
+    "ReadBlocks",
+    "copy window read",
+    "AcquireSegment",
+    "BindZone",
+    "HandOverZone",
+    "AppendBlocks",
+    "copy window written",
+    "RelocateExtents",
+    "copy window committed",
+    "ReleaseSegment",
+    "ResetZone",
+];

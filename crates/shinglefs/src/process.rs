@@ -10,6 +10,7 @@ use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::Instant;
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::prelude::*;
 
 /// Starts the last message of a process that fails.
 pub const ERROR_PREFIX: &str = "error: ";
@@ -74,16 +75,19 @@ pub fn initialize_process(log_format: LogFormat, is_server: bool) -> Result<()> 
     let filter = EnvFilter::builder()
         .parse(format!("{level},openraft=off,fuser=error,{overrides}"))
         .with_context(|| format!("RUST_LOG={overrides:?} is invalid"))?;
-    let logger = tracing_subscriber::fmt()
-        .with_env_filter(filter)
+    let logger = tracing_subscriber::fmt::layer()
         .with_ansi(io::stderr().is_terminal())
         // Reporting a failed write to stderr, on stderr, would panic when the log's disk is full.
         .log_internal_errors(false)
         .with_writer(io::stderr);
-    match log_format {
-        LogFormat::Text => logger.init(),
-        LogFormat::Json => logger.json().init(),
-    }
+    let logger = match log_format {
+        LogFormat::Text => logger.boxed(),
+        LogFormat::Json => logger.json().boxed(),
+    };
+    tracing_subscriber::registry()
+        .with(logger.with_filter(filter))
+        .with(shinglefs_faults::breakpoint::create_layer())
+        .init();
     Ok(())
 }
 

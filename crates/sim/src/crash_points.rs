@@ -2,6 +2,8 @@
 //!
 //! A type name is the arrival of that request. The others are trace messages of the production code.
 
+pub use shinglefs_maintenance::CLEANING_STEPS;
+
 /// The steps of a directory rename across shards, in order.
 pub const TRANSACTION_STEPS: &[&str] = &[
     "RenameEntry",
@@ -16,23 +18,6 @@ pub const TRANSACTION_STEPS: &[&str] = &[
     "transaction finished",
     // Follows only a crash of the coordinator.
     "GetDecision",
-];
-
-/// The steps of cleaning a sealed victim, in order.
-pub const CLEANING_STEPS: &[&str] = &[
-    "CleanSegment",
-    "ListLiveExtents",
-    "ReadBlocks",
-    "copy window read",
-    "AcquireSegment",
-    "BindZone",
-    "HandOverZone",
-    "AppendBlocks",
-    "copy window written",
-    "RelocateExtents",
-    "copy window committed",
-    "ReleaseSegment",
-    "ResetZone",
 ];
 
 /// Other namespace changes, commits, sealing, and the steps of rebuild and snapshot transfer.

@@ -48,7 +48,8 @@ pub struct Harness {
     pub cluster: LocalCluster,
     pub random: ChaCha8Rng,
     nodes: Nodes,
-    directory: PathBuf,
+    /// Also holds the breakpoints of the nodes.
+    pub directory: PathBuf,
     seed: u64,
     workload: Option<Child>,
     last_client_id: u8,

@@ -3,6 +3,7 @@
 //! Invariant: no process, mount or packet filter rule outlives its scenario, because the kernel
 //! destroys the namespaces when their first process exits.
 
+mod cleaning;
 mod drives;
 mod harness;
 mod network;
@@ -71,6 +72,7 @@ fn run_in_namespaces(name: &str, directory: &Path, seed: u64) -> Result<String> 
         .args(["fault-test", "scenario", name])
         .arg(directory)
         .arg(seed.to_string())
+        .env(crate::breakpoint::DIRECTORY_VARIABLE, directory)
         .stdin(Stdio::null())
         .stdout(log.try_clone()?)
         .stderr(log)

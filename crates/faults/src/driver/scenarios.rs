@@ -11,6 +11,7 @@ use rand::seq::IteratorRandom;
 use serde::Deserialize;
 use shinglefs_bench::DriveFault;
 
+use super::cleaning::{crash_at_each_step, race_with_delayed_copies};
 use super::drives::Corruption;
 use super::harness::{
     Harness, MOUNT_COUNT, ZONE_SIZE_BYTES, get_mount_scope, list_nodes, log_step,
@@ -53,13 +54,15 @@ impl Scenario {
 }
 
 pub fn list_scenarios() -> Vec<(String, Scenario)> {
-    let scripts: [(&str, Script); 10] = [
+    let scripts: [(&str, Script); 12] = [
         ("quick", run_quick_faults),
         ("outage", run_outage),
         ("mount-pause", pause_mount),
         ("mount-pause-rebuild", rebuild_under_paused_mounts),
         ("mount-kill", kill_mounts),
         ("leader-kills", kill_leaders),
+        ("cleaning-crashes", crash_at_each_step),
+        ("cleaning-races", race_with_delayed_copies),
         ("cluster-crash", crash_cluster),
         ("cluster-crash-two-lost", crash_cluster_and_lose_two_nodes),
         ("three-dead", lose_three_columns),

@@ -30,6 +30,8 @@ pub struct Observer {
     current_process: Mutex<Option<Arc<ProcessState>>>,
     event_counts: Mutex<BTreeMap<String, u64>>,
     crash_trigger: Mutex<Option<CrashTrigger>>,
+    /// An event, and the host that has emitted it first since it is watched.
+    watched_event: Mutex<Option<(&'static str, Option<String>)>>,
 }
 
 impl Observer {
@@ -85,6 +87,15 @@ impl Observer {
         self.event_counts.lock().get(name).copied().unwrap_or(0)
     }
 
+    pub fn watch_event(&self, name: &'static str) {
+        *self.watched_event.lock() = Some((name, None));
+    }
+
+    /// Returns the name of the host that has emitted the watched event first.
+    pub fn find_event_source(&self) -> Option<String> {
+        self.watched_event.lock().as_ref()?.1.clone()
+    }
+
     pub fn set_crash_trigger(&self, trigger: Option<CrashTrigger>) {
         *self.crash_trigger.lock() = trigger;
     }
@@ -137,6 +148,11 @@ impl Subscriber for Observer {
                 .map_or("simulator", |process| &process.name);
             let seconds = self.get_time_ms() as f64 / 1e3;
             eprintln!("{seconds:8.3} {source:9} {level:5} {name}{details}");
+        }
+        if let Some((watched_name, source @ None)) = &mut *self.watched_event.lock()
+            && *watched_name == name
+        {
+            *source = process.as_ref().map(|process| process.name.clone());
         }
         let trigger = self
             .crash_trigger

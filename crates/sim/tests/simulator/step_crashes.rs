@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use shinglefs_client::{Access, Client, WritePosition};
+use shinglefs_client::{Access, Client, File, WritePosition};
 use shinglefs_protocol::file::{RenameEntry, RenameMode, SetAttributes};
-use shinglefs_protocol::segment::Stream;
+use shinglefs_protocol::segment::{Segment, Stream};
 use shinglefs_protocol::{Error, FileError, InodeId, SegmentId};
 use shinglefs_sim::audit::Auditor;
 use shinglefs_sim::crash_points::{CLEANING_STEPS, TRANSACTION_STEPS};
@@ -13,6 +13,7 @@ use shinglefs_sim::files::{
     read_to_end, remove_path,
 };
 use shinglefs_sim::{Cluster, ClusterOptions, CrashTrigger};
+use shinglefs_zone::Fault;
 use tokio::time::sleep;
 
 use crate::scenarios::{get_path, list_live_segments, write_files};
@@ -109,10 +110,10 @@ fn one_of_two_opposing_renames_succeeds_after_a_crash_at_each_step() {
 }
 
 /// An idle staging segment is sealed, and then copied like any other victim.
-fn find_staging_segment(cluster: &mut Cluster) -> SegmentId {
+fn find_staging_segment(cluster: &mut Cluster) -> Segment {
     let segments = list_live_segments(cluster);
     let victim = (segments.iter()).find(|segment| segment.stream == Stream::Staging);
-    victim.expect("small files are staged").layout.id
+    victim.expect("small files are staged").clone()
 }
 
 fn wait_until_freed(cluster: &mut Cluster, victim: SegmentId) {
@@ -123,11 +124,67 @@ fn wait_until_freed(cluster: &mut Cluster, victim: SegmentId) {
     });
 }
 
+const LENGTHS: [usize; 4] = [5001, 5002, 5003, 5004];
+
+/// Stages four files, and returns their segment and the last of them, opened by another client.
+fn write_victim(cluster: &mut Cluster) -> (Segment, File) {
+    write_files(cluster, &LENGTHS);
+    let open_file = cluster.run_on_client(1, async move |client| {
+        open_path(&client, &get_path(LENGTHS[3]))
+            .await
+            .unwrap()
+            .unwrap()
+    });
+    // The writer releases its lease, so that only the copy causes the events.
+    cluster.run_for(Duration::from_secs(3));
+    (find_staging_segment(cluster), open_file)
+}
+
+fn change_victim_files(cluster: &mut Cluster) {
+    let [overwritten, truncated, unlinked, _] = LENGTHS;
+    cluster.run_on_client(0, async move |client| {
+        let inode = find_inode(&client, &get_path(truncated)).await.unwrap();
+        let truncation = SetAttributes {
+            inode: inode.unwrap(),
+            size_bytes: Some(100),
+            ..SetAttributes::default()
+        };
+        client.set_attributes(truncation).await.unwrap();
+        remove_path(&client, &get_path(unlinked), false)
+            .await
+            .unwrap();
+        let inode = find_inode(&client, &get_path(overwritten)).await.unwrap();
+        let file = client
+            .open_file(inode.unwrap(), Access::ReadWrite)
+            .await
+            .unwrap();
+        file.write(WritePosition::At(10), b"new").await.unwrap();
+        file.close().await.unwrap();
+    });
+}
+
+fn verify_victim_files(cluster: &mut Cluster, open_file: File, step: &str) {
+    let [overwritten, truncated, unlinked, opened] = LENGTHS;
+    let create_content = |length_bytes: usize| generate_content(length_bytes as u64, length_bytes);
+    let actual = cluster.run_on_client(1, async move |client| {
+        assert_eq!(find_inode(&client, &get_path(unlinked)).await, Ok(None));
+        [
+            read_file(&client, &get_path(overwritten)).await,
+            read_file(&client, &get_path(truncated)).await,
+            read_to_end(&open_file, 1 << 20).await,
+        ]
+    });
+    let mut expected = [overwritten, truncated, opened].map(create_content);
+    expected[0][10..13].copy_from_slice(b"new");
+    expected[1].truncate(100);
+    assert!(actual == expected.map(Ok), "{step}: wrong contents");
+    let report = cluster.run_on_admin(Auditor::check_filesystem);
+    assert!(report.is_clean(), "{step}: {report:?}");
+}
+
 /// The interrupted copy races with an overwrite, a truncation, an unlink and an open file.
 #[test]
 fn files_are_intact_after_a_crash_at_each_step_of_cleaning() {
-    let lengths @ [overwritten, truncated, unlinked, opened] = [5001, 5002, 5003, 5004];
-    let create_content = |length_bytes: usize| generate_content(length_bytes as u64, length_bytes);
     for (seed, &step) in (0..).zip(CLEANING_STEPS) {
         let options = ClusterOptions {
             node_count: 5,
@@ -139,54 +196,60 @@ fn files_are_intact_after_a_crash_at_each_step_of_cleaning() {
             // An earlier copy leaves its destination in the pool.
             write_files(&mut cluster, &[100]);
             let victim = find_staging_segment(&mut cluster);
-            wait_until_freed(&mut cluster, victim);
+            wait_until_freed(&mut cluster, victim.layout.id);
         }
-        write_files(&mut cluster, &lengths);
-        let open_file = cluster.run_on_client(1, async move |client| {
-            open_path(&client, &get_path(opened))
-                .await
-                .unwrap()
-                .unwrap()
-        });
-        // The writer releases its lease, so that only the copy causes the events.
-        cluster.run_for(Duration::from_secs(3));
-        let victim = find_staging_segment(&mut cluster);
+        let (victim, open_file) = write_victim(&mut cluster);
         crash_at_event(&mut cluster, step);
-        cluster.run_on_client(0, async move |client| {
-            let inode = find_inode(&client, &get_path(truncated)).await.unwrap();
-            let truncation = SetAttributes {
-                inode: inode.unwrap(),
-                size_bytes: Some(100),
-                ..SetAttributes::default()
-            };
-            client.set_attributes(truncation).await.unwrap();
-            remove_path(&client, &get_path(unlinked), false)
-                .await
-                .unwrap();
-            let inode = find_inode(&client, &get_path(overwritten)).await.unwrap();
-            let file = client
-                .open_file(inode.unwrap(), Access::ReadWrite)
-                .await
-                .unwrap();
-            file.write(WritePosition::At(10), b"new").await.unwrap();
-            file.close().await.unwrap();
-        });
-        wait_until_freed(&mut cluster, victim);
+        change_victim_files(&mut cluster);
+        wait_until_freed(&mut cluster, victim.layout.id);
+        verify_victim_files(&mut cluster, open_file, step);
+    }
+}
 
-        let actual = cluster.run_on_client(1, async move |client| {
-            assert_eq!(find_inode(&client, &get_path(unlinked)).await, Ok(None));
-            [
-                read_file(&client, &get_path(overwritten)).await,
-                read_file(&client, &get_path(truncated)).await,
-                read_to_end(&open_file, 1 << 20).await,
-            ]
-        });
-        let mut expected = [overwritten, truncated, opened].map(create_content);
-        expected[0][10..13].copy_from_slice(b"new");
-        expected[1].truncate(100);
-        assert!(actual == expected.map(Ok), "{step}: wrong contents");
-        let report = cluster.run_on_admin(Auditor::check_filesystem);
-        assert!(report.is_clean(), "{step}: {report:?}");
+/// The worker pauses with the old bytes in memory, and continues after the files have changed. In
+/// the later cases a column of the victim is lost too, and the pause reaches into the rebuild.
+#[test]
+fn delayed_copy_loses_no_change_and_survives_rebuild() {
+    let step = "copy window read";
+    let rebuild_delays_ms = [None, None, Some(0), Some(1000), Some(3000), Some(10_000)];
+    for (seed, rebuild_delay_ms) in (0..).zip(rebuild_delays_ms) {
+        let options = ClusterOptions {
+            node_count: 12,
+            shard_count: 1,
+            lost_timeout: Duration::from_secs(2),
+            ..ClusterOptions::default()
+        };
+        let mut cluster = Cluster::start(seed, options);
+        // The rebuild has these segments to repair, whether or not the victim is freed first.
+        write_files(&mut cluster, &[6 << 20]);
+        let (victim, open_file) = write_victim(&mut cluster);
+        let observer = cluster.observer.clone();
+        observer.watch_event(step);
+        cluster.wait_until(step, || observer.find_event_source().is_some());
+        let source = observer.find_event_source().unwrap();
+        let worker = (cluster.hosts.iter()).position(|host| host.name == source);
+        let worker = worker.expect("a node has emitted the event");
+        cluster.set_paused(worker, true);
+        change_victim_files(&mut cluster);
+        if let Some(delay_ms) = rebuild_delay_ms {
+            let status = cluster.run_on_admin(async |auditor| auditor.get_status().await);
+            let mut nodes = (victim.layout.columns.iter())
+                .map(|column| status.map.drives[&column.drive].node.0 as usize);
+            let node = nodes.find(|&node| node != worker).unwrap();
+            for drive in &cluster.hosts[node].drives[1..] {
+                drive.inject_fault(Fault::DeadDrive);
+            }
+            cluster.run_for(Duration::from_millis(delay_ms));
+        }
+        cluster.set_paused(worker, false);
+        if rebuild_delay_ms.is_some() {
+            cluster.wait_until("a rebuild", || {
+                observer.get_event_count("RebuildColumn") > 0
+            });
+        }
+        wait_until_freed(&mut cluster, victim.layout.id);
+        cluster.run_on_admin(Auditor::wait_until_repaired);
+        verify_victim_files(&mut cluster, open_file, step);
     }
 }
 

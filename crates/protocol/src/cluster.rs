@@ -209,6 +209,8 @@ pub struct ClusterUsage {
     pub writable_segment_count: u64,
     /// The cleaner runs while `writable_segment_count` is below this.
     pub target_writable_segment_count: u64,
+    /// Whether the cleaner has used most of its reserve, and must fill any open survivor segment.
+    pub is_reserve_low: bool,
     /// Indexed by [`ShardId`].
     pub shards: Vec<ShardReport>,
     /// Drives that are so slow that readers decode their columns instead.

@@ -25,6 +25,8 @@ const EARLY_EXHAUSTION_TIMEOUT: Duration = Duration::from_secs(60);
 /// A cleaner that makes no segment writable for this long has lost its reserve or its yield. It
 /// exceeds the session timeout, after which a crashed worker's destinations are freed.
 const CLEANER_STALL_TIMEOUT: Duration = Duration::from_secs(45);
+/// Below this, a copy that opens two destinations could take the last of the cleaner's reserve.
+const LOW_RESERVE_SEGMENT_COUNT: u64 = 3;
 
 impl Placer {
     /// Takes over the summary of an earlier map leader, and with it the size of recent bursts.
@@ -68,6 +70,9 @@ impl Placer {
             reserved_bytes: capacity.reserved_bytes,
             writable_segment_count: self.count_writable_segments(),
             target_writable_segment_count: 0,
+            is_reserve_low: self.count_writable_segments() == 0
+                && self.count_available_segments(AllocationClass::Clean)
+                    < LOW_RESERVE_SEGMENT_COUNT,
             shards,
             slow_drives: self.list_slow_drives(),
         };
@@ -126,8 +131,12 @@ impl Placer {
     }
 
     fn count_writable_segments(&self) -> u64 {
+        self.count_available_segments(AllocationClass::Foreground)
+    }
+
+    fn count_available_segments(&self, class: AllocationClass) -> u64 {
         let zone_counts: Vec<u64> = (self.nodes.iter())
-            .map(|node| node.count_available_zones(&self.drives, AllocationClass::Foreground))
+            .map(|node| node.count_available_zones(&self.drives, class))
             .collect();
         count_segments(
             &zone_counts,

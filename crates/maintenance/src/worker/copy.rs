@@ -59,8 +59,8 @@ impl Worker {
             list_live_extents(&self.cluster, layout.id, MAX_TASK_EXTENT_COUNT).await?;
         // Each window is then one contiguous range of every column.
         extents.sort_by_key(|live| (live.extent.stripe.first_block, live.extent.stripe_offset));
-        // A second destination must not draw on the cleaner's reserve.
-        if generation < OLDEST_GENERATION && self.cluster.get_usage().writable_segment_count > 0 {
+        // A second destination must not take the last of the cleaner's reserve.
+        if generation < OLDEST_GENERATION && !self.cluster.get_usage().is_reserve_low {
             let cell_bytes = self.cluster.get_map().parameters.max_cell_payload_bytes();
             let long_lived = take_long_lived_extents(&mut extents, cell_bytes);
             self.copy_victim_extents(&layout, &long_lived, OLDEST_GENERATION, class)

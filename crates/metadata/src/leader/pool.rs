@@ -68,9 +68,9 @@ impl ShardLeader {
     pub(super) fn list_pooled_segments(&self, stream: Stream) -> Vec<(SegmentId, Vec<DriveId>)> {
         let is_reusable = self.create_reuse_filter();
         // The cleaner's reserve may consist of the tail of another generation's segment.
-        let is_exhausted = self.cluster.get_usage().writable_segment_count == 0;
+        let is_reserve_low = self.cluster.get_usage().is_reserve_low;
         let is_suitable = |other: Stream| match (stream, other) {
-            (Stream::Survivor(_), Stream::Survivor(_)) if is_exhausted => true,
+            (Stream::Survivor(_), Stream::Survivor(_)) if is_reserve_low => true,
             _ => other == stream,
         };
         let soft = self.soft_state.lock();

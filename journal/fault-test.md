@@ -12,6 +12,21 @@ checker was written without sharing code with the filesystem. All runs were on a
 - **Partitions by group id.** Ports identify only a node's incoming connections. Each node runs under its own group id, and
   nftables marks every connection with both ends.
 
+## The search under clock skew
+
+porcupine-rs exhausted 20 GB on a history of 382,181 operations at a skew bound of 100 ms ([power-loss.md](power-loss.md)). It needs an interval order, so the bound had to lengthen every
+operation, also relative to the same thread's next ones. Our own search replaced it. It orders the operations of one client exactly, takes read-only operations at once, and counts
+interchangeable failed operations. A test compares it with an enumeration of all orders on 5,000 histories.
+
+| Generated rounds of 200 operations per mount, 100 ms, loaded machine | Slowest of 30 |
+|---|---|
+| 2 hosts with 2 mounts each | 8 ms; 62 ms if 2% of the operations fail |
+| 4 hosts with 1 mount each | 28 ms; 156 ms if 2% fail |
+| 4 hosts with 2 mounts each | 355 ms |
+
+The whole check of 942,770 operations, from two clients with two mounts each on tmpfs, took 9 s of CPU and 0.8 GB, at 100 ms and at 1,000 ms. It found 108 reads that saw part of an
+append in progress. tmpfs allows that, so the checker's own test on a local filesystem could have failed by chance; that test now leaves out reads that overlap an append.
+
 ## Faults found in the system
 
 1. **`rename` of a directory failed with `ESTALE`, on every attempt,** after another mount had moved it to another parent. It needed no

@@ -64,4 +64,4 @@ checked with several bounds:
 | 100, the planned bound | No result: stopped after 138 s. On another host it exhausted a limit of 20 GB of memory |
 
 The bound lengthens every operation, so the search for a linearization of the contended names grows exponentially. A history that
-is linearizable under a smaller bound is also linearizable under a larger one.
+is linearizable under a smaller bound is also linearizable under a larger one. [fault-test.md](fault-test.md#the-search-under-clock-skew) describes the search that replaced this one.

@@ -317,6 +317,20 @@ fn checker_requires_exemptions_and_a_read_back() {
     assert_eq!(list_all_rules(unread, Vec::new()), [Rule::CompleteReadBack]);
 }
 
+/// On a local filesystem, unlike on shinglefs, a read can see part of an append that is in progress.
+fn remove_reads_during_appends(history: &mut History) {
+    let appends: Vec<_> = (history.operations.iter())
+        .filter(|operation| matches!(operation.action, Action::File(FileAction::Append(_))))
+        .cloned()
+        .collect();
+    history.operations.retain(|read| {
+        read.action != Action::File(FileAction::Read)
+            || appends.iter().all(|append| {
+                append.path != read.path || append.precedes(read, 0) || read.precedes(append, 0)
+            })
+    });
+}
+
 #[test]
 fn workload_passes_on_a_local_filesystem_until_a_file_is_damaged() {
     let directory = tempfile::tempdir().unwrap();
@@ -333,7 +347,9 @@ fn workload_passes_on_a_local_filesystem_until_a_file_is_damaged() {
     };
     let check_read_back = |client_id| {
         workload::read_back_files(&create_client(client_id)).unwrap();
-        check_history(&History::load(&[create_client(0).history], 0).unwrap())
+        let mut history = History::load(&[create_client(0).history], 0).unwrap();
+        remove_reads_during_appends(&mut history);
+        check_history(&history)
     };
     workload::prepare_files(&create_options(0)).unwrap();
     let end_time = get_time() + 2_000_000;

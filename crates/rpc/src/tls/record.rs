@@ -1,10 +1,13 @@
 //! Protects TLS 1.3 records (RFC 8446, section 5) with the keys of one direction. It does no I/O.
 //!
+//! The cipher is ring's, because AWS-LC uses VAES only on CPUs that have AVX-512.
+//!
 //! Invariant: each record takes the next sequence number, so no nonce is used twice with one key.
 
 use std::io;
 
-use aws_lc_rs::aead::{
+use bytes::{Buf, BufMut};
+use ring::aead::{
     AES_128_GCM, AES_256_GCM, Aad, LessSafeKey, MAX_TAG_LEN, NONCE_LEN, Nonce, UnboundKey,
 };
 use rustls::crypto::cipher::{self, Iv};
@@ -13,6 +16,7 @@ use rustls::{ConnectionTrafficSecrets, ContentType, Error, InvalidMessage, PeerM
 pub(super) const HEADER_BYTES: usize = 5;
 pub(super) const MAX_PLAINTEXT_BYTES: usize = 1 << 14;
 const MAX_CIPHERTEXT_BYTES: usize = MAX_PLAINTEXT_BYTES + 256;
+pub(super) const MAX_RECORD_BYTES: usize = HEADER_BYTES + MAX_CIPHERTEXT_BYTES;
 
 pub(super) fn convert_error(error: impl Into<Error>) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, error.into())
@@ -62,27 +66,40 @@ impl RecordCipher {
     }
 
     /// Appends a record of `plaintext`, at most [`MAX_PLAINTEXT_BYTES`], to `output`.
-    pub fn seal_record(&mut self, kind: ContentType, plaintext: &[u8], output: &mut Vec<u8>) {
-        let header = cipher::make_tls13_aad(plaintext.len() + 1 + MAX_TAG_LEN);
+    pub fn seal_record(&mut self, kind: ContentType, plaintext: impl Buf, output: &mut Vec<u8>) {
+        let header = cipher::make_tls13_aad(plaintext.remaining() + 1 + MAX_TAG_LEN);
         output.extend(header);
+        let start = output.len();
+        output.put(plaintext);
+        output.push(kind.into());
         let (nonce, aad) = (self.take_nonce(), Aad::from(header));
-        (self.key)
-            .seal_out_of_place_append(nonce, aad, plaintext, &[kind.into()], output)
-            .expect("a record is within the limits of AES-GCM");
+        let tag = self
+            .key
+            .seal_in_place_separate_tag(nonce, aad, &mut output[start..]);
+        output.extend_from_slice(
+            tag.expect("a record is within the limits of AES-GCM")
+                .as_ref(),
+        );
     }
 
-    /// Decrypts a whole `record` in place. Returns the type and the length of its content, which
-    /// follows the header.
-    pub fn open_record(&mut self, record: &mut [u8]) -> Result<(ContentType, usize), Error> {
-        let (header, ciphertext) = record.split_at_mut(HEADER_BYTES);
-        let nonce = self.take_nonce();
-        let padded = (self.key.open_in_place(nonce, Aad::from(header), ciphertext))
-            .map_err(|_| Error::DecryptError)?;
+    /// Decrypts the record that extends from `offset` to the end of `buffer`, and in the same pass
+    /// moves its content to the start of `buffer`.
+    pub fn open_record<'a>(
+        &mut self,
+        buffer: &'a mut [u8],
+        offset: usize,
+    ) -> Result<(ContentType, &'a [u8]), Error> {
+        let header: [u8; HEADER_BYTES] = *buffer[offset..].first_chunk().expect("a whole record");
+        let (nonce, aad) = (self.take_nonce(), Aad::from(header));
+        let padded = (self
+            .key
+            .open_within(nonce, aad, buffer, offset + HEADER_BYTES..))
+        .map_err(|_| Error::DecryptError)?;
         if padded.len() > MAX_PLAINTEXT_BYTES + 1 {
             return Err(Error::PeerSentOversizedRecord);
         }
         let length_bytes = (padded.iter().rposition(|&byte| byte != 0))
             .ok_or(PeerMisbehaved::IllegalTlsInnerPlaintext)?;
-        Ok((padded[length_bytes].into(), length_bytes))
+        Ok((padded[length_bytes].into(), &padded[..length_bytes]))
     }
 }

@@ -1,25 +1,26 @@
 //! A byte stream over TLS 1.3 records, after the handshake.
 //!
-//! Data is encrypted from the caller's buffer into the socket buffer, and decrypted in the socket
-//! buffer. rustls's own record layer makes four more copies (`journal/rpc.md`).
+//! Data is copied once for sending. A large read receives and decrypts in the caller's buffer.
+//! rustls's own record layer makes four more copies (`journal/rpc.md`).
 //!
 //! Invariants:
 //! - Only authenticated bytes are returned, and no byte after an invalid record.
 //! - A key protects at most the cipher suite's limit of records. rustls derives the next key.
 //! - An idle stream holds no large buffer.
 
-use std::cell::RefCell;
+use std::cell::Cell;
 use std::io::{self, IoSlice};
-use std::ops::Range;
-use std::pin::{Pin, pin};
+use std::mem::MaybeUninit;
+use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
+use bytes::{Buf, Bytes};
 use rustls::kernel::KernelConnection;
 use rustls::{AlertDescription, ContentType, Error, ExtractedSecrets, InvalidMessage};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 
 use super::record::{
-    HEADER_BYTES, MAX_PLAINTEXT_BYTES, RecordCipher, convert_error, parse_record_length,
+    MAX_PLAINTEXT_BYTES, MAX_RECORD_BYTES, RecordCipher, convert_error, parse_record_length,
 };
 use crate::Stream;
 
@@ -27,34 +28,45 @@ use crate::Stream;
 const BULK_BUFFER_BYTES: usize = 256 << 10;
 /// The plaintext of the records that fill such a buffer.
 const MAX_BATCH_BYTES: usize = BULK_BUFFER_BYTES - MAX_PLAINTEXT_BYTES;
-const IDLE_BUFFER_BYTES: usize = 4 << 10;
+/// A batch up to this size needs no bulk buffer.
+const SMALL_BATCH_BYTES: usize = 4 << 10;
 /// A `KeyUpdate` message that requests no update in return, and one that does.
 const KEY_UPDATE: &[u8] = &[24, 0, 0, 1, 0];
 const REQUESTING_KEY_UPDATE: &[u8] = &[24, 0, 0, 1, 1];
 
 thread_local! {
-    /// At most two empty bulk buffers, which are probably still in this core's cache.
-    static SPARE_BUFFERS: RefCell<Vec<Vec<u8>>> = const { RefCell::new(Vec::new()) };
+    /// An empty bulk buffer, which is probably still in this core's cache.
+    static SPARE_BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
 }
 
-/// Moves the contents of `buffer` to a bulk buffer, unless it is one.
-fn enlarge_buffer(buffer: &mut Vec<u8>) {
-    if buffer.capacity() < BULK_BUFFER_BYTES {
-        let spare = SPARE_BUFFERS.with_borrow_mut(Vec::pop);
-        let mut bulk = spare.unwrap_or_else(|| Vec::with_capacity(BULK_BUFFER_BYTES));
-        bulk.append(buffer);
-        *buffer = bulk;
+/// The concatenation of `slices` from `offset`, up to `remaining_bytes`.
+struct SliceCursor<'a> {
+    slices: &'a [IoSlice<'a>],
+    offset: usize,
+    remaining_bytes: usize,
+}
+
+impl Buf for SliceCursor<'_> {
+    fn remaining(&self) -> usize {
+        self.remaining_bytes
     }
-}
 
-/// Replaces an empty bulk buffer with a small one.
-fn shrink_buffer(buffer: &mut Vec<u8>) {
-    if buffer.is_empty() && buffer.capacity() >= BULK_BUFFER_BYTES {
-        let bulk = std::mem::replace(buffer, Vec::with_capacity(IDLE_BUFFER_BYTES));
-        SPARE_BUFFERS.with_borrow_mut(|spares| {
-            spares.truncate(1);
-            spares.push(bulk);
-        });
+    fn chunk(&self) -> &[u8] {
+        let slice = self
+            .slices
+            .first()
+            .map_or(&[][..], |slice| &slice[self.offset..]);
+        &slice[..slice.len().min(self.remaining_bytes)]
+    }
+
+    fn advance(&mut self, length_bytes: usize) {
+        self.remaining_bytes -= length_bytes;
+        self.offset += length_bytes;
+        while let Some((first, rest)) = self.slices.split_first()
+            && self.offset >= first.len()
+        {
+            (self.slices, self.offset) = (rest, self.offset - first.len());
+        }
     }
 }
 
@@ -62,11 +74,10 @@ pub(super) struct RecordStream<S, Data> {
     socket: S,
     key_schedule: Box<KernelConnection<Data>>,
     receive_cipher: RecordCipher,
-    input: Vec<u8>,
-    /// The decrypted bytes of `input` that the caller has not read.
-    plaintext: Range<usize>,
-    /// The start of the first record of `input` that is not decrypted.
-    record_offset: usize,
+    /// The received part of the next record.
+    partial_record: Vec<u8>,
+    /// Decrypted bytes that did not fit into the caller's buffer.
+    plaintext: Bytes,
     /// Ends the receiving direction.
     receive_error: Option<Error>,
     send_cipher: RecordCipher,
@@ -85,14 +96,13 @@ impl<S: Stream, Data> RecordStream<S, Data> {
             socket,
             key_schedule: Box::new(key_schedule),
             receive_cipher: RecordCipher::new(secrets.rx),
-            input: Vec::with_capacity(IDLE_BUFFER_BYTES),
-            plaintext: 0..0,
-            record_offset: 0,
+            partial_record: Vec::new(),
+            plaintext: Bytes::new(),
             receive_error: None,
             send_cipher: RecordCipher::new(secrets.tx),
             max_record_count: suite.common.confidentiality_limit,
             is_key_update_requested: false,
-            output: Vec::with_capacity(IDLE_BUFFER_BYTES),
+            output: Vec::new(),
             sent_bytes: 0,
             is_shut_down: false,
         }
@@ -103,47 +113,63 @@ impl<S: Stream, Data> RecordStream<S, Data> {
         self.socket
     }
 
-    /// Decrypts the next record of `input`. Returns `false` if it is incomplete.
-    fn open_next_record(&mut self) -> Result<bool, Error> {
-        let unread = &mut self.input[self.record_offset..];
-        let record_bytes = unread.first_chunk().map(parse_record_length).transpose()?;
-        let Some(record) = record_bytes.and_then(|length| unread.get_mut(..length)) else {
-            return Ok(false);
-        };
-        let (kind, length_bytes) = self.receive_cipher.open_record(record)?;
-        let start = self.record_offset + HEADER_BYTES;
-        self.record_offset += record.len();
-        match (kind, &record[HEADER_BYTES..][..length_bytes]) {
-            (ContentType::ApplicationData, _) => self.plaintext = start..start + length_bytes,
+    /// Decrypts the record at `offset` of `buffer`. Returns how many bytes of data it had.
+    fn open_record(&mut self, buffer: &mut [u8], offset: usize) -> Result<usize, Error> {
+        match self.receive_cipher.open_record(buffer, offset)? {
+            (ContentType::ApplicationData, data) => Ok(data.len()),
             (ContentType::Handshake, message @ (KEY_UPDATE | REQUESTING_KEY_UPDATE)) => {
                 self.is_key_update_requested |= message == REQUESTING_KEY_UPDATE;
                 self.receive_cipher = RecordCipher::new(self.key_schedule.update_rx_secret()?);
+                Ok(0)
             }
             (ContentType::Alert, &[_, description]) => {
-                return Err(Error::AlertReceived(description.into()));
+                Err(Error::AlertReceived(description.into()))
             }
-            _ => return Err(InvalidMessage::UnexpectedMessage("after the handshake").into()),
+            _ => Err(InvalidMessage::UnexpectedMessage("after the handshake").into()),
         }
-        Ok(true)
     }
 
-    /// Appends to `input`, which holds no plaintext and no whole record.
-    fn poll_receive(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
-        let was_filled = self.input.len() == self.input.capacity();
-        self.input.drain(..std::mem::take(&mut self.record_offset));
-        if was_filled {
-            enlarge_buffer(&mut self.input);
+    /// Decrypts the whole records of `buffer`, and counts their data, which moves to its start.
+    fn open_records(&mut self, buffer: &mut [u8], data_bytes: &mut usize) -> Result<(), Error> {
+        let mut start = 0;
+        while let Some(header) = buffer[start..].first_chunk()
+            && let end = start + parse_record_length(header)?
+            && end <= buffer.len()
+        {
+            *data_bytes += self.open_record(&mut buffer[*data_bytes..end], start - *data_bytes)?;
+            start = end;
         }
-        let result = pin!(self.socket.read_buf(&mut self.input)).poll(context);
-        shrink_buffer(&mut self.input);
-        Poll::Ready(match ready!(result)? {
-            0 => Err(io::ErrorKind::UnexpectedEof.into()),
-            _ => Ok(()),
+        self.partial_record = buffer[start..].to_vec();
+        Ok(())
+    }
+
+    /// Makes one socket read into `buffer`, which has room for a record, and leaves only
+    /// authenticated data there. That may be none.
+    fn poll_receive(
+        &mut self,
+        context: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        let start = buffer.filled().len();
+        buffer.put_slice(&self.partial_record);
+        let mut socket = (&mut self.socket).take(BULK_BUFFER_BYTES as u64);
+        let result = Pin::new(&mut socket).poll_read(context, buffer);
+        let received = &mut buffer.filled_mut()[start..];
+        let has_received = received.len() > self.partial_record.len();
+        let mut data_bytes = 0;
+        if has_received {
+            self.receive_error = self.open_records(received, &mut data_bytes).err();
+        }
+        buffer.set_filled(start + data_bytes);
+        ready!(result)?;
+        Poll::Ready(match has_received {
+            true => Ok(()),
+            false => Err(io::ErrorKind::UnexpectedEof.into()),
         })
     }
 
     /// Queues one record, after a key update if that is due.
-    fn queue_record(&mut self, kind: ContentType, plaintext: &[u8]) -> io::Result<()> {
+    fn queue_record(&mut self, kind: ContentType, plaintext: impl Buf) -> io::Result<()> {
         if std::mem::take(&mut self.is_key_update_requested)
             || self.send_cipher.sequence_number() + 1 >= self.max_record_count
         {
@@ -156,39 +182,31 @@ impl<S: Stream, Data> RecordStream<S, Data> {
         Ok(())
     }
 
-    /// Queues a prefix of `slices` and returns its length. Short slices share a record.
+    /// Queues a prefix of `slices` and returns its length.
     fn queue_slices(&mut self, slices: &[IoSlice]) -> io::Result<usize> {
         let mut length_bytes = 0;
-        let slice_count = slices
-            .iter()
-            .take_while(|slice| {
-                let is_taken = length_bytes < MAX_BATCH_BYTES;
-                length_bytes = MAX_BATCH_BYTES.min(length_bytes + slice.len());
-                is_taken
-            })
-            .count();
-        if length_bytes > IDLE_BUFFER_BYTES / 2 {
-            enlarge_buffer(&mut self.output);
-        }
-        let mut gathered = Vec::with_capacity(length_bytes.min(MAX_PLAINTEXT_BYTES));
-        let mut remaining_bytes = length_bytes;
-        for slice in &slices[..slice_count] {
-            let slice = &slice[..slice.len().min(remaining_bytes)];
-            remaining_bytes -= slice.len();
-            for part in slice.chunks(MAX_PLAINTEXT_BYTES) {
-                if gathered.len() + part.len() > MAX_PLAINTEXT_BYTES {
-                    self.queue_record(ContentType::ApplicationData, &gathered)?;
-                    gathered.clear();
-                }
-                if part.len() == MAX_PLAINTEXT_BYTES {
-                    self.queue_record(ContentType::ApplicationData, part)?;
-                } else {
-                    gathered.extend_from_slice(part);
-                }
+        for slice in slices {
+            length_bytes = MAX_BATCH_BYTES.min(length_bytes + slice.len());
+            if length_bytes == MAX_BATCH_BYTES {
+                break;
             }
         }
-        if !gathered.is_empty() {
-            self.queue_record(ContentType::ApplicationData, &gathered)?;
+        if length_bytes > SMALL_BATCH_BYTES && self.output.capacity() < BULK_BUFFER_BYTES {
+            self.output = SPARE_BUFFER.take();
+            self.output.reserve_exact(BULK_BUFFER_BYTES);
+        }
+        let mut cursor = SliceCursor {
+            slices,
+            offset: 0,
+            remaining_bytes: length_bytes,
+        };
+        // Skips leading empty slices.
+        cursor.advance(0);
+        while cursor.has_remaining() {
+            self.queue_record(
+                ContentType::ApplicationData,
+                (&mut cursor).take(MAX_PLAINTEXT_BYTES),
+            )?;
         }
         Ok(length_bytes)
     }
@@ -215,22 +233,28 @@ impl<S: Stream, Data> AsyncRead for RecordStream<S, Data> {
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
         let this = self.get_mut();
-        while this.plaintext.is_empty() {
+        let remaining_bytes = buffer.remaining();
+        while this.plaintext.is_empty() && buffer.remaining() == remaining_bytes {
             match &this.receive_error {
-                Some(Error::AlertReceived(AlertDescription::CloseNotify)) => {
-                    return Poll::Ready(Ok(()));
-                }
+                Some(Error::AlertReceived(AlertDescription::CloseNotify)) => break,
                 Some(error) => return Poll::Ready(Err(convert_error(error.clone()))),
-                None => match this.open_next_record() {
-                    Ok(true) => {}
-                    Ok(false) => ready!(this.poll_receive(context))?,
-                    Err(error) => this.receive_error = Some(error),
-                },
+                None if remaining_bytes >= MAX_RECORD_BYTES => {
+                    ready!(this.poll_receive(context, buffer))?
+                }
+                None => {
+                    let mut storage = [MaybeUninit::uninit(); 2 * MAX_RECORD_BYTES];
+                    let mut records = ReadBuf::uninit(&mut storage);
+                    ready!(this.poll_receive(context, &mut records))?;
+                    let (head, tail) = records
+                        .filled()
+                        .split_at(remaining_bytes.min(records.filled().len()));
+                    buffer.put_slice(head);
+                    this.plaintext = Bytes::copy_from_slice(tail);
+                }
             }
         }
         let length_bytes = this.plaintext.len().min(buffer.remaining());
-        buffer.put_slice(&this.input[this.plaintext.start..][..length_bytes]);
-        this.plaintext.start += length_bytes;
+        buffer.put_slice(&this.plaintext.split_to(length_bytes));
         Poll::Ready(Ok(()))
     }
 }
@@ -261,7 +285,9 @@ impl<S: Stream, Data> AsyncWrite for RecordStream<S, Data> {
     fn poll_flush(self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
         let this = self.get_mut();
         ready!(this.poll_send(context))?;
-        shrink_buffer(&mut this.output);
+        if this.output.capacity() >= BULK_BUFFER_BYTES {
+            SPARE_BUFFER.set(std::mem::take(&mut this.output));
+        }
         Pin::new(&mut this.socket).poll_flush(context)
     }
 
@@ -270,7 +296,7 @@ impl<S: Stream, Data> AsyncWrite for RecordStream<S, Data> {
         if !std::mem::replace(&mut this.is_shut_down, true) {
             const WARNING_LEVEL: u8 = 1;
             let alert = [WARNING_LEVEL, AlertDescription::CloseNotify.into()];
-            this.queue_record(ContentType::Alert, &alert)?;
+            this.queue_record(ContentType::Alert, &alert[..])?;
         }
         ready!(this.poll_send(context))?;
         Pin::new(&mut this.socket).poll_shutdown(context)

@@ -1,5 +1,7 @@
 //! The record layer against rustls's own, over an in-memory pipe.
 
+use std::pin::pin;
+
 use rustls::client::{ClientConnectionData, UnbufferedClientConnection};
 use shinglefs_environment::Environment;
 use shinglefs_protocol::Role;
@@ -9,6 +11,7 @@ use tokio_rustls::server::TlsStream;
 
 use super::*;
 use crate::credentials::SERVER_NAME;
+use crate::tls::record::HEADER_BYTES;
 use crate::tls::{TlsConfigs, perform_handshake};
 use crate::{Authority, Credentials, Encryption};
 
@@ -42,11 +45,12 @@ async fn transfer_bytes(sender: &mut impl Stream, receiver: &mut impl Stream, le
 
 #[tokio::test]
 async fn data_crosses_record_and_buffer_boundaries_in_both_directions() {
-    for pipe_bytes in [97, IDLE_BUFFER_BYTES, 1 << 20] {
+    for pipe_bytes in [97, MAX_RECORD_BYTES, 1 << 20] {
         let (mut client, mut peer) = connect_to_rustls(pipe_bytes).await;
         for boundary in [
             2,
-            IDLE_BUFFER_BYTES - 22,
+            SMALL_BATCH_BYTES,
+            MAX_RECORD_BYTES,
             MAX_PLAINTEXT_BYTES,
             2 * BULK_BUFFER_BYTES,
         ] {
@@ -56,7 +60,7 @@ async fn data_crosses_record_and_buffer_boundaries_in_both_directions() {
             }
         }
         assert!(futures::poll!(pin!(client.read_u8())).is_pending());
-        assert!(client.input.capacity() + client.output.capacity() <= 2 * IDLE_BUFFER_BYTES);
+        assert!(client.partial_record.capacity() + client.output.capacity() <= MAX_RECORD_BYTES);
     }
 }
 
@@ -93,7 +97,8 @@ fn encrypt_record(peer: &mut TlsStream<DuplexStream>, data: &[u8]) -> Vec<u8> {
 
 #[tokio::test]
 async fn no_byte_is_returned_from_or_after_a_corrupt_record() {
-    for index in 0..HEADER_BYTES + 4 + 17 {
+    let indexes = 0..HEADER_BYTES + 4 + 17;
+    for (index, capacity) in indexes.flat_map(|index| [(index, 0), (index, 1 << 16)]) {
         let (mut client, mut peer) = connect_to_rustls(1 << 20).await;
         let mut records = [b"good", b"flip", b"next"].map(|data| encrypt_record(&mut peer, data));
         records[1][index] ^= 1;
@@ -102,7 +107,7 @@ async fn no_byte_is_returned_from_or_after_a_corrupt_record() {
             .write_all(&records.concat())
             .await
             .unwrap();
-        let mut received = Vec::new();
+        let mut received = Vec::with_capacity(capacity);
         client.read_to_end(&mut received).await.unwrap_err();
         client.read_to_end(&mut received).await.unwrap_err();
         assert_eq!(received, b"good", "index={index}");
@@ -129,4 +134,21 @@ async fn only_close_notify_ends_the_stream_without_an_error() {
     let (mut client, _) = connect_to_rustls(1 << 20).await;
     let error = client.read(&mut [0]).await.unwrap_err();
     assert_eq!(error.kind(), io::ErrorKind::UnexpectedEof);
+}
+
+#[tokio::test]
+async fn slices_of_any_length_are_concatenated() {
+    let (mut client, mut peer) = connect_to_rustls(1 << 20).await;
+    let lengths = [0, 0, 1, 0, 4080, 16, MAX_PLAINTEXT_BYTES, 0, 40_000, 0];
+    let buffers = lengths.map(|length| vec![(length % 251) as u8; length]);
+    let expected = buffers.concat();
+    let slices = buffers.each_ref().map(|buffer| IoSlice::new(buffer));
+    assert_eq!(
+        client.write_vectored(&slices).await.unwrap(),
+        expected.len()
+    );
+    client.shutdown().await.unwrap();
+    let mut actual = Vec::new();
+    peer.read_to_end(&mut actual).await.unwrap();
+    assert!(actual == expected);
 }

@@ -37,9 +37,12 @@ pub use write::WritePosition;
 use directory_cache::DirectoryCache;
 use file_leases::FileLeases;
 use open_inodes::OpenInodeTable;
-use read::PrefetchCache;
+use read::{PrefetchCache, SmallReadCache};
 use shard_selector::ShardSelector;
 use write::WritePipeline;
+
+/// The small read cache takes this fraction of `ClientConfig::read_buffer_bytes` in addition.
+const SMALL_READ_CACHE_DIVISOR: usize = 64;
 
 /// The memory budgets of a mount.
 #[derive(Clone, Copy, Debug)]
@@ -80,6 +83,7 @@ struct ClientState {
     pipeline: WritePipeline,
     reader: SegmentReader,
     prefetch_cache: Mutex<PrefetchCache>,
+    small_read_cache: Mutex<SmallReadCache>,
     directory_cache: DirectoryCache,
     file_leases: FileLeases,
     open_inodes: Mutex<OpenInodeTable>,
@@ -104,6 +108,9 @@ impl Client {
             prefetch_cache: Mutex::new(PrefetchCache::new(
                 config.read_buffer_bytes as u64,
                 cell_bytes as u64,
+            )),
+            small_read_cache: Mutex::new(SmallReadCache::new(
+                config.read_buffer_bytes / SMALL_READ_CACHE_DIVISOR,
             )),
             directory_cache: DirectoryCache::default(),
             file_leases: FileLeases::start(),

@@ -102,6 +102,12 @@ impl Client {
     }
 }
 
+impl OpenInode {
+    pub fn is_writable(&self) -> bool {
+        self.is_writable.load(Ordering::Relaxed)
+    }
+}
+
 impl Drop for OpenInode {
     fn drop(&mut self) {
         let state = &self.client.state;

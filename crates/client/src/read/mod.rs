@@ -9,6 +9,7 @@ mod consumer_pace;
 mod extent_cache;
 mod prefetch_cache;
 mod readahead;
+mod small_read_cache;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -25,11 +26,13 @@ pub(crate) use consumer_pace::ConsumerPace;
 pub(crate) use extent_cache::ExtentCache;
 pub(crate) use prefetch_cache::PrefetchCache;
 pub(crate) use readahead::Readahead;
+pub(crate) use small_read_cache::SmallReadCache;
 
 use crate::File;
 use crate::open_inodes::OpenInode;
 use extent_cache::Page;
 use prefetch_cache::Piece;
+use small_read_cache::MAX_SMALL_READ_BYTES;
 
 /// The most drive reads that one file read has in flight, besides prefetches.
 const MAX_CONCURRENT_PIECE_COUNT: usize = 32;
@@ -176,7 +179,7 @@ impl OpenInode {
             let read_end = range.end.min(page.size_bytes.max(pending_end));
             let page_end = read_end.min(page.range.end);
             if position < page_end {
-                self.read_page(&page, position..page_end, &mut buffers)
+                self.read_page_cached(&page, position..page_end, &mut buffers)
                     .await?;
                 position = page_end;
             }
@@ -185,6 +188,37 @@ impl OpenInode {
             }
             page = self.get_page(position).await?;
         }
+    }
+
+    /// Does what [`Self::read_page`] does, through the small read cache if that takes `range`.
+    async fn read_page_cached(
+        self: &Arc<Self>,
+        page: &Page,
+        range: Range<u64>,
+        output: &mut Vec<Bytes>,
+    ) -> Result<()> {
+        let length_bytes = range.end - range.start;
+        let extent = (page.find_extents(range.clone()).first())
+            .and_then(|extent| extent.clip(range.clone()))
+            .filter(|extent| {
+                u64::from(extent.length_bytes) == length_bytes
+                    && length_bytes <= MAX_SMALL_READ_BYTES
+                    && self.is_writable()
+            });
+        let Some(extent) = extent else {
+            return self.read_page(page, range, output).await;
+        };
+        let cache = &self.client.state.small_read_cache;
+        if let Some(data) = cache.lock().find_data(&extent) {
+            output.push(data);
+            return Ok(());
+        }
+        let mut buffers = Vec::new();
+        self.read_page(page, range, &mut buffers).await?;
+        // A copy, because a slice would keep a whole chunk or reply in memory.
+        cache.lock().insert_data(&extent, buffers.concat().into());
+        output.extend(buffers);
+        Ok(())
     }
 
     async fn read_page(

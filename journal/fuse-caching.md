@@ -36,10 +36,10 @@ With a TTL of zero, `stat` and `open` send a GETATTR right after their LOOKUP.
 |---|---|
 | Two RPCs | Exact, and the slowest. |
 | An attribute TTL of one timer tick | Saves the round trip too, but `fstat` on an open file can miss another mount's `fsync`. |
-| Answer the same thread's next request from the lookup's reply (chosen) | One RPC. Stale only for 2 ms after a call that sends a LOOKUP alone. |
+| Answer the same thread's next request from the lookup's reply | One RPC. Stale only for 2 ms after a call that sends a LOOKUP alone. |
 
-The lookup's reply is not used for a file that is open on the mount. Another thread may have extended
-and mapped it in between, and the kernel would apply the old size and drop the mapped pages.
+The third was built first. A test then showed the stale `fstat` in its first rounds, and a lease on the
+file replaced it (`small-operations.md`). `growing-files.md` covers the size of a cached file.
 
 Read-only opens set `FOPEN_NOFLUSH`, which saves a round trip per close. The kernel releases `fcntl`
 locks only through FLUSH, so such a handle releases them at the asynchronous RELEASE, as `flock`

@@ -23,7 +23,7 @@ One writer appended 137 bytes per `fsync` for 12 s, with four readers on another
 | The same, and other replies also store until one store is done (chosen) | Neither in 1,307 appends. |
 
 A reader that is preempted between taking the page and reading the size, for the whole invalidation,
-could still see padding. It was not observed, and only `O_DIRECT` excludes it.
+could still see padding. It was not observed. `growing-files.md` has the design that replaced this one.
 
 ## ESTALE for a directory that another mount had moved
 

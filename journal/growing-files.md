@@ -1,0 +1,57 @@
+# The size of a growing file in the page cache
+
+## Problem
+
+A reader that follows a file must never see a size before its bytes. The first design
+(`posix-conformance.md`) was written from recall of the kernel and left two races. This one is based on
+`fs/fuse/{file,dir,inode,iomode}.c` and `mm/filemap.c` of Linux 6.12; the tests ran on Linux 7.3.
+
+| Race | Cause | Reproduced |
+|---|---|---|
+| Zeros instead of new bytes | `filemap_read` takes the zero-padded last page, and then loads `i_size`, with no lock. Invalidation ignores references to a page, so it does not stop a reader that is preempted in between | No. The test host runs with `preempt=none`, and that stretch never sleeps |
+| End of file below a size that `fstat` returned | `fuse_change_attributes` ignores a reply if anything raised `attr_version` since its request began: another reply, a write or an invalidation | Yes, in 2 of 2 runs of `tailing_readers_follow_file_that_is_reopened_for_writing` |
+
+## Options
+
+| Option | Result |
+|---|---|
+| Fill the padding before the size rises | Impossible. `FUSE_NOTIFY_STORE` raises the size before it copies |
+| Never let the last page be up to date | Impossible. A cached read returns only such a page |
+| Direct I/O while the file has a writer anywhere | Misses a file that is reopened for appending, because the mode is fixed at `open` |
+| A new node id for each size | Exact, but an open descriptor never sees growth, so `tail -f` stops |
+| Direct I/O for every descriptor | Exact, and not built as a default. With `O_DIRECT`, 4 KiB reads made 0.21 GB/s against 0.73, and 64 KiB reads 0.69 against 1.52 (one run, loaded machine). Every `mmap` would drop the file's pages, and every shared mapping would need Linux 6.6 |
+| `membarrier` after the invalidation | Exact only on a kernel without preemption |
+| Wait for every runnable thread of the host | Exact, but one starved thread of any program would stall the file |
+| Wait for the threads that used the file, then store the last byte (chosen) | Costs nothing unless a file grows under a cached descriptor |
+
+## Why the chosen one works
+
+Only a read that reaches past `i_size` can meet the padding, and `fuse_cache_read_iter` sends a `GETATTR`
+before each such read. So the mount knows every thread that can be between the two steps. After the
+invalidation it waits until `/proc` shows each of them asleep, gone, or 30 ms of CPU time further. The
+store then raises the size whatever `attr_version` is, and also makes the kernel ignore all older replies.
+
+Replies to `SETATTR`, `LINK` and `CREATE` carry no version, and an old size in one would make the kernel zero
+the tail of a cached page. They are sent under the same lock, and their thread joins the wait.
+
+The argument has two limits. `filemap_splice_read` sends no `GETATTR`, so a thread that splices a
+descriptor which it has never opened, read or examined is unknown to the mount; the manual asks for an
+`fstat` in that thread. And a thread outside the mount's pid namespace cannot be observed, so its
+opens bypass the page cache.
+
+## Failures
+
+- The first version still failed the new test, on the writer's own mount. It recorded the size of a local
+  write before the invalidation of that write's range, and before the writing thread had applied it. A
+  report now waits for that thread too.
+- The store is dangerous if the kernel's size is already larger than the mount assumes, because it could
+  overwrite a store to a shared mapping. So the first cached descriptor raises the size at its `open`, when
+  no writable mapping exists, and every later change is tracked.
+
+## Other findings from the kernel's source
+
+| Finding | Action |
+|---|---|
+| With `FUSE_HANDLE_KILLPRIV_V2`, `FALLOCATE` has no flag that asks to clear setuid bits | The mount clears them unless the caller is root |
+| `RWF_APPEND` is not passed in `WRITE`, a direct write ends a request after 256 pages, and `SEEK_END` uses a size that an overlapping write can keep old | Stated in the manual |
+| A TTL is converted to jiffies by the calling thread, after it resumes. An expiry sent by the mount can precede that too | Only a TTL of zero is exact, at two round trips for each path component. The manual states the bound |

@@ -9,6 +9,7 @@ use shinglefs_protocol::file::{
 };
 use shinglefs_protocol::session::ShardRequest;
 use shinglefs_protocol::{Error, FileError, InodeId, Result, SessionId, ShardId};
+use shinglefs_session::PendingHandle;
 use tokio::time::Instant;
 
 use crate::file_leases::LeasedFile;
@@ -85,12 +86,14 @@ impl Client {
         let cache = &self.state.directory_cache;
         let lease_request = cache.begin_request();
         let write_ticket = self.state.open_inodes.lock().write_clock.get_ticket();
-        let pending_handle = self.state.sessions.reserve_handle(parent.shard());
+        let is_open_expected = self.state.open_inodes.lock().is_open_expected();
+        let pending_handle =
+            is_open_expected.then(|| self.state.sessions.reserve_handle(parent.shard()));
         let create_request = |session| LookUp {
             session,
             parent,
             name: name.clone(),
-            handle_sequence: Some(pending_handle.sequence()),
+            handle_sequence: pending_handle.as_ref().map(PendingHandle::sequence),
         };
         let response = self.call_in_session(parent.shard(), create_request).await?;
         let inode = response.target.inode;
@@ -98,7 +101,8 @@ impl Client {
             self.state.file_leases.insert_file(LeasedFile {
                 location: (parent, name.clone()),
                 attributes,
-                content: lease.page.map(|page| (pending_handle.finish(inode), page)),
+                content: (pending_handle.zip(lease.page))
+                    .map(|(handle, page)| (handle.finish(inode), page)),
                 request: lease_request,
                 write_ticket,
             });

@@ -7,18 +7,23 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use shinglefs_protocol::InodeId;
 use shinglefs_protocol::file::Attributes;
 use shinglefs_protocol::segment::Lifetime;
 use shinglefs_session::OpenHandle;
+use tokio::time::Instant;
 
 use crate::change_clock::ChangeClock;
 use crate::locks::LockState;
 use crate::read::{ConsumerPace, ExtentCache, Readahead};
 use crate::write::FileBuffer;
 use crate::{Access, Client};
+
+/// For this long after an open, a lookup is expected to be followed by another.
+const OPEN_PREDICTION_DURATION: Duration = Duration::from_secs(1);
 
 pub(crate) struct OpenInode {
     pub id: InodeId,
@@ -41,6 +46,13 @@ pub(crate) struct OpenInodeTable {
     /// A change of an inode lasts from its first open for writing to its last close.
     pub write_clock: ChangeClock,
     next_file_id: u64,
+    last_open_time: Option<Instant>,
+}
+
+impl OpenInodeTable {
+    pub fn is_open_expected(&self) -> bool {
+        (self.last_open_time).is_some_and(|time| time.elapsed() < OPEN_PREDICTION_DURATION)
+    }
 }
 
 impl Client {
@@ -74,6 +86,7 @@ impl Client {
             table.write_clock.begin_change(&id);
         }
         table.next_file_id += 1;
+        table.last_open_time = Some(Instant::now());
         (inode, table.next_file_id)
     }
 

@@ -101,7 +101,7 @@ pub struct LookUp {
     pub session: SessionId,
     pub parent: InodeId,
     pub name: Bytes,
-    /// Asks for a [`FileLease`]. The number is used as that of `CreateInode` is.
+    /// Asks for [`FileLease::page`]. The number is used as that of `CreateInode` is.
     pub handle_sequence: Option<u64>,
 }
 

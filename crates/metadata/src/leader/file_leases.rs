@@ -177,7 +177,7 @@ pub(super) fn grant_file_lease(
     request: &LookUp,
     response: &LookUpResponse,
 ) -> Option<FileLease> {
-    let (handle_sequence, attributes) = (request.handle_sequence?, response.attributes?);
+    let attributes = response.attributes?;
     let mount_id = state.get_mount_id(request.session).ok()?;
     let inode = attributes.inode;
     let keys = [
@@ -190,15 +190,12 @@ pub(super) fn grant_file_lease(
     {
         return None;
     }
-    let is_opened =
+    let is_small =
         attributes.kind == FileKind::Regular && attributes.size_bytes <= MAX_OPENED_FILE_BYTES;
-    let page = is_opened
-        .then(|| state.read_extent_page(inode, 0).ok())
-        .flatten();
-    if page.is_some() {
-        soft.handles
-            .add_handle(request.session, handle_sequence, inode);
-    }
+    let page = (request.handle_sequence.filter(|_| is_small)).and_then(|sequence| {
+        soft.handles.add_handle(request.session, sequence, inode);
+        state.read_extent_page(inode, 0).ok()
+    });
     Some(FileLease { page })
 }
 

@@ -75,7 +75,7 @@ impl ShardLeader {
 
     pub(crate) async fn look_up(self: Arc<Self>, request: LookUp) -> Result<LookUpResponse> {
         let (session, parent, name) = (request.session, request.parent, &request.name);
-        let read_entry = |state: &ShardState| {
+        let read_entry = |state: &ShardState| -> Result<_> {
             let target = state.find_entry(parent, name)?.ok_or(FileError::NotFound)?;
             // The caller asks again, and waits, for an inode that an intent is changing.
             let is_blocked = state.is_blocked(ReadScope::InodeAndEntries(target.inode), u64::MAX);
@@ -90,12 +90,8 @@ impl ShardLeader {
                 file_lease: None,
             })
         };
-        let response = self
-            .read_scope(ReadScope::Entry(parent, name), read_entry)
+        self.synchronize_scope(ReadScope::Entry(parent, name))
             .await?;
-        if response.target.kind != FileKind::Directory && request.handle_sequence.is_none() {
-            return Ok(response);
-        }
         self.read_settled(|soft, state| {
             let mut response = read_entry(state)?;
             if response.target.kind != FileKind::Directory {

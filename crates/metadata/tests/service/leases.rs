@@ -1,7 +1,7 @@
 //! Directory and file leases. The clock is paused, so the durations are those of the protocol.
 
 use shinglefs_protocol::file::{
-    CreateLink, DIRECTORY_LEASE_DURATION, FILE_LEASE_DURATION, LookUp, SetAttributes,
+    CreateLink, DIRECTORY_LEASE_DURATION, FILE_LEASE_DURATION, SetAttributes,
 };
 use shinglefs_protocol::{InodeId, ShardId};
 use tokio::time::{Instant, sleep};
@@ -102,16 +102,8 @@ async fn renamed_directory_stays_leased_to_the_renaming_mount() {
 }
 
 async fn try_lease_file(mount: &Mount, name: &str) -> bool {
-    let pending_handle = mount.sessions.reserve_handle(ROOT.shard());
-    let request = LookUp {
-        session: mount.sessions.get_session(ROOT.shard()).await.unwrap(),
-        parent: ROOT,
-        name: convert_name(name),
-        handle_sequence: Some(pending_handle.sequence()),
-    };
     mount
-        .cluster
-        .call_shard(&request)
+        .look_up(ROOT, name)
         .await
         .unwrap()
         .file_lease

@@ -31,19 +31,22 @@ impl Wake for LazyTask {
     }
 }
 
-pub fn spawn_lazily(runtime: &Handle, future: impl Future<Output = ()> + Send + 'static) {
+/// Returns whether `future` has completed.
+pub fn spawn_lazily(runtime: &Handle, future: impl Future<Output = ()> + Send + 'static) -> bool {
     let _context = runtime.enter();
     let task = Arc::new(LazyTask {
         runtime: runtime.clone(),
         state: Mutex::new(State::Polling),
     });
     let (mut future, waker) = (future.boxed(), Waker::from(task.clone()));
-    if (future.poll_unpin(&mut Context::from_waker(&waker))).is_pending() {
+    let is_ready = (future.poll_unpin(&mut Context::from_waker(&waker))).is_ready();
+    if !is_ready {
         let previous = std::mem::replace(&mut *task.state.lock(), State::Pending(future));
         if matches!(previous, State::Woken) {
             waker.wake();
         }
     }
+    is_ready
 }
 
 #[cfg(test)]

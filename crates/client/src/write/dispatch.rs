@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use shinglefs_protocol::InodeId;
 use shinglefs_protocol::cluster::{ClusterParameters, ClusterUsage};
 use shinglefs_protocol::segment::Stream;
+use shinglefs_protocol::{InodeId, MAX_DATA_COLUMN_COUNT};
 use tokio::time::Instant;
 
 use super::file_state::FileState;
@@ -213,6 +213,13 @@ impl Batch {
     ) {
         let mut length_bytes = 0;
         for &inode in inodes {
+            // Only the remainders of writes would still fit, and each would cost its reader a seek.
+            if matches!(self.stream, Stream::Bulk(_))
+                && !self.is_partial
+                && length_bytes > stripe_bytes - stripe_bytes / MAX_DATA_COLUMN_COUNT
+            {
+                break;
+            }
             let file = files.get_mut(&inode).expect("a dirty file has a state");
             loop {
                 let max_bytes = if length_bytes == 0 {

@@ -262,12 +262,18 @@ fn run_readers(
             settings.reader_bytes_per_second / settings.reader_count as f64,
         );
         let mut buffer = vec![0; read_size_bytes];
+        // All files have one size, so readers that read their first file whole would stay in phase.
+        let read_count = corpus.size_bytes(0) as usize / read_size_bytes;
+        let first_read_count = (read_count * (reader + 1)).div_ceil(settings.reader_count);
+        let mut first_length_bytes = Some((first_read_count * read_size_bytes) as u64);
         loop {
             let index = idle_files
                 .lock()
                 .pop_front()
                 .expect("there are more files than readers");
-            let mut remaining_bytes = corpus.size_bytes(index);
+            let mut remaining_bytes = first_length_bytes
+                .take()
+                .unwrap_or(corpus.size_bytes(index));
             let mut open_file = None;
             while remaining_bytes > 0 {
                 if !stop

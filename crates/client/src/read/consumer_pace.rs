@@ -18,18 +18,24 @@ pub struct ConsumerPace {
     activity_time: Option<Instant>,
     idle_seconds: f64,
     read_bytes: f64,
+    seconds_per_byte: f64,
 }
 
 impl ConsumerPace {
-    /// Records the start of a read. Returns the application's own seconds per byte.
-    pub fn record_read(&mut self, length_bytes: u64, cell_bytes: u64) -> f64 {
+    /// Records the start of a read.
+    pub fn record_read(&mut self, length_bytes: u64, cell_bytes: u64) {
         let now = Instant::now();
         let idle_time = self.activity_time.replace(now).map(|time| now - time);
         let idle_time = idle_time.filter(|time| *time <= MAX_IDLE_TIME);
         let decay = (-(length_bytes as f64) / (HISTORY_CELL_COUNT * cell_bytes as f64)).exp();
         self.idle_seconds = self.idle_seconds * decay + idle_time.unwrap_or_default().as_secs_f64();
         self.read_bytes = self.read_bytes * decay + length_bytes as f64;
-        self.idle_seconds / self.read_bytes.max(cell_bytes as f64)
+        self.seconds_per_byte = self.idle_seconds / self.read_bytes.max(cell_bytes as f64);
+    }
+
+    /// Returns the time in which the application consumes `length_bytes`.
+    pub fn estimate_time(&self, length_bytes: u64) -> Duration {
+        Duration::from_secs_f64(length_bytes as f64 * self.seconds_per_byte)
     }
 
     pub fn record_completion(&mut self) {
@@ -47,14 +53,13 @@ mod tests {
 
     /// Reads 20 cells, and returns the estimated milliseconds per cell.
     async fn read_cells(pace: &mut ConsumerPace, idle_ms: u64, wait_ms: u64) -> f64 {
-        let mut seconds_per_byte = 0.0;
         for _ in 0..20 {
             sleep(Duration::from_millis(idle_ms)).await;
-            seconds_per_byte = pace.record_read(CELL_BYTES, CELL_BYTES);
+            pace.record_read(CELL_BYTES, CELL_BYTES);
             sleep(Duration::from_millis(wait_ms)).await;
             pace.record_completion();
         }
-        (seconds_per_byte * CELL_BYTES as f64 * 1e3).round()
+        (pace.estimate_time(CELL_BYTES).as_secs_f64() * 1e3).round()
     }
 
     #[tokio::test(start_paused = true)]

@@ -11,6 +11,7 @@ mod prefetch_cache;
 mod readahead;
 mod small_read_cache;
 
+use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,6 +22,7 @@ use shinglefs_protocol::drive::IoClass;
 use shinglefs_protocol::file::GetExtents;
 use shinglefs_protocol::segment::Extent;
 use shinglefs_protocol::{Error, FileError, Result};
+use tokio::time::sleep;
 
 pub(crate) use consumer_pace::ConsumerPace;
 pub(crate) use extent_cache::ExtentCache;
@@ -38,6 +40,8 @@ use small_read_cache::MAX_SMALL_READ_BYTES;
 const MAX_CONCURRENT_PIECE_COUNT: usize = 32;
 /// How often a read refetches its extents because their segment has been freed.
 const MAX_RELOCATION_COUNT: usize = 16;
+/// About the time of one cell on a drive.
+const WINDOW_UPDATE_INTERVAL: Duration = Duration::from_millis(50);
 
 static ZEROS: [u8; 64 * 1024] = [0; 64 * 1024];
 
@@ -100,7 +104,7 @@ impl File {
         let mut readahead = inode.readahead.lock();
         let mut cache = inode.client.state.prefetch_cache.lock();
         if readahead.claim_whole_file(page.size_bytes, cache.cell_bytes()) {
-            inode.prefetch_range(&mut cache, &page, 0..page.size_bytes, |_| Duration::ZERO);
+            inode.prefetch_range(&mut cache, &page, 0..page.size_bytes, page.size_bytes);
         }
     }
 
@@ -232,10 +236,12 @@ impl OpenInode {
             .iter()
             .map(|piece| self.read_piece(page, piece))
             .collect();
-        let results: Vec<Vec<Bytes>> = stream::iter(reads)
-            .buffered(MAX_CONCURRENT_PIECE_COUNT)
-            .try_collect()
-            .await?;
+        let results = stream::iter(reads).buffered(MAX_CONCURRENT_PIECE_COUNT);
+        let results: Vec<Vec<Bytes>> = tokio::select! {
+            biased;
+            results = results.try_collect() => results?,
+            never = self.extend_window(page, range.clone()) => match never {},
+        };
         self.consumer_pace.lock().record_completion();
         let mut position = range.start;
         for (piece, buffers) in pieces.iter().zip(results) {
@@ -259,15 +265,14 @@ impl OpenInode {
         };
         let cell_bytes = cache.cell_bytes();
         let length_bytes = range.end - range.start;
-        let seconds_per_byte = self
-            .consumer_pace
+        self.consumer_pace
             .lock()
             .record_read(length_bytes, cell_bytes);
         if readahead.claim_whole_file(page.size_bytes, cell_bytes) {
-            self.prefetch_range(&mut cache, page, 0..page.size_bytes, |_| Duration::ZERO);
+            self.prefetch_range(&mut cache, page, 0..page.size_bytes, page.size_bytes);
         }
         let mut pieces = find_pieces(&cache);
-        let max_window_bytes = cache.get_max_window_bytes();
+        let max_window_bytes = cache.get_max_window_bytes(length_bytes);
         if let Some(mut window) = readahead.record_read(range.clone(), cell_bytes, max_window_bytes)
         {
             // A gap means that the data was evicted, relocated or not prefetched yet.
@@ -275,29 +280,45 @@ impl OpenInode {
             if has_gap {
                 window.start = window.start.min(range.start);
             }
-            let estimate_slack = |offset: u64| {
-                Duration::from_secs_f64(offset.saturating_sub(range.end) as f64 * seconds_per_byte)
-            };
-            let prefetched_end = self.prefetch_range(&mut cache, page, window, estimate_slack);
+            let prefetched_end = self.prefetch_range(&mut cache, page, window, range.end);
             if has_gap {
                 pieces = find_pieces(&cache);
             }
             let is_ready = pieces.iter().all(|piece| {
                 (piece.source.as_ref()).is_some_and(|(chunk, _)| chunk.data.initialized())
             });
-            readahead.record_progress(prefetched_end, !is_ready);
+            // What was not prefetched of `range` is read directly.
+            readahead.record_progress(prefetched_end.max(range.end), !is_ready);
         }
         pieces
     }
 
+    /// Keeps prefetching while the read of `range` waits, since its window grows after a stall and
+    /// when other files leave the budget.
+    async fn extend_window(&self, page: &Page, range: Range<u64>) -> Infallible {
+        loop {
+            sleep(WINDOW_UPDATE_INTERVAL).await;
+            let mut readahead = self.readahead.lock();
+            let mut cache = self.client.state.prefetch_cache.lock();
+            let max_window_bytes = cache.get_max_window_bytes(range.end - range.start);
+            if let Some(window) =
+                readahead.extend_run(range.clone(), cache.cell_bytes(), max_window_bytes)
+            {
+                let prefetched_end = self.prefetch_range(&mut cache, page, window, range.end);
+                readahead.record_progress(prefetched_end, true);
+            }
+        }
+    }
+
     /// Starts one drive read per cell, up to the end of the cell that holds the end of `range`.
-    /// Returns the offset at which it stopped. `estimate_slack` takes a file offset.
+    /// Returns the offset at which it stopped. The application has requested the bytes before
+    /// `requested_end`, and needs later ones at its pace.
     fn prefetch_range(
         &self,
         cache: &mut PrefetchCache,
         page: &Page,
         range: Range<u64>,
-        estimate_slack: impl Fn(u64) -> Duration,
+        requested_end: u64,
     ) -> u64 {
         let mut position = range.start.max(page.range.start);
         for extent in page.find_extents(position..range.end) {
@@ -306,7 +327,8 @@ impl OpenInode {
             };
             let fetch = |extent: Extent| {
                 let (reader, layout) = (self.client.state.reader.clone(), layout.clone());
-                let slack = estimate_slack(extent.file_offset);
+                let distance_bytes = extent.file_offset.saturating_sub(requested_end);
+                let slack = self.consumer_pace.lock().estimate_time(distance_bytes);
                 async move { reader.prefetch_extent(&extent, &layout, slack).await }
             };
             while position < range.end

@@ -129,9 +129,11 @@ impl PrefetchCache {
         self.cell_bytes
     }
 
-    /// Returns an equal share of the budget, less the cell by which a window is rounded up.
-    pub fn get_max_window_bytes(&self) -> u64 {
-        (self.budget_bytes / self.inodes.len().max(1) as u64).saturating_sub(self.cell_bytes)
+    /// Returns an equal share of the budget, less the read that precedes the window, or the cell
+    /// by which the window is rounded up.
+    pub fn get_max_window_bytes(&self, read_bytes: u64) -> u64 {
+        (self.budget_bytes / self.inodes.len().max(1) as u64)
+            .saturating_sub(self.cell_bytes.max(read_bytes))
     }
 
     /// Starts `fetch` for each part of `extent` that no chunk holds. Returns `false` if the budget

@@ -29,6 +29,29 @@ struct Run {
     has_stalled: bool,
 }
 
+impl Run {
+    /// Returns the range to prefetch next, or `None` if the run is too short to be sequential.
+    fn update_window(&mut self, cell_bytes: u64, max_window_bytes: u64) -> Option<Range<u64>> {
+        let run_bytes = self.end - self.start;
+        let growth_factor = if self.start == 0 {
+            WHOLE_FILE_GROWTH_FACTOR
+        } else if run_bytes > (cell_bytes / 2).max(2 * self.max_read_bytes) {
+            RANGE_GROWTH_FACTOR
+        } else {
+            self.prefetched_end = self.end;
+            0
+        };
+        let cell_count = if std::mem::take(&mut self.has_stalled) {
+            MAX_CELL_COUNT
+        } else {
+            UNSTALLED_CELL_COUNT
+        };
+        let justified_bytes = (run_bytes * growth_factor).min(cell_count * cell_bytes);
+        self.window_bytes = self.window_bytes.max(justified_bytes).min(max_window_bytes);
+        (growth_factor > 0).then_some(self.prefetched_end..self.end + self.window_bytes)
+    }
+}
+
 #[derive(Default)]
 pub struct Readahead {
     /// Most recently continued first.
@@ -67,26 +90,24 @@ impl Readahead {
             });
         run.end = run.end.max(read.end);
         run.max_read_bytes = run.max_read_bytes.max(length_bytes);
-        let run_bytes = run.end - run.start;
-        let growth_factor = if run.start == 0 {
-            WHOLE_FILE_GROWTH_FACTOR
-        } else if run_bytes > (cell_bytes / 2).max(2 * run.max_read_bytes) {
-            RANGE_GROWTH_FACTOR
-        } else {
-            run.prefetched_end = run.end;
-            0
-        };
-        let cell_count = if std::mem::take(&mut run.has_stalled) {
-            MAX_CELL_COUNT
-        } else {
-            UNSTALLED_CELL_COUNT
-        };
-        let justified_bytes = (run_bytes * growth_factor).min(cell_count * cell_bytes);
-        run.window_bytes = run.window_bytes.max(justified_bytes).min(max_window_bytes);
-        let range = (growth_factor > 0).then_some(run.prefetched_end..run.end + run.window_bytes);
+        let range = run.update_window(cell_bytes, max_window_bytes);
         self.runs.truncate(MAX_RUN_COUNT - 1);
         self.runs.push_front(run);
         range
+    }
+
+    /// Like [`Self::record_read`], for a recorded `read` that still waits. Returns `None` unless
+    /// it belongs to the latest run.
+    pub fn extend_run(
+        &mut self,
+        read: Range<u64>,
+        cell_bytes: u64,
+        max_window_bytes: u64,
+    ) -> Option<Range<u64>> {
+        let run =
+            (self.runs.front_mut()).filter(|run| (run.start..run.end).contains(&read.start))?;
+        run.has_stalled = true;
+        run.update_window(cell_bytes, max_window_bytes)
     }
 
     /// Records, for the latest read, where prefetching stopped and whether the read has to wait.
@@ -127,6 +148,25 @@ mod tests {
     #[test]
     fn window_stays_small_if_reader_never_stalls() {
         assert_eq!(read_all(0..100, false), Some(131..132));
+    }
+
+    #[test]
+    fn window_grows_while_its_read_waits() {
+        let mut readahead = Readahead::default();
+        let read = 0..8 * MIB;
+        assert_eq!(
+            readahead.record_read(read.clone(), CELL_BYTES, 256 * MIB),
+            Some(0..40 * MIB)
+        );
+        readahead.record_progress(40 * MIB, true);
+        assert_eq!(
+            readahead.extend_run(read, CELL_BYTES, 100 * MIB),
+            Some(40 * MIB..108 * MIB)
+        );
+        assert_eq!(
+            readahead.extend_run(900 * MIB..901 * MIB, CELL_BYTES, 100 * MIB),
+            None
+        );
     }
 
     #[test]

@@ -30,7 +30,7 @@ const SUPERVISION_INTERVAL: Duration = Duration::from_millis(100);
 pub struct MaintenanceConfig {
     /// For all copy tasks on this node. One task needs at least three full stripes.
     pub cleaner_memory_bytes: usize,
-    /// For all rebuilds on this node. Half is reserved for urgent ones.
+    /// For all rebuilds on this node. A third is reserved for urgent ones.
     pub repair_memory_bytes: usize,
     /// The most that this node reads from its peers for rebuilds that are not urgent.
     pub repair_bytes_per_second: u64,
@@ -42,7 +42,8 @@ impl Default for MaintenanceConfig {
     fn default() -> Self {
         Self {
             cleaner_memory_bytes: 1 << 30,
-            repair_memory_bytes: 1 << 30,
+            // 14 ordinary rebuilds, which is one for every two drives of a node with 28.
+            repair_memory_bytes: 1536 << 20,
             // A tenth of 100 GbE.
             repair_bytes_per_second: 1_250_000_000,
             // At most 243 TB a year on a 20 TB drive.

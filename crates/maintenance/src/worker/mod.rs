@@ -40,8 +40,8 @@ impl Worker {
             cluster,
             window_bytes: config.cleaner_memory_bytes / (2 * copy::MEMORY_FACTOR),
             copy_memory: MemoryBudget::new(config.cleaner_memory_bytes),
-            repair_memory: MemoryBudget::new(config.repair_memory_bytes / 2),
-            urgent_repair_memory: MemoryBudget::new(config.repair_memory_bytes / 2),
+            repair_memory: MemoryBudget::new(config.repair_memory_bytes / 3 * 2),
+            urgent_repair_memory: MemoryBudget::new(config.repair_memory_bytes / 3),
             repair_bandwidth: BandwidthBudget::new(config.repair_bytes_per_second),
         }
     }

@@ -18,8 +18,11 @@ use crate::replica::{Replica, convert_raft_error};
 use crate::state_machine::{ErasedState, RaftAdapter, StateMachine};
 use crate::types::{EncodedCommand, Member, Raft};
 
-/// Charged to each proposal in addition to its command, which bounds the number of proposals in flight.
+/// Charged to each proposal in addition to its command.
 const PROPOSAL_OVERHEAD_BYTES: u64 = 256;
+/// Proposals of one node that are inside Raft. More would only lengthen the queues in which
+/// heartbeats and acknowledgements wait, until a follower starts an election.
+const MAX_PROPOSAL_COUNT: u64 = 4096;
 
 /// One replica's view of its group.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -48,7 +51,7 @@ impl Replica {
             (
                 header.vote.map_or(0, |vote| vote.leader_id.term),
                 log.get_membership(),
-                log.size_bytes,
+                log.entries.get_size_bytes(),
                 log.get_snapshot_bytes(),
             )
         });
@@ -163,10 +166,11 @@ impl<S: StateMachine> Group<S> {
                 ),
             });
         }
+        let min_charge_bytes = context.store.in_flight_limit_bytes / MAX_PROPOSAL_COUNT;
         let written = self.run_as_leader(|_| async {
             let _permit = context
                 .proposal_bytes
-                .acquire_many(size_bytes as u32)
+                .acquire_many(size_bytes.max(min_charge_bytes) as u32)
                 .await
                 .map_err(convert_raft_error)?;
             self.replica.check_log_space(size_bytes)?;

@@ -56,7 +56,7 @@ impl Replica {
     pub fn check_log_space(&self, size_bytes: u64) -> Result<()> {
         let store = &self.context.store;
         let (log_bytes, limit_bytes) = store.read_log(self.member.replica, |log| {
-            (log.size_bytes, self.get_limit_bytes(log))
+            (log.entries.get_size_bytes(), self.get_limit_bytes(log))
         })?;
         let is_out_of_space = self.is_out_of_space.load(Ordering::Relaxed);
         let (error, is_drive_full) = match store.check_space(size_bytes) {
@@ -134,16 +134,16 @@ impl Replica {
                 let mut retained_bytes = 0;
                 let last_purged = log
                     .entries
-                    .range(..meta.last_log_id.next_index())
+                    .list_entries(0..meta.last_log_id.next_index())
                     .rev()
-                    .find(|(_, stored)| {
+                    .find(|stored| {
                         retained_bytes += stored.get_size_bytes();
                         retained_bytes > self.get_base_threshold_bytes() / 2
                     });
                 (
                     log.get_header().last_purged.next_index(),
-                    last_purged.map(|(&index, _)| index),
-                    log.size_bytes > self.get_limit_bytes(log) / 2,
+                    last_purged.map(|stored| stored.get_index()),
+                    log.entries.get_size_bytes() > self.get_limit_bytes(log) / 2,
                 )
             })?;
         if let Some(last_index) = last_index

@@ -6,7 +6,7 @@
 //! - Commands and snapshots leave a reserve of free zones, so votes and reclamation still succeed
 //!   on a full drive.
 
-mod entry;
+mod entry_table;
 mod frame;
 #[cfg(test)]
 mod fuzz_tests;

@@ -2,7 +2,7 @@
 
 use std::fmt::Debug;
 use std::io;
-use std::ops::RangeBounds;
+use std::ops::{Bound, RangeBounds};
 use std::sync::Arc;
 
 use openraft::storage::{IOFlushed, RaftLogStorage};
@@ -74,12 +74,14 @@ impl RaftLogReader<RaftTypes> for RaftLog {
         range: R,
     ) -> io::Result<Vec<Entry>> {
         Ok(self.store.read_log(self.replica, |log| {
-            let entries = log
-                .entries
-                .range((range.start_bound(), std::ops::Bound::Unbounded));
-            entries
-                .take_while(|(index, _)| range.contains(index))
-                .map(|(&index, stored)| stored.to_entry(index))
+            let start = match range.start_bound() {
+                Bound::Included(&index) => index,
+                Bound::Excluded(&index) => index + 1,
+                Bound::Unbounded => 0,
+            };
+            (log.entries.list_entries(start..u64::MAX))
+                .take_while(|stored| range.contains(&stored.get_index()))
+                .map(|stored| stored.entry)
                 .collect()
         })?)
     }
@@ -88,15 +90,13 @@ impl RaftLogReader<RaftTypes> for RaftLog {
         let limit_bytes = MAX_REQUEST_BYTES.min(self.store.in_flight_limit_bytes / 4);
         Ok(self.store.read_log(self.replica, |log| {
             let mut size_bytes = 0;
-            let entries = log.entries.range(start..end.max(start));
-            let entries = entries.take_while(|(_, stored)| {
+            let entries = log.entries.list_entries(start..end);
+            let entries = entries.take_while(|stored| {
                 let has_room = size_bytes < limit_bytes;
                 size_bytes += stored.get_size_bytes();
                 has_room
             });
-            entries
-                .map(|(&index, stored)| stored.to_entry(index))
-                .collect()
+            entries.map(|stored| stored.entry).collect()
         })?)
     }
 

@@ -11,9 +11,9 @@ use serde::{Deserialize, Serialize};
 use shinglefs_protocol::{GroupId, codec};
 
 use super::StoreError;
-use super::entry::StoredEntry;
+use super::entry_table::{EntryTable, StoredEntry};
 use super::snapshot::SnapshotLayout;
-use crate::types::{Entry, LogId, ReplicaId, SnapshotMeta, StoredMembership, Vote, create_log_id};
+use crate::types::{Entry, LogId, ReplicaId, SnapshotMeta, StoredMembership, Vote};
 
 /// Everything that is stored about a replica, except its entries.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -60,8 +60,7 @@ pub fn decode_record(batch: &mut &[u8]) -> Result<(ReplicaId, Record), StoreErro
 pub struct ReplicaLog {
     /// `None` only during replay, because a header can follow the entries of its replica.
     pub header: Option<ReplicaHeader>,
-    pub entries: BTreeMap<u64, StoredEntry>,
-    pub size_bytes: u64,
+    pub entries: EntryTable,
     /// No entry below this index has its latest copy in the zone that is being reclaimed.
     pub relocation_index: u64,
     memberships: BTreeMap<u64, StoredMembership>,
@@ -81,11 +80,10 @@ impl ReplicaLog {
 
     /// Returns the id of the last entry, purged or not.
     pub fn get_last_log_id(&self) -> Option<LogId> {
-        let last_entry = self
-            .entries
-            .last_key_value()
-            .map(|(&index, stored)| create_log_id(stored.term, index));
-        last_entry.or(self.get_header().last_purged)
+        let last_entry = self.entries.list_entries(0..u64::MAX).next_back();
+        last_entry
+            .map(|stored| stored.entry.log_id)
+            .or(self.get_header().last_purged)
     }
 
     /// Returns the newest membership in the log or the snapshot, committed or not.
@@ -105,11 +103,9 @@ impl ReplicaLog {
     /// Whether the replica has a header, and its entries follow the purged ones without a gap.
     pub fn is_complete(&self) -> bool {
         self.header.as_ref().is_some_and(|header| {
-            let first_index = header.last_purged.next_index();
-            self.entries
-                .keys()
-                .copied()
-                .eq(first_index..first_index + self.entries.len() as u64)
+            let entries = self.entries.list_entries(0..u64::MAX);
+            (entries.zip(header.last_purged.next_index()..))
+                .all(|(stored, index)| stored.get_index() == index)
         })
     }
 
@@ -121,18 +117,12 @@ impl ReplicaLog {
                 StoredMembership::new(Some(entry.log_id), membership.clone()),
             );
         }
-        let stored = StoredEntry::new(entry, batch);
-        self.size_bytes += stored.get_size_bytes();
-        if let Some(replaced) = self.entries.insert(index, stored) {
-            self.size_bytes -= replaced.get_size_bytes();
-        }
+        self.entries.insert_entry(StoredEntry { entry, batch });
     }
 
     fn remove_entries(&mut self, indexes: std::ops::Range<u64>) {
         self.memberships.retain(|index, _| !indexes.contains(index));
-        for (_, stored) in self.entries.extract_if(indexes, |_, _| true) {
-            self.size_bytes -= stored.get_size_bytes();
-        }
+        self.entries.remove_entries(indexes);
     }
 }
 

@@ -48,8 +48,8 @@ fn list_entries(store: &Store, replica: ReplicaId) -> Vec<Entry> {
     store
         .read_log(replica, |log| {
             log.entries
-                .iter()
-                .map(|(&index, stored)| stored.to_entry(index))
+                .list_entries(0..u64::MAX)
+                .map(|stored| stored.entry)
                 .collect()
         })
         .unwrap()

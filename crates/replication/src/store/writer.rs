@@ -19,7 +19,7 @@ use super::{Store, StoreError, StoreState};
 /// Relocated bytes per batch, beyond the batch's own size. Bounds the latency that reclamation adds.
 const RELOCATION_STEP_BYTES: u64 = 128 << 10;
 /// Entries that one batch examines for relocation. Bounds the time that the store is locked.
-const RELOCATION_SCAN_COUNT: usize = 32 << 10;
+const RELOCATION_SCAN_COUNT: usize = 8 << 10;
 
 pub struct LogZone {
     pub zone: ZoneId,
@@ -69,7 +69,9 @@ impl LogWriter {
                     .snapshot
                     .as_ref()
                     .map_or(0, |(_, layout)| layout.zones.len());
-                log.size_bytes + HEADER_ALLOWANCE_BYTES + 16 * snapshot_zone_count as u64
+                log.entries.get_size_bytes()
+                    + HEADER_ALLOWANCE_BYTES
+                    + 16 * snapshot_zone_count as u64
             })
             .sum();
         self.zones.len().saturating_sub(1) as u64 * store.pool.zone_size_bytes > 2 * live_bytes
@@ -175,17 +177,19 @@ fn relocate_records(state: &mut StoreState, last_batch: u64) -> bool {
             .get_mut(&replica)
             .expect("the replica was just listed");
         let mut entries = Vec::new();
-        for (scanned_count, (&index, stored)) in
-            log.entries.range(log.relocation_index..).enumerate()
+        for (scanned_count, stored) in log
+            .entries
+            .list_entries(log.relocation_index..u64::MAX)
+            .enumerate()
         {
             if remaining_bytes == 0 || scanned_count == RELOCATION_SCAN_COUNT {
                 is_complete = false;
                 break;
             }
-            log.relocation_index = index + 1;
+            log.relocation_index = stored.get_index() + 1;
             if stored.batch <= last_batch {
                 remaining_bytes = remaining_bytes.saturating_sub(stored.get_size_bytes());
-                entries.push(stored.to_entry(index));
+                entries.push(stored.entry);
             }
         }
         if !entries.is_empty() {

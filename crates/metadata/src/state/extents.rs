@@ -1,7 +1,7 @@
 //! The extent maps of all files.
 //!
 //! Invariants: a file's extents do not overlap. Only `insert_extent` and `remove_extent` change
-//! them, and both keep the segment index, live bytes and the inode's counts in step (I5).
+//! them, and both keep the segment index, live bytes and a `TotalsChange` for the inode in step (I5).
 
 use std::ops::Range;
 
@@ -36,6 +36,13 @@ impl ExtentLocation {
     }
 }
 
+/// The pending change of a file's `allocated_bytes` and `extent_count`.
+#[derive(Default, PartialEq)]
+struct TotalsChange {
+    allocated_bytes: i64,
+    extent_count: i32,
+}
+
 impl ShardState {
     /// Returns the last extent of `inode` that starts at or before `offset`.
     fn find_previous_extent(&self, inode: InodeId, offset: u64) -> Option<Extent> {
@@ -59,7 +66,7 @@ impl ShardState {
             .map(|((_, file_offset), location)| location.to_extent(*file_offset))
     }
 
-    fn insert_extent(&mut self, inode: InodeId, extent: Extent) {
+    fn insert_extent(&mut self, inode: InodeId, extent: Extent, totals: &mut TotalsChange) {
         let Extent {
             file_offset,
             length_bytes,
@@ -75,52 +82,70 @@ impl ShardState {
         self.segment_index
             .insert((stripe.segment, inode, file_offset), ());
         self.adjust_live_bytes(stripe.segment, i64::from(length_bytes));
-        let file = self.inodes.get_mut(&inode).expect("an extent has an inode");
-        file.allocated_bytes += u64::from(length_bytes);
-        file.extent_count += 1;
-        if file.extent_count == MANY_EXTENTS_COUNT {
-            self.many_extent_inodes.insert(inode);
-        }
+        totals.allocated_bytes += i64::from(length_bytes);
+        totals.extent_count += 1;
     }
 
-    fn remove_extent(&mut self, inode: InodeId, extent: Extent) {
+    fn remove_extent(&mut self, inode: InodeId, extent: Extent, totals: &mut TotalsChange) {
         let segment = extent.stripe.segment;
         self.extents.remove(&(inode, extent.file_offset));
         self.segment_index
             .remove(&(segment, inode, extent.file_offset));
         self.adjust_live_bytes(segment, -i64::from(extent.length_bytes));
-        let file = self.inodes.get_mut(&inode).expect("an extent has an inode");
-        if file.extent_count == MANY_EXTENTS_COUNT {
-            self.many_extent_inodes.remove(&inode);
-        }
-        file.allocated_bytes -= u64::from(extent.length_bytes);
-        file.extent_count -= 1;
+        totals.allocated_bytes -= i64::from(extent.length_bytes);
+        totals.extent_count -= 1;
     }
 
-    /// Turns `range` into a hole.
-    pub(super) fn unmap_range(&mut self, inode: InodeId, range: Range<u64>) {
+    /// A relocation changes no total, and so copies no inode page that a snapshot shares.
+    fn update_totals(&mut self, inode: InodeId, totals: TotalsChange) {
+        if totals == TotalsChange::default() {
+            return;
+        }
+        let file = self.inodes.get_mut(&inode).expect("an extent has an inode");
+        file.allocated_bytes = file
+            .allocated_bytes
+            .strict_add_signed(totals.allocated_bytes);
+        let had_many_extents = file.extent_count >= MANY_EXTENTS_COUNT;
+        file.extent_count = file.extent_count.strict_add_signed(totals.extent_count);
+        match (had_many_extents, file.extent_count >= MANY_EXTENTS_COUNT) {
+            (false, true) => _ = self.many_extent_inodes.insert(inode),
+            (true, false) => _ = self.many_extent_inodes.remove(&inode),
+            _ => {}
+        }
+    }
+
+    fn clip_extents(&mut self, inode: InodeId, range: Range<u64>) -> TotalsChange {
+        let mut totals = TotalsChange::default();
         let overlapping: Vec<_> = self.list_extents(inode, range.clone()).collect();
         for extent in overlapping {
-            self.remove_extent(inode, extent);
+            self.remove_extent(inode, extent, &mut totals);
             let remainders = [
                 extent.clip(0..range.start),
                 extent.clip(range.end..u64::MAX),
             ];
             for remainder in remainders.into_iter().flatten() {
-                self.insert_extent(inode, remainder);
+                self.insert_extent(inode, remainder, &mut totals);
             }
         }
+        totals
+    }
+
+    /// Turns `range` into a hole.
+    pub(super) fn unmap_range(&mut self, inode: InodeId, range: Range<u64>) {
+        let totals = self.clip_extents(inode, range);
+        self.update_totals(inode, totals);
     }
 
     /// Maps the range of a validated `extent`, replacing what it overlaps.
     pub(super) fn map_extent(&mut self, inode: InodeId, mut extent: Extent) {
-        self.unmap_range(inode, extent.file_offset..extent.end_offset());
+        let mut totals = self.clip_extents(inode, extent.file_offset..extent.end_offset());
         if let Some(previous) = self.find_previous_extent(inode, extent.file_offset)
             && let Some(merged) = previous.merge(&extent)
         {
-            self.remove_extent(inode, previous);
+            self.remove_extent(inode, previous, &mut totals);
             extent = merged;
         }
-        self.insert_extent(inode, extent);
+        self.insert_extent(inode, extent, &mut totals);
+        self.update_totals(inode, totals);
     }
 }

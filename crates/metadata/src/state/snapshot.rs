@@ -3,6 +3,9 @@
 //! The encoder owns an O(1) clone of the state, so the shard keeps serving meanwhile. The large
 //! tables are stored page by page, so restoring them searches nothing. For that reason the segment
 //! index is stored too. Restoring a record rebuilds its part of the other derived fields.
+//!
+//! A page that changes before it is encoded exists twice. The cleaner rewrites the extents and the
+//! segment index in bulk, so they are encoded first.
 
 use std::sync::Arc;
 
@@ -50,10 +53,10 @@ impl ShardState {
         let directories = self.directories.into_iter();
         let tasks = self.zone_tasks.into_iter();
         std::iter::once(Record::Counters(self.counters))
-            .chain(self.inodes.into_pages().map(Record::Inodes))
-            .chain(self.entries.into_pages().map(Record::Entries))
             .chain(self.extents.into_pages().map(Record::Extents))
             .chain(self.segment_index.into_pages().map(Record::SegmentIndex))
+            .chain(self.inodes.into_pages().map(Record::Inodes))
+            .chain(self.entries.into_pages().map(Record::Entries))
             .chain(directories.map(|(id, directory)| Record::Directory(id, directory)))
             .chain(
                 self.symlinks

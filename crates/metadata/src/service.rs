@@ -108,7 +108,8 @@ impl MetadataService {
         self.add_route(
             router,
             move |leader, request: SessionRequest<M>| async move {
-                let result = handle(leader, request.id, request.mutation).await?;
+                let execution = handle(leader.clone(), request.id, request.mutation);
+                let result = leader.execute_mutation(request.id, execution).await?;
                 codec::decode(&result.response.map_err(|error| *error)?)
             },
         );

@@ -68,7 +68,6 @@ impl ShardLeader {
         id: RequestId,
         request: AcquireSegment,
     ) -> Result<RequestResult> {
-        let _request_guard = self.request_mutex.lock((id.session, id.sequence)).await;
         self.confirm_leadership().await?;
         if let Some(result) = self.group.read(|state| state.find_result(id))? {
             return Ok(result);

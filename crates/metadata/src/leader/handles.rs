@@ -41,6 +41,8 @@ pub struct HandleTable {
     /// When each orphan that is not chosen yet was first seen.
     orphan_times: FxHashMap<InodeId, Instant>,
     chosen_orphans: BTreeSet<InodeId>,
+    /// Inodes from this one on were created in this term, so all of their handles are known.
+    first_new_inode: InodeId,
 }
 
 fn release_holder(holder_counts: &mut FxHashMap<InodeId, u32>, inode: InodeId) {
@@ -57,8 +59,12 @@ impl HandleTable {
     pub fn new(
         sessions: Vec<SessionId>,
         recorded_handles: Vec<(SessionId, (u64, InodeId))>,
+        first_new_inode: InodeId,
     ) -> Self {
-        let mut table = Self::default();
+        let mut table = Self {
+            first_new_inode,
+            ..Self::default()
+        };
         for session in sessions {
             table.sessions.entry(session).or_default().is_unasserted = true;
         }
@@ -134,11 +140,16 @@ impl HandleTable {
     /// Returns up to `max_count` of `orphans` to delete, and refuses new handles on them.
     pub fn choose_orphans(&mut self, orphans: &OrdSet<InodeId>, max_count: usize) -> Vec<InodeId> {
         self.chosen_orphans.retain(|inode| orphans.contains(inode));
-        if orphans.is_empty() || self.sessions.values().any(|session| session.is_unasserted) {
+        if orphans.is_empty() {
             return Vec::new();
         }
+        let first_inode = if self.sessions.values().any(|session| session.is_unasserted) {
+            self.first_new_inode
+        } else {
+            InodeId::default()
+        };
         let now = Instant::now();
-        for inode in orphans {
+        for inode in orphans.range(first_inode..) {
             if self.chosen_orphans.len() >= max_count {
                 break;
             }
@@ -204,7 +215,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn orphan_survives_failover_until_every_session_asserts_its_handles() {
-        let mut table = HandleTable::new(vec![SESSION], Vec::new());
+        let mut table = HandleTable::new(vec![SESSION], Vec::new(), InodeId(INODE.0 + 1));
         table
             .renew_session(&create_keep_alive(1, &[], TERM - 1), TERM)
             .unwrap();
@@ -212,6 +223,12 @@ mod tests {
         table
             .renew_session(&create_keep_alive(1, &[], TERM), TERM)
             .unwrap();
+        assert!(is_deleted_after_grace_period(&mut table).await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn orphan_created_after_failover_does_not_wait_for_silent_session() {
+        let mut table = HandleTable::new(vec![SESSION], Vec::new(), INODE);
         assert!(is_deleted_after_grace_period(&mut table).await);
     }
 

@@ -91,7 +91,7 @@ pub struct ShardLeader {
     intent_finished: Notify,
     lock_changed: Notify,
     zone_tasks_changed: Notify,
-    /// Makes a duplicate of a segment request wait for the first.
+    /// Makes a duplicate of a mutation wait for the first.
     request_mutex: KeyedMutex<(SessionId, u64)>,
     /// Makes transactions on one name queue here instead of aborting each other.
     name_mutex: KeyedMutex<(InodeId, Bytes)>,
@@ -135,7 +135,8 @@ impl ShardLeader {
         let handles = group.read(|state| {
             let mut sessions = state.list_sessions();
             sessions.retain(|session| state.get_mount_id(*session) != Ok(WORKER_MOUNT_ID));
-            HandleTable::new(sessions, state.list_recorded_handles())
+            let first_new_inode = InodeId::new(shard, state.last_sequence() + 1);
+            HandleTable::new(sessions, state.list_recorded_handles(), first_new_inode)
         });
         let soft_state = SoftState {
             leases: LeaseTable::new(),
@@ -320,6 +321,28 @@ impl ShardLeader {
                 return Ok(result);
             }
         }
+    }
+
+    /// Runs `execution`, the handler of mutation `id`. A duplicate waits for the request in progress
+    /// and takes its result, so a client's resends add no log entries to an overloaded shard.
+    pub(crate) async fn execute_mutation(
+        &self,
+        id: RequestId,
+        execution: impl Future<Output = Result<RequestResult>>,
+    ) -> Result<RequestResult> {
+        let guard = self.request_mutex.lock((id.session, id.sequence)).await;
+        let result = if guard.was_contended
+            && let Ok(Some(result)) = self.group.read(|state| state.find_result(id))
+        {
+            result
+        } else {
+            execution.await?
+        };
+        if let Some((sequence, inode)) = result.handle {
+            let handles = &mut self.soft_state.lock().handles;
+            handles.add_handle(id.session, sequence, inode);
+        }
+        Ok(result)
     }
 
     /// Records a permanent `error` as the result of `id`. A transient one is returned unrecorded.

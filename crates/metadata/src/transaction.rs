@@ -61,6 +61,8 @@ pub enum Step {
     /// Takes the cluster-wide lock on directory parents. While it is held, the coordinator checks
     /// for each `(directory, new_parent)` that `directory` is not an ancestor of `new_parent`.
     LockTopology(Vec<(InodeId, InodeId)>),
+    /// Requires that a directory has entries, and changes nothing.
+    RequireNonEmpty(InodeId),
 }
 
 impl Step {
@@ -68,6 +70,7 @@ impl Step {
         match self {
             Self::SetEntry { parent: inode, .. }
             | Self::AddLink(inode)
+            | Self::RequireNonEmpty(inode)
             | Self::DropLink { inode, .. }
             | Self::MoveInode { inode, .. } => inode.shard(),
             Self::CreateInode(new_inode) => new_inode.shard,

@@ -17,8 +17,8 @@ use shinglefs_protocol::session::RequestId;
 use shinglefs_protocol::{Error, FileError, InodeId, Result, ShardId};
 use tokio::time::Instant;
 
-use super::ShardLeader;
 use super::keyed_mutex::KeyedGuard;
+use super::{ShardLeader, SoftGuard};
 use crate::state::{
     Change, NamespaceChange, Operation, Participant, Plan, Refusal, RequestResult, ShardState,
 };
@@ -43,6 +43,44 @@ fn get_entry_key(operation: &Operation) -> (InodeId, Bytes) {
     }
 }
 
+type StepsByShard = BTreeMap<ShardId, Vec<Step>>;
+
+/// Returns steps without effect that require what a failed `change` has read from other shards:
+/// the target of a rename, and that the directory which `plan` removes is not empty.
+fn list_failure_conditions(change: &NamespaceChange, plan: Option<&Plan>) -> StepsByShard {
+    let mut conditions = Vec::new();
+    if let (Operation::Rename(request), Some((_, target))) =
+        (&change.operation, change.observed_entries)
+    {
+        conditions.push(Step::SetEntry {
+            parent: request.target_parent,
+            name: request.target_name.clone(),
+            expected: target,
+            target,
+        });
+    }
+    for step in plan
+        .iter()
+        .flat_map(|plan| plan.prepared_steps.values().flatten())
+    {
+        if let Step::DropLink { inode, .. } = step {
+            conditions.push(Step::RequireNonEmpty(*inode));
+        }
+    }
+    let mut steps = StepsByShard::new();
+    for step in conditions {
+        steps.entry(step.shard()).or_default().push(step);
+    }
+    steps
+}
+
+/// A transaction that is undecided until this is dropped.
+struct OpenTransaction {
+    id: TransactionId,
+    shards: Vec<ShardId>,
+    guard: SoftGuard,
+}
+
 impl ShardLeader {
     pub(crate) async fn change_namespace(
         self: Arc<Self>,
@@ -56,12 +94,12 @@ impl ShardLeader {
                 .take_if(|shard| usize::from(shard.0) >= shard_count());
         }
         let mut retry_delay = MIN_RETRY_DELAY;
-        // Held during the backoff too, or the client's resent requests would retry meanwhile.
+        // Held during the backoff too, so that other requests for the name do not overtake this one.
         let mut name_guard = None;
-        let result = loop {
+        loop {
             let start_time = Instant::now();
             match self.try_operation(id, &operation, &mut name_guard).await {
-                Ok(Some(result)) => break result,
+                Ok(Some(result)) => return Ok(result),
                 Ok(None) => {
                     let mut delay = retry_delay;
                     if retry_delay > MIN_RETRY_DELAY * 2 {
@@ -77,17 +115,10 @@ impl ShardLeader {
                     {
                         continue;
                     }
-                    break self.clone().record_failure(id, error).await?;
+                    return self.clone().record_failure(id, error).await;
                 }
             }
-        };
-        if let Some((sequence, inode)) = result.handle {
-            self.soft_state
-                .lock()
-                .handles
-                .add_handle(id.session, sequence, inode);
         }
-        Ok(result)
     }
 
     /// Makes one attempt. Returns `None` after a conflict.
@@ -117,7 +148,8 @@ impl ShardLeader {
                     break (plan, mount_id);
                 }
                 Planned::Failed(error) if change.observed_entries.is_some() => {
-                    return self.confirm_failure(change, error, |_| true).await;
+                    let plan = Err(Refusal::Failed(error.clone()));
+                    return self.confirm_failure(&change, plan, error).await;
                 }
                 // The state machine finds the same result, or else refuses the change as outdated.
                 Planned::Failed(_) | Planned::Concluded => {
@@ -133,7 +165,7 @@ impl ShardLeader {
             }
         };
         change.expired_leases.clone_from(&plan.lease_keys);
-        let lease_block = self.block_leases(plan.lease_keys, mount_id);
+        let lease_block = self.block_leases(plan.lease_keys.clone(), mount_id);
         if matches!(operation, Operation::Rename(_)) {
             self.transfer_leases(&plan.local_steps, mount_id).await;
         }
@@ -142,72 +174,95 @@ impl ShardLeader {
             return self.try_change(id, Change::Namespace(change)).await;
         }
 
-        let transaction = {
-            let mut soft = self.soft_state.lock();
-            soft.last_transaction_sequence += 1;
-            change.transaction = TransactionId {
-                coordinator: self.shard,
-                term: self.term,
-                sequence: soft.last_transaction_sequence,
-            };
-            soft.undecided_transactions.insert(change.transaction);
-            change.transaction
-        };
-        let undecided_guard =
-            self.create_guard(move |soft| _ = soft.undecided_transactions.remove(&transaction));
-        let shards = Vec::from_iter(plan.prepared_steps.keys().copied());
-        let finish_transaction = || {
-            drop(undecided_guard);
-            self.spawn_in_term(self.clone().notify_participants(transaction, shards));
-        };
-        let result = match self
-            .prepare_participants(transaction, mount_id, plan.prepared_steps.clone())
-            .await
-        {
+        let transaction = self.begin_transaction(&plan.prepared_steps);
+        change.transaction = transaction.id;
+        let prepared = self.prepare_participants(transaction.id, mount_id, &plan.prepared_steps);
+        let result = match prepared.await {
             Ok(Some(participants)) => {
-                tracing::trace!(?transaction, "transaction prepared");
+                tracing::trace!(transaction = ?transaction.id, "transaction prepared");
                 change.participants = participants;
                 lease_block.wait_for_expiry().await;
                 let result = self.try_change(id, Change::Namespace(change)).await;
-                tracing::trace!(?transaction, "transaction decided");
+                tracing::trace!(transaction = ?transaction.id, "transaction decided");
                 result
             }
-            // These two depend on which directories the names denote.
-            Err(error @ Error::File(FileError::NotEmpty | FileError::InvalidArgument))
-                if matches!(operation, Operation::Remove(_) | Operation::Rename(_)) =>
+            // The intents, which include the topology lock, still hold the loop in place.
+            Err(error @ Error::File(FileError::InvalidArgument))
+                if matches!(operation, Operation::Rename(_)) =>
             {
-                // The entries cannot be read while this transaction's intents exist.
-                finish_transaction();
-                let is_plan_current = |change: &NamespaceChange| {
-                    let current = self.group.read(|state| state.plan_operation(change));
-                    current.is_ok_and(|current| {
-                        current.local_steps == plan.local_steps
-                            && current.prepared_steps == plan.prepared_steps
-                    })
-                };
-                return self.confirm_failure(change, error, is_plan_current).await;
+                self.fail_if_plan_is_current(&change, &Ok(plan), error)
+                    .await
+            }
+            Err(error @ Error::File(FileError::NotEmpty)) => {
+                drop(lease_block);
+                // Its intents would conflict with those of the confirmation.
+                self.end_transaction(transaction).await?;
+                return self.confirm_failure(&change, Ok(plan), error).await;
             }
             result => result.map(|_| None),
         };
-        finish_transaction();
+        self.spawn_in_term(self.end_transaction(transaction));
         result
     }
 
-    /// Fails with `error`, which was derived from reads on several shards, if the entries are the
-    /// same after those reads as before them and `is_plan_current` holds. Otherwise returns `None`.
-    async fn confirm_failure(
-        &self,
-        mut change: Box<NamespaceChange>,
-        error: Error,
-        is_plan_current: impl FnOnce(&NamespaceChange) -> bool,
-    ) -> Result<Option<RequestResult>> {
-        if let Some(previous_entries) = change.observed_entries.take() {
-            self.observe_entries(&mut change).await?;
-            if change.observed_entries != Some(previous_entries) {
-                return Ok(None);
-            }
+    fn begin_transaction(self: &Arc<Self>, steps: &StepsByShard) -> OpenTransaction {
+        let mut soft = self.soft_state.lock();
+        soft.last_transaction_sequence += 1;
+        let id = TransactionId {
+            coordinator: self.shard,
+            term: self.term,
+            sequence: soft.last_transaction_sequence,
+        };
+        soft.undecided_transactions.insert(id);
+        OpenTransaction {
+            id,
+            shards: steps.keys().copied().collect(),
+            guard: self.create_guard(move |soft| _ = soft.undecided_transactions.remove(&id)),
         }
-        if is_plan_current(&change) {
+    }
+
+    /// Aborts `transaction` unless its decision was committed, and returns the notification of the
+    /// participants.
+    fn end_transaction(
+        self: &Arc<Self>,
+        transaction: OpenTransaction,
+    ) -> impl Future<Output = Result<()>> + use<> {
+        let OpenTransaction { id, shards, guard } = transaction;
+        drop(guard);
+        self.clone().notify_participants(id, shards)
+    }
+
+    /// Fails with `error`, which was derived from reads on several shards at different times, if all
+    /// of them hold at one instant. Intents that change nothing keep the remote ones true meanwhile.
+    async fn confirm_failure(
+        self: &Arc<Self>,
+        change: &NamespaceChange,
+        plan: Result<Plan, Refusal>,
+        error: Error,
+    ) -> Result<Option<RequestResult>> {
+        let steps = list_failure_conditions(change, plan.as_ref().ok());
+        let transaction = self.begin_transaction(&steps);
+        // No mount's leases are waited for, so its id is irrelevant.
+        let result = match self.prepare_participants(transaction.id, 0, &steps).await {
+            Ok(Some(_)) => self.fail_if_plan_is_current(change, &plan, error).await,
+            result => result.map(|_| None),
+        };
+        self.spawn_in_term(self.end_transaction(transaction));
+        result
+    }
+
+    /// Fails with `error` if planning `change` still yields `plan`, and otherwise returns `None`.
+    ///
+    /// The caller records the failure in this term, which proves that no later leader had aborted
+    /// its intents at the time of this read.
+    async fn fail_if_plan_is_current(
+        &self,
+        change: &NamespaceChange,
+        plan: &Result<Plan, Refusal>,
+        error: Error,
+    ) -> Result<Option<RequestResult>> {
+        self.confirm_leadership().await?;
+        if self.group.read(|state| state.plan_operation(change)) == *plan {
             return Err(error);
         }
         Ok(None)
@@ -237,14 +292,14 @@ impl ShardLeader {
         &self,
         transaction: TransactionId,
         mount_id: u64,
-        steps_by_shard: BTreeMap<ShardId, Vec<Step>>,
+        steps_by_shard: &StepsByShard,
     ) -> Result<Option<Vec<Participant>>> {
-        let preparations = steps_by_shard.into_iter().map(|(shard, steps)| async move {
+        let preparations = steps_by_shard.iter().map(|(&shard, steps)| async move {
             let request = PrepareTransaction {
                 shard,
                 transaction,
                 mount_id,
-                steps,
+                steps: steps.clone(),
             };
             let vote = self.call_shard(&request).await?;
             Ok(vote.map(|vote| Participant {

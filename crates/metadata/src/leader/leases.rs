@@ -152,9 +152,9 @@ impl ShardLeader {
             Step::SetEntry {
                 parent,
                 name,
+                expected,
                 target,
-                ..
-            } if is_directory(*target) => {
+            } if is_directory(*target) && expected != target => {
                 let key = LeaseKey {
                     directory: *parent,
                     name: Some(name.clone()),

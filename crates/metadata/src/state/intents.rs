@@ -31,6 +31,7 @@ impl Intent {
         match step {
             Step::SetEntry { parent: inode, .. }
             | Step::AddLink(inode)
+            | Step::RequireNonEmpty(inode)
             | Step::DropLink { inode, .. }
             | Step::MoveInode { inode, .. } => *inode,
             Step::CreateInode(template) => InodeId::new(template.shard, self.vote.intent_sequence),
@@ -152,6 +153,12 @@ impl ShardState {
                     FileError::NotEmpty,
                 )?;
             }
+            Step::RequireNonEmpty(inode) => {
+                self.check_unblocked(ReadScope::InodeAndEntries(*inode))?;
+                if (self.directories.get(inode)).is_none_or(|found| found.entry_count == 0) {
+                    return Err(Refusal::Outdated);
+                }
+            }
             Step::MoveInode { inode, .. } => {
                 self.check_unblocked(ReadScope::Inode(*inode))?;
                 self.check_linked(*inode)?;
@@ -187,8 +194,8 @@ impl ShardState {
                     parent,
                     name,
                     expected,
-                    ..
-                } if is_directory(*expected) => {
+                    target,
+                } if is_directory(*expected) && expected != target => {
                     lease_keys.push(LeaseKey {
                         directory: *parent,
                         name: Some(name.clone()),
@@ -242,7 +249,7 @@ impl ShardState {
                         directory.parent = *parent;
                     }
                 }
-                Step::LockTopology(_) => {}
+                Step::LockTopology(_) | Step::RequireNonEmpty(_) => {}
             }
         }
     }
@@ -313,7 +320,11 @@ impl ShardState {
         for step in &request.steps {
             match step {
                 Step::CreateInode(_) => require(!context.is_at_memory_cap, FileError::NoSpace)?,
-                Step::SetEntry { expected: None, .. } => {
+                Step::SetEntry {
+                    expected: None,
+                    target: Some(_),
+                    ..
+                } => {
                     require(!context.is_memory_exhausted, FileError::NoSpace)?;
                 }
                 Step::AddLink(inode) => {

@@ -23,6 +23,7 @@ use crate::transaction::{LeaseKey, NewInode, Step};
 const SETGID_BIT: u16 = 0o2000;
 
 /// The steps of an operation whose local preconditions hold.
+#[derive(PartialEq)]
 pub struct Plan {
     pub local_steps: Vec<Step>,
     /// The steps that need an intent, by participant.

@@ -215,3 +215,68 @@ async fn rmdir_ignores_entries_created_after_its_directory_was_renamed() {
     assert_eq!(result, Err(FileError::NotDirectory.into()));
     renamer.look_up(first, "file").await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn rmdir_ignores_entries_that_existed_only_while_its_directory_had_another_name() {
+    let cluster = TestCluster::start(6).await;
+    let (remover, renamer) = (
+        cluster.create_mount("remover").await,
+        cluster.create_mount("renamer").await,
+    );
+    let victim = renamer.create_directory(ROOT, "victim", 1).await.unwrap();
+    let other = renamer.create_directory(ROOT, "other", 2).await.unwrap();
+    renamer.create_file(other, "file").await;
+    sleep(Duration::from_secs(3)).await;
+    let (_, coordinator) = cluster.find_leader(ShardId(0)).await;
+    let (_, participant) = cluster.find_leader(ShardId(1)).await;
+    assert_ne!(coordinator, participant);
+    // This lease delays the preparation of the removal by a second.
+    renamer.get_attributes(victim).await.unwrap();
+    let fill_under_other_name = async {
+        sleep(Duration::from_millis(100)).await;
+        let exchange = RenameEntry {
+            source_parent: other,
+            source_name: "file".into(),
+            target_parent: ROOT,
+            target_name: "victim".into(),
+            mode: RenameMode::Exchange,
+        };
+        renamer.sessions.mutate(exchange.clone()).await.unwrap();
+        renamer.create_file(victim, "file").await;
+        // The participant's refusal arrives after the directory has its name again.
+        (cluster.network).partition_one_way(&participant, &coordinator);
+        sleep(Duration::from_millis(1200)).await;
+        renamer.remove_entry(victim, "file", false).await.unwrap();
+        renamer.sessions.mutate(exchange).await.unwrap();
+        sleep(Duration::from_millis(100)).await;
+        cluster.network.heal_partitions();
+    };
+    let (result, ()) = tokio::join!(
+        remover.remove_entry(ROOT, "victim", true),
+        fill_under_other_name
+    );
+    assert_eq!(result, Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn rename_onto_nonempty_directory_fails_for_every_placement_on_shards() {
+    let cluster = TestCluster::start(7).await;
+    let mount = cluster.create_mount("mount").await;
+    mount.create_directory(ROOT, "source", 0).await.unwrap();
+    for index in 0..9 {
+        let parent = (mount
+            .create_directory(ROOT, &index.to_string(), index / 3)
+            .await)
+            .unwrap();
+        let victim = (mount.create_directory(parent, "victim", index % 3).await).unwrap();
+        mount.create_file(victim, "file").await;
+        let result = mount.rename_entry((ROOT, "source"), (parent, "victim"));
+        assert_eq!(
+            result.await,
+            Err(FileError::NotEmpty.into()),
+            "index={index}"
+        );
+        mount.remove_entry(victim, "file", false).await.unwrap();
+        mount.remove_entry(parent, "victim", true).await.unwrap();
+    }
+}

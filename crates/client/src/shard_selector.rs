@@ -1,8 +1,9 @@
 //! Chooses the shard of a new directory.
 //!
 //! Directories that are created in quick succession share a shard, so that the files of a tree
-//! share stripes and commits and `mkdir` needs no cross-shard transaction. A mount that has
-//! written a burst stays on that shard, so that its next checkpoint continues the same segments.
+//! share stripes and commits and `mkdir` needs no cross-shard transaction. After a burst of
+//! writes to one shard, up to `MAX_BURST_DIRECTORY_COUNT` directories that each follow a pause go
+//! to that shard, so that the next checkpoints continue the same segments.
 
 use std::time::Duration;
 
@@ -17,7 +18,6 @@ const BATCH_IDLE_TIMEOUT: Duration = Duration::from_millis(250);
 struct Batch {
     shard: ShardId,
     directory_count: u32,
-    expiry: Instant,
 }
 
 #[derive(Default)]
@@ -45,27 +45,25 @@ impl ShardSelector {
         let now = Instant::now();
         // Only a directory that follows a pause follows the burst. A whole tree could fill that shard.
         let previous_time = self.previous_selection_time.replace(now);
-        if previous_time.is_none_or(|time| now >= time + BATCH_IDLE_TIMEOUT)
+        let is_after_pause = previous_time.is_none_or(|time| now >= time + BATCH_IDLE_TIMEOUT);
+        self.batch
+            .take_if(|batch| is_after_pause || batch.directory_count >= MAX_BATCH_DIRECTORY_COUNT);
+        if is_after_pause
             && let Some((shard, directory_count)) = &mut self.burst
             && *directory_count < MAX_BURST_DIRECTORY_COUNT
         {
             *directory_count += 1;
             return *shard;
         }
-        self.batch.take_if(|batch| {
-            batch.expiry <= now || batch.directory_count >= MAX_BATCH_DIRECTORY_COUNT
-        });
         let batch = self.batch.get_or_insert_with(|| {
             let [first, second] = [random_value, random_value >> 32]
                 .map(|value| ShardId((value as u32 % shard_count.max(1) as u32) as u16));
             Batch {
                 shard: std::cmp::min_by_key(first, second, |&shard| get_memory_bytes(usage, shard)),
                 directory_count: 0,
-                expiry: now,
             }
         });
         batch.directory_count += 1;
-        batch.expiry = now + BATCH_IDLE_TIMEOUT;
         batch.shard
     }
 

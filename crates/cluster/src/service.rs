@@ -185,7 +185,7 @@ impl ClusterService {
             context.use_monitor(|monitor, now| monitor.placer.place_column(&request, now))
         });
         self.add_route(router, |context, _: GetClusterUsage| {
-            context.use_monitor(|monitor, now| monitor.update_usage(now))
+            context.use_monitor(|monitor, now| monitor.get_recent_usage(now))
         });
         self.add_route(router, |context, _: GetClusterStatus| {
             context.use_monitor(|monitor, now| monitor.get_status(now))

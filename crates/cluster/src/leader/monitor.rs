@@ -25,6 +25,8 @@ use crate::messages::{Heartbeat, HeartbeatReply, NodeIdentity};
 use crate::state::MapChange;
 use crate::{ClusterConfig, Placer};
 
+/// About 20 times what an update of the summary takes.
+const USAGE_AGE_PER_DRIVE: Duration = Duration::from_micros(10);
 const BALANCE_INTERVAL: Duration = Duration::from_secs(2);
 /// Balancing waits until no node or drive has failed or returned for this long.
 const BALANCE_QUIET_PERIOD: Duration = Duration::from_secs(30);
@@ -54,6 +56,8 @@ pub(crate) struct Monitor {
     start_time: Instant,
     topology_change_time: Instant,
     next_balance_time: Instant,
+    /// The last summary, and the time until which it is reused.
+    recent_usage: Option<(Arc<ClusterUsage>, Instant)>,
     leader_transfer: Option<LeaderTransfer>,
     eviction: Option<Eviction>,
 }
@@ -89,6 +93,7 @@ impl Monitor {
             shards,
             start_time: now,
             topology_change_time: now,
+            recent_usage: None,
             next_balance_time: now,
             leader_transfer: None,
             eviction: None,
@@ -305,6 +310,15 @@ impl Monitor {
         }
     }
 
+    /// Like [`Self::update_usage`], but reuses a recent summary. Every busy shard asks 50 times a
+    /// second, and an update visits every drive.
+    pub fn get_recent_usage(&mut self, now: Instant) -> Result<Arc<ClusterUsage>> {
+        match &self.recent_usage {
+            Some((usage, expiry)) if now < *expiry => Ok(usage.clone()),
+            _ => self.update_usage(now),
+        }
+    }
+
     /// Fails with `Unavailable` until the nodes have had time to report to this leader.
     pub fn update_usage(&mut self, now: Instant) -> Result<Arc<ClusterUsage>> {
         let is_heard = self.nodes.values().all(|record| record.identity.is_some());
@@ -321,7 +335,10 @@ impl Monitor {
         });
         let is_complete =
             list_groups(&self.map).all(|group| self.find_group_report(group, now).is_some());
-        Ok(self.placer.update_usage(shards.collect(), is_complete, now))
+        let usage = self.placer.update_usage(shards.collect(), is_complete, now);
+        let max_age = USAGE_AGE_PER_DRIVE * self.map.drives.len() as u32;
+        self.recent_usage = Some((usage.clone(), now + max_age));
+        Ok(usage)
     }
 
     fn find_group_report(&self, group: GroupId, now: Instant) -> Option<&GroupReport> {

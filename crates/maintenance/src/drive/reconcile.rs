@@ -27,6 +27,8 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 const MIN_PASS_INTERVAL: Duration = Duration::from_secs(10);
 /// About an hour for a 20 TB drive.
 const PASS_INTERVAL_PER_ZONE: Duration = Duration::from_millis(50);
+/// A pass asks every shard, so this bounds the requests per drive and second.
+const PASS_INTERVAL_PER_SHARD: Duration = Duration::from_secs(2);
 const SHARD_CONCURRENCY: usize = 8;
 const MAX_ORPHAN_BATCH_LENGTH: usize = 1024;
 
@@ -75,7 +77,9 @@ pub async fn run_reconciliation(cluster: ClusterClient, drive: Arc<DriveService>
                     .collect();
             }
             let delay = match reconciler.reconcile_drive().await {
-                Ok(()) => interval,
+                Ok(()) => {
+                    interval.max(PASS_INTERVAL_PER_SHARD * cluster.get_map().shards.len() as u32)
+                }
                 Err(error) => {
                     tracing::warn!(drive = %drive.id(), %error, "reconciliation is incomplete");
                     RETRY_INTERVAL

@@ -77,6 +77,8 @@ pub struct Planner {
     throttled_tasks: BTreeMap<SegmentId, CancellationToken>,
     usage: Arc<ClusterUsage>,
     topology: Topology,
+    /// The map version and the overdue nodes from which `topology` was built.
+    topology_inputs: (u64, BTreeSet<NodeId>),
     survey: Survey,
     moves: VecDeque<ColumnMove>,
     fragmented_inodes: VecDeque<InodeId>,
@@ -98,6 +100,7 @@ impl Planner {
         Self {
             usage: cluster.get_usage(),
             topology: Topology::new(&cluster.get_map(), &BTreeSet::new()),
+            topology_inputs: Default::default(),
             next_worker_index: usize::from(cluster.environment().generate_u64() as u16),
             cluster,
             leader,
@@ -172,7 +175,11 @@ impl Planner {
             .down_times
             .iter()
             .filter(|(_, time)| time.elapsed() >= OVERDUE_TIMEOUT);
-        self.topology = Topology::new(&map, &overdue_nodes.map(|(node, _)| *node).collect());
+        let inputs = (map.version, overdue_nodes.map(|(node, _)| *node).collect());
+        if inputs != self.topology_inputs {
+            self.topology = Topology::new(&map, &inputs.1);
+            self.topology_inputs = inputs;
+        }
 
         let shards = &self.usage.shards;
         let copied_bytes = shards.iter().map(|shard| shard.cleaner_bytes_written).sum();

@@ -6,11 +6,12 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use shinglefs_protocol::InodeId;
 use shinglefs_protocol::segment::{Extent, StripeAddress};
+use shinglefs_protocol::{InodeId, SegmentId};
 
 use super::ShardState;
 use super::inode::MANY_EXTENTS_COUNT;
+use super::packed_items::Row;
 
 /// An [`Extent`] without its file offset, which is in the map's key.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -36,6 +37,56 @@ impl ExtentLocation {
     }
 }
 
+impl Row<7> for ((InodeId, u64), ExtentLocation) {
+    fn to_columns(&self) -> [u64; 7] {
+        let ((inode, file_offset), location) = *self;
+        let stripe = location.stripe;
+        [
+            inode.0,
+            file_offset,
+            location.length_bytes.into(),
+            stripe.segment.0,
+            stripe.first_block.into(),
+            stripe.cell_block_count.into(),
+            location.stripe_offset.into(),
+        ]
+    }
+
+    fn from_columns(columns: [u64; 7]) -> Self {
+        let [
+            inode,
+            file_offset,
+            length_bytes,
+            segment,
+            first_block,
+            cell_block_count,
+            stripe_offset,
+        ] = columns;
+        let location = ExtentLocation {
+            length_bytes: length_bytes as u32,
+            stripe: StripeAddress {
+                segment: SegmentId(segment),
+                first_block: first_block as u32,
+                cell_block_count: cell_block_count as u32,
+            },
+            stripe_offset: stripe_offset as u32,
+        };
+        ((InodeId(inode), file_offset), location)
+    }
+}
+
+/// A row of the segment index.
+impl Row<3> for ((SegmentId, InodeId, u64), ()) {
+    fn to_columns(&self) -> [u64; 3] {
+        let ((segment, inode, file_offset), ()) = *self;
+        [segment.0, inode.0, file_offset]
+    }
+
+    fn from_columns([segment, inode, file_offset]: [u64; 3]) -> Self {
+        ((SegmentId(segment), InodeId(inode), file_offset), ())
+    }
+}
+
 /// The pending change of a file's `allocated_bytes` and `extent_count`.
 #[derive(Default, PartialEq)]
 struct TotalsChange {
@@ -47,7 +98,7 @@ impl ShardState {
     /// Returns the last extent of `inode` that starts at or before `offset`.
     fn find_previous_extent(&self, inode: InodeId, offset: u64) -> Option<Extent> {
         let ((owner, file_offset), location) = self.extents.get_previous(&(inode, offset))?;
-        (*owner == inode).then(|| location.to_extent(*file_offset))
+        (owner == inode).then(|| location.to_extent(file_offset))
     }
 
     /// Iterates over the whole extents of `inode` that overlap `range`.
@@ -63,7 +114,7 @@ impl ShardState {
         self.extents
             .iter_from((inode, start))
             .take_while(move |(key, _)| *key < (inode, range.end))
-            .map(|((_, file_offset), location)| location.to_extent(*file_offset))
+            .map(|((_, file_offset), location)| location.to_extent(file_offset))
     }
 
     fn insert_extent(&mut self, inode: InodeId, extent: Extent, totals: &mut TotalsChange) {

@@ -15,6 +15,7 @@ mod lifetime;
 mod locks;
 mod longevity;
 mod namespace;
+mod packed_items;
 mod paged_map;
 mod queries;
 mod segments;
@@ -46,6 +47,7 @@ use intents::Intent;
 pub(crate) use intents::ReadScope;
 use locks::HeldLock;
 pub use namespace::Plan;
+use packed_items::PackedItems;
 use paged_map::PagedMap;
 pub(crate) use segments::get_next_epoch;
 use sessions::Session;
@@ -88,7 +90,7 @@ pub struct ShardState {
     /// By parent and cookie.
     entries: PagedMap<(InodeId, u64), Entry>,
     /// By inode and file offset.
-    extents: PagedMap<(InodeId, u64), ExtentLocation>,
+    extents: PagedMap<(InodeId, u64), ExtentLocation, PackedItems<7>>,
     directories: OrdMap<InodeId, Arc<Directory>>,
     symlinks: OrdMap<InodeId, Bytes>,
     xattrs: OrdMap<InodeId, Arc<Vec<(Bytes, Bytes)>>>,
@@ -102,7 +104,7 @@ pub struct ShardState {
     decisions: OrdMap<TransactionId, Vec<(ShardId, u64)>>,
 
     /// Derived: the keys of `extents` by segment.
-    segment_index: PagedMap<(SegmentId, InodeId, u64), ()>,
+    segment_index: PagedMap<(SegmentId, InodeId, u64), (), PackedItems<3>>,
     /// Derived: the inodes that the steps of `intents` refer to.
     intent_index: OrdSet<(InodeId, TransactionId)>,
     /// Derived: the segments that are not sealed.

@@ -63,14 +63,14 @@ impl ShardState {
         self.segment_index
             .iter_from((request.segment, inode, offset))
             .take_while(|((segment, ..), ())| *segment == request.segment)
-            .map(|((_, inode, offset), ())| (*inode, *offset))
+            .map(|((_, inode, offset), ())| (inode, offset))
             .filter(|key| Some(*key) != request.after)
             .take(MAX_EXTENT_COUNT)
             .map(|(inode, offset)| {
-                let location = self.extents.get(&(inode, offset));
+                let item = self.extents.get_previous(&(inode, offset));
                 LiveExtent {
                     inode,
-                    extent: location.expect("the index is exact").to_extent(offset),
+                    extent: item.expect("the index is exact").1.to_extent(offset),
                     is_long_lived: self.is_long_lived(inode, &self.segments[&request.segment]),
                 }
             })

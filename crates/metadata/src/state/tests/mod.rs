@@ -250,11 +250,11 @@ impl TestShard {
         assert!(restored.clone().encode_snapshot().eq(chunks));
         let extents = state.extents.iter_from(Default::default());
         let mut expected_index: Vec<_> = extents
-            .map(|&((inode, offset), location)| ((location.stripe.segment, inode, offset), ()))
+            .map(|((inode, offset), location)| ((location.stripe.segment, inode, offset), ()))
             .collect();
         expected_index.sort();
         let index = restored.segment_index.iter_from(Default::default());
-        assert!(index.eq(&expected_index));
+        assert!(index.eq(expected_index));
         assert_eq!(restored.intent_index, state.intent_index);
         assert_eq!(restored.open_segments, state.open_segments);
         assert_eq!(restored.orphans, state.orphans);

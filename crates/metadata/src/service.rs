@@ -9,7 +9,6 @@ use shinglefs_environment::Environment;
 use shinglefs_protocol::file::{
     ChangeRange, CommitWrites, CreateInode, CreateLink, RemoveEntry, RenameEntry, SetLock, SetXattr,
 };
-use shinglefs_protocol::maintenance::RelocateExtents;
 use shinglefs_protocol::segment::ReleaseSegment;
 use shinglefs_protocol::session::{Mutation, RequestId, SessionRequest, ShardRequest};
 use shinglefs_protocol::{Error, GroupId, Result, ShardId, codec};
@@ -156,7 +155,7 @@ impl MetadataService {
         self.add_route(router, ShardLeader::get_segment);
         self.add_route(router, ShardLeader::find_seal_candidate);
 
-        self.add_change::<RelocateExtents>(router, Change::RelocateExtents);
+        self.add_mutation(router, ShardLeader::relocate_extents);
         self.add_route(router, ShardLeader::list_live_extents);
         self.add_route(router, ShardLeader::seal_segment);
         self.add_route(router, ShardLeader::list_segments);

@@ -31,6 +31,7 @@ use shinglefs_cluster::ClusterClient;
 use shinglefs_environment::Environment;
 use shinglefs_protocol::cluster::ShardReport;
 use shinglefs_protocol::drive::ColumnLocation;
+use shinglefs_protocol::maintenance::RelocateExtents;
 use shinglefs_protocol::segment::Segment;
 use shinglefs_protocol::session::WORKER_MOUNT_ID;
 use shinglefs_protocol::session::{RequestId, ShardRequest};
@@ -38,7 +39,7 @@ use shinglefs_protocol::{
     AllocationId, DriveId, Error, GroupId, InodeId, Result, SegmentId, SessionId, ShardId,
 };
 use shinglefs_replication::Group;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 use tokio_util::sync::CancellationToken;
 
 use crate::MetadataConfig;
@@ -55,6 +56,8 @@ use pool::SegmentAge;
 
 /// The timeout of a request to another shard. It exceeds a lease wait plus a failover.
 const SHARD_CALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// Extent moves in flight. Other commands and all reads wait while they are applied.
+const MAX_PENDING_MOVE_COUNT: usize = 1024;
 
 struct SoftState {
     leases: LeaseTable,
@@ -97,6 +100,7 @@ pub struct ShardLeader {
     name_mutex: KeyedMutex<(InodeId, Bytes)>,
     segment_mutex: KeyedMutex<SegmentId>,
     drive_mutex: KeyedMutex<DriveId>,
+    move_permits: Semaphore,
 }
 
 /// Changes the soft state when it is dropped.
@@ -171,6 +175,7 @@ impl ShardLeader {
             name_mutex: KeyedMutex::default(),
             segment_mutex: KeyedMutex::default(),
             drive_mutex: KeyedMutex::default(),
+            move_permits: Semaphore::new(MAX_PENDING_MOVE_COUNT),
         });
         leader.start_background_tasks();
         leader
@@ -321,6 +326,19 @@ impl ShardLeader {
                 return Ok(result);
             }
         }
+    }
+
+    pub(crate) async fn relocate_extents(
+        self: Arc<Self>,
+        id: RequestId,
+        request: RelocateExtents,
+    ) -> Result<RequestResult> {
+        let move_count = request.moves.len().min(MAX_PENDING_MOVE_COUNT);
+        let permits = self.move_permits.acquire_many(move_count as u32).await;
+        let _permits = permits.expect("the semaphore is never closed");
+        self.clone()
+            .commit_change(id, Change::RelocateExtents(request))
+            .await
     }
 
     /// Runs `execution`, the handler of mutation `id`. A duplicate waits for the request in progress

@@ -2,7 +2,7 @@
 //!
 //! Each column stores the differences from its minimum, in as many bytes as the largest one needs.
 //! Neighboring extents have similar fields, so most columns take two bytes or none. A read decodes
-//! one item, and a change encodes the page again.
+//! one item. Only an item that does not fit the columns makes the page be encoded again.
 
 use std::sync::Arc;
 
@@ -38,21 +38,34 @@ impl<const N: usize> PackedItems<N> {
             let span = maximums[column].saturating_sub(minimums[column]);
             (u64::BITS - span.leading_zeros()).div_ceil(8) as u8
         });
-        let mut bytes = vec![0; items.len() * sum_widths(&widths_bytes) + PADDING_BYTES];
-        let mut offset = 0;
-        for item in items {
-            for (column, value) in item.to_columns().into_iter().enumerate() {
-                let difference = value - minimums[column];
-                bytes[offset..offset + PADDING_BYTES].copy_from_slice(&difference.to_le_bytes());
-                offset += usize::from(widths_bytes[column]);
-            }
-        }
-        Self {
+        let mut page = Self {
             minimums,
             widths_bytes,
             item_count: u8::try_from(items.len()).expect("a page has few items"),
-            bytes: bytes.into(),
+            bytes: Box::default(),
+        };
+        let mut bytes = Vec::with_capacity(items.len() * sum_widths(&widths_bytes) + PADDING_BYTES);
+        for item in items {
+            page.encode_item(item, &mut bytes)
+                .expect("the columns span all items");
         }
+        bytes.extend([0; PADDING_BYTES]);
+        page.bytes = bytes.into();
+        page
+    }
+
+    /// Appends `item` to `bytes`. Returns `None` if it does not fit the columns.
+    fn encode_item(&self, item: &impl Row<N>, bytes: &mut Vec<u8>) -> Option<()> {
+        for (column, value) in item.to_columns().into_iter().enumerate() {
+            let width_bytes = self.widths_bytes[column];
+            let difference = value
+                .checked_sub(self.minimums[column])
+                .filter(|&difference| difference <= get_mask(width_bytes))?;
+            let length_bytes = bytes.len() + usize::from(width_bytes);
+            bytes.extend(difference.to_le_bytes());
+            bytes.truncate(length_bytes);
+        }
+        Some(())
     }
 
     fn decode_item<R: Row<N>>(&self, index: usize) -> R {
@@ -63,18 +76,19 @@ impl<const N: usize> PackedItems<N> {
                 .expect("the page is padded");
             let width_bytes = self.widths_bytes[column];
             offset += usize::from(width_bytes);
-            let mask = !u64::MAX.unbounded_shl(8 * u32::from(width_bytes));
-            self.minimums[column] + (u64::from_le_bytes(*word) & mask)
+            self.minimums[column] + (u64::from_le_bytes(*word) & get_mask(width_bytes))
         }))
     }
 
     fn decode_items<R: Row<N>>(&self) -> Vec<R> {
-        let item_count = usize::from(self.item_count);
-        // The spare item lets an insertion proceed without a reallocation.
-        let mut items = Vec::with_capacity(item_count + 1);
-        items.extend((0..item_count).map(|index| self.decode_item::<R>(index)));
-        items
+        (0..self.item_count.into())
+            .map(|index| self.decode_item(index))
+            .collect()
     }
+}
+
+fn get_mask(width_bytes: u8) -> u64 {
+    !u64::MAX.unbounded_shl(8 * u32::from(width_bytes))
 }
 
 fn sum_widths(widths_bytes: &[u8]) -> usize {
@@ -109,6 +123,28 @@ where
 
     fn get_item(&self, index: usize) -> (K, V) {
         self.decode_item(index)
+    }
+
+    fn insert_item(&mut self, index: usize, item: (K, V)) {
+        let item_bytes = sum_widths(&self.widths_bytes);
+        let (head, tail) = self.bytes.split_at(index * item_bytes);
+        let mut bytes = Vec::with_capacity(self.bytes.len() + item_bytes);
+        bytes.extend(head);
+        if self.encode_item(&item, &mut bytes).is_none() {
+            return self.update_items(|items| items.insert(index, item));
+        }
+        bytes.extend(tail);
+        self.bytes = bytes.into();
+        self.item_count += 1;
+    }
+
+    fn remove_item(&mut self, index: usize) -> (K, V) {
+        let item = self.decode_item(index);
+        let item_bytes = sum_widths(&self.widths_bytes);
+        let (head, tail) = self.bytes.split_at(index * item_bytes);
+        self.bytes = [head, &tail[item_bytes..]].concat().into();
+        self.item_count -= 1;
+        item
     }
 
     fn update_items<T>(&mut self, update: impl FnOnce(&mut Vec<(K, V)>) -> T) -> T {

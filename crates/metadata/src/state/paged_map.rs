@@ -30,6 +30,8 @@ pub trait Items<K, V>: Clone {
     fn count_items(&self) -> usize;
     fn get_key(&self, index: usize) -> K;
     fn get_item(&self, index: usize) -> Self::Item<'_>;
+    fn insert_item(&mut self, index: usize, item: (K, V));
+    fn remove_item(&mut self, index: usize) -> (K, V);
     fn update_items<T>(&mut self, update: impl FnOnce(&mut Vec<(K, V)>) -> T) -> T;
 
     /// Returns the number of leading items whose keys satisfy `predicate`.
@@ -76,6 +78,21 @@ impl<K: Copy, V: Clone> Items<K, V> for Vec<(K, V)> {
         &self[index]
     }
 
+    fn insert_item(&mut self, index: usize, item: (K, V)) {
+        if self.len() == self.capacity() {
+            reallocate_page(self, self.len() + 1);
+        }
+        self.insert(index, item);
+    }
+
+    fn remove_item(&mut self, index: usize) -> (K, V) {
+        let item = self.remove(index);
+        if self.capacity() - self.len() > CAPACITY_STEP {
+            reallocate_page(self, self.len());
+        }
+        item
+    }
+
     fn update_items<T>(&mut self, update: impl FnOnce(&mut Self) -> T) -> T {
         update(self)
     }
@@ -106,8 +123,13 @@ impl<K: Ord + Copy + Default, V, P: Items<K, V>> Default for PagedMap<K, V, P> {
     }
 }
 
-fn search_page<K: Ord, V>(page: &[(K, V)], key: &K) -> Result<usize, usize> {
-    page.binary_search_by(|(item_key, _)| item_key.cmp(key))
+fn search_page<K: Ord, V>(page: &impl Items<K, V>, key: &K) -> Result<usize, usize> {
+    let index = page.count_leading_keys(|item_key| item_key < *key);
+    if index < page.count_items() && page.get_key(index) == *key {
+        Ok(index)
+    } else {
+        Err(index)
+    }
 }
 
 /// Moves `page` to a new allocation with room for `item_count` items, rounded up to a step.
@@ -122,7 +144,7 @@ fn reallocate_page<T>(page: &mut Vec<T>, item_count: usize) {
 impl<K: Ord + Copy + Default, V: Clone> PagedMap<K, V> {
     pub fn get(&self, key: &K) -> Option<&V> {
         let page = self.find_page(key).1;
-        Some(&page[search_page(page, key).ok()?].1)
+        Some(&page[search_page(&**page, key).ok()?].1)
     }
 
     pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
@@ -204,45 +226,38 @@ impl<K: Ord + Copy + Default, V: Clone, P: Items<K, V>> PagedMap<K, V, P> {
     }
 
     pub fn insert(&mut self, key: K, value: V) -> Option<V> {
-        let mut next_page = Vec::new();
-        let replaced = self.find_page_mut(&key).1.update_items(|items| {
-            let mut page = &mut *items;
-            let mut index = match search_page(page, &key) {
-                Ok(index) => return Some(std::mem::replace(&mut page[index].1, value)),
-                Err(index) => index,
-            };
-            if index == MAX_PAGE_LENGTH {
-                // Sequential keys leave full pages behind.
-                (page, index) = (&mut next_page, 0);
-            } else if page.len() == MAX_PAGE_LENGTH {
-                next_page = page.split_off(MAX_PAGE_LENGTH / 2);
-                reallocate_page(page, page.len());
-                if index > page.len() {
-                    (page, index) = (&mut next_page, index - MAX_PAGE_LENGTH / 2);
-                }
+        let page = self.find_page_mut(&key).1;
+        match search_page(page, &key) {
+            Ok(index) => {
+                let (_, replaced) = page.remove_item(index);
+                page.insert_item(index, (key, value));
+                return Some(replaced);
             }
-            if page.len() == page.capacity() {
-                reallocate_page(page, page.len() + 1);
+            // Sequential keys leave full pages behind.
+            Err(MAX_PAGE_LENGTH) => {
+                _ = self
+                    .pages
+                    .insert(key, P::from_items(Arc::new(vec![(key, value)])))
             }
-            page.insert(index, (key, value));
-            None
-        });
-        if let Some(&(bound, _)) = next_page.first() {
-            self.pages.insert(bound, P::from_items(Arc::new(next_page)));
+            Err(_) if page.count_items() == MAX_PAGE_LENGTH => {
+                let upper_half = page.update_items(|items| {
+                    let upper_half = items.split_off(MAX_PAGE_LENGTH / 2);
+                    reallocate_page(items, items.len());
+                    upper_half
+                });
+                self.pages
+                    .insert(upper_half[0].0, P::from_items(Arc::new(upper_half)));
+                return self.insert(key, value);
+            }
+            Err(index) => page.insert_item(index, (key, value)),
         }
-        self.length += usize::from(replaced.is_none());
-        replaced
+        self.length += 1;
+        None
     }
 
     pub fn remove(&mut self, key: &K) -> Option<V> {
         let (bound, page) = self.find_page_mut(key);
-        let value = page.update_items(|page| {
-            let (_, value) = page.remove(search_page(page, key).ok()?);
-            if page.capacity() - page.len() > CAPACITY_STEP {
-                reallocate_page(page, page.len());
-            }
-            Some(value)
-        })?;
+        let (_, value) = page.remove_item(search_page(page, key).ok()?);
         let page_length = page.count_items();
         self.length -= 1;
         if page_length < MAX_PAGE_LENGTH / 2 {

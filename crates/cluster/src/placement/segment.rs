@@ -48,11 +48,15 @@ impl Placer {
         };
         let load_weight = self.compute_load_weight() * if is_bulk { 1.0 } else { 0.5 };
         let pooled = self.choose_pooled_segment(request, load_weight, now);
+        // Ranking all drives is the costly part, and only a bulk writer may decline a pooled segment.
+        if !is_bulk && let Some((segment, drives, _)) = pooled {
+            self.record_grant(drives.to_vec(), kind, now);
+            return Ok(Placement::Pooled(segment));
+        }
         let new_drives = self.choose_new_drives(request, load_weight, now);
         if let Some((segment, drives, pooled_cost)) = pooled {
-            let is_new_better = is_bulk
-                && (request.pooled_segments.len() as u64)
-                    < MAX_POOLED_BURST_COUNT * self.count_disjoint_segments()
+            let is_new_better = (request.pooled_segments.len() as u64)
+                < MAX_POOLED_BURST_COUNT * self.count_disjoint_segments()
                 && self.has_room_for_open_segment()
                 && new_drives.as_ref().is_ok_and(|indexes| {
                     // An open-zone budget that is half used is worth more than an idle drive.

@@ -63,17 +63,24 @@ impl FileSet {
         self.file_count().div_ceil(FILES_PER_DIRECTORY)
     }
 
-    /// Consecutive files are in different directories: the kernel serializes creates in one.
-    fn get_spec(&self, root: &Path, index: usize, generation: u32) -> FileSpec {
+    fn hash_file(&self, index: usize) -> u64 {
         let name_hash = self
             .name
             .bytes()
             .fold(0, |hash, byte| mix_bits(hash ^ u64::from(byte)));
-        let file_hash = mix_bits(name_hash ^ index as u64);
-        let directory = file_hash % self.directory_count() as u64;
+        mix_bits(name_hash ^ index as u64)
+    }
+
+    /// Consecutive files are in different directories: the kernel serializes creates in one.
+    fn get_directory_index(&self, index: usize) -> usize {
+        (self.hash_file(index) % self.directory_count() as u64) as usize
+    }
+
+    fn get_spec(&self, root: &Path, index: usize, generation: u32) -> FileSpec {
+        let directory = self.get_directory_index(index);
         FileSpec {
             path: root.join(format!("{}/{directory}/{index}", self.name)),
-            seed: file_hash & !GENERATION_MASK | u64::from(generation),
+            seed: self.hash_file(index) & !GENERATION_MASK | u64::from(generation),
             size_bytes: self.sizes_bytes[index],
         }
     }
@@ -97,8 +104,12 @@ impl FileSet {
 
     pub fn create_files(&self, roots: &[PathBuf], thread_count: usize) -> Result<()> {
         create_directory(&roots[0].join(&self.name))?;
-        for_each_index(self.directory_count(), roots.len(), |thread, directory| {
-            create_directory(&roots[thread].join(format!("{}/{directory}", self.name)))
+        for_each_index(roots.len(), roots.len(), |_, root_index| {
+            let directories = (root_index..self.directory_count()).step_by(roots.len());
+            let root = roots[root_index].join(&self.name);
+            directories
+                .map(|directory| root.join(directory.to_string()))
+                .try_for_each(|path| create_directory(&path))
         })?;
         self.for_each_file("write", roots, thread_count, |root, index| {
             let generation = rand::random();
@@ -108,11 +119,16 @@ impl FileSet {
     }
 
     pub fn verify_files(&self, roots: &[PathBuf], thread_count: usize) -> Result<()> {
-        self.for_each_file("verify", roots, thread_count, |root, index| {
+        // Each directory is read through another mount than the one that filled it.
+        let mut roots = roots.to_vec();
+        roots.rotate_left(1);
+        self.for_each_file("verify", &roots, thread_count, |root, index| {
             self.open_file(root, index)?.verify_to_end()
         })
     }
 
+    /// Gives each directory to the mount that created it, and to several only if mounts are left.
+    /// A mount that wrote one file at a time to every shard would lease a segment for each file.
     fn for_each_file(
         &self,
         action: &str,
@@ -122,7 +138,12 @@ impl FileSet {
     ) -> Result<()> {
         let progress = Progress::new(&format!("{action} {}", self.name), self.total_bytes());
         for_each_index(self.file_count(), thread_count, |thread, index| {
-            work(&roots[thread % roots.len()], index)?;
+            let offset =
+                thread % roots.len().div_ceil(self.directory_count()) * self.directory_count();
+            work(
+                &roots[(self.get_directory_index(index) + offset) % roots.len()],
+                index,
+            )?;
             progress.add_bytes(self.sizes_bytes[index]);
             Ok(())
         })

@@ -72,11 +72,14 @@ fn list_change_keys(change: &Change) -> Vec<Key> {
 
 fn find_step_key(step: &Step) -> Option<Key> {
     match step {
+        Step::SetEntry {
+            expected, target, ..
+        } if expected == target => None,
         Step::SetEntry { parent, name, .. } => Some(get_entry_key(*parent, name)),
         Step::AddLink(inode) | Step::DropLink { inode, .. } | Step::MoveInode { inode, .. } => {
             Some(get_inode_key(*inode))
         }
-        Step::CreateInode(_) | Step::LockTopology(_) => None,
+        Step::CreateInode(_) | Step::LockTopology(_) | Step::RequireNonEmpty(_) => None,
     }
 }
 

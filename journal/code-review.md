@@ -17,7 +17,7 @@ from excerpts of `fs/fuse/file.c`; the sources of openraft and rustls were not r
 | Replies to `chmod`, `link` and a `create` of an existing file raised the size without dropping the padded page | They prepare the size report like `GETATTR` | None | |
 | A lookup's attributes could answer a later system call's `GETATTR` on a directory | Only attributes of other kinds are reused | None | |
 | A mount that was paused between computing a TTL and replying let the kernel outlive the lease | After a reply that took over 25 ms, the mount expires the entry | None | |
-| A cross-shard `rmdir` returned `ENOTEMPTY` for a directory that had been filled under another name. The loop check and a rename's remote target had the same fault | The entries are read again after the failure, and the operation is retried if they changed | `rmdir_ignores_entries_created_after_its_directory_was_renamed` | Fails |
+| A cross-shard `rmdir` returned `ENOTEMPTY` for a directory that had been filled under another name. The loop check and a rename's remote target had the same fault | The failure is [confirmed under intents](cross-shard-transactions.md#exact-failures) | `rmdir_ignores_entries_created_after_its_directory_was_renamed` | Fails |
 | A moved drive put two columns on one node, so two node failures made the segment unreadable | The segment counts as degraded, and repair moves a column | `columns_are_separated_after_a_drive_moves_to_another_node` | Fails with `Undecodable` |
 | A follower or learner with a full drive counted as healthy | Its replies say so, and the leader treats it as silent from then on. A node whose learner failed is tried last | `voter_with_full_drive_is_unhealthy_and_replaced_on_a_node_with_room` | Fails |
 | A throttled task blocked the urgent repair of its segment | The planner ends it, releases its zone and starts an urgent one | `throttled_rebuild_becomes_urgent_when_a_second_column_is_lost` | Fails |
@@ -36,7 +36,6 @@ The first three were fixed later (`growing-files.md`, `small-operations.md`). `d
 | An old end of file for a handle that is already open | The kernel ignores a size reply that overlaps another reply, a write or an invalidation. Close-to-open permits it |
 | `fstat` on an `O_PATH` descriptor within 2 ms of the lookup | A request does not identify its system call. Being exact costs one more RPC for each `stat` and `open` |
 | A directory's TTL starts when the caller resumes | FUSE has no absolute expiry. A TTL of zero is exact and costs two round trips for each path component |
-| `ENOTEMPTY` or `EINVAL` if a directory is renamed away and back during the call | Reading twice cannot see that. An exact fix holds an intent for a failed step and decides the failure in the log, which changes the stored votes |
 
 ## Failures
 

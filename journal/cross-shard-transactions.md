@@ -46,6 +46,24 @@ operations in a row, so each also queues behind its predecessor's third, backgro
 Requests for one name queue on an in-memory mutex of the coordinator. One prepares; the other 511
 find the name and record their failure in a shared commit. Intents cover one name, not its directory.
 
+## Exact failures
+
+A failure such as `ENOTEMPTY` combines reads from up to three shards: the source entry, the target entry and the
+directory that would be removed. It is right only if all of them held at one instant.
+
+| Option | Outcome |
+|---|---|
+| Read the entries again after the failure | The first version. It misses a directory that is renamed away, filled, emptied and renamed back |
+| Let a participant hold an intent for a failed step | Exact, but every vote gets a second meaning. Not built |
+| A version in each directory | Exact, but a busy parent would starve the failure. Not built |
+| **A second transaction of steps without effect** | They require the remote reads. While its intents exist, the coordinator plans again, and then aborts it |
+
+The loop check needs no second transaction, because the first one still holds its intents and the topology lock. A failure
+with a remote cause now costs one more commit, and waits for no lease.
+
+The first attempt livelocked: the abort of the failed transaction was sent in the background, and its intents refused the
+confirmation every time. The coordinator now waits for that abort.
+
 ## What went wrong
 
 - The model test found that a rename onto another link of the same file returned success from a stale

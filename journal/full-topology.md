@@ -70,7 +70,7 @@ hosts while all of them ran. Runs with 1 and 8 shards alternated, and each run w
 | Lookups; 16 clients with 1,024 in flight | 57.6, 65.6, 72.1 | | | 237, 244, 251 | **3.7** |
 | The same on machines of 3 cores, with the code of run C | 117, 130, 173 | | | 396, 453, 474 | **3.5** |
 
-The target is 6: creates meet it, and lookups **miss** it. The leaders' machines were 72% to 100% busy, the clients' at
+The target is 6: creates met it, and lookups **missed** it until the change below. The leaders' machines were 72% to 100% busy, the clients' at
 most 32% (66% in the last row). There was no election.
 
 The first guess was that one slow or popular shard held back the closed-loop clients. A uniform distribution did not
@@ -82,10 +82,49 @@ so its requests share a connection and are batched. Its lookups go to all shards
 | 1 shard | 117,000 to 173,000 | 0.3 | 1.6 to 1.7; 0.7 to 0.8 |
 | 8 shards | 50,000 to 59,000 | 1.2 to 1.5 | 1.0 to 1.1; 1.3 to 1.4 |
 
-One shard alone also fell to 22,000 and 33,000 lookups/s on 2 cores when 256 clients had 8 requests in flight each. The
-ratio on a network with cheaper packets is not measured. Delaying frames to enlarge batches slows a single caller
-([rpc.md](rpc.md)), so nothing was changed.
+One shard alone also fell to 22,000 and 33,000 lookups/s on 2 cores when 256 clients had 8 requests in flight each.
 
-**Overload costs throughput.** With 128 clients and 16,384 creates in flight, one shard served 4,600 creates/s instead
-of 15,600, with a p99 of 6 s and no error (one run). The cause is not established. A request is sent again after 5 s,
-which adds load at such latencies.
+### Batching point reads
+
+| Option | Outcome |
+|---|---|
+| Yield before each write | Slows a single caller ([rpc.md](rpc.md)) |
+| The kernel's Nagle algorithm | Behind a request that gets no prompt answer, the next waits for a delayed acknowledgement. Not built |
+| A fixed delay | Too long for an idle leader, and too short for a round trip of 15 ms under load. Not built |
+| **Hold a read while fewer are queued than are in transit** | No delay below four reads in transit, and about two batches per round trip above |
+
+The server also polls such a handler on the connection's task, so that one batch of requests yields one write. The two changes
+were measured only together, as `e5ddfd5`. A read that waits in its handler stops counting as in transit once a later call is answered.
+
+There were 40 storage machines of 2 cores and 16 client machines of 6 cores. Runs with 1 and 8 shards alternated, and those with one shard
+used different machines. The old version ran afterwards on the same machines.
+
+| Thousands of lookups per second | Version | 1 shard | 8 shards | Ratio of medians |
+|---|---|---|---|---|
+| **Scaled load**: 32 clients; per shard 64 in flight each, and 2 client machines | Old | 40, 46 | 136, 199 | 3.9 |
+| | New | 120, 121, 124, 135, 139, 146 | 777, 846, 867, 887, 896, 929 | **6.8** |
+| Fixed load: 16 clients with 1,024 in flight | Old | 61 | 222 | 3.6 |
+| | New | 106, 113, 125, 161 | 804, 894, 910, 912 | 7.6 |
+| 256 clients; per shard 8 in flight each | New | 55, 57, 62 | 279, 292, 298, 311 | **5.2** |
+
+The first row gives every leader the same connections and requests in flight with 1 and with 8 shards. A leader received 0.13 to 0.2 TCP
+segments per lookup there, and 1.3 to 1.7 in the last row. That row still misses 6. The likely reason is that closed-loop requests pile up
+at the slowest leader, so that the other connections have too few in transit to batch. Comparing it with one shard and 32 clients, as the
+first table does, gives 2.3 again, but that changes a leader's connections eightfold together with the shards.
+
+Creates, with 32 clients per shard, gave 17,700 and 21,400/s on one shard and 130,000 and 133,000/s on eight. A third pair was lost to a
+mistake in the schedule. A later run on one shard, with the changes below, gave only 9,100/s; two others under more load gave 15,600.
+
+### Overload
+
+One shard once served 4,600 creates/s with 16,384 in flight. The guess was the resend after 5 s. But at that load a create takes 1 s, and a second
+attempt did not collapse. With 65,536 in flight it did, with three elections: every request went straight into Raft, and heartbeats
+waited behind them. Each election and each timeout then resent everything.
+
+Now at most 4,096 proposals are inside Raft, and a resent mutation waits for the original instead of adding a log entry. The two were
+measured together. Each cell is one run of 30 s, with 128 clients and a leader of 2 cores:
+
+| Creates in flight | Before | After |
+|---|---|---|
+| 16,384 | About 15,000/s, with a stall of 3 s | 15,600/s; slowest create 2.1 s |
+| 65,536 | 6,600/s while all hosts ran; 3 elections | 15,700/s; no election |

@@ -67,6 +67,8 @@ The writer sends everything that is queued in one write, but never waits for mor
 from 17-20 µs to 34-59 µs per call, and with 64 callers its 115,000-221,000 calls/s were within the
 noise. It was rejected.
 
+Lookups are batched differently, by the calls in transit; see [full-topology.md](full-topology.md#batching-point-reads).
+
 ## Backpressure
 
 | Option | Outcome (by reasoning; the tests cover the last) |

@@ -5,7 +5,9 @@ use std::io::{self, IsTerminal, Write};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use mimalloc::sys::{mi_option_arena_purge_immediate_size, mi_option_purge_delay};
+use mimalloc::sys::{
+    mi_option_arena_purge_immediate_size, mi_option_arena_purge_min_size, mi_option_purge_delay,
+};
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::Instant;
@@ -48,6 +50,8 @@ pub async fn limit_free_memory(buffer_bytes: usize) -> procfs::ProcResult<Infall
         if resident_bytes
             > (buffer_bytes as u64 + OVERHEAD_BYTES).max(lowest_bytes + MIN_GROWTH_BYTES)
         {
+            // By default only whole huge pages are returned.
+            mimalloc::option_set(mi_option_arena_purge_min_size, 64); // KiB
             mimalloc::collect(true);
             lowest_bytes = resident_bytes;
         }

@@ -49,8 +49,8 @@ const SMALL_READ_CACHE_DIVISOR: usize = 64;
 pub struct ClientConfig {
     /// Written bytes that are not committed yet. Writes stall above it.
     pub write_buffer_bytes: usize,
-    /// Prefetched bytes that are not read yet. Prefetching pauses above it. Up to three quarters
-    /// of it are lent to writes; see [`Self::get_total_bytes`].
+    /// Prefetched bytes that are not read yet. Prefetching pauses above it. It shrinks to an eighth
+    /// as the write buffer fills.
     pub read_buffer_bytes: usize,
 }
 
@@ -64,9 +64,16 @@ impl Default for ClientConfig {
 }
 
 impl ClientConfig {
+    fn get_prefetch_limit(&self, written_bytes: usize) -> usize {
+        let lendable_bytes = (self.read_buffer_bytes - self.read_buffer_bytes / 8) as u128;
+        let lent_bytes = lendable_bytes * written_bytes as u128 / self.write_buffer_bytes as u128;
+        self.read_buffer_bytes - lent_bytes as usize
+    }
+
     /// Returns the most bytes that both buffers hold together.
     pub fn get_total_bytes(&self) -> usize {
-        (self.write_buffer_bytes + self.read_buffer_bytes / 4).max(self.read_buffer_bytes)
+        let write_bytes = self.write_buffer_bytes;
+        (write_bytes + self.get_prefetch_limit(write_bytes)).max(self.read_buffer_bytes)
     }
 }
 
@@ -131,8 +138,8 @@ impl Client {
     /// Adapts the prefetch budget to the buffered writes. Called before each read and write.
     fn balance_buffers(&self) {
         let state = &self.state;
-        let free_bytes = state.config.get_total_bytes() - state.pipeline.count_buffered_bytes();
-        let limit_bytes = free_bytes.min(state.config.read_buffer_bytes);
+        let written_bytes = state.pipeline.count_buffered_bytes();
+        let limit_bytes = state.config.get_prefetch_limit(written_bytes);
         state.prefetch_cache.lock().set_budget(limit_bytes as u64);
     }
 

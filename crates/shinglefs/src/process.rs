@@ -27,11 +27,11 @@ pub enum LogFormat {
     Json,
 }
 
-/// Returns freed memory to the kernel whenever the resident set grows well beyond `buffer_bytes`.
+/// Returns freed memory to the kernel whenever the resident set grows beyond `buffer_bytes`.
 /// Reads and writes allocate different sizes, so one cannot reuse all that the other has freed.
 pub async fn limit_free_memory(buffer_bytes: usize) -> procfs::ProcResult<Infallible> {
     const CHECK_INTERVAL: Duration = Duration::from_millis(50);
-    const OVERHEAD_BYTES: u64 = 192 << 20;
+    const OVERHEAD_BYTES: u64 = 64 << 20;
     const MIN_GROWTH_BYTES: u64 = 32 << 20;
     let process = procfs::process::Process::myself()?;
     let read_resident_bytes = || {

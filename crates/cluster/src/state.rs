@@ -150,3 +150,18 @@ impl StateMachine for MapState {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use shinglefs_schema::Schema;
+
+    use super::*;
+
+    #[test]
+    fn stored_types_match_the_format() {
+        Schema::default()
+            .add_root::<<MapState as StateMachine>::Command>("command")
+            .add_root::<MapState>("snapshot chunk")
+            .assert_unchanged("cluster-map");
+    }
+}

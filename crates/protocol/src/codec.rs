@@ -1,7 +1,7 @@
 //! MessagePack encoding of messages and stored records.
 //!
-//! A struct is encoded as an array and an enum variant by its name. A stored record stays readable
-//! if new fields are appended with `#[serde(default)]` and variants are never renamed.
+//! A struct is encoded as an array and an enum variant by its name. `docs/format.md` has the rules
+//! for changing a stored type.
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;

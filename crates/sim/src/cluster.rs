@@ -13,7 +13,7 @@ use shinglefs_node::{Node, NodeDrive, NodeOptions};
 use shinglefs_protocol::cluster::ClusterParameters;
 use shinglefs_protocol::{Address, ClusterId, NodeId, Role};
 use shinglefs_rpc::{MemoryNetwork, RpcClient};
-use shinglefs_zone::{DeviceGeometry, OpenedDevice};
+use shinglefs_zone::{DeviceGeometry, Emulator, OpenedDevice};
 use tokio::task::JoinHandle;
 use tracing::Level;
 use tracing::dispatcher::{DefaultGuard, Dispatch};
@@ -106,6 +106,25 @@ pub struct Cluster {
 impl Cluster {
     /// Returns once the cluster is healthy and every client is connected.
     pub fn start(seed: u64, options: ClusterOptions) -> Self {
+        Self::start_hosts(seed, options, |_, _, _| {}, true)
+    }
+
+    /// Restarts an existing cluster. `fill_drive` gets each blank drive, after its node's index and
+    /// its own.
+    pub(crate) fn start_on_drives(
+        seed: u64,
+        options: ClusterOptions,
+        fill_drive: impl Fn(usize, usize, &Emulator),
+    ) -> Self {
+        Self::start_hosts(seed, options, fill_drive, false)
+    }
+
+    fn start_hosts(
+        seed: u64,
+        options: ClusterOptions,
+        fill_drive: impl Fn(usize, usize, &Emulator),
+        is_new: bool,
+    ) -> Self {
         let observer = Arc::new(Observer::new(options.log_level));
         let network = MemoryNetwork::new(seed);
         network.set_latency(Duration::ZERO..=Duration::from_millis(options.max_network_latency_ms));
@@ -126,13 +145,16 @@ impl Cluster {
             cluster.hosts[index].drives = drive_indexes
                 .map(|drive_index| cluster.create_drive(index, drive_index))
                 .collect();
+            for (drive_index, drive) in cluster.hosts[index].drives.iter().enumerate() {
+                fill_drive(index, drive_index, &drive.emulator);
+            }
             cluster.start_node(index);
         }
         for index in 0..cluster.options.client_count {
             cluster.add_host(format!("client-{index}"), Role::Client);
         }
         cluster.add_host("admin".to_owned(), Role::Admin);
-        cluster.create_filesystem();
+        cluster.connect_admin(is_new);
         for index in cluster.options.node_count..cluster.get_admin_index() {
             let task = cluster.start_client(index, async |client| client);
             cluster.hosts[index].client = Some(cluster.wait_for_task("connecting a client", task));
@@ -152,7 +174,8 @@ impl Cluster {
         });
     }
 
-    fn create_filesystem(&mut self) {
+    /// Creates the filesystem first if `is_new`.
+    fn connect_admin(&mut self, is_new: bool) {
         self.run_for(Duration::from_secs(1));
         let admin_index = self.get_admin_index();
         let (network, environment) = self.start_process(admin_index);
@@ -161,9 +184,11 @@ impl Cluster {
         let task = self.spawn_task(admin_index, async move {
             let nodes: Vec<_> = (0..).map(NodeId).zip(seeds.clone()).collect();
             let rpc = RpcClient::new(network);
-            create_cluster(&rpc, parameters, &nodes, shard_count)
-                .await
-                .expect("cluster creation");
+            if is_new {
+                create_cluster(&rpc, parameters, &nodes, shard_count)
+                    .await
+                    .expect("cluster creation");
+            }
             ClusterClient::connect(rpc, seeds, environment).await
         });
         let admin = self.wait_for_task("creating the cluster", task);

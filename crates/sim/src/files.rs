@@ -1,9 +1,12 @@
 //! Whole-file operations on a [`Client`], and reproducible file contents.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use shinglefs_client::{Access, Client, File, NewInode, WritePosition};
 use shinglefs_protocol::file::{DirectoryEntry, RemoveEntry};
 use shinglefs_protocol::{Error, FileError, InodeId, Result};
+use tokio::time::sleep;
 
 /// A directory and a name in it.
 pub type Path = (InodeId, Bytes);
@@ -108,5 +111,17 @@ pub async fn list_directory(client: &Client, inode: InodeId) -> Result<Vec<Direc
             return Ok(entries);
         }
         entries.extend(page);
+    }
+}
+
+/// Recreates the directory until it is on `shard`.
+pub async fn create_directory_on(client: &Client, path: &Path, shard: u16) -> InodeId {
+    loop {
+        let attributes = client.create_directory(describe_inode(path)).await.unwrap();
+        if attributes.inode.shard().0 == shard {
+            return attributes.inode;
+        }
+        remove_path(client, path, true).await.unwrap();
+        sleep(Duration::from_millis(300)).await;
     }
 }

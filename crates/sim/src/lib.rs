@@ -11,6 +11,7 @@ mod injector;
 mod platform;
 mod profile;
 mod run;
+pub mod stored;
 mod workload;
 
 pub use cluster::{Cluster, ClusterOptions, Host};

@@ -56,3 +56,20 @@ impl ZoneHeader {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use shinglefs_schema::Schema;
+    use shinglefs_zone::DeviceGeometry;
+
+    use super::*;
+
+    #[test]
+    fn stored_types_match_the_format() {
+        Schema::default()
+            .add_root::<DriveLabel>("drive label")
+            .add_root::<HeaderRecord>("zone header")
+            .add_root::<DeviceGeometry>("emulator header")
+            .assert_unchanged("drive");
+    }
+}

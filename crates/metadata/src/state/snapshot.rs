@@ -173,3 +173,35 @@ impl ShardState {
         true
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use shinglefs_protocol::file::*;
+    use shinglefs_protocol::maintenance::RelocateExtents;
+    use shinglefs_protocol::segment::{AcquireSegment, ReleaseSegment};
+    use shinglefs_protocol::session::Mutation;
+    use shinglefs_replication::StateMachine;
+    use shinglefs_schema::Schema;
+
+    use super::*;
+
+    #[test]
+    fn stored_types_match_the_format() {
+        Schema::default()
+            .add_root::<<ShardState as StateMachine>::Command>("command")
+            .add_root::<Vec<Record>>("snapshot chunk")
+            .add_root::<<CreateInode as Mutation>::Response>("result of CreateInode")
+            .add_root::<<CreateLink as Mutation>::Response>("result of CreateLink")
+            .add_root::<<RemoveEntry as Mutation>::Response>("result of RemoveEntry")
+            .add_root::<<RenameEntry as Mutation>::Response>("result of RenameEntry")
+            .add_root::<<SetAttributes as Mutation>::Response>("result of SetAttributes")
+            .add_root::<<ChangeRange as Mutation>::Response>("result of ChangeRange")
+            .add_root::<<CommitWrites as Mutation>::Response>("result of CommitWrites")
+            .add_root::<<SetXattr as Mutation>::Response>("result of SetXattr")
+            .add_root::<<SetLock as Mutation>::Response>("result of SetLock")
+            .add_root::<<RelocateExtents as Mutation>::Response>("result of RelocateExtents")
+            .add_root::<<AcquireSegment as Mutation>::Response>("result of AcquireSegment")
+            .add_root::<<ReleaseSegment as Mutation>::Response>("result of ReleaseSegment")
+            .assert_unchanged("shard");
+    }
+}

@@ -144,3 +144,17 @@ pub fn apply_record(logs: &mut ReplicaLogs, replica: ReplicaId, record: Record, 
         Record::Delete => drop(logs.remove(&replica)),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use shinglefs_schema::Schema;
+
+    use super::*;
+
+    #[test]
+    fn stored_types_match_the_format() {
+        Schema::default()
+            .add_root::<(ReplicaId, Record)>("record")
+            .assert_unchanged("raft-log");
+    }
+}

@@ -3,3 +3,4 @@ mod hand_over_model;
 mod scenarios;
 mod seeds;
 mod step_crashes;
+mod stored_cluster;

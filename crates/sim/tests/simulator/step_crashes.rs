@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use shinglefs_client::{Access, Client, File, WritePosition};
+use shinglefs_client::{Access, File, WritePosition};
 use shinglefs_protocol::file::{RenameEntry, RenameMode, SetAttributes};
 use shinglefs_protocol::segment::{Segment, Stream};
 use shinglefs_protocol::{Error, FileError, InodeId, SegmentId};
 use shinglefs_sim::audit::Auditor;
 use shinglefs_sim::crash_points::{CLEANING_STEPS, TRANSACTION_STEPS};
 use shinglefs_sim::files::{
-    Path, create_path, describe_inode, find_inode, generate_content, open_path, read_file,
+    create_directory_on, create_path, find_inode, generate_content, open_path, read_file,
     read_to_end, remove_path,
 };
 use shinglefs_sim::{Cluster, ClusterOptions, CrashTrigger};
@@ -27,18 +27,6 @@ fn crash_at_event(cluster: &mut Cluster, event: &'static str) {
     cluster.wait_until(&name, || observer.get_event_count(&name) > crash_count);
     let node = (cluster.hosts.iter()).position(|host| host.process.is_none());
     cluster.start_node(node.expect("the trigger has halted a node"));
-}
-
-/// Recreates the directory until it is on `shard`.
-async fn create_directory_on(client: &Client, path: &Path, shard: u16) -> InodeId {
-    loop {
-        let attributes = client.create_directory(describe_inode(path)).await.unwrap();
-        if attributes.inode.shard().0 == shard {
-            return attributes.inode;
-        }
-        remove_path(client, path, true).await.unwrap();
-        sleep(Duration::from_millis(300)).await;
-    }
 }
 
 /// Each of two clients moves one directory into the other one, on a different shard.

@@ -1,0 +1,58 @@
+//! The current code reads a cluster that format 1 wrote. Never regenerate that cluster.
+
+use std::path::{Path, PathBuf};
+
+use shinglefs_protocol::session::SESSION_TIMEOUT;
+use shinglefs_sim::Cluster;
+use shinglefs_sim::audit::Auditor;
+use shinglefs_sim::stored::{ARCHIVE_NAME, MANIFEST_NAME, create_manifest, load_cluster};
+use shinglefs_zone::Fault;
+
+use crate::scenarios::{verify_files, write_files};
+
+fn get_stored_path(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR"))
+        .join("tests/format-1")
+        .join(name)
+}
+
+fn verify_manifest(cluster: &mut Cluster) {
+    let expected = std::fs::read_to_string(get_stored_path(MANIFEST_NAME)).unwrap();
+    let actual = cluster.run_on_client(0, create_manifest).unwrap();
+    assert_eq!(actual, Vec::from_iter(expected.lines()));
+}
+
+#[test]
+fn stored_cluster_matches_its_manifest_and_accepts_writes() {
+    let mut cluster = load_cluster(1, &get_stored_path(ARCHIVE_NAME));
+    verify_manifest(&mut cluster);
+    // The interrupted rename was finished, and no replica was dropped and replaced.
+    assert!(cluster.observer.get_event_count("intent finished") > 0);
+    let report = cluster.run_on_admin(Auditor::check_filesystem);
+    assert!(
+        report.is_clean() && report.degraded_segment_count == 0,
+        "{report:?}"
+    );
+
+    // The stored sessions expire, which frees their six unlinked files. Each transfer of
+    // leadership restarts their timeout.
+    cluster.run_for(4 * SESSION_TIMEOUT);
+    assert_eq!(cluster.observer.get_event_count("CreateReplica"), 0);
+    verify_manifest(&mut cluster);
+    write_files(&mut cluster, &[100, 100_000]);
+    verify_files(&mut cluster, &[100, 100_000]);
+    let later_report = cluster.run_on_admin(Auditor::check_filesystem);
+    assert!(later_report.is_clean(), "{later_report:?}");
+    assert_eq!(later_report.inode_count, report.inode_count + 2 - 6);
+}
+
+#[test]
+fn stored_parity_replaces_any_two_adjacent_drives() {
+    for first_node in (0..10).step_by(2) {
+        let mut cluster = load_cluster(2, &get_stored_path(ARCHIVE_NAME));
+        for host in &cluster.hosts[first_node..first_node + 2] {
+            host.drives[1].inject_fault(Fault::DeadDrive);
+        }
+        verify_manifest(&mut cluster);
+    }
+}

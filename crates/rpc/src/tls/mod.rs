@@ -6,6 +6,7 @@
 //!   verifies a certificate.
 //! - Encryption ends after the handshake only if both ends ask for that.
 
+mod aead;
 mod handshake;
 mod record;
 mod stream;

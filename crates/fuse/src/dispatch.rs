@@ -8,7 +8,6 @@
 
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
-use std::time::Instant;
 
 use fuser::{
     Errno, Notifier, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry,
@@ -27,7 +26,6 @@ use crate::files::OpenFile;
 use crate::kernel_files::KernelFiles;
 use crate::lazy_task::spawn_lazily;
 use crate::page_cache::SizeLocks;
-use crate::request_poller::RequestPoller;
 use crate::stale_retries::StaleRetry;
 use crate::write_copies::WriteCopies;
 
@@ -35,7 +33,6 @@ pub struct MountState {
     pub client: Client,
     pub runtime: Handle,
     pub notifier: OnceLock<Notifier>,
-    pub poller: OnceLock<RequestPoller>,
     pub files: RwLock<FxHashMap<u64, Arc<OpenFile>>>,
     pub directories: Mutex<FxHashMap<u64, Arc<Directory>>>,
     pub next_directory_handle: AtomicU64,
@@ -86,7 +83,6 @@ impl MountState {
             client,
             runtime,
             notifier: OnceLock::new(),
-            poller: OnceLock::new(),
             files: RwLock::default(),
             directories: Mutex::default(),
             next_directory_handle: AtomicU64::new(0),
@@ -106,7 +102,7 @@ impl MountState {
     ) where
         F: Future<Output = RequestResult<T>> + Send + 'static,
     {
-        let (_context, start_time) = (self.runtime.enter(), Instant::now());
+        let _context = self.runtime.enter();
         let send_result = move |state: &Arc<Self>, result: RequestResult<T>| match result {
             Ok(value) => respond(reply, value),
             Err(error) => {
@@ -117,7 +113,7 @@ impl MountState {
             }
         };
         let (future, state) = (operation(self.clone()), self.clone());
-        let is_answered = spawn_lazily(&self.runtime, async move {
+        spawn_lazily(&self.runtime, async move {
             let result = tokio::select! {
                 biased;
                 result = future => result,
@@ -125,8 +121,5 @@ impl MountState {
             };
             send_result(&state, result);
         });
-        if is_answered {
-            self.poller.wait().wait_for_request(start_time);
-        }
     }
 }

@@ -9,7 +9,7 @@
 use std::io::IoSlice;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{
@@ -309,7 +309,7 @@ impl MountState {
         let length_bytes = data.len() as u32;
         let thread_id = if is_system_call { request.pid() } else { 0 };
 
-        let (_context, start_time) = (self.runtime.enter(), Instant::now());
+        let _context = self.runtime.enter();
         let end_offset = offset + u64::from(length_bytes);
         let is_fast_path = !is_synchronous && !is_privilege_cleared;
         let unbuffered_data = match is_fast_path
@@ -320,8 +320,7 @@ impl MountState {
             Some(Ok(()))
                 if !is_system_call || self.try_extend_size(attributes.inode, end_offset) =>
             {
-                reply.written(length_bytes);
-                return self.poller.wait().wait_for_request(start_time);
+                return reply.written(length_bytes);
             }
             Some(Ok(())) => None,
             Some(Err(error)) => return reply.error(RequestError::from(error).0),

@@ -31,22 +31,19 @@ impl Wake for LazyTask {
     }
 }
 
-/// Returns whether `future` has completed.
-pub fn spawn_lazily(runtime: &Handle, future: impl Future<Output = ()> + Send + 'static) -> bool {
+pub fn spawn_lazily(runtime: &Handle, future: impl Future<Output = ()> + Send + 'static) {
     let _context = runtime.enter();
     let task = Arc::new(LazyTask {
         runtime: runtime.clone(),
         state: Mutex::new(State::Polling),
     });
     let (mut future, waker) = (future.boxed(), Waker::from(task.clone()));
-    let is_ready = (future.poll_unpin(&mut Context::from_waker(&waker))).is_ready();
-    if !is_ready {
+    if (future.poll_unpin(&mut Context::from_waker(&waker))).is_pending() {
         let previous = std::mem::replace(&mut *task.state.lock(), State::Pending(future));
         if matches!(previous, State::Woken) {
             waker.wake();
         }
     }
-    is_ready
 }
 
 #[cfg(test)]

@@ -15,12 +15,10 @@ mod lazy_task;
 mod metadata;
 mod page_cache;
 mod replies;
-mod request_poller;
 mod stale_retries;
 mod write_copies;
 
 use std::io;
-use std::os::fd::AsFd;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -33,7 +31,6 @@ use tokio::sync::SetOnce;
 
 use dispatch::MountState;
 use filesystem::FuseFilesystem;
-use request_poller::RequestPoller;
 
 #[derive(Clone, Debug)]
 pub struct MountOptions {
@@ -109,8 +106,6 @@ pub fn mount(
     let state = Arc::new(MountState::new(client, runtime));
     let mut session = Session::new(FuseFilesystem(state.clone()), mount_point, &config)?;
     state.notifier.get_or_init(|| session.notifier());
-    let device = session.as_fd().try_clone_to_owned()?;
-    state.poller.get_or_init(|| RequestPoller::new(device));
     let mount = Mount {
         unmounter: Mutex::new(session.unmount_callable()),
         session_result: Arc::new(SetOnce::new()),

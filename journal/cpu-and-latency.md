@@ -62,10 +62,50 @@ Direct I/O is the largest gain, but the mode is fixed at `open`, when the size o
 unknown. Direct 4 KiB reads are at least ten times slower (`fuse-caching.md`), and ranks that read
 one file would no longer share its pages. A program that makes large reads can pass `O_DIRECT`.
 
+## Copies and memory traffic
+
+Each row is a pass over a byte. Costs are CPU s/GB from one `perf` run of commit c470683 on Zen 3.
+
+| Checkpoint | Cost | Restore | Cost |
+|---|---|---|---|
+| The kernel pins the writer's pages, and first unshares them from its parent | 1.11 | Read from tmpfs | 0.66 |
+| FUSE request | 0.31 | Copy into the TLS buffer; encrypt | 0.32; 0.19 |
+| Copies into the write buffer, the coder's tile and the TLS buffer | 0.61 | Socket send; receive | 0.72; 0.61 |
+| Hash, CRC and parity | 0.24 | Decrypt; hash; remove trailers | 0.23; 0.17; 0.08 |
+| Encrypt; decrypt | 0.24; 0.23 | FUSE reply | 0.43 |
+| Socket send; receive | 0.76; 0.49 | Allocate page cache | 0.42 |
+| Write to tmpfs | 1.07 | Copy to the reader | 0.71 |
+| Page faults of new buffers | 0.14 | Page faults of new buffers | 0.30 |
+| RPC, Raft, wake-ups and the rest | 1.5 | The rest | 0.9 |
+| **FUSE, sockets and tmpfs alone** | **3.7** | **The same, and the page cache** | **3.6** |
+
+That machine wrote uncached memory at 14 GB/s with one process, and at 59 and 60 GB/s with 16 and 32.
+A restored byte crosses the memory bus about 12 times (a count, not a measurement), which at 5.3 GB/s
+is close to that limit. This probably explains the main surprise: halving the cipher's time, or
+switching it off, does not speed up a restore. The stalls move to the next pass.
+
+| Change | Own effect | Decision |
+|---|---|---|
+| Our own TLS record layer (`rpc.md`) | Zen 5: about 0.05 CPU s/GB less in each direction | Kept |
+| Admit data to the node's cache on its second read | Zen 5: a node's peak memory in a restore 355-377 to 116-136 MiB; page faults 0.34 to 0.19 CPU s/GB (one run each). A hot block can cost one more drive read | Kept |
+| Send data cells from the write buffer | No change in CPU time: a write to memory became a second read. It saves memory (`mount-memory.md`) | Kept |
+| Remove the trailers within the receive buffer | No change in CPU time, as before. It saves memory | Kept this time |
+| These four together, on Zen 3, five and six runs | Checkpoint 7.1-7.7 to 6.6-7.0 CPU s/GB; restore 5.9-6.4 to 5.3-5.6, and 4.5-5.0 to 5.2-5.5 GB/s | |
+| ring's AES-GCM, and decrypting in the receive buffer | Zen 3: checkpoint 6.5-6.6 to 6.2-6.4 CPU s/GB; restore 5.3-5.6 to 5.6-5.7 (the two runs each without contention for the host's CPUs) | Kept |
+| Yield after each large frame and drive read, so that the next step finds the data in cache | Zen 5: hashing 0.05 to 0.03 CPU s/GB; no other pass changed | Rejected |
+| `O_DIRECT` in the workload's reads | Zen 3: restore 5.2-5.5 to 6.4-6.9 GB/s; stream read 1.3-1.5 to 2.0-2.3 GB/s | Not a default, as above |
+| Zones of 64 MiB, so a quarter of the RPCs | Zen 3: none beyond the noise (two runs) | Rejected |
+| Drives on tmpfs with `huge=always` | Zen 3: none (three runs) | Rejected |
+| `fallocate` ahead of the write pointer, in a test program on Zen 5 | 0.57-0.67 to 0.65 CPU s/GB. `MADV_COLLAPSE` failed on the default tmpfs | Rejected |
+| Read tmpfs through a mapping, in the same program | 0.53-0.57 to 0.18-0.19 CPU s/GB, because no page is moved to the active list | Rejected: it helps no real drive, and turns a truncated file into `SIGBUS` |
+
+The first run on a new virtual machine costs two to three times as much, because the host must back
+each page that the guest touches. Comparisons need memory that has been touched once.
+
 ## Not built
 
-- Our own TLS record layer would remove about three of the copies. Turning encryption off, which
-  removes AES-GCM too, saves only 17% of a checkpoint's CPU time, and T9 needs 46%.
+- FUSE over io_uring, or receiving a write straight into the write buffer, would save one copy.
+  `fuser` offers neither.
 - Running all tasks of a Raft group, with its connections, on one thread would remove most `futex`
   calls of a commit. It is the next step for latency, but it would limit a shard to one core.
 - Leases on file attributes and on absent names would remove the lookup before a mutation, and two

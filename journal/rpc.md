@@ -11,7 +11,7 @@ All numbers come from `cargo run --release -p shinglefs-rpc --example measure_rp
 ends in one 8-thread runtime, 1 s per row, on a 32-core AMD EPYC virtual machine that was compiling
 other code (load average 3 to 6). Ranges cover three runs, alternated between variants.
 
-## Result
+## Result with rustls's record layer
 
 | Workload | Encrypted | Authenticate-only |
 |---|---|---|
@@ -50,15 +50,43 @@ varied the sizes: 128/64 KiB gave 0.71-0.97, 128/256 gave 0.89-1.05, 32/256 gave
 256/1024 gave 0.79-0.96. The ranges overlap, so the gain is attributable to having a read buffer;
 the guess that a larger send limit helps was not confirmed.
 
-Not built:
-
-- rustls's unbuffered API would need our own stream adapter and handshake loop to save at most the
-  copy out of the read buffer, which is in cache.
-- Exporting the session keys to our own record layer or to kernel TLS would remove more copies, but
-  makes us responsible for nonces and key updates. It is the next step if TLS limits a node.
-
 The authenticate-only mode shows what is left to gain: about 0.5 CPU s/GB. It is negotiated by ALPN
 inside the handshake, so a peer cannot downgrade a process that did not ask for it.
+
+## Our own record layer
+
+rustls copies a byte twice when it sends and three times when it receives, and allocates for each
+record. Its unbuffered API still makes four of those copies, and the kernels at hand have no
+`CONFIG_TLS`. So rustls now only performs the handshake and derives keys, through its
+kernel-connection API, and `tls/stream.rs` frames the records. The tests run it against rustls's
+record layer, key updates in both directions included.
+
+CPU s/GB in `memmove` and AES-GCM, of mounts and nodes together, from `perf` during the checkpoint
+and restore of `cpu-and-latency.md`. Zen 5 with AVX-512, a load average near 600, three runs each:
+
+| Record layer | Checkpoint | Restore |
+|---|---|---|
+| rustls | 0.46-0.55 | 0.28-0.34 |
+| Ours, with one copy on receipt (commit d165b43) | 0.41-0.46 | 0.23-0.27 |
+| Decrypting in the caller's buffer, with ring (c470683) | 0.53-0.61 | 0.32-0.34 |
+| **The same with AWS-LC** | 0.38-0.40 | 0.21-0.22 |
+
+The last two rows also include the encoder that copies no data cell, which by itself changed nothing here.
+
+The wrong guess was that AWS-LC has the fastest AES-GCM everywhere. A profile on Zen 3 showed its
+AES-NI code, because it uses VAES only together with AVX-512. There, with all 32 vCPUs busy, the
+cipher took 0.45 to 0.50 CPU s/GB at each end with AWS-LC, and 0.19 to 0.24 with ring. On Zen 5 it
+took 0.07 to 0.09 with AWS-LC and about 0.15 with ring. Using ring alone was therefore wrong too,
+and the library is chosen at run time.
+
+Allocating a socket buffer for each burst kept idle connections small, but such a buffer is not in
+the cache. Each thread now keeps one spare buffer for sending; the effect was not measured alone.
+
+A review against rustls's source found no mismatch in the configuration. Three rules of its
+unbuffered API shape the handshake: it must not see a record after the handshake, its input must
+persist while a message is incomplete, and after an error it may be called only for the queued alert.
+Unlike rustls, we send no alert for an invalid record, and accept no session ticket and no
+fragmented `KeyUpdate`; our own peers send neither.
 
 ## Coalescing small frames
 

@@ -1,0 +1,45 @@
+# Mount memory
+
+## Problem
+
+T8 allows a mount 1 GiB. Its write buffer and its read buffer had separate budgets, and three things
+were outside both: encoded stripes, a second buffer for each read, and a copy of each stalled write.
+
+Figures are peak resident memory in MiB, on 12 nodes with HDD timing and 256 MiB zones, on a machine
+with a load average of 400 to 600. Eight writers or readers move 160 MiB each, and 512 writers 5 MiB
+each. Writers start 0.4 s after the readers, which pause 5 ms after each MiB.
+
+| Step | 8 writers | 8 readers | 8 readers, 8 writers | 8 readers, 512 writers |
+|---|---|---|---|---|
+| Before, with a read buffer of 384 MiB | 964 | 557 | 1,383 | 1,800 |
+| The first four changes below | 754 | 491-498 | 860-882 | 988-1,012 |
+| Parity in buffers of 1 MiB | 683-728 | 477-486 | 851-887 | 886-962 |
+| Return freed huge pages above a threshold | 671-754 | 475-525 | 856-870 | 915-1,018 |
+| A read buffer of 768 MiB for faster restores, and returning parts of huge pages too | 732-742 | 644-835 | 962-1,089 | 1,022-1,042 |
+| **Prefetching shrinks to an eighth; a lower threshold** | 722-730 | 684-810 | 912-940 | 901-943 |
+
+## Changes
+
+- A data cell refers to the write buffer, so an unsent stripe adds only its parity.
+- A read removes its block trailers in place.
+- Prefetching yields to buffered writes, and the latest unread chunks are evicted at once. Writes
+  never wait for readers. Fixed shares were rejected: checkpoints and restores each need most of the
+  limit, but not at the same time.
+- Stalled writes hold at most 32 MiB of copies. Beyond that the FUSE threads stop reading requests,
+  which also delays other requests. They do so only while writes progress, so during an outage
+  memory can grow by 1 MiB for each blocked writer. A short write would reach the application, and
+  delaying only the reply does not help, because the kernel sends the data with the request.
+
+## The allocator
+
+The wrong guess was that bounding the live bytes would suffice. In the second step, the worst case
+was 714 MiB when mimalloc returned freed memory at once and used no huge pages, 800 MiB with huge
+pages, and about 1,000 MiB with its normal delay. Writes leave holes of 1 MiB, and a cell needs 8 MiB.
+Returning memory at once would make every buffer fault again, so a mount checks its resident size
+every 50 ms and does so only above its budget. Returning whole huge pages alone gained nothing.
+
+## Cost
+
+`shinglefs bench checkpoint --profile hdd --checkpoints 3 --interval 3`, alternately before and after
+the first four changes: the medians were 1.06, 0.90 and 0.90 s before, and 0.92, 0.85 and 0.86 s
+after. Both had outliers above 2.5 s on the loaded machine.

@@ -43,6 +43,7 @@ pub struct ShardStatus {
 pub struct DriveStatus {
     pub node: usize,
     pub read_count: u64,
+    pub busy_seconds: f64,
     pub repair_busy_seconds: f64,
     pub repair_bytes: u64,
     pub repair_written_bytes: u64,

@@ -11,6 +11,7 @@ use rand::seq::SliceRandom;
 use rand_distr::{Distribution, Zipf};
 use serde::Serialize;
 
+use crate::admin::ClusterStatus;
 use crate::background::ReadRecorder;
 use crate::checkpoint::count_reserved_checkpoints;
 use crate::dataset::FileSet;
@@ -67,6 +68,16 @@ struct PatternRecord {
     p99_seconds: f64,
     /// One seek and the transfer for each file or cell, on evenly loaded drives without caches.
     roofline_bytes_per_second: Option<f64>,
+    /// The time that the busiest drive spent in commands, divided by the mean of all drives.
+    drive_time_imbalance: Option<f64>,
+}
+
+/// Returns `None` if no drive was busy between the two samples.
+fn compute_imbalance(before: &ClusterStatus, after: &ClusterStatus) -> Option<f64> {
+    let times = (before.drives.iter().zip(&after.drives))
+        .map(|(before, after)| after.busy_seconds - before.busy_seconds);
+    let mean_seconds = times.clone().sum::<f64>() / times.len() as f64;
+    (mean_seconds > 0.0).then(|| times.fold(0.0, f64::max) / mean_seconds)
 }
 
 pub fn run_corpus(arguments: &CorpusArguments) -> Result<Report> {
@@ -118,6 +129,12 @@ pub fn run_corpus(arguments: &CorpusArguments) -> Result<Report> {
                 ),
             );
         }
+        if let Some(imbalance) = record.drive_time_imbalance {
+            report.add_row(
+                "",
+                format!("the busiest drive worked {imbalance:.2} times the mean"),
+            );
+        }
         records.push(record);
     }
     report.add_field("patterns", records);
@@ -154,6 +171,7 @@ fn measure_pattern(
         _ => idle_files.lock().pop_front(),
     };
 
+    let initial_status = harness.get_status()?;
     // Prefetched bytes count only once they are read. So the measurement of large files starts,
     // as it ends, with full prefetch buffers.
     let is_cyclic = pattern == Pattern::Large;
@@ -205,6 +223,7 @@ fn measure_pattern(
         .iter()
         .map(|&index| files.size_bytes(index))
         .sum::<u64>() as f64;
+    let statuses = initial_status.zip(harness.get_status()?);
     Ok(PatternRecord {
         pattern,
         thread_count,
@@ -216,5 +235,7 @@ fn measure_pattern(
         roofline_bytes_per_second: harness
             .get_drive_bytes_per_second()
             .map(|rate| total_bytes / (seek_seconds + total_bytes / rate)),
+        drive_time_imbalance: statuses
+            .and_then(|(before, after)| compute_imbalance(&before, &after)),
     })
 }

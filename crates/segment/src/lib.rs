@@ -5,6 +5,7 @@
 //! - A segment with a failed append takes no further stripe, and is sealed (I6).
 //! - A read returns only bytes that passed their writer's hash (I9).
 
+mod decode_policy;
 mod drive_caller;
 mod hedge_budget;
 mod open_segment;

@@ -14,22 +14,12 @@ use shinglefs_erasure::{BlockAddress, convert_to_payload, reconstruct_column, ve
 use shinglefs_protocol::cluster::DriveHealth;
 use shinglefs_protocol::drive::{IoClass, MAX_READ_SLACK, ReadBlocks};
 use shinglefs_protocol::segment::{Extent, GetSegment, SegmentLayout};
-use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, BLOCK_SIZE_BYTES, Error, Result};
+use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, BLOCK_SIZE_BYTES, DriveId, Error, Result};
 use tokio::time::{Instant, sleep};
 
+use crate::decode_policy::{DecodePolicy, HEDGE_DELAY};
 use crate::drive_caller::DriveCaller;
-use crate::hedge_budget::HedgeBudget;
-use crate::source_latency::SourceLatencies;
 
-/// How long after its deadline a read waits for one column before it also asks others.
-const HEDGE_DELAY: Duration = Duration::from_millis(500);
-/// A decode costs k reads. In a saturated cluster many reads exceed `HEDGE_DELAY`, and this share
-/// then takes 2% of the drives' time.
-const EARLY_HEDGES_PER_READ: f64 = 0.0025;
-/// A read that waits this long is probably on a stalled or overloaded drive, and has a larger budget.
-const LATE_HEDGE_DELAY: Duration = Duration::from_millis(1500);
-const LATE_HEDGES_PER_READ: f64 = 0.02;
-const MAX_HEDGE_BURST: f64 = 8.0;
 /// One in this many reads still goes to a slow drive, so that its recovery is measured.
 const SLOW_DRIVE_PROBE_DIVISOR: u64 = 16;
 /// How long a read waits for unreachable nodes to return before it fails. Time in which the shard
@@ -40,9 +30,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 #[derive(Clone)]
 pub struct SegmentReader {
     drives: Arc<DriveCaller>,
-    early_hedge_budget: Arc<HedgeBudget>,
-    late_hedge_budget: Arc<HedgeBudget>,
-    source_latencies: Arc<SourceLatencies>,
+    policy: Arc<DecodePolicy>,
 }
 
 /// Consecutive blocks of one column.
@@ -67,9 +55,7 @@ impl SegmentReader {
     pub fn new(cluster: ClusterClient) -> Self {
         Self {
             drives: Arc::new(DriveCaller::new(cluster)),
-            early_hedge_budget: Arc::new(HedgeBudget::new(EARLY_HEDGES_PER_READ, MAX_HEDGE_BURST)),
-            late_hedge_budget: Arc::new(HedgeBudget::new(LATE_HEDGES_PER_READ, MAX_HEDGE_BURST)),
-            source_latencies: Arc::default(),
+            policy: Arc::new(DecodePolicy::new()),
         }
     }
 
@@ -232,16 +218,18 @@ impl SegmentReader {
                 Ok(verify(blocks).expect("decoded blocks are verified"))
             })
         };
-        if self.is_direct_read_preferred(layout, range.column) {
-            self.early_hedge_budget.record_request();
-            self.late_hedge_budget.record_request();
+        if self.is_direct_read_preferred(layout, range.column)
+            && !self.try_bypass_drive(layout, range)
+        {
+            self.policy.record_request();
             let hedge = async {
+                let drive = layout.columns[usize::from(range.column)].drive;
                 let deadline = Instant::now() + range.slack;
                 sleep(HEDGE_DELAY).await;
                 // The drive may have been listed as slow only after this read was queued.
                 while !self.is_slow_and_decodable(layout, range.column)
                     && (range.class != IoClass::Read
-                        || !self.try_take_hedge_token(deadline.elapsed()))
+                        || !self.policy.try_take_hedge_token(drive, deadline))
                 {
                     sleep(HEDGE_DELAY).await;
                 }
@@ -260,9 +248,12 @@ impl SegmentReader {
         decode(range.slack).await
     }
 
-    fn try_take_hedge_token(&self, lateness: Duration) -> bool {
-        lateness >= LATE_HEDGE_DELAY && self.late_hedge_budget.try_take_token()
-            || lateness >= HEDGE_DELAY && self.early_hedge_budget.try_take_token()
+    fn try_bypass_drive(&self, layout: &SegmentLayout, range: &ColumnRange) -> bool {
+        let drive = layout.columns[usize::from(range.column)].drive;
+        let sources = (layout.columns.iter().map(|location| location.drive))
+            .filter(|&source| self.is_usable_source(source));
+        range.class == IoClass::Read
+            && (self.policy).try_take_bypass_token(drive, sources, layout.data_column_count())
     }
 
     fn is_direct_read_preferred(&self, layout: &SegmentLayout, column: u8) -> bool {
@@ -275,12 +266,15 @@ impl SegmentReader {
             && (!self.is_slow_and_decodable(layout, column) || is_probe())
     }
 
+    fn is_usable_source(&self, drive: DriveId) -> bool {
+        self.drives.is_available(drive) && !self.drives.is_slow(drive)
+    }
+
     /// Whether the drive of `column` is slow, and k other columns are on available, fast drives.
     fn is_slow_and_decodable(&self, layout: &SegmentLayout, column: u8) -> bool {
         let drives = &self.drives;
-        let sources = (layout.columns.iter()).filter(|location| {
-            drives.is_available(location.drive) && !drives.is_slow(location.drive)
-        });
+        let sources =
+            (layout.columns.iter()).filter(|location| self.is_usable_source(location.drive));
         drives.is_slow(layout.columns[usize::from(column)].drive)
             && sources.count() >= layout.data_column_count().into()
     }
@@ -335,11 +329,8 @@ impl SegmentReader {
                 range.column,
             )
         };
-        let fetch = |column: u8| async move {
-            let drive = layout.columns[usize::from(column)].drive;
-            let _timer = self.source_latencies.start_timer(drive);
-            (column, self.fetch_blocks(layout, column, range).await)
-        };
+        let fetch =
+            |column: u8| async move { (column, self.fetch_blocks(layout, column, range).await) };
         let mut sources = self.rank_sources(layout, range.column).into_iter();
         let mut fetches: FuturesUnordered<_> = sources
             .by_ref()
@@ -393,7 +384,8 @@ impl SegmentReader {
         let rotation = self.drives.cluster.environment().generate_u64() as usize % columns.len();
         columns.rotate_left(rotation);
         columns.sort_by_cached_key(|column| {
-            self.source_latencies
+            self.policy
+                .latencies
                 .estimate_latency(layout.columns[usize::from(*column)].drive)
         });
         columns.push(target_column);
@@ -418,7 +410,16 @@ impl SegmentReader {
             class: range.class,
             slack: range.slack,
         };
-        self.drives.call(location.drive, &request, Vec::new()).await
+        let _timer = self
+            .policy
+            .latencies
+            .start_timer(location.drive, range.slack);
+        let blocks = self
+            .drives
+            .call(location.drive, &request, Vec::new())
+            .await?;
+        self.policy.record_reply(location.drive);
+        Ok(blocks)
     }
 }
 

@@ -1,5 +1,5 @@
-//! Remembers how long each drive took as the source of a decode, so that the next decode omits
-//! the busiest one. It holds one entry for each drive that was a source.
+//! Remembers how long after their deadlines each drive answered reads, so that the busiest drives
+//! can be omitted. It holds one entry for each drive that was read.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -24,11 +24,11 @@ impl SourceLatencies {
     }
 
     /// Returns a timer that records a sample when it is dropped, so a cancelled read counts too.
-    pub(crate) fn start_timer(&self, drive: DriveId) -> SourceTimer<'_> {
+    pub(crate) fn start_timer(&self, drive: DriveId, slack: Duration) -> SourceTimer<'_> {
         SourceTimer {
             latencies: self,
             drive,
-            start_time: Instant::now(),
+            deadline: Instant::now() + slack,
         }
     }
 }
@@ -36,12 +36,12 @@ impl SourceLatencies {
 pub(crate) struct SourceTimer<'a> {
     latencies: &'a SourceLatencies,
     drive: DriveId,
-    start_time: Instant,
+    deadline: Instant,
 }
 
 impl Drop for SourceTimer<'_> {
     fn drop(&mut self) {
-        let latency = (self.latencies.estimate_latency(self.drive) + self.start_time.elapsed()) / 2;
+        let latency = (self.latencies.estimate_latency(self.drive) + self.deadline.elapsed()) / 2;
         self.latencies
             .0
             .lock()
@@ -58,8 +58,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn estimate_follows_samples_and_decays_without_them() {
         let latencies = SourceLatencies::default();
-        let timer = latencies.start_timer(DriveId(1));
-        sleep(Duration::from_secs(4)).await;
+        let timer = latencies.start_timer(DriveId(1), Duration::from_secs(1));
+        sleep(Duration::from_secs(5)).await;
         drop(timer);
         assert_eq!(
             latencies.estimate_latency(DriveId(1)),

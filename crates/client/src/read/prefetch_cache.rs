@@ -269,9 +269,10 @@ impl PrefetchCache {
         }
         self.next_sweep_time = now + SWEEP_INTERVAL;
         self.inodes.retain(|_, slots| {
+            // While a fetch is in progress, the reader may be waiting for it.
+            let is_fetching = slots.values().any(|slot| !slot.chunk.data.initialized());
             slots.retain(|_, slot| {
-                let is_idle =
-                    slot.chunk.data.initialized() && now - slot.access_time >= IDLE_TIMEOUT;
+                let is_idle = !is_fetching && now - slot.access_time >= IDLE_TIMEOUT;
                 if is_idle {
                     self.used_bytes -= slot.charged_bytes;
                 }
@@ -362,6 +363,15 @@ mod tests {
         assert!(prefetch(&mut cache, InodeId(3), 40..100));
         assert!(find_piece(&cache).source.is_none());
         assert!(!prefetch(&mut cache, InodeId(3), 100..101));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn chunks_behind_a_pending_fetch_are_not_idle() {
+        let mut cache = PrefetchCache::new(100, 16);
+        assert!(cache.prefetch(INODE, &create_extent(0..50), 0, |_| std::future::pending()));
+        assert!(prefetch(&mut cache, INODE, 50..100));
+        tokio::time::sleep(IDLE_TIMEOUT).await;
+        assert!(!prefetch(&mut cache, InodeId(3), 0..50));
     }
 
     #[tokio::test(start_paused = true)]

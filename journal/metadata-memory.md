@@ -42,6 +42,8 @@ The final version needs 221 bytes at 16 million new files. One directory of 5 mi
 Restoring a snapshot took 1.9 µs per file at both 1.6 and 5 million, which extrapolates to 30 s for 16
 million, without the time to read its 2 GB.
 
+The extents and the segment index have since moved to packed pages; [metadata-scale.md](metadata-scale.md) says why.
+
 ## Smaller decisions
 
 - One map keyed by parent and a keyed hash of the name gives both lookup and a stable readdir cookie,

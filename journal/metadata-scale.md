@@ -121,8 +121,33 @@ One run, with compact entries, 16.0 million files of 100 bytes and 0.8 to 1.5 mi
 - A load of 20 writes/s was meant to postpone the conversion of staged files, and did not: the cleaner copied 432 MiB after the restart. Nodes grew from
   about 4,300 to between 5,153 and 5,387 MiB, or 309 to 323 bytes per file. The run was stopped before the snapshot ended, because it had reached its memory budget.
 
-So the latency target holds when the nodes get their cores, and the memory target does not. Two changes remain untried: pausing the conversion while the
-leader writes a snapshot, and encoding the extents and the segment index first, so that the snapshot releases their pages early.
+So the latency target held when the nodes got their cores, and the memory target did not.
+
+## Third run at 16 million files
+
+Five separate machines of 4 cores, with the timing model on throughout. At 15,000 to 20,000 files/s a snapshot then takes as long as
+the log needs to reach the next threshold, so the log holds up to two snapshots' worth of time. Each row is one run.
+
+| Version | Phase | Files | Peak bytes per file: followers; leader |
+|---|---|---|---|
+| Relocation leaves inode pages alone, and extents are encoded first | Fill at 20,000/s | 12.2 million | 285 to 291; 300 |
+| Also old log entries compressed with LZ4, in pages of 64 | Fill at 16,100/s | 16.0 million | 251 to 252; 258 |
+| | The first minute of the conversion | | 274 to 298; 287 |
+| Also packed pages for extents and the segment index | Restart, conversion, 5,000 creates/s | 16.0 million, and 0.5 million empty ones that are not counted | 221 to 248; 240 |
+
+The fill rates differ, so part of the second row's gain is not from compression. The first run had slowed to 11,000/s by its end, so
+the lower rate may be the machines'; an alternating comparison was lost to a mistake in its schedule.
+
+- **The order of the tables was not enough.** Sixteen writers interleave their inodes, so the conversion of one staged segment touches nearly
+  every extent page, within seconds. The two nodes that began a snapshot just before the conversion grew by 700 MiB, and the others by about 400.
+- **Pausing the conversion during snapshots** was not built: the leader does not know when its followers write theirs, and under load they always do.
+- **Reading old entries from the drive** was not built: it makes every log read asynchronous and fallible, and competes with commits for seeks.
+- **Packed pages** store each column as differences from its minimum, in 0 to 8 bytes. That shrinks the state and the copies alike.
+
+The first packed version encoded a page again for each change. With it the restart took 62 s, of which about 30 s replayed 3.7 million moves and
+the end of the fill, and creates had a p99 of 247 ms during the conversion. Now an item that fits the columns is spliced in, and at most 1,024
+moves are in flight. On one machine with 5 million files, that version converted 50,000 files/s during snapshots, with a p99 of 62 ms for
+creates and 15 ms for lookups. It was not run at 16 million, for lack of memory on that machine.
 
 ## 1,500 clients
 

@@ -45,12 +45,98 @@ drive, because otherwise no sample would ever show its recovery.
 | 384 MiB (default) | 2.06, 2.37, 2.85, 2.19, 2.10 s |
 | 896 MiB | 1.81, 1.45, 1.74, 2.47, 1.46 s |
 
-The default stays, because a mount has 1 GiB in all (T8) and writes need 512 MiB. Lending the idle write buffer to prefetching would
-give the second row within that limit. It is not built: a writer must be able to take the memory back at once.
+The default stayed at first, because a mount has 1 GiB in all (T8) and writes need 512 MiB. Lending the idle write buffer to prefetching would
+give the second row within that limit. It was not built then: a writer must be able to take the memory back at once.
 
-## What is left
+## What the first round left
 
 - A checkpoint uses two segments per mount, so 16 drives hold 14 cells each: 0.76 s, or 1.2 s beside readers that take 35%. The shared
   file precedes that, on eight drives. The roofline of 0.32 s needs all drives. Not tried: the writes' 75% share for restores.
 - The model's large files fill about 40 segments, or 2.7 data columns per drive, so the fullest drives probably limit T4. A real corpus
   is spread more evenly. This was not verified.
+
+## Second round: where a restore's time went
+
+The first round ended with a guess: a restore is limited by its 16 drives, and T4 by the fullest drives. A trace of every cell read in
+the mounts showed more:
+
+| Part | Work on the busiest drive | Observed, with a read buffer of 896 MiB | Cause of the difference |
+|---|---|---|---|
+| Shared file: 28 cells on 16 drives | 0.1 to 0.2 s | 0.2 to 2.2 s | Up to 103 reads instead of 32, in several rounds. Later rounds queued behind other mounts' own files |
+| Own files: 224 cells on 16 drives | 0.8 s | 0.8 to 1.8 s | Paced readers took up to two thirds of those drives, in arrival order |
+
+The repeated reads came from the kernel. Eight ranks open the file at once, and each open drops the pages that the others have just read.
+
+**The test data misled at first.** To save memory the cluster was 40% of 48 zones, so 90 readers shared a corpus of about 20 segments and
+saturated some drives by themselves. Deadlines then made no difference, because those readers were always behind. The tables below use
+the corpus of the 85% full cluster (2.2 GB) on a cluster that is 20% full and not aged. Each row is one run, at a load average of 400 to 800.
+
+| Read buffer | Variant | Restores | Median | Worst | Readers' worst 10 s |
+|---|---|---|---|---|---|
+| 384 MiB | As before | 6 | 2.27 s | 2.51 s | 94.0% |
+| 384 MiB | Deadlines, and chunks of a shared file are kept | 6 | 2.19 s | 2.68 s | 95.2% |
+| 896 MiB | Chunks kept, no deadlines | 6 | 1.67 s | 1.98 s | 97.4% |
+| 896 MiB | Both | 6 | 1.28 s | 1.81 s | 97.8% |
+| 768 MiB | Deadlines, chunks not kept | 6 | 1.35 s | 2.08 s | 97.4% |
+| 768 MiB | Both | 6; 16 | 1.21; 1.37 s | 1.84; 2.14 s | 98.2; 97.4% |
+| 768 MiB | Both, and the drive prefers a contiguous read up to four times in a row | 6 | 1.38 s | 1.61 s | 98.5% |
+| 896 MiB | Both, and the first read gets the whole window (other data, with random parity) | 6 | 2.15 s | 2.26 s | 93.6% |
+| 768 MiB | Both, and a window that leaves room for the read itself | 12 | 1.34 s | 2.41 s | 98.6% |
+| 768 MiB | **The same, extended every 50 ms while a read waits** | 12 | 1.17 s | 1.86 s | 97.0% |
+
+- **Deadlines need the buffer.** With 384 MiB, 15 readers on a mount are two cells ahead, and have no time to lend. The buffer became
+  affordable when it began to yield to writes ([mount-memory.md](mount-memory.md)).
+- **A deadline comes from the application's idle time, not from its throughput.** By throughput, a restore that the drives hold back would
+  get as much slack as a paced reader. Only the time between a reply and the next read counts.
+- **The whole window at the first read** fetched the shared file in one round. But the first files took the whole budget, and the others
+  read without prefetching. After 50 ms all files of a burst are known, so the shares are equal.
+- **Contiguous reads first** gained nothing that the runs could resolve, and 2% for large files. It was not kept.
+- **Recording a file's version at its first open** would stop the kernel's repeated invalidation. It was not built: the mount cannot tell that
+  the kernel holds no older pages, so it would risk P3.
+- **Any 8 of 10 cells for each stripe** would put the idle parity drives to work, for up to 20%. It was not built. In the model one write of
+  1 MiB fills a stripe, but at true sizes eight ranks share each stripe, so no file's window would cover one.
+
+What remains is 0.2 s for the shared file and 0.8 s on the 16 drives that a mount wrote to. In the one slow restore that was traced in detail, a last
+cell waited 0.8 s behind paced reads whose deadlines had passed.
+
+## Second round: large and small files
+
+| Large files, 20 to 28% full and not aged; GB/s | 384 MiB | 768 or 896 MiB |
+|---|---|---|
+| Parity on random drives | 185 | 209 |
+| Parity on the drives with the most data columns so far | 203, 192 | 232, 228, 237 |
+
+The benchmark had counted only bytes that were read, from a cold start, which charges a larger buffer for what it holds at the end. It now
+measures after a warm-up. With 384 MiB the two methods gave 197 and 203 GB/s on one data set, and 188 and 185 on another.
+
+**Ageing took the gain back:** 182 to 185 GB/s at 85%. The drives were busy from 43% to 100% of the time, and they read 11% more than the
+readers got. On that cluster:
+
+| Variant | GB/s | Busiest drive, times the mean |
+|---|---|---|
+| Chunks behind a pending fetch are not evicted as idle | 191 | 1.38 |
+| And no hedge while the drive answers other reads | 189 | 1.42 |
+| No hedges at all | 196, 197 | 1.51, 1.41 |
+| No hedges; decode *instead of* a read that is 1.2 s late, for 1% of reads | 203 | 1.36 |
+| The same at 0.8 s, for 2% | 217 | 1.26 |
+| The same at 0.5 s, for 4% | 208 | 1.22 |
+| 0.8 s and 2%, with the old hedges | 202 | 1.28 |
+| **0.8 s and 2%, and no hedge while the drive answers** | 213 | 1.24 |
+
+A hedge leaves its first read in the queue, so it never relieves a busy drive. A decode that replaces the read does, although it costs eight reads elsewhere.
+
+**Small files** gave 100,400 to 101,200 a second on that cluster in all variants, and 99,300 with a threshold of 0.3 s. They cost 1.04 drive
+reads each, the drives were 85% busy, and the busiest worked 1.26 times the mean. The rate follows the number of columns per drive: 79,000 at 20% of 64 zones and 87,000
+at 40% of 48. A real drive has 63,000 columns, so the model understates it. It also reads 9.4 KB for a file of 5.9 KB, because the block is not scaled.
+
+## Second round: a slow node
+
+Mounts learned of slow drives only with their next poll, up to 2 s late, and reads that were already queued waited for a hedge token. Now a
+change of the list ends the poll, and those reads decode without a token. The sources of a decode count against the read buffer.
+
+| All six drives of a node ten times slower | Readers: overall, worst 10 s, p99 | Foreground |
+|---|---|---|
+| During one checkpoint; 50% full | 100%, 97.3%, 0.29 s | Checkpoint in 1.79 s |
+| Throughout; 20% full | 99.9%, 98.3%, 0.55 s | Four restores in 1.25 to 1.78 s |
+
+These changes were not measured apart from the larger buffer.

@@ -52,7 +52,24 @@ so the slowest task sets the time. A whole node keeps all tasks busy, and gave 1
 
 **A wrong guess:** that the drives' budget would set the rate. In the node's rebuild they spent about 11% of their time on repair, not 27%.
 A step waits for the busiest of eight drives, and where readers are queued, repair gets 8% of the time. Deeper pipelining was not
-built: at full size the default `repair_memory` holds seven steps per node, which is already fewer than its tasks.
+built: at full size the default `repair_memory` then held seven steps per node, which was already fewer than its tasks.
+
+## On an aged cluster
+
+The aged run had missed T7 with 2.3 h, and even that assumed twice the default memory. These runs followed the changes in
+[read-path.md](read-path.md), on one cluster of 36 zones per drive, 83% full and aged. Each node's memory was cut to 6/23, so that a drive had no more of it than
+at full size. Only the first run began without a restart; in the others the previous lost drive was being refilled.
+
+| Memory for ordinary rebuilds | Variant | One drive | Hours | Readers: overall, worst 10 s |
+|---|---|---|---|---|
+| 512 MiB | Unchanged | 137 MB in 48 s | 1.67 | 100%, 98.8% |
+| 1.5 GiB | Steps of two cells | 146 MB in 39 s | 1.27 | 100%, 86.0% |
+| 1.5 GiB | Two steps in flight | 178 MB in 58 s | 1.54 | 98.9%, 94.8% |
+| 1.5 GiB | Steps of two cells; scheduler weight 24 instead of 5.5 | 121 MB in 42 s | 1.67 | 98.5%, 90.6% |
+
+The unchanged code met the target, so none of the variants was kept: they missed the reader guard, whether through the restart or through their load. Why the first
+row beats the earlier run is not established; that run also saved checkpoints, and its cleaner copied nine times as much. The default of `repair_memory` rose from 1 to 1.5 GiB, two thirds of it for ordinary
+rebuilds. That holds 14 steps for the 12 tasks of a node with 23 drives, so the model at its default settings no longer has more tasks per drive than the deployment.
 
 ## Reconciliation
 

@@ -16,7 +16,7 @@ use shinglefs_zone::{LABEL_ZONE, ZoneCondition, ZoneReport};
 use crate::ZoneHeader;
 
 /// One in this many zones is refused to mounts. Each 1% adds about 0.25 to write amplification.
-const RESERVED_ZONE_DIVISOR: u32 = 256;
+const RESERVED_ZONE_DIVISOR: u32 = 384;
 /// Repair and the cleaner each have one in this many open-zone slots reserved.
 const RESERVED_SLOT_DIVISOR: u32 = 16;
 /// A retried bind is recognized until this many other binds have passed.

@@ -17,7 +17,7 @@ use shinglefs_protocol::cluster::{
     ClusterUsage, GetClusterStatus, MaintenanceReport, NodeLiveness,
 };
 use shinglefs_protocol::drive::IoClass;
-use shinglefs_protocol::segment::{Segment, SegmentState};
+use shinglefs_protocol::segment::{OLDEST_GENERATION, Segment, SegmentState, Stream};
 use shinglefs_protocol::worker::DefragmentFile;
 use shinglefs_protocol::{DriveId, InodeId, MAX_DATA_COLUMN_COUNT, NodeId, SegmentId};
 use tokio::time::{Instant, sleep_until, timeout};
@@ -371,13 +371,22 @@ impl Planner {
         let rival_score = best_score.max(self.survey.report.best_victim_score) * MIN_SCORE_RATIO;
         let rival_count = scores.iter().filter(|score| **score >= rival_score).count();
         let task_count = compute_task_count(self.get_deficit(), max_task_count, rival_count + 1);
-        while self.tasks.count_tasks(TaskKind::Cleaning) < task_count
-            && let Some((_, segment)) = self
-                .survey
-                .victims
-                .pop_front_if(|victim| victim.0 >= min_score)
-        {
-            self.start_copy(TaskKind::Cleaning, segment, IoClass::Clean);
+        loop {
+            let young_count = self.tasks.count_tasks(TaskKind::YoungCleaning);
+            if self.tasks.count_tasks(TaskKind::Cleaning) + young_count >= task_count {
+                return;
+            }
+            let victims = &mut self.survey.victims;
+            let Some((_, segment)) = victims.pop_front_if(|victim| victim.0 >= min_score) else {
+                return;
+            };
+            // Concurrent tasks each open a destination, which these small streams fill slowly.
+            let stream = self.find_segment(segment).map(|row| row.stream);
+            if !matches!(stream, Some(Stream::Survivor(..OLDEST_GENERATION))) {
+                self.start_copy(TaskKind::Cleaning, segment, IoClass::Clean);
+            } else if young_count < task_count.div_ceil(4) {
+                self.start_copy(TaskKind::YoungCleaning, segment, IoClass::Clean);
+            }
         }
     }
 
@@ -397,7 +406,8 @@ impl Planner {
     fn start_copy(&mut self, kind: TaskKind, segment: SegmentId, class: IoClass) {
         // A writer may have taken a pooled victim since the survey.
         if let Some(row) = self.find_segment(segment)
-            && (kind != TaskKind::Cleaning || !matches!(row.state, SegmentState::Leased(_)))
+            && (!matches!(kind, TaskKind::Cleaning | TaskKind::YoungCleaning)
+                || !matches!(row.state, SegmentState::Leased(_)))
             && let Some(node) = self.select_worker()
         {
             let preemption = self.create_preemption(segment, class);

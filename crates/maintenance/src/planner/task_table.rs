@@ -21,6 +21,8 @@ pub enum TaskKind {
     Rebuild,
     Evacuation,
     Cleaning,
+    /// Cleaning of a survivor generation other than the oldest.
+    YoungCleaning,
     Conversion,
     Rebalancing,
     Defragmentation,

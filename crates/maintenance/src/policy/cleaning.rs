@@ -64,7 +64,7 @@ pub fn compute_max_task_count(
     drive_count: usize,
     worker_count: usize,
 ) -> usize {
-    ((capacity_segment_count / 256) as usize)
+    ((capacity_segment_count / 512) as usize)
         .max(drive_count / 20)
         .max(6)
         .min(2 * worker_count)

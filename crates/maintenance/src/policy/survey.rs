@@ -15,7 +15,7 @@ use super::topology::{FULL_COLUMN_COUNT, Topology};
 /// More than a shard starts between two surveys.
 const MAX_QUEUE_LENGTH: usize = 1024;
 /// The number of sealed staging segments at which a busy shard converts the oldest.
-const STAGING_BACKLOG_LIMIT: usize = 4;
+const STAGING_BACKLOG_LIMIT: usize = 2;
 /// A younger narrow segment is not widened, in case placement keeps producing narrow ones.
 const MIN_WIDENING_AGE: Duration = Duration::from_secs(10);
 
@@ -328,7 +328,7 @@ mod tests {
 
     #[test]
     fn survey_converts_staging_backlog_when_busy_and_all_staging_when_idle() {
-        let segments = [1, 2, 3, 4].map(|id| Segment {
+        let segments = [1, 2].map(|id| Segment {
             stream: Stream::Staging,
             ..create_segment(id, 3, 1.0)
         });
@@ -341,7 +341,7 @@ mod tests {
             run_survey(&map, &segments, |input| input.is_idle = true)
                 .conversions
                 .len(),
-            4
+            2
         );
     }
 

@@ -1,6 +1,7 @@
 //! The leased segments of one stream on one shard: acquisition, selection and release.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -26,6 +27,8 @@ pub(crate) struct StreamWriter {
     state: Mutex<State>,
     /// Serves reservations in arrival order.
     queue: tokio::sync::Mutex<()>,
+    /// The calls of [`Self::reserve_stripe`] in progress.
+    reservation_count: AtomicUsize,
     changed: Arc<Notify>,
 }
 
@@ -47,6 +50,7 @@ impl StreamWriter {
             stream,
             state: Mutex::default(),
             queue: tokio::sync::Mutex::new(()),
+            reservation_count: AtomicUsize::new(0),
             changed: Arc::default(),
         }
     }
@@ -57,6 +61,9 @@ impl StreamWriter {
         length_bytes: usize,
     ) -> Result<StripeGuard> {
         let start_time = Instant::now();
+        self.reservation_count.fetch_add(1, Relaxed);
+        let _count = scopeguard::guard((), |()| _ = self.reservation_count.fetch_sub(1, Relaxed));
+        self.changed.notify_waiters();
         let _turn = self.queue.lock().await;
         loop {
             let changed = self.changed.notified();
@@ -93,21 +100,16 @@ impl StreamWriter {
             _ => 1,
         };
         // One segment serves a writer that it keeps up with; a backlog calls for all of them.
-        let needed_count = match best {
-            None => 1,
-            Some((0 | 1, _)) => 0,
-            Some(_) => max_segment_count,
+        let backlog = best.as_ref().map_or(0, |(backlog, _)| *backlog);
+        let needed_count = match backlog + self.reservation_count.load(Relaxed) {
+            0..=2 => 1,
+            _ => max_segment_count,
         };
         while writable_count + state.acquisition_count < needed_count {
             state.acquisition_count += 1;
             self.context.spawn(self.clone().lease_segment());
         }
-        let max_backlog = if state.acquisition_count > 0 {
-            MAX_BACKLOG / 2
-        } else {
-            MAX_BACKLOG
-        };
-        let (_, segment) = best.filter(|(backlog, _)| *backlog < max_backlog)?;
+        let (_, segment) = best.filter(|(backlog, _)| *backlog < MAX_BACKLOG)?;
         let stripe =
             segment.reserve_stripe(length_bytes, self.context.parameters.max_cell_block_count());
         if stripe.is_none() {

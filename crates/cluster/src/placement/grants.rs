@@ -65,6 +65,11 @@ impl Placer {
     }
 
     pub(super) fn find_grant(&self, drives: &[DriveId]) -> Option<&Grant> {
+        // Most pooled segments have no grant, and a burst asks about each of them many times.
+        let drive = &self.drives[self.find_drive_index(*drives.first()?)?];
+        if drive.granted_load == 0.0 {
+            return None;
+        }
         self.grants.iter().rfind(|grant| grant.drives == drives)
     }
 

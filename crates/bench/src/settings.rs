@@ -87,6 +87,9 @@ pub struct SetupArguments {
     /// Number of mounts that ranks use. Readers and churn get further mounts
     #[arg(long = "mounts", value_name = "COUNT")]
     pub rank_mount_count: Option<NonZeroUsize>,
+    /// Number of mounts that readers use. The readers of one mount share its read buffer
+    #[arg(long = "reader-mounts", value_name = "COUNT")]
+    pub reader_mount_count: Option<NonZeroUsize>,
     /// Size of each rank's file, after scaling
     #[arg(long, value_name = "SIZE")]
     pub rank_size: Option<ByteSize>,
@@ -197,6 +200,9 @@ impl Settings {
             (0.0..=1000.0).contains(&age),
             "--age is {age}, expected a multiple from 0 to 1000"
         );
+        let reader_mount_count = arguments
+            .reader_mount_count
+            .map_or(reader_mount_count, NonZeroUsize::get);
         let reader_mount_count = if fill > 0.0 { reader_mount_count } else { 0 };
         cluster.mount_count = rank_mount_count + reader_mount_count + churn_mount_count;
         cluster.zones_per_drive = arguments

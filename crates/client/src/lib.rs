@@ -49,7 +49,7 @@ const SMALL_READ_CACHE_DIVISOR: usize = 64;
 pub struct ClientConfig {
     /// Written bytes that are not committed yet. Writes stall above it.
     pub write_buffer_bytes: usize,
-    /// Prefetched bytes that are not read yet. Prefetching pauses above it. It shrinks to an eighth
+    /// Prefetched bytes that are not read yet. Prefetching pauses above it. It shrinks to 1/24
     /// as the write buffer fills.
     pub read_buffer_bytes: usize,
 }
@@ -57,7 +57,7 @@ pub struct ClientConfig {
 impl Default for ClientConfig {
     fn default() -> Self {
         Self {
-            write_buffer_bytes: 512 << 20,
+            write_buffer_bytes: 704 << 20,
             read_buffer_bytes: 768 << 20,
         }
     }
@@ -65,7 +65,7 @@ impl Default for ClientConfig {
 
 impl ClientConfig {
     fn get_prefetch_limit(&self, written_bytes: usize) -> usize {
-        let lendable_bytes = (self.read_buffer_bytes - self.read_buffer_bytes / 8) as u128;
+        let lendable_bytes = (self.read_buffer_bytes - self.read_buffer_bytes / 24) as u128;
         let lent_bytes = lendable_bytes * written_bytes as u128 / self.write_buffer_bytes as u128;
         self.read_buffer_bytes - lent_bytes as usize
     }

@@ -1,7 +1,7 @@
 //! Ranks the drives that can take a column, and picks among them.
 //!
-//! A drive's cost is its load in full-speed writers plus tie-breakers. The tie-breakers of a bulk
-//! request sum to less than one writer, so concurrent bulk segments share no drive while idle
+//! A drive's cost is its load in full-speed writers plus tie-breakers. For a bulk request, another
+//! bulk writer outweighs all of them and the reported load, so concurrent bulk segments share no drive while idle
 //! drives on enough distinct nodes remain.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -11,6 +11,12 @@ use shinglefs_protocol::drive::{AllocationClass, DriveReport};
 use shinglefs_protocol::{DriveId, NodeId, PARITY_COLUMN_COUNT};
 use tokio::time::Instant;
 
+use super::grants::WriterKind;
+
+/// The cost of a bulk writer to another one.
+const SHARED_BULK_WEIGHT: f32 = 3.0;
+/// The load of a light grant, in full-speed writers.
+const LIGHT_WRITER_LOAD: f32 = 0.25;
 const DRIVE_SPACE_WEIGHT: f32 = 0.25;
 const NODE_SPACE_WEIGHT: f32 = 0.25;
 /// Drains the nodes' idle drives evenly, so that the last segments of a burst find distinct nodes.
@@ -19,18 +25,18 @@ const READ_LOAD_WEIGHT: f32 = 0.05;
 /// Varies the drive sets, so that a rebuild reads from many drives.
 const NOISE_WEIGHT: f32 = 0.04;
 /// A drive without a report may be on a node that has just died.
-const UNREPORTED_PENALTY: f32 = 2.0;
-const SLOW_DRIVE_PENALTY: f32 = 8.0;
+const UNREPORTED_PENALTY: f32 = 6.0;
+const SLOW_DRIVE_PENALTY: f32 = 24.0;
 /// Such a drive is the last resort. Its refusal of the bind makes the shard seal segments.
-pub(super) const NO_OPEN_SLOT_PENALTY: f32 = 64.0;
+pub(super) const NO_OPEN_SLOT_PENALTY: f32 = 192.0;
 
 #[derive(Default)]
 pub(super) struct DriveState {
     pub id: DriveId,
     pub report: Option<DriveReport>,
     pub is_slow: bool,
-    /// The sum of the weights of the unexpired grants.
-    pub granted_load: f32,
+    /// The unexpired grants, indexed by [`WriterKind`].
+    pub grant_counts: [u16; 2],
     /// The times of the granted zones that `report` may not reflect.
     pub pending_zones: VecDeque<Instant>,
     /// Decaying count of the rebuilt columns that were sent here.
@@ -41,12 +47,25 @@ pub(super) struct DriveState {
 
 impl DriveState {
     pub fn get_load(&self) -> f32 {
-        self.granted_load + self.report.as_ref().map_or(0.0, |report| report.write_load)
+        let [bulk_count, light_count] = self.grant_counts.map(f32::from);
+        bulk_count + LIGHT_WRITER_LOAD * light_count + self.get_reported_load()
+    }
+
+    fn get_reported_load(&self) -> f32 {
+        self.report.as_ref().map_or(0.0, |report| report.write_load)
     }
 
     /// The cost of writing to a zone of this drive that is already open.
-    pub fn get_write_cost(&self, load_weight: f32) -> f32 {
-        self.get_load() * load_weight
+    pub fn get_write_cost(&self, kind: WriterKind, load_weight: f32) -> f32 {
+        let load = match kind {
+            // Most light writers are the cleaner's, which a burst overtakes.
+            WriterKind::Bulk => {
+                SHARED_BULK_WEIGHT * f32::from(self.grant_counts[kind as usize])
+                    + self.get_reported_load()
+            }
+            WriterKind::Light => self.get_load(),
+        };
+        load * load_weight
             + f32::from(self.is_slow) * SLOW_DRIVE_PENALTY
             + f32::from(self.report.is_none()) * UNREPORTED_PENALTY
     }
@@ -111,6 +130,7 @@ pub(super) fn rank_candidates(
     nodes: &[WritableNode],
     drives: &[DriveState],
     class: AllocationClass,
+    kind: WriterKind,
     load_weight: f32,
     generator: &mut impl Rng,
     get_extra_cost: impl Fn(&WritableNode, usize) -> Option<f32>,
@@ -140,7 +160,7 @@ pub(super) fn rank_candidates(
             let read_load = drive.report.as_ref().map_or(0.0, |report| report.read_load);
             let cost = get_extra_cost(node, drive_index)?
                 + node_cost
-                + drive.get_write_cost(load_weight)
+                + drive.get_write_cost(kind, load_weight)
                 + f32::from(drive.get_open_zone_usage() >= 1.0) * NO_OPEN_SLOT_PENALTY
                 + READ_LOAD_WEIGHT * read_load.min(1.0)
                 + NOISE_WEIGHT * generator.random::<f32>()

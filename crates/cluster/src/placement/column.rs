@@ -44,6 +44,7 @@ impl Placer {
             &self.nodes,
             drives,
             AllocationClass::Repair,
+            WriterKind::Light,
             load_weight,
             &mut self.generator,
             |node, index| {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use shinglefs_protocol::DriveId;
+use shinglefs_protocol::segment::Stream;
 use tokio::time::Instant;
 
 use super::Placer;
@@ -15,11 +16,10 @@ pub(super) enum WriterKind {
 }
 
 impl WriterKind {
-    /// Returns the load in full-speed writers.
-    fn get_load(self) -> f32 {
-        match self {
-            Self::Bulk => 1.0,
-            Self::Light => 0.25,
+    pub fn from_stream(stream: Stream) -> Self {
+        match stream {
+            Stream::Bulk(_) => Self::Bulk,
+            _ => Self::Light,
         }
     }
 
@@ -60,14 +60,14 @@ impl Placer {
     }
 
     pub(super) fn record_grant(&mut self, drives: Vec<DriveId>, kind: WriterKind, time: Instant) {
-        self.add_load(&drives, kind.get_load());
+        self.add_grant_count(&drives, kind, 1);
         self.grants.push(Grant { time, drives, kind });
     }
 
     pub(super) fn find_grant(&self, drives: &[DriveId]) -> Option<&Grant> {
         // Most pooled segments have no grant, and a burst asks about each of them many times.
         let drive = &self.drives[self.find_drive_index(*drives.first()?)?];
-        if drive.granted_load == 0.0 {
+        if drive.grant_counts == [0, 0] {
             return None;
         }
         self.grants.iter().rfind(|grant| grant.drives == drives)
@@ -85,15 +85,15 @@ impl Placer {
     fn remove_grants(&mut self, is_removed: impl Fn(&Grant) -> bool) {
         let removed = self.grants.extract_if(.., |grant| is_removed(grant));
         for grant in removed.collect::<Vec<_>>() {
-            self.add_load(&grant.drives, -grant.kind.get_load());
+            self.add_grant_count(&grant.drives, grant.kind, -1);
         }
     }
 
-    fn add_load(&mut self, drives: &[DriveId], load: f32) {
+    fn add_grant_count(&mut self, drives: &[DriveId], kind: WriterKind, change: i16) {
         for &drive in drives {
             if let Some(index) = self.find_drive_index(drive) {
-                let drive = &mut self.drives[index];
-                drive.granted_load = (drive.granted_load + load).max(0.0);
+                let count = &mut self.drives[index].grant_counts[kind as usize];
+                *count = count.saturating_add_signed(change);
             }
         }
     }

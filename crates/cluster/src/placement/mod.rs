@@ -32,7 +32,7 @@ pub use space::compute_full_width;
 pub(crate) const MIN_COLUMN_COUNT: usize = 1 + PARITY_COLUMN_COUNT;
 const MAX_COLUMN_COUNT: usize = MAX_DATA_COLUMN_COUNT + PARITY_COLUMN_COUNT;
 
-/// A shard binds granted zones, or leases a granted pooled segment, within this time.
+/// A shard binds granted zones within this time.
 const CLAIM_DELAY: Duration = Duration::from_millis(100);
 
 /// The load and the free space of all drives, and the recent grants.

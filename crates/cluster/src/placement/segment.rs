@@ -1,6 +1,7 @@
 //! Places a segment: continues a pooled one, or chooses the drives of a new one.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use rand::seq::SliceRandom;
 use shinglefs_protocol::cluster::{DriveHealth, NodeMode, PlaceSegment, Placement};
@@ -12,15 +13,17 @@ use tokio::time::Instant;
 use super::candidates::{compute_rack_limit, rank_candidates, select_drives};
 use super::grants::WriterKind;
 use super::usage::EXHAUSTION_TIMEOUT;
-use super::{CLAIM_DELAY, MIN_COLUMN_COUNT, Placer, create_wait_error};
+use super::{MIN_COLUMN_COUNT, Placer, create_wait_error};
 
 /// A pooled bulk segment is preferred unless its busiest drive is this much busier than a new one's.
-const POOLED_COST_TOLERANCE: f32 = 0.5;
+const POOLED_COST_TOLERANCE: f32 = 0.9;
 /// An older pooled segment wins unless its busiest drive is this much busier. So light traffic
 /// fills one segment, and the idle ones become victims of the cleaner. A burst prefers newer ones.
 const POOLED_AGE_PREFERENCE: f32 = 0.25;
 /// The cost of a drive that a pooled bulk segment uses: above the tie-breakers, and below a writer.
 const POOLED_DRIVE_COST: f32 = 0.6;
+/// A bulk writer keeps its segment at least this long. A request that lists it sooner is outdated.
+const MIN_BULK_LEASE_TIME: Duration = Duration::from_secs(1);
 /// A pool of this many times the disjoint segments gets no new one, even if its segments overlap.
 const MAX_POOLED_BURST_COUNT: u64 = 3;
 
@@ -41,40 +44,34 @@ impl Placer {
             return Err(FileError::NoSpace.into());
         }
         let is_bulk = matches!(request.stream, Stream::Bulk(_));
-        let kind = if is_bulk {
-            WriterKind::Bulk
-        } else {
-            WriterKind::Light
-        };
+        let kind = WriterKind::from_stream(request.stream);
         let load_weight = self.compute_load_weight() * if is_bulk { 1.0 } else { 0.5 };
         let pooled = self.choose_pooled_segment(request, load_weight, now);
-        // Ranking all drives is the costly part, and only a bulk writer may decline a pooled segment.
-        if !is_bulk && let Some((segment, drives, _)) = pooled {
-            self.record_grant(drives.to_vec(), kind, now);
-            return Ok(Placement::Pooled(segment));
-        }
-        let new_drives = self.choose_new_drives(request, load_weight, now);
-        if let Some((segment, drives, pooled_cost)) = pooled {
-            let is_new_better = (request.pooled_segments.len() as u64)
+        let may_open_segment = is_bulk
+            && (request.pooled_segments.len() as u64)
                 < MAX_POOLED_BURST_COUNT * self.count_disjoint_segments()
-                && self.has_room_for_open_segment()
-                && new_drives.as_ref().is_ok_and(|indexes| {
+            && self.has_room_for_open_segment();
+        let mut indexes = match pooled {
+            None => self.choose_new_drives(request, load_weight, now)?,
+            Some((segment, drives, pooled_cost)) => {
+                let new_drives = (may_open_segment && pooled_cost > POOLED_COST_TOLERANCE)
+                    .then(|| self.choose_new_drives(request, load_weight, now));
+                let is_better = |&index: &usize| {
+                    let drive = &self.drives[index];
                     // An open-zone budget that is half used is worth more than an idle drive.
-                    indexes
-                        .iter()
-                        .map(|&index| &self.drives[index])
-                        .all(|drive| {
-                            drive.get_open_zone_usage() < 0.5
-                                && drive.get_write_cost(load_weight) + POOLED_COST_TOLERANCE
-                                    < pooled_cost
-                        })
-                });
-            if !is_new_better {
-                self.record_grant(drives.to_vec(), kind, now);
-                return Ok(Placement::Pooled(segment));
+                    drive.get_open_zone_usage() < 0.5
+                        && drive.get_write_cost(kind, load_weight) + POOLED_COST_TOLERANCE
+                            < pooled_cost
+                };
+                match new_drives {
+                    Some(Ok(indexes)) if indexes.iter().all(is_better) => indexes,
+                    _ => {
+                        self.record_grant(drives.to_vec(), kind, now);
+                        return Ok(Placement::Pooled(segment));
+                    }
+                }
             }
-        }
-        let mut indexes = new_drives?;
+        };
         self.assign_columns(&mut indexes);
         if is_foreground {
             self.bursts.record_segment(is_bulk);
@@ -104,9 +101,10 @@ impl Placer {
         load_weight: f32,
         now: Instant,
     ) -> Option<(SegmentId, &'a [DriveId], f32)> {
-        // Other writers, the cleaner above all, return a segment sooner than `CLAIM_DELAY`. Skipping
-        // it would open a new segment for each of them; a conflict only costs the shard a retry.
-        let is_bulk = matches!(request.stream, Stream::Bulk(_));
+        // Other writers, the cleaner above all, return a segment at once. Skipping it would open
+        // a new segment for each of them; a conflict only costs the shard a retry.
+        let kind = WriterKind::from_stream(request.stream);
+        let is_bulk = kind == WriterKind::Bulk;
         let mut best: Option<(SegmentId, &[DriveId], f32)> = None;
         // The newest bulk segments were placed beside each other, so they share no drive.
         let mut candidates: Vec<_> = request.pooled_segments.iter().collect();
@@ -115,7 +113,7 @@ impl Placer {
         }
         for (segment, drives) in candidates {
             if let Some(grant) = self.find_grant(drives) {
-                if is_bulk && now < grant.time + CLAIM_DELAY {
+                if is_bulk && now < grant.time + MIN_BULK_LEASE_TIME {
                     // A concurrent request of the same shard was probably granted this segment.
                     continue;
                 }
@@ -128,12 +126,15 @@ impl Placer {
                     && info.mode == NodeMode::Active
                     && !request.avoided_nodes.contains(&node);
                 let state = &self.drives[self.find_drive_index(drive)?];
-                is_usable.then(|| max_cost.max(state.get_write_cost(load_weight)))
+                is_usable.then(|| max_cost.max(state.get_write_cost(kind, load_weight)))
             });
             if let Some(cost) = cost
                 && best.is_none_or(|(_, _, best_cost)| cost + POOLED_AGE_PREFERENCE < best_cost)
             {
                 best = Some((*segment, drives, cost));
+                if is_bulk && cost <= POOLED_COST_TOLERANCE {
+                    break;
+                }
             }
         }
         best
@@ -155,6 +156,7 @@ impl Placer {
             &self.nodes,
             &self.drives,
             class,
+            WriterKind::from_stream(request.stream),
             load_weight,
             &mut self.generator,
             |_, index| {

@@ -122,12 +122,13 @@ impl Placer {
             && reclaimable_zone_count >= target_count * MAX_COLUMN_COUNT as u64
     }
 
-    /// Whether open segments, whose tails the cleaner cannot use, take under half of the free space.
+    /// Whether open segments, whose tails the cleaner cannot use, would fit into two thirds of the
+    /// free space.
     pub(super) fn has_room_for_open_segment(&self) -> bool {
         let segment_bytes =
             self.map.parameters.column_payload_bytes() * MAX_DATA_COLUMN_COUNT as u64;
         let open_segment_count = self.usage.sum_shards(|shard| shard.open_segment_count);
-        2 * open_segment_count * segment_bytes <= self.usage.available_bytes()
+        3 * open_segment_count * segment_bytes <= 2 * self.usage.available_bytes()
     }
 
     fn count_writable_segments(&self) -> u64 {

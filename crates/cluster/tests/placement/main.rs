@@ -352,10 +352,12 @@ fn slow_drives_are_published_only_while_they_are_few() {
 fn pooled_segment_is_preferred_unless_bulk_writer_would_share_its_drives() {
     let mut model = Model::new(20, 2, 1000, 8);
     let drives = model.allocate(BULK).unwrap();
-    model.advance_time(2 * TICK);
+    model.advance_time(SECOND);
     let pooled = Placement::Pooled(SegmentId(9));
     assert_eq!(offer_pooled_segment(&mut model, BULK, &drives), pooled);
-    // The segment is claimed by the previous request.
+    // The segment is claimed by the previous request, also if this one was delayed.
+    assert_ne!(offer_pooled_segment(&mut model, BULK, &drives), pooled);
+    model.advance_time(5 * TICK);
     assert_ne!(offer_pooled_segment(&mut model, BULK, &drives), pooled);
 
     model.reports[drives[0]].write_load = 1.0;

@@ -143,8 +143,8 @@ pub(super) fn take_batches(
     let is_due = |file: &FileState| {
         file.has_queued_flush()
             || file
-                .queued_since
-                .is_some_and(|time| is_starved || now - time >= MAX_QUEUE_TIME)
+                .get_queue_time(now)
+                .is_some_and(|time| is_starved || time >= MAX_QUEUE_TIME)
     };
     let mut queues: BTreeMap<Stream, Vec<InodeId>> = BTreeMap::new();
     for inode in dirty_inodes {

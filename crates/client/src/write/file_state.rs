@@ -3,6 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use shinglefs_protocol::file::{FileUpdate, Timestamp};
@@ -47,8 +48,10 @@ pub(super) struct FileState {
     queued_sequences: BTreeSet<u64>,
     /// The size of those chunks and of `tail`.
     pub(super) queued_bytes: usize,
-    /// When `queued_bytes` last became non-zero.
+    /// When `queued_bytes` last became non-zero, or a stall ended since.
     pub(super) queued_since: Option<Instant>,
+    /// Writes that wait for buffer space.
+    stalled_write_count: usize,
     /// Bytes written since the last completed flush.
     pub(super) burst_bytes: usize,
     /// A flush waits for every chunk below this sequence number.
@@ -158,6 +161,25 @@ impl FileState {
         self.queued_sequences
             .insert(self.first_sequence + self.chunks.len() as u64);
         self.chunks.push_back(chunk);
+    }
+
+    pub(super) fn begin_stall(&mut self) {
+        self.stalled_write_count += 1;
+    }
+
+    pub(super) fn end_stall(&mut self) {
+        self.stalled_write_count -= 1;
+        self.queued_since = self.queued_since.map(|_| Instant::now());
+    }
+
+    /// Returns how long bytes have been queued while the application could have added more. During
+    /// an outage, the start of a large file must not pass for a small file, whose stream is paced.
+    pub(super) fn get_queue_time(&self, now: Instant) -> Option<Duration> {
+        self.queued_since
+            .map(|time| match self.stalled_write_count {
+                0 => now - time,
+                _ => Duration::ZERO,
+            })
     }
 
     pub(super) fn is_clean(&self) -> bool {
@@ -416,6 +438,18 @@ mod tests {
         write_bytes(&mut file, &budget, WritePosition::Append, b"record");
         assert_eq!(take_chunks(&mut file), ["ab", "cdef", "gh", "record"]);
         assert_eq!((file.queued_bytes, file.queued_since), (0, None));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn queue_time_excludes_stalls() {
+        let (mut file, budget) = (FileState::default(), Arc::new(Semaphore::new(100)));
+        let second = Duration::from_secs(1);
+        write_bytes(&mut file, &budget, WritePosition::At(0), b"a");
+        file.begin_stall();
+        tokio::time::advance(5 * second).await;
+        assert_eq!(file.get_queue_time(Instant::now()), Some(Duration::ZERO));
+        file.end_stall();
+        assert_eq!(file.get_queue_time(Instant::now() + second), Some(second));
     }
 
     #[test]

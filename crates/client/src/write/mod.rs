@@ -25,6 +25,7 @@ use shinglefs_session::Sessions;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio_util::task::AbortOnDropHandle;
 
+use file_state::FileState;
 use shard_buffer::ShardBuffer;
 
 /// Charged to the budget for each write, to bound the bookkeeping of tiny writes.
@@ -135,12 +136,29 @@ impl Drop for Registration {
     }
 }
 
-/// Counts one write in `Context::stalled_write_count`.
-struct Stall<'a>(&'a watch::Sender<usize>);
+/// Counts one write as stalled, in its file and in `Context::stalled_write_count`.
+struct Stall<'a>(&'a Registration);
+
+impl<'a> Stall<'a> {
+    fn new(registration: &'a Registration) -> Self {
+        let Registration { shard, inode } = registration;
+        shard.access_file(*inode, FileState::begin_stall);
+        shard
+            .context
+            .stalled_write_count
+            .send_modify(|count| *count += 1);
+        Self(registration)
+    }
+}
 
 impl Drop for Stall<'_> {
     fn drop(&mut self) {
-        self.0.send_modify(|count| *count -= 1);
+        let Registration { shard, inode } = self.0;
+        shard.access_file(*inode, FileState::end_stall);
+        shard
+            .context
+            .stalled_write_count
+            .send_modify(|count| *count -= 1);
     }
 }
 
@@ -172,8 +190,7 @@ impl FileBuffer {
 
     async fn write_piece(&self, position: WritePosition, data: Bytes) -> Result<()> {
         let context = &self.0.shard.context;
-        context.stalled_write_count.send_modify(|count| *count += 1);
-        let stall = Stall(&context.stalled_write_count);
+        let stall = Stall::new(&self.0);
         let acquire = context
             .budget
             .clone()

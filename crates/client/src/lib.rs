@@ -57,7 +57,7 @@ pub struct ClientConfig {
 impl Default for ClientConfig {
     fn default() -> Self {
         Self {
-            write_buffer_bytes: 704 << 20,
+            write_buffer_bytes: 608 << 20,
             read_buffer_bytes: 768 << 20,
         }
     }
@@ -103,7 +103,7 @@ impl Client {
         let writer = SegmentWriter::new(
             sessions.clone(),
             WriterConfig {
-                max_unsent_bytes: config.write_buffer_bytes * 2 / 5,
+                max_unsent_bytes: config.write_buffer_bytes / 4,
                 ..WriterConfig::default()
             },
         );

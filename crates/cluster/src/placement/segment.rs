@@ -30,7 +30,9 @@ const MAX_POOLED_BURST_COUNT: u64 = 3;
 impl Placer {
     pub fn place_segment(&mut self, request: &PlaceSegment, now: Instant) -> Result<Placement> {
         self.expire_grants(now);
-        for drives in &request.filled_segments {
+        let is_bulk = matches!(request.stream, Stream::Bulk(_));
+        // A burst stays on its drives. Other writers move on, or their files would pile up there.
+        for drives in request.filled_segments.iter().filter(|_| is_bulk) {
             self.end_grants(drives);
         }
         if self.nodes.len() < MIN_COLUMN_COUNT {
@@ -43,7 +45,6 @@ impl Placer {
         if is_foreground && self.usage.capacity_bytes > 0 && self.usage.available_bytes() == 0 {
             return Err(FileError::NoSpace.into());
         }
-        let is_bulk = matches!(request.stream, Stream::Bulk(_));
         let kind = WriterKind::from_stream(request.stream);
         let load_weight = self.compute_load_weight() * if is_bulk { 1.0 } else { 0.5 };
         let pooled = self.choose_pooled_segment(request, load_weight, now);

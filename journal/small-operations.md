@@ -1,0 +1,63 @@
+# Serial small operations
+
+## Problem
+
+A first timing of the real programs beside CephFS, on a loaded machine, put the gaps in SQLite (15.0 s
+against 11.1 s) and in the saving phases of rsync (12.0 against 4.0 s) and tar (5.9 against 2.2 s). Small
+reads reached 0.66 of MooseFS. Requests were counted with `RUST_LOG=fuser=debug,shinglefs_rpc::server=trace`.
+
+## Changes
+
+| Change | Own effect |
+|---|---|
+| A lookup leases the file for 10 ms, and returns a handle and the extents of a small one | Open, read and close take 2 RPCs instead of 5 |
+| No 50 ms wait for a non-blocking lock whose owner holds a range already | By SQLite's protocol, a writer with a shared lock waits for the reserved byte while its holder waits for that shared lock. Not timed alone |
+| A granted lock returns the attributes | One RPC fewer per lock, six per SQLite transaction |
+| A cache of small reads of writable files, by stripe position | 1,121 drive reads instead of 6,684 for 200 transactions. The runs made 5,460 and 8,934 FUSE reads, so a part of that is fewer retries |
+| The shard clears setuid bits itself | One RPC fewer per `chown` |
+| An explicit modification time is part of the commit | Four log entries per file of tar instead of five, for one more query |
+| No invalidation for a file that was never read | One thread hand-over fewer per `utimensat` and lock |
+
+Together, in three alternating runs on a 32-vCPU virtual machine whose speed fell by a third meanwhile.
+The commits between the two builds also include faster TLS records.
+
+| | Before (f740c81) | After |
+|---|---|---|
+| SQLite, s | 13.5, 13.7, 13.8 | 4.8, 5.1, 5.9 |
+| Small reads/s, second pass | 5,577, 6,503, 4,995 | 10,196, 7,990, 7,184 |
+| tar, s | 6.2, 6.9, 10.1 | 5.6, 6.7, 8.2 |
+| rsync, s | 10.4, 11.7, 18.6 | 10.0, 11.5, 14.4 |
+| filelock, s | 1.4, 2.0, 2.9 | 1.6, 1.9, 2.5 |
+
+Only the first two rows exceed the noise. Create, stat, rename and unlink did not change.
+
+## The file lease
+
+The earlier shortcut answered a thread's next request from its lookup for 2 ms, which was not exact, and
+could not have been extended to `open` without breaking P3. A lease is exact, and expires instead of being recalled.
+
+- It covers only a file with one link on its directory's shard. Every command that changes such a file
+  then names its entry or its inode, so the wait needs no state and sits in one place, before each proposal.
+- 10 ms covers the calls on one small file. It is also the longest wait that it causes. It was not tuned.
+- Two mounts that share a file would wait at each change. So a file that another mount changed within
+  100 ms is not leased, and its `stat` costs two RPCs instead of one.
+- The kernel's TTL stays zero. It would save three FUSE requests per small file, but it starts only when
+  the caller resumes, and P3 would depend on scheduling.
+
+## What failed
+
+A FUSE thread polled the device for 150 µs after each fast reply, so that a serial caller's next
+request would need no wake-up (commit 5bb320a). 4 KiB writes fell from 0.112, 0.097 and 0.092 GB/s to
+0.079, 0.071 and 0.066, and nothing else improved. The guess had been that wake-ups of idle CPUs dominate
+the round trip. Probably the scheduler wakes the caller on the polling thread's CPU; that was not traced.
+
+## Not built
+
+| Idea | Why not |
+|---|---|
+| Buffer `fchmod` and `fchown` until `close` | It would remove two of tar's four log entries per file, but other mounts would not see a change when it returns |
+| No lookup before a create | `LOOKUP` does not say that a create follows. It needs a lease on a whole directory's names, and saves one query beside a log entry |
+| `READDIRPLUS` | With a TTL of zero the kernel sends each `LOOKUP` anyway |
+| Release without a round trip | It has none: handles end with the next keep-alive |
+| The kernel's write-back cache for 4 KiB writes | It breaks unaligned writers and appends on several mounts (`fuse-caching.md`) |
+| Prefetch around random page faults | Not tried. fio's `mmap` job takes twice as long as on CephFS |

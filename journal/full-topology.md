@@ -128,3 +128,19 @@ measured together. Each cell is one run of 30 s, with 128 clients and a leader o
 |---|---|---|
 | 16,384 | About 15,000/s, with a stall of 3 s | 15,600/s; slowest create 2.1 s |
 | 65,536 | 6,600/s while all hosts ran; 3 elections | 15,700/s; no election |
+
+## The full topology on one machine
+
+The fill of the churn tree ran at 450 files/s, with 17 ms of CPU per file. The guess was a segment lease per file. That was one of four causes,
+and not the first. Profiles of the nodes showed the others:
+
+| Cause | Change |
+|---|---|
+| Each of 64 busy shards asked the map leader for the cluster's usage up to 50 times a second, and each answer visited all 1,840 drives several times. That took over half of the map leader's CPU, under the lock that placement needs | The summary is reused for 10 µs per drive |
+| Each survey rebuilt its index of all drives, and each drive listed its segments on all shards every 10 s | The index follows the map's version, and a pass waits 2 s per shard |
+| Placement ranked all drives even when it then chose a pooled segment | Only a bulk request does |
+| All 104 mounts wrote to all 64 shards, so each pair saw a file every few seconds, and leased a segment for it | The fill writes a directory through the mount that created it. The churn during the run still uses any mount |
+
+The first two changes gave 1,800 files/s, and all four 5,300 to 6,500. Other work loaded the machine differently in each of these single runs, and the
+first had its drives on a disk, the others on tmpfs. A mount that writes to a shard less than once a second still pays a lease for each file: holding it
+longer would take three open zones for every pair of mount and shard.

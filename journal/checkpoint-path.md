@@ -133,10 +133,59 @@ two segments. When one drive is late, the commits wait for it, the other segment
 ## Three failures in a row on 64 zones
 
 With the metadata leader paused in every second checkpoint and 14 s between checkpoints, the three faulted ones took 2.7, 2.5 and **19.2 s**.
-With 20 s between them they took 2.8, 2.5 and 2.5 s, and the writable segments fell from 15 to 0. The slow one therefore probably waited for the cleaner.
+With 20 s between them they took 2.8, 2.5 and 2.5 s, and the writable segments fell from 15 to 0. The slow one therefore probably waited for the cleaner,
+perhaps through the defect in the next section.
 A failed node is in half of the 50 open segments of `model-small`, and sealing them turns their tails into garbage. Of about 100
 free segments, 12 are reserves and about 30 are tails, so the cleaner gains only one segment in 5 to 10 s. The deployment has
 1.8 million free segments and about as many open ones as `model-full`.
+
+## The full topology on 80 machines
+
+[full-topology.md](full-topology.md) describes the machines. One aged cluster with 16 shards served all rows; each row adds to the previous one.
+
+| Change | Checkpoints | Median | Worst | Typical mount's last stripe |
+|---|---|---|---|---|
+| Writes first, and filled segments named | 8 | 1.76 s | 2.16 s | |
+| A waiting write enters the buffer cell by cell; both segments are leased at once | 5 | 2.28 s | 2.34 s | |
+| A write buffer of 704 MiB instead of 512 | 5 | 2.07 s | 2.54 s | 0.94 to 1.57 s |
+| **Bulk writers outweigh all other load in placement** | 7, 10 | 1.39, 1.31 s | 1.60, 1.47 s | 0.86 to 0.98 s |
+
+The first two guesses came from one host's trace, which showed starved segments. They gained nothing by themselves, because the slowest of
+64 mounts had another problem, which only the traces of all mounts showed: 55 to 96 of about 215 leases shared a drive with another writer.
+
+- The cleaner's grants and reported writes added up to the cost of a bulk writer, so idle drives looked as busy as the burst's. A bulk
+  request now ignores light grants and counts another bulk writer three times.
+- With 128 requests at once, a request reached the placer up to 0.5 s after its list of pooled segments was made. The placer took a listed
+  segment for one that its writer had returned, and ended the grant. It now waits 1 s, and takes the first idle pooled segment without ranking all drives.
+
+Afterwards 0 to 21 leases overlapped. The three placement changes were not measured apart.
+
+**The write buffer** is 608 MiB. Peak resident memory of a mount, in MiB, three runs each ([mount-memory.md](mount-memory.md) has the method):
+
+| Write buffer | 8 writers | With 8 readers | 512 writers and 8 readers |
+|---|---|---|---|
+| 704 MiB | 919-940 | 1,039-1,115 | 1,022-1,033 |
+| 640 MiB | 850-869 | 947-974 | 990-1,036 |
+
+Checking the resident size every 5 ms instead of 50 ms did not lower the peaks.
+
+**A killed leader cost one rank 29.8 s.** That rank had queued less than two cells when the buffer filled. Two seconds into the outage those bytes
+timed out as a small file, and placement paced that stream while the cleaner restored the space for the next burst. The time that a file's write
+waits for the buffer no longer counts as queue time. Two pauses of the leader in the same run took 2.9 s each.
+
+## Readers in phase
+
+After reads got deadlines and a larger buffer, the readers' worst window fell to 75%, with dips every 22 s, also far from any checkpoint. A tenth
+of the drives was saturated while the mean was 41% busy. All corpus files have one size and were written concurrently, and all readers started at offset 0.
+So they stayed in phase, and at any time read only the few segments that had been written at one time. The deployment's readers are
+independent, so the benchmark now ends each reader's first file at a different offset. **This is a change of the workload**, and figures from
+before it are not comparable. On a newly aged cluster the worst window was then 96%, and p99 0.58 s instead of 0.93 s.
+
+That run also had a fix in the product. The last bytes of a full stripe went to whatever fit, which was the 1 to 4 KB remainders of other files' writes. A
+12 MB file had 36 extents, of which half were such fragments, and each cost its reader a seek.
+
+On the full topology, 45 readers shared one mount's read buffer, two cells each, where a deployment has one reader per mount. With 32 reader
+mounts their worst window was 89.4%, and with 128 mounts 97.6 to 98.0%.
 
 ## A whole tree followed the burst
 

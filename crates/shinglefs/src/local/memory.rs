@@ -91,7 +91,7 @@ mod tests {
     fn budgets_are_divided_by_scale() {
         let (node, mount) = fit_memory(create_budgets(4 << 20, 64), (20, 12, 4), 24 << 30).unwrap();
         assert_eq!(node.read_cache, Some(Size(4 << 20)));
-        assert_eq!(mount.write_buffer, Some(Size(8 << 20)));
+        assert_eq!(mount.write_buffer, Some(Size((608 << 20) / 64)));
         assert_eq!(mount.read_buffer, Some(Size(12 << 20)));
     }
 

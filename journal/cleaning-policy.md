@@ -20,9 +20,10 @@ to clean is when 1/p = (integral of v dt - v t)/v. With exponential decay that i
 *space-time*. Near v = 1 it is age (1-v)/2v; unlike the LFS score it grows without bound as v nears 0, so a nearly dead
 young segment is never passed over.
 
-## Model
+## First model, without lifetime prediction
 
-`crates/maintenance/examples/cleaning_model.rs` calls the production policy functions. It has 2,450 segments of which 42
+This is `crates/maintenance/examples/cleaning_model.rs` at commit 61086c8; [a later section](#lifetime-prediction) has the
+current one. It calls the production policy functions. It has 2,450 segments of which 42
 are kept empty, 4 shards that take turns under the 0.7 score threshold, and lognormal files of 1/680 segment. It writes
 five capacities and measures the next three, with one seed. Checkpoints are 56 segments on 8 writers; the last three
 and every fifth of the last 50 are kept. **All figures are from this model.** It has no padding, no concurrency and no
@@ -56,7 +57,7 @@ Variations with three generations at 85%:
 | A file that replaces a young file goes to a short-lived stream | 2.19 | 3.95 |
 | The same, and long-lived survivors go straight to the oldest generation | 2.06 | 3.95 |
 
-## Choice
+## First choice
 
 Space-time with three generations. It meets the checkpoint and uniform targets in the model. **It misses the skewed
 target: 2.21 against 2.0.** No variation reached 2.0.
@@ -72,7 +73,7 @@ target: 2.21 against 2.0.** No variation reached 2.0.
   cold survivors meet again in generation 0. Keeping them apart gave 2.06. That needs a lifetime per file name, which
   shards do not track, so it exists only in the model.
 
-## On a real cluster
+## The first choice on a real cluster
 
 All at 85%, on a machine with a load average of 130 to 440 on 32 cores. A round writes as much as the free space.
 
@@ -105,7 +106,6 @@ Then, on `capacity`, in this order on one cluster:
 - The other two runs were stopped for lack of time. Skewed churn was still separating hot from cold files, and retention
   was paying once to compact the garbage of the earlier churn.
 - With 128 zones a drive, uniform WA is 7: the open segments and reserves do not shrink with the drives.
-- Not tried: fewer generations on small clusters, and lifetimes predicted from the replaced file.
 
 Retention was repeated on `capacity` with 256 zones a drive, once per row, at a load average of 140 to 300:
 
@@ -116,6 +116,84 @@ Retention was repeated on `capacity` with 256 zones a drive, once per row, at a 
 
 So the 1.70 is consistent with a one-time cost: the cleaner compacts earlier garbage and charges it to the first
 checkpoints. **Retention meets its target in steady state.** Neither run had churn beside the checkpoints.
+
+## Lifetime prediction
+
+A mount cannot know at `create` which file a temporary one will replace. The shard knows at `rename`, which is in time
+for the first copy. Predicting earlier would gain little: a tenth of the traffic in a stream of its own is staged, and
+so copied once anyway.
+
+The shard keeps one bit per inode: whether the replaced data was *old*. Its clock is the bytes written to the shard, on
+which the mean lifetime equals the live bytes. So "older than half of that, or in the oldest generation" needs no setting
+and no timestamp per file. The cleaner copies marked files, and all of an old victim, straight to the oldest generation.
+
+Variants in a **model** at 85.4% with 30 empty segments, skewed churn, one seed. Unlike the first model, it has the
+benchmark's static tenth of the data. Runs marked * were shorter; the same policy gave 1.91 and 1.92 in the two lengths.
+
+| Variant | Generations | WA |
+|---|---|---|
+| No prediction | 3 | 2.08 |
+| Old victims go to the oldest generation; no bit | 3; 4 | 2.08; 2.10* |
+| One bit | 2; 3; **4** | 2.17; 1.98; **1.91** |
+| One bit, without the rule for old victims | 4 | 1.94* |
+| One bit; unmarked data never enters the oldest generation by copies alone | 3 | 1.91* |
+| Either, or both, of the last two replacements; majority of three | 3 | 2.02; 1.99; 1.98 |
+| The file's true age instead of its segment's | 3 | 1.96 |
+| Threshold at 0.3 or 1.0 of the mean lifetime | 3 | 1.97; 1.98 |
+| Score of new segments times 0.7 or 1.4 | 3 | 1.98; 1.98 |
+| An oracle that knows the hot files | 2 | 1.87 |
+| One bit, 15 empty segments | 4 | 1.86* |
+
+- With three generations, hot files reach the oldest by surviving three copies, die there and mark their successors.
+  Barring that route works too, but then the cold data of a workload without replacements would never settle.
+- Wrong guess: more bits of history should have helped. One bit is within 0.04 of the oracle.
+- What remains is space: each segment that is held idle costs 0.0035.
+
+The current model, with 42 empty segments. WA at 70 / 85 / 92% full; retention is 1.00 throughout.
+
+| Score | Survivors go to | Skewed | Uniform |
+|---|---|---|---|
+| greedy | the segments of new data | 2.49 / 4.55 / 8.41 | 1.82 / 3.58 / 7.14 |
+| cost-benefit | the segments of new data | 2.48 / 4.44 / 8.19 | 1.82 / 3.59 / 7.19 |
+| greedy | four generations | 2.04 / 3.96 / 8.01 | 1.83 / 3.65 / 7.49 |
+| cost-benefit | four generations | 1.43 / 2.12 / 3.88 | 1.84 / 3.66 / 7.53 |
+| space-time | four generations | 1.39 / 2.10 / 3.90 | 1.84 / 3.66 / 7.53 |
+| greedy | generations, with prediction | 2.06 / 4.09 / 8.14 | 1.83 / 3.65 / 7.49 |
+| cost-benefit | generations, with prediction | 1.39 / 1.94 / 4.11 | 1.83 / 3.66 / 7.54 |
+| **space-time** | **generations, with prediction** | **1.31 / 1.92 / 4.17** | **1.83 / 3.66 / 7.53** |
+
+At 92% the prediction loses 0.27. We did not find the cause; probably more hot files reach the oldest generation there.
+
+### On the `capacity` profile
+
+| Change | Effect |
+|---|---|
+| A burst is forgotten once mounts have written an eighth of the capacity | The target after a fill is 4 or 5 segments, not 71. Its floor, 1.5 segments per ten drives, already holds a first checkpoint |
+| Idle target of 1/512 of the segments, not 1/256 | 5 segments |
+| Longer batches of small flushes ([small-flush.md](small-flush.md)) | Staged bytes fell from a fifth to about 1% |
+| Reserve of 1/512 of the zones, with generations mixed whenever nothing was writable | **Failed:** 2.35 to 2.73 in eleven rounds |
+| Generations are mixed only when under three segments of the reserve are left | About 2.05 |
+| Reserve of 1/384, one task per 512 segments, fewer tasks on young generations, staging backlog of two | About 10 segments by estimate; not measured singly |
+
+The failure was instructive. Writers at full speed keep the writable segments near zero, so the cleaner was in its
+ENOSPC mode in a third of the samples. `shinglefs space` showed it: 600 segments in the young generations, against 90 after the fix.
+
+One cluster at 85% took all these rounds in order, about 30 of skewed churn and then the uniform ones. Its load average was 140 to
+2,000 on 32 cores. At low priority, the 512 threads of `bench churn` often got under 10 MB/s. So the later rounds came from a temporary
+generator with the same files, distributions and 4 x 128 writers, which called the client library without FUSE.
+
+| Workload | Code | Generator | WA by round | Target |
+|---|---|---|---|---|
+| Skewed, recovering from the mixed generations | af4cc4b | `bench churn` | 2.58, 2.45, 2.21, 2.04, 2.11 | 2.0 |
+| Skewed | c470683 | Client library | 2.07, 2.03, 2.06, 2.01 | 2.0 |
+| Skewed | As c922cac | Client library | 2.08, 1.96, 2.03 | 2.0 |
+| Uniform | As c922cac | Client library | 3.85, 3.76, 3.75, 3.72 | 4.0 |
+| Retention, right after the uniform churn | As c922cac | `bench churn` | 1.07 | 1.1 |
+
+**Uniform churn meets its target. Skewed churn, at a mean of 2.02, misses it by about the spread between rounds.** The model's rounds
+vary by 0.05 too, so three rounds cannot settle that. Of 353 segments that live data leaves, about 50 are still idle: 12 empty, 6 in the
+tails of mounts, 13 in the tails of survivors, and the rest in staging and padding. The padding of each copy's last stripe is worth
+an estimated 0.015, and exists only at this scale.
 
 ## Review of two changed space tests
 
@@ -178,6 +256,7 @@ a cluster can therefore fail. On 168 zones these take 3.2% together.
 
 The 94% limit is specified for drives of 1,024 zones, so the tests that fill a cluster were wrong to apply it to 64. They now apply it to 168
 zones. An independent review rejected a first version that dropped the 64-zone runs, so those remain, with the 91.5% that the arithmetic gives, and all
-fills must also come within 3 points of the first. The early ENOSPC on 64 zones is not fixed.
+fills must also come within 3 points of the first. The early ENOSPC on 64 zones is not fixed: with one survivor
+generation, eight later fills ended at 92.6 to 95.8%. Writers would have to take the tails of survivor segments, which can be the cleaner's reserve.
 
 The open-zone test with 256 mounts and 512 writers passed in 21 s, with 41,278 refused binds and at most 118 open zones.

@@ -36,10 +36,26 @@ average 12 KB. At real sizes that padding is under 0.4%, but staging and split f
   cost more than one extra read per six small files is staged.
 - **Delay.** On a cluster over half full, a flush waits up to 100 ms for a batch that needs no staging and has under
   1/128 of padding. Up to two files are left for the next batch to get there. A saturating counter turns the delay off
-  for serial writers and slow streams. The limit is 400 ms while placement paces the writers; that was not measured alone.
+  for serial writers and slow streams. It was 400 ms while placement paced the writers; that was not measured alone.
 
 Together, with 100 ms: packed segments were 95% live after the same fill (92% while it was under half full), and about a
 fifth of the bytes were still staged. Uniform churn went from 7.75 and 8.02 to 6.57 and 7.03 in its first two rounds.
 
 After 64 writers stored 8,192 log-uniform files below half a cell, and conversion ended, the files took 1.27 times their
 size and 0.91 drive reads each. The nodes' read caches were on, which is why that is below 1.
+
+## Longer batches while the cleaner runs
+
+Each staged byte is copied once more, so a fifth of them added 0.2 to write amplification. A fixed 100 ms also made that
+share depend on the load: at 1,300 files a second over 16 pairs of mount and shard, a batch had eight files.
+
+| Rule while the cleaner runs, skewed churn on `capacity` | Staged bytes |
+|---|---|
+| Wait up to 500 ms, but no more than 100 ms after the latest file | 5.4% at about 1,600 files a second, mostly after such a gap |
+| The same, but gaps are ignored if the previous batch was dense | About 1% at 3,000 files a second and more |
+
+The first row counts batches, the second staging segments. A batch leaves as soon as it is dense, on average after 100 ms
+in the first run. The cost is an `fsync` of up to 500 ms for the last files of a busy period. Below about 600 files a second,
+batches are still staged, and write amplification rose by about 1 in such periods.
+
+With this rule, small files at rest took 1.28 times their size and 0.99 drive reads each.

@@ -78,3 +78,6 @@ Linux 6.16. So the mount leases the new name before it replies, for one more RPC
 
 `tests/posix/run-fsx 1000000 40` passed in 1,410 s: 40 processes of 25,000 operations each, with mmap on. The cleaner relocated 7.5 GB
 meanwhile, and fsck was clean. The build was from shortly before `586353d`. An earlier attempt with ten processes was interrupted before its end, without a failure.
+
+After the file leases and the new handling of growing files, `run-fsx 1000000 50` passed on af2fe0a in 1,136 s. The cleaner
+relocated 9.6 GB, and fsck was clean. pjdfstest and the tests of `--test posix` passed on the same commit.

@@ -143,15 +143,17 @@ These changes were not measured apart from the larger buffer.
 
 ## The final runs missed T3 and T4
 
-On the cluster that was aged in the middle of this work, twelve restores took at most 1.87 s and large files gave 213 GB/s. Six aged clusters that later builds
+On the cluster that was aged in the middle of this work, twelve restores took at most 1.87 s and large files gave 213 GB/s. The aged clusters that later builds
 filled were all less even: the busiest drive worked 1.43 to 1.65 times the mean even with decoding around it, large files gave 140 to 169 GB/s, and 8 of 40 restores exceeded 2 s.
-Placement and the cleaner had both changed in between. The cause is not established.
+Placement and the cleaner had both changed in between. The imbalance arises during ageing, so the cleaner probably copies part of the corpus onto few drives; that was not verified.
 
 | Attempt, each on a newly aged cluster | Large files, GB/s | Busiest drive, times the mean |
 |---|---|---|
 | None (four clusters) | 144 to 169 | 1.43 to 1.65 |
 | Every writer's filled segment ends its grant, as in an earlier build | 141 | 1.60 |
 | Eight times the weight for a drive's empty zones | 159 | 1.57 |
+| No filled segment ends its grant | 160 | 1.53 |
+| The same fill of 85% without ageing | 223 | 1.15 |
 
 One related fault was found and fixed. A filled segment ended its grant for every stream, so a writer of small files got the same drives again. At 50% full,
 limiting that to bursts raised small files from 79,000 to 88,000 a second and mixed files from 107 to 124 GB/s.

@@ -16,7 +16,8 @@ each. Writers start 0.4 s after the readers, which pause 5 ms after each MiB.
 | Parity in buffers of 1 MiB | 683-728 | 477-486 | 851-887 | 886-962 |
 | Return freed huge pages above a threshold | 671-754 | 475-525 | 856-870 | 915-1,018 |
 | A read buffer of 768 MiB for faster restores, and returning parts of huge pages too | 732-742 | 644-835 | 962-1,089 | 1,022-1,042 |
-| **Prefetching shrinks to an eighth; a lower threshold** | 722-730 | 684-810 | 912-940 | 901-943 |
+| Prefetching shrinks to an eighth; a lower threshold | 722-730 | 684-810 | 912-940 | 901-943 |
+| **A write buffer of 608 MiB, and prefetching shrinks to 1/24** | 749-875 | 541-700 | 892-932 | 926-944 |
 
 ## Changes
 

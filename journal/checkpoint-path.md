@@ -167,11 +167,12 @@ Afterwards 0 to 21 leases overlapped. The three placement changes were not measu
 | 704 MiB | 919-940 | 1,039-1,115 | 1,022-1,033 |
 | 640 MiB | 850-869 | 947-974 | 990-1,036 |
 
-Checking the resident size every 5 ms instead of 50 ms did not lower the peaks.
+At 608 MiB, 20 checkpoints on the same cluster had a median of 1.38 s and a worst of 1.54 s. Checking the resident size every 5 ms instead of 50 ms did not lower the peaks.
 
 **A killed leader cost one rank 29.8 s.** That rank had queued less than two cells when the buffer filled. Two seconds into the outage those bytes
 timed out as a small file, and placement paced that stream while the cleaner restored the space for the next burst. The time that a file's write
-waits for the buffer no longer counts as queue time. Two pauses of the leader in the same run took 2.9 s each.
+waits for the buffer no longer counts as queue time. Two pauses of the leader in the same run took 2.9 s each. After the fix, two kills and a pause took 2.6, 3.1 and 2.6 s. The
+failure needs a rank in that state, so two kills are weak evidence; `queue_time_excludes_stalls` tests the rule.
 
 ## Readers in phase
 

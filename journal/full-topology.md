@@ -21,7 +21,7 @@ cores. 512 ranks used 64 mounts, readers 32 and churn 16. `docs/benchmarks.md` h
 | **C** | `7cd4463` with `a54f3dc` and `15c7327` | 16 | 85%, aged | 20 | **2.55 s** | 2.01 s | 100.0%, 93.0%, 0.89 s: met |
 | D | As C | 64 | The drives of B | 8 | 2.76 s | 2.22 s | 99.6%, 89.9%, 1.49 s: **missed** |
 
-The target of 2 s is **missed**; the roofline is 0.41 s. Ageing was the full twice the free space. The times of C were
+These runs **missed** the target of 2 s; [checkpoint-path.md](checkpoint-path.md#the-full-topology-on-80-machines) has the fixes. The roofline is 0.41 s. Ageing was the full twice the free space. The times of C were
 1.36, 1.75, 1.66, 1.33, 2.07, 2.17, 1.87, 1.98, 1.91, 2.29, 1.95, 2.55, 2.04, 2.35, 2.28, 2.08, 2.02, 2.01, 2.07 and
 1.86 s. The cleaner copied 25 GB, in all 20 intervals. The longest read took 6.3 s in C and 16.4 s in D. Two intervals
 of C took 30 s instead of 20 s, and those of D took up to 41 s; the cause was not examined.

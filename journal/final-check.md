@@ -65,7 +65,7 @@ The unplanned loss overlapped the 75 s pause of two other nodes. **For those 75 
 | `readdir` returns a lasting entry exactly once | Listings during replacements | Held |
 | An unlinked file stays readable while open | One read failed, on a mount whose session had expired | Held; the errno was undocumented |
 | Two failures cause a stall, never an error | No operation failed outside the three failures and the client's expired sessions | Held |
-| A node that returns blank catches up; lost nodes are rebuilt | The cluster became healthy after each of the four replacements | Held |
+| A node that returns blank catches up; lost nodes are rebuilt | The cluster became healthy after each loss and replacement | Held |
 | The namespace, the extents and the zones agree | `fsck` was clean before the run, after it and after the read-back. A scrub of 8.8 GiB found no damage | Held |
 
 No node or mount exited by itself. The simulator passed 10,000 new seeds (100000..110000) on the same commit, in 605,000 simulated seconds.
@@ -91,6 +91,7 @@ One result of the final read-back was changed in a copy of each record. For the 
   determined. The pacing of segment grants is a guess, as is that the other calls waited behind a directory rename, which commits all of a mount's files.
 - **`ESTALE`** was not in [semantics.md](../docs/semantics.md). It is now.
 - **`EIO` came late.** With three silent nodes, reading a whole file failed after up to 74 s, although one attempt is retried for only 15 s.
+- **A pause looked like a failed drive.** After its 75 s pause, one node reported a drive as failed, because a command had taken more than 15 s.
 - **A wait for `flock` took 69 s**, among six contenders. Locks have no fairness.
 - **The cause of the unplanned loss is unknown**, and that node's last eight minutes of log went with it. Nodes used about 12% of their memory, so exhaustion is unlikely.
 - **A smaller cluster did worse.** A rehearsal of commit bda26d6 on one loaded machine had 20 drives of 168 zones and 8 shards. With two nodes destroyed, 18 writes got `ENOSPC` at 95%

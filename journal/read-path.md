@@ -159,3 +159,17 @@ One related fault was found and fixed. A filled segment ended its grant for ever
 limiting that to bursts raised small files from 79,000 to 88,000 a second and mixed files from 107 to 124 GB/s.
 
 Twice the slack for paced readers made no difference on an even cluster: medians of 1.13 and 1.12 s for twelve restores.
+
+## Old against new, and 128 zones
+
+| 50% full and not aged; three alternating runs | Commit `61086c8` | Commit `581579d` |
+|---|---|---|
+| Restore, worst of five | 2.98, 2.92, 3.17 s | 1.41, 1.42, 1.40 s |
+| Large files, GB/s (the older commit measures without a warm-up) | 190, 190, 184 | 226, 220, 219 |
+| Mixed files, GB/s | 125, 125, 121 | 105, 106, 110 |
+| Small files a second | 91,400, 91,700, 90,600 | 78,100, 80,900, 78,900 |
+
+The loss in the last two rows came from placement. After a correction, one run gave 231 and 124 GB/s, and 87,900 small files a second.
+
+On 128 zones per drive, aged and 85% full, most of the corpus stayed in the segments that it was written to (123 of about 136). The busiest drive then
+worked 1.18 times the mean, large files gave 204 GB/s, and the worst of 20 restores took 1.67 s.

@@ -147,7 +147,47 @@ the lower rate may be the machines'; an alternating comparison was lost to a mis
 The first packed version encoded a page again for each change. With it the restart took 62 s, of which about 30 s replayed 3.7 million moves and
 the end of the fill, and creates had a p99 of 247 ms during the conversion. Now an item that fits the columns is spliced in, and at most 1,024
 moves are in flight. On one machine with 5 million files, that version converted 50,000 files/s during snapshots, with a p99 of 62 ms for
-creates and 15 ms for lookups. It was not run at 16 million, for lack of memory on that machine.
+creates and 15 ms for lookups. Its restart took 15 s.
+
+## Fourth run at 16 million files
+
+Commit 574cab6, on one machine with a load average of 56 to 480 (56 to 97 during the latency runs), and the timing model on throughout. The drives were
+in tmpfs, and five replicas with two snapshots each would need about 50 GB of the 36 GB available. So the cluster had seven nodes, and two of the
+shard's five voters were put in maintenance and stopped before the fill. Drives and nodes then peaked at 34 GB.
+
+The machine ran out of memory at 9.2 million files, and the nodes were killed. They answered 24 s after their start, and a second tree was filled to exactly
+16,000,000 extents, at 19,300 files/s. The cleaner converted 5.8 million files during that fill. Each latency run added 0.6 million empty files, which
+the bytes per file do not count.
+
+| Phase | Resident MiB of the three voters | Bytes per file |
+|---|---|---|
+| Peak of the fill | 3,261 to 3,496 | 214 to 229 |
+| Peak with the first latency run | 3,443 to 3,540 | 226 to 232 |
+| Peak of a restart, the second latency run and the rest of the conversion | 3,405 to 3,439 | 223 to 225 |
+| No load, after the conversion | 3,214 to 3,305 | 211 to 217 |
+| After another restart | 2,892 to 2,964 | 190 to 194 |
+
+The same set-up peaked at 631 MiB with 1.6 million files, so each further file cost 212 bytes. Snapshot size and time grew about ninefold. A conversion
+during the fill briefly took one follower to 2,646 MiB at about 10 million files, which is about 277 bytes per file.
+
+A restart during the conversion took 36 s: 3 to 4.5 s until a node listened, 15 s to load the snapshot, and the rest for the election and the replay.
+After the conversion it took 22 s.
+
+| 120 s at 5,000 creates/s and 20,000 lookups/s | Create p50; p99; max | Seconds with a p99 above 100 ms | Lookup p99 |
+|---|---|---|---|
+| First run | 55; 130; 494 ms | 13 | 10 ms |
+| Second run | 51; 118; 428 ms | 6 | 9 ms |
+
+**The latency target is missed for creates.** Each of the six snapshots that ended during these runs coincides with a second whose p99 is 240 to 430 ms, while
+lookups stay below 30 ms. One such second had no snapshot end and is unexplained. `reset_released_zones` resets the previous snapshot's nine or ten zones
+without a pause. The model charges 4 ms for each, but the emulator also punches a hole of 256 MiB, which took 33 to 37 ms in a separate test on tmpfs. That adds up
+to the length of the stall. The cause is inferred from these times, not confirmed by a change. A pause between resets, so that commits
+run between them, has not been tried.
+
+Three voters are the harder case, because no commit can skip the slowest: at 1.6 million files the p99 was 102 ms with three and 75 ms with five. A run
+with five voters and 6.4 million files was lost when the machine ran out of memory again.
+
+On the same commit, five voters served 38,600 to 46,800 creates/s and 125,000 to 145,000 lookups/s in three runs, at a load average of 85.
 
 ## 1,500 clients
 

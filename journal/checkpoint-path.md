@@ -193,3 +193,9 @@ mounts their worst window was 89.4%, and with 128 mounts 97.6 to 98.0%.
 Filling `model-full` on one machine failed with ENOSPC after a million files. The probable cause, not confirmed in that run: every mount had
 just written the corpus, so all of its next directories went to the few shards of those bursts, and `local up` gives each of 64 shards only 67 MiB. Now only a
 directory that follows a pause follows the burst. The tree then spread over 53 shards, but was written at 2% in 30 s, and the run was stopped. Why it is that slow is not known.
+
+## An earlier comparison with the baseline
+
+Commit `d15d26e` ran alternately with the baseline on an idle machine. Its worst of five took 2.06, 1.19 and 1.62 s, against 6.74, 28.2 and 9.17 s, and the
+medians were 1.07 and 5.02 s. On `hdd`, commit `67ef1dd` took 1.37, 1.30 and 1.35 s at worst. Twenty checkpoints on 64 zones had a worst of 1.65 s, and gave
+the readers 85% in their worst 10 s.

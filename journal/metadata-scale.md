@@ -151,7 +151,7 @@ creates and 15 ms for lookups. Its restart took 15 s.
 
 ## Fourth run at 16 million files
 
-Commit 574cab6, on one machine with a load average of 56 to 480 (56 to 97 during the latency runs), and the timing model on throughout. The drives were
+Commit 574cab6, on one machine with a load average of up to 480 (55 to 172 during the latency runs), and the timing model on throughout. The drives were
 in tmpfs, and five replicas with two snapshots each would need about 50 GB of the 36 GB available. So the cluster had seven nodes, and two of the
 shard's five voters were put in maintenance and stopped before the fill. Drives and nodes then peaked at 34 GB.
 

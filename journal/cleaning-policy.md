@@ -195,6 +195,9 @@ vary by 0.05 too, so three rounds cannot settle that. Of 353 segments that live 
 tails of mounts, 13 in the tails of survivors, and the rest in staging and padding. The padding of each copy's last stripe is worth
 an estimated 0.015, and exists only at this scale.
 
+On a quieter machine, `bench churn` on a new cluster with commit 6dfa8e1 then gave 2.00 in rounds 5 to 8 of skewed churn, and 1.97 in rounds 13 to 16;
+[maintenance.md](../docs/maintenance.md#cleaner) lists the rounds. Ten fills at full size took 700 s, and ended at 96.01 to 96.15%.
+
 ## Review of two changed space tests
 
 After failures, the churn test had been changed to delete a twelfth of its files before a node is killed, and the refill

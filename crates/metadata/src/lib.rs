@@ -35,3 +35,20 @@ impl Default for MetadataConfig {
         }
     }
 }
+
+/// The steps of a directory rename across shards, in order, for tests that crash a node there.
+/// A type name is the arrival of that request. The others are trace messages.
+pub const TRANSACTION_STEPS: &[&str] = &[
+    "RenameEntry",
+    "ReadEntry",
+    "PrepareTransaction",
+    "intent applied",
+    "FindAncestor",
+    "transaction prepared",
+    "transaction decided",
+    "FinishTransaction",
+    "intent finished",
+    "transaction finished",
+    // Follows only a crash of the coordinator.
+    "GetDecision",
+];

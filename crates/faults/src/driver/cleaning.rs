@@ -59,6 +59,14 @@ fn list_column_nodes(harness: &Harness, path: &Path) -> Result<Vec<usize>> {
     Ok(nodes.collect())
 }
 
+/// Returns the node that has stopped at the breakpoint of `step`.
+pub(super) fn wait_for_breakpoint(harness: &Harness, step: &str) -> Result<usize> {
+    let node = wait_for_value(STEP_TIMEOUT, || find_stopped_node(harness))
+        .with_context(|| format!("no node reached the step {step:?}"))?;
+    log_step(format_args!("node {node} stopped at the step {step:?}"));
+    Ok(node)
+}
+
 fn find_stopped_node(harness: &Harness) -> Result<Option<usize>> {
     for node in list_nodes() {
         let directory = get_process_directory(&harness.cluster, &format!("node-{node}"))?;
@@ -92,10 +100,7 @@ impl Round {
     fn stop_copy(&self, harness: &Harness, step: &str) -> Result<usize> {
         sleep(RELEASE_DELAY);
         File::create(harness.directory.join(step))?;
-        let node = wait_for_value(STEP_TIMEOUT, || find_stopped_node(harness))
-            .with_context(|| format!("no node reached the step {step:?}"))?;
-        log_step(format_args!("node {node} stopped at the step {step:?}"));
-        Ok(node)
+        wait_for_breakpoint(harness, step)
     }
 
     fn change_files(&mut self) -> Result<()> {

@@ -10,8 +10,9 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 use serde::Deserialize;
 use shinglefs_bench::DriveFault;
+use shinglefs_metadata::TRANSACTION_STEPS;
 
-use super::cleaning::{crash_at_each_step, race_with_delayed_copies};
+use super::cleaning::{crash_at_each_step, race_with_delayed_copies, wait_for_breakpoint};
 use super::drives::Corruption;
 use super::harness::{
     Harness, MOUNT_COUNT, ZONE_SIZE_BYTES, get_mount_scope, list_nodes, log_step,
@@ -54,13 +55,14 @@ impl Scenario {
 }
 
 pub fn list_scenarios() -> Vec<(String, Scenario)> {
-    let scripts: [(&str, Script); 12] = [
+    let scripts: [(&str, Script); 13] = [
         ("quick", run_quick_faults),
         ("outage", run_outage),
         ("mount-pause", pause_mount),
         ("mount-pause-rebuild", rebuild_under_paused_mounts),
         ("mount-kill", kill_mounts),
         ("leader-kills", kill_leaders),
+        ("transaction-crashes", crash_transactions),
         ("cleaning-crashes", crash_at_each_step),
         ("cleaning-races", race_with_delayed_copies),
         ("cluster-crash", crash_cluster),
@@ -198,6 +200,30 @@ fn kill_leaders(harness: &mut Harness) -> Result<()> {
         harness.sleep_randomly(0, 500);
         harness.start_nodes(&[node])?;
         harness.sleep_randomly(1000, 2500);
+    }
+    Ok(())
+}
+
+/// Kills a node at each step of a two-phase commit, among the workload's opposing renames.
+fn crash_transactions(harness: &mut Harness) -> Result<()> {
+    let (recovery_step, steps) = TRANSACTION_STEPS.split_last().expect("there are steps");
+    let crash_at_step = |harness: &mut Harness, step: &str, next_step: Option<&str>| {
+        let node = wait_for_breakpoint(harness, step)?;
+        if let Some(next_step) = next_step {
+            std::fs::File::create(harness.directory.join(next_step))?;
+        }
+        harness.kill_nodes(&[node])?;
+        harness.start_nodes(&[node])
+    };
+    for step in steps {
+        std::fs::File::create(harness.directory.join(step))?;
+        // A participant asks for the decision only after its coordinator has crashed.
+        let next_step = (*step == "transaction prepared").then_some(*recovery_step);
+        crash_at_step(harness, step, next_step)?;
+        if let Some(next_step) = next_step {
+            crash_at_step(harness, next_step, None)?;
+        }
+        harness.sleep_randomly(2000, 3000);
     }
     Ok(())
 }

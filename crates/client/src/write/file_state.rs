@@ -96,34 +96,29 @@ impl FileState {
 
     pub(super) fn push_large_write(
         &mut self,
-        mut position: WritePosition,
-        mut data: Bytes,
+        position: WritePosition,
+        data: Bytes,
         time: Timestamp,
         mut permit: OwnedSemaphorePermit,
         chunk_bytes: usize,
     ) {
         self.record_write(position, data.len());
         self.close_tail();
-        while position != WritePosition::Append && data.len() > chunk_bytes {
-            let permit = permit
-                .split(chunk_bytes.min(permit.num_permits()))
-                .expect("the count is bounded");
+        let mut chunks = split_write(position, data, chunk_bytes).peekable();
+        while let Some((position, data)) = chunks.next() {
+            let remaining_bytes = permit.num_permits();
+            let charge_bytes = match chunks.peek() {
+                Some(_) => data.len().min(remaining_bytes),
+                None => remaining_bytes,
+            };
             self.push_chunk(Chunk {
                 position,
-                data: data.split_to(chunk_bytes),
+                data,
                 time,
-                permit,
+                permit: permit.split(charge_bytes).expect("the count is bounded"),
                 written: None,
             });
-            position = advance_position(position, chunk_bytes);
         }
-        self.push_chunk(Chunk {
-            position,
-            data,
-            time,
-            permit,
-            written: None,
-        });
     }
 
     fn record_write(&mut self, position: WritePosition, length_bytes: usize) {
@@ -382,6 +377,22 @@ impl FileState {
             ..Self::default()
         };
     }
+}
+
+/// Cuts a write into chunks of up to `chunk_bytes`. An append stays whole.
+pub(super) fn split_write(
+    position: WritePosition,
+    data: Bytes,
+    chunk_bytes: usize,
+) -> impl Iterator<Item = (WritePosition, Bytes)> {
+    let step_bytes = match position {
+        WritePosition::At(_) => chunk_bytes,
+        WritePosition::Append => usize::MAX,
+    };
+    (0..data.len()).step_by(step_bytes).map(move |start| {
+        let end = data.len().min(start + step_bytes);
+        (advance_position(position, start), data.slice(start..end))
+    })
 }
 
 fn advance_position(position: WritePosition, length_bytes: usize) -> WritePosition {

@@ -176,16 +176,12 @@ impl FileBuffer {
     ///
     /// Bytes at an explicit offset enter the buffer cell by cell, so that the drives stay busy
     /// while a write waits that is large for the budget.
-    pub async fn write_owned(&self, mut position: WritePosition, mut data: Bytes) -> Result<()> {
+    pub async fn write_owned(&self, position: WritePosition, data: Bytes) -> Result<()> {
         let cell_bytes = self.0.shard.context.parameters.max_cell_payload_bytes();
-        while let WritePosition::At(offset) = position
-            && data.len() > cell_bytes
-        {
-            self.write_piece(position, data.split_to(cell_bytes))
-                .await?;
-            position = WritePosition::At(offset + cell_bytes as u64);
+        for (position, data) in file_state::split_write(position, data, cell_bytes) {
+            self.write_piece(position, data).await?;
         }
-        self.write_piece(position, data).await
+        Ok(())
     }
 
     async fn write_piece(&self, position: WritePosition, data: Bytes) -> Result<()> {

@@ -19,7 +19,7 @@ from excerpts of `fs/fuse/file.c`; the sources of openraft and rustls were not r
 | A mount that was paused between computing a TTL and replying let the kernel outlive the lease | After a reply that took over 25 ms, the mount expires the entry | None | |
 | A cross-shard `rmdir` returned `ENOTEMPTY` for a directory that had been filled under another name. The loop check and a rename's remote target had the same fault | The failure is [confirmed under intents](cross-shard-transactions.md#exact-failures) | `rmdir_ignores_entries_created_after_its_directory_was_renamed` | Fails |
 | A moved drive put two columns on one node, so two node failures made the segment unreadable | The segment counts as degraded, and repair moves a column | `columns_are_separated_after_a_drive_moves_to_another_node` | Fails with `Undecodable` |
-| A follower or learner with a full drive counted as healthy | Its replies say so, and the leader treats it as silent from then on. A node whose learner failed is tried last | `voter_with_full_drive_is_unhealthy_and_replaced_on_a_node_with_room` | Fails |
+| A follower or learner with a full drive counted as healthy | Its replies say so, and the leader treats it as silent from then on. A node whose learner failed is tried last | `voter_with_full_drive_is_unhealthy_and_replaced_on_a_node_with_free_space` | Fails |
 | A throttled task blocked the urgent repair of its segment | The planner ends it, releases its zone and starts an urgent one | `throttled_rebuild_becomes_urgent_when_a_second_column_is_lost` | Fails |
 | A data drive that was unusable at start stayed unused | It is opened and started again every 10 s | `drive_that_fails_at_start_is_served_when_it_recovers` | Not run |
 

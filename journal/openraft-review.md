@@ -43,7 +43,7 @@ whether the replica could lead. A leader hands over only when it refuses a comma
 - Without that majority, a new leader would accept commands that cannot commit, and `ENOSPC` would become a stall.
 - A transfer by the balancer to a voter without room is refused, or leadership would alternate.
 
-`leader_with_full_drive_hands_over_to_a_voter_with_room` fails without the fix. A leader that has room, while a majority has none, still stalls until those voters are replaced.
+`leader_with_full_drive_hands_over_to_a_voter_with_free_space` fails without the fix. A leader that has room, while a majority has none, still stalls until those voters are replaced.
 
 ## Idle drives
 

@@ -80,7 +80,7 @@ impl ReadRecorder {
         Ok(merged)
     }
 
-    fn summarize(mut self, bytes_per_second: f64, duration: Duration) -> ReaderSummary {
+    fn build_summary(mut self, bytes_per_second: f64, duration: Duration) -> ReaderSummary {
         let overall_pace = self.total_bytes() as f64 / (bytes_per_second * duration.as_secs_f64());
         self.bytes_by_second.resize(duration.as_secs() as usize, 0);
         let worst_window_pace = (self.bytes_by_second.windows(WINDOW_SECONDS))
@@ -218,7 +218,7 @@ pub fn run_with_background<T>(
     if let Some(recorder) = readers {
         recorder
             .merge_hosts(hosts)?
-            .summarize(host_count * settings.reader_bytes_per_second, duration)
+            .build_summary(host_count * settings.reader_bytes_per_second, duration)
             .add_to_report(report);
     }
     let churn_bytes: u64 = hosts.gather_values(churn_bytes)?.iter().sum();
@@ -249,7 +249,7 @@ fn run_readers(
 ) -> Result<ReadRecorder> {
     let settings = &harness.settings;
     // The least recently read file is next, which is the worst case for every cache.
-    let idle_files = Mutex::new(VecDeque::from_iter(0..corpus.file_count()));
+    let idle_files = Mutex::new(VecDeque::from_iter(0..corpus.count_files()));
     let recorder = Mutex::new(ReadRecorder::new(start));
     let read_size_bytes = settings
         .read_size_bytes
@@ -337,7 +337,7 @@ mod tests {
             let read_start = start + Duration::from_secs(second);
             recorder.record_read(read_start, read_start + latency, get_bytes(second));
         }
-        recorder.summarize(100.0, Duration::from_secs(40))
+        recorder.build_summary(100.0, Duration::from_secs(40))
     }
 
     #[test]

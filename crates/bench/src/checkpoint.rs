@@ -127,16 +127,16 @@ impl CheckpointArguments {
         let fault = NodeFault { kind, node };
         let times = if kind == FaultKind::Slow {
             // One command per drive takes too long to fit into a checkpoint.
-            fault.inject(cluster)?;
+            fault.inject_fault(cluster)?;
             store.save_checkpoint(|_| Ok(()))?
         } else {
             store.save_checkpoint(|start| {
                 std::thread::sleep(delay.saturating_sub(start.elapsed()));
-                fault.inject(cluster)
+                fault.inject_fault(cluster)
             })?
         };
         store.verify_latest()?;
-        fault.clear(cluster)?;
+        fault.clear_fault(cluster)?;
         Ok((times, fault))
     }
 }
@@ -147,7 +147,9 @@ pub fn run_checkpoint(arguments: &CheckpointArguments) -> Result<Report> {
     let host_count = arguments.hosts.host_count;
     let fault_numbers = arguments.validate_fault(&settings)?;
     let count = arguments.checkpoint_count.get();
-    let interval = arguments.interval.unwrap_or(settings.default_interval());
+    let interval = arguments
+        .interval
+        .unwrap_or(settings.get_default_interval());
     let (size_bytes, extra_bytes) = (
         host_count as u64 * settings.checkpoint_size_bytes(),
         estimate_extra_bytes(&settings, count),

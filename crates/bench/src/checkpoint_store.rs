@@ -248,7 +248,7 @@ impl<'a> CheckpointStore<'a> {
         } else {
             &self.mounts.churn
         };
-        self.get_shared_spec(&roots[0]).replace()
+        self.get_shared_spec(&roots[0]).write_atomically()
     }
 
     /// Each rank reads the shared file and its own file, then verifies both outside the timing.

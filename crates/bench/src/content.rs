@@ -57,7 +57,7 @@ impl FileSpec {
     }
 
     /// Replaces the file atomically, so an interrupted run leaves a complete generation.
-    pub fn replace(&self) -> Result<()> {
+    pub fn write_atomically(&self) -> Result<()> {
         let temporary_path = self.path.with_extension("tmp");
         self.write_to(&temporary_path)?;
         fs::rename(&temporary_path, &self.path)
@@ -219,7 +219,7 @@ mod tests {
             };
             let verify_file =
                 |seed, mask| VerifyingReader::open(create_spec(seed), mask)?.verify_to_end();
-            create_spec(0x105).replace().unwrap();
+            create_spec(0x105).write_atomically().unwrap();
             verify_file(0x105, 0).unwrap();
             verify_file(0x100, 0xff).unwrap();
             assert!(verify_file(0x104, 0).is_err());

@@ -157,7 +157,7 @@ fn measure_pattern(
         .iter()
         .chain(&harness.mounts.readers)
         .collect();
-    let mut order = Vec::from_iter(0..files.file_count());
+    let mut order = Vec::from_iter(0..files.count_files());
     if pattern == Pattern::Small {
         order.sort_by_key(|&index| files.size_bytes(index));
         order.truncate(order.len().div_ceil(SMALL_FILE_DIVISOR));

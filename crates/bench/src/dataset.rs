@@ -47,7 +47,7 @@ impl FileSet {
         }
     }
 
-    pub fn file_count(&self) -> usize {
+    pub fn count_files(&self) -> usize {
         self.sizes_bytes.len()
     }
 
@@ -60,7 +60,7 @@ impl FileSet {
     }
 
     fn directory_count(&self) -> usize {
-        self.file_count().div_ceil(FILES_PER_DIRECTORY)
+        self.count_files().div_ceil(FILES_PER_DIRECTORY)
     }
 
     fn hash_file(&self, index: usize) -> u64 {
@@ -97,7 +97,8 @@ impl FileSet {
     pub fn replace_file(&self, root: &Path, index: usize) -> Result<()> {
         let mut generation = self.generations[index].lock();
         let next_generation = rand::random();
-        self.get_spec(root, index, next_generation).replace()?;
+        self.get_spec(root, index, next_generation)
+            .write_atomically()?;
         *generation = Some(next_generation);
         Ok(())
     }
@@ -137,7 +138,7 @@ impl FileSet {
         work: impl Fn(&Path, usize) -> Result<()> + Sync,
     ) -> Result<()> {
         let progress = Progress::new(&format!("{action} {}", self.name), self.total_bytes());
-        for_each_index(self.file_count(), thread_count, |thread, index| {
+        for_each_index(self.count_files(), thread_count, |thread, index| {
             let offset =
                 thread % roots.len().div_ceil(self.directory_count()) * self.directory_count();
             work(
@@ -150,10 +151,10 @@ impl FileSet {
     }
 
     pub fn choose_file(&self, distribution: ChurnDistribution, random: &mut impl Rng) -> usize {
-        let hot_count = self.file_count().div_ceil(HOT_FILE_STRIDE);
-        let cold_count = self.file_count() - hot_count;
+        let hot_count = self.count_files().div_ceil(HOT_FILE_STRIDE);
+        let cold_count = self.count_files() - hot_count;
         match distribution {
-            ChurnDistribution::Uniform => random.random_range(0..self.file_count()),
+            ChurnDistribution::Uniform => random.random_range(0..self.count_files()),
             _ if cold_count == 0 || random.random_bool(HOT_REPLACEMENT_PROBABILITY) => {
                 random.random_range(0..hot_count) * HOT_FILE_STRIDE
             }
@@ -282,7 +283,7 @@ mod tests {
         let dataset = Dataset::new(&layout, &settings.hosts);
         assert!(dataset.corpus.total_bytes().abs_diff(1_000_000_000) < 1000);
         assert!(dataset.tree.total_bytes().abs_diff(8_000_000_000) < 10_000_000);
-        let mean_bytes = dataset.tree.total_bytes() / dataset.tree.file_count() as u64;
+        let mean_bytes = dataset.tree.total_bytes() / dataset.tree.count_files() as u64;
         assert!(
             mean_bytes.abs_diff(3_000_000 / 64) < 500,
             "mean_bytes={mean_bytes}"

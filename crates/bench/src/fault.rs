@@ -32,7 +32,7 @@ pub struct NodeFault {
 }
 
 impl NodeFault {
-    pub fn inject(self, cluster: &LocalCluster) -> Result<()> {
+    pub fn inject_fault(self, cluster: &LocalCluster) -> Result<()> {
         match self.kind {
             FaultKind::Kill => cluster.kill_node(self.node),
             FaultKind::Pause => cluster.pause_node(self.node),
@@ -45,7 +45,7 @@ impl NodeFault {
         }
     }
 
-    pub fn clear(self, cluster: &LocalCluster) -> Result<()> {
+    pub fn clear_fault(self, cluster: &LocalCluster) -> Result<()> {
         match self.kind {
             FaultKind::Kill => cluster.start_missing_processes(),
             FaultKind::Pause => cluster.resume_node(self.node),

@@ -91,7 +91,7 @@ impl Harness {
             .then(|| start_cluster(&binary, arguments, &settings, extra_bytes))
             .transpose()?;
         let (paths, admin) = match &cluster {
-            Some(cluster) => (cluster.mount_paths(), Some(cluster.admin().clone())),
+            Some(cluster) => (cluster.list_mount_paths(), Some(cluster.admin().clone())),
             None => (
                 arguments.existing_mounts.clone(),
                 arguments
@@ -305,7 +305,7 @@ impl Harness {
             let size = format_bytes(files.total_bytes() as f64);
             eprintln!(
                 "wrote the {name}: {} files, {size}, in {:.1?}",
-                files.file_count(),
+                files.count_files(),
                 start.elapsed()
             );
         }

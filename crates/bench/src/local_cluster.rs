@@ -239,14 +239,14 @@ impl LocalCluster {
         self.directory().join(format!("mnt/{mount}"))
     }
 
-    pub fn mount_paths(&self) -> Vec<PathBuf> {
+    pub fn list_mount_paths(&self) -> Vec<PathBuf> {
         (0..self.options.mount_count)
             .map(|mount| self.mount_path(mount))
             .collect()
     }
 
     /// The directory of `data-J.drive` and `metadata.drive`.
-    pub fn node_directory(&self, node: usize) -> PathBuf {
+    pub fn get_node_directory(&self, node: usize) -> PathBuf {
         self.directory().join(format!("nodes/{node}"))
     }
 

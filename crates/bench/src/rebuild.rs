@@ -160,7 +160,7 @@ fn sample_rebuild(
     timeout: Duration,
 ) -> Result<Vec<Sample>> {
     let admin = harness.require_admin()?;
-    background.sleep_until(Instant::now() + harness.settings.default_interval() / 2)?;
+    background.sleep_until(Instant::now() + harness.settings.get_default_interval() / 2)?;
     let status = admin.wait_for_status(timeout, |status| status.degraded_segment_count == 0)?;
     let initial_repair_bytes = status.repair_bytes_written;
     let mut samples = vec![Sample {

@@ -36,8 +36,9 @@ pub fn run_restore(arguments: &RestoreArguments) -> Result<Report> {
             store.save_shared_file()?;
             store.apply_retention()?;
             // Readers catch up after the save, before the measurement starts.
-            background
-                .sleep_until(std::time::Instant::now() + harness.settings.default_interval() / 4)?;
+            background.sleep_until(
+                std::time::Instant::now() + harness.settings.get_default_interval() / 4,
+            )?;
             let times = store.restore_latest()?;
             background.record_event("restore", times.rank_file_seconds);
             progress.print_line(&format!(

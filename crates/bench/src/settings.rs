@@ -280,7 +280,7 @@ impl Settings {
     }
 
     /// The default time between the starts of two checkpoints.
-    pub fn default_interval(&self) -> Duration {
+    pub fn get_default_interval(&self) -> Duration {
         Duration::from_secs(if self.cluster.has_timing_model { 20 } else { 2 })
     }
 

@@ -11,7 +11,7 @@ const SLOT_COUNT: usize = 1024;
 
 /// The logical time at which a request started.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Ticket(u64);
+pub struct LogicalTime(u64);
 
 #[derive(Clone, Copy, Default)]
 struct Slot {
@@ -34,8 +34,8 @@ impl Default for ChangeClock {
 }
 
 impl ChangeClock {
-    pub fn get_ticket(&self) -> Ticket {
-        Ticket(self.time)
+    pub fn get_time(&self) -> LogicalTime {
+        LogicalTime(self.time)
     }
 
     pub fn begin_change(&mut self, key: &impl Hash) {
@@ -49,10 +49,10 @@ impl ChangeClock {
         slot.end_time = self.time;
     }
 
-    /// Whether no change of `key` was in progress at any time since `ticket` was taken.
-    pub fn is_unchanged(&self, key: &impl Hash, ticket: Ticket) -> bool {
+    /// Whether no change of `key` was in progress at any time since `clock_time`.
+    pub fn is_unchanged(&self, key: &impl Hash, clock_time: LogicalTime) -> bool {
         let slot = self.slots[get_slot_index(key)];
-        slot.active_count == 0 && slot.end_time <= ticket.0
+        slot.active_count == 0 && slot.end_time <= clock_time.0
     }
 }
 

@@ -17,7 +17,7 @@ use shinglefs_protocol::file::{Attributes, DIRECTORY_LEASE_DURATION};
 use tokio::time::Instant;
 
 use crate::LeasedAttributes;
-use crate::change_clock::{ChangeClock, Ticket};
+use crate::change_clock::{ChangeClock, LogicalTime};
 
 /// The most entries, and the most attribute records. A full table is cleared.
 const MAX_RECORD_COUNT: usize = 32 * 1024;
@@ -33,7 +33,7 @@ enum Key {
 /// Taken before a request that may return a lease is sent.
 #[derive(Clone, Copy)]
 pub struct LeaseRequest {
-    ticket: Ticket,
+    clock_time: LogicalTime,
     pub start_time: Instant,
 }
 
@@ -73,7 +73,7 @@ impl Drop for MutationGuard<'_> {
 impl DirectoryCache {
     pub fn begin_request(&self) -> LeaseRequest {
         LeaseRequest {
-            ticket: self.tables.lock().clock.get_ticket(),
+            clock_time: self.tables.lock().clock.get_time(),
             start_time: Instant::now(),
         }
     }
@@ -88,7 +88,7 @@ impl DirectoryCache {
         let keys = [Key::Entry(*parent, name.clone()), Key::Attributes(inode)];
         let clock = &self.tables.lock().clock;
         keys.iter()
-            .all(|key| clock.is_unchanged(key, request.ticket))
+            .all(|key| clock.is_unchanged(key, request.clock_time))
     }
 
     /// Returns the directory that the entry names, and the expiry of the entry's lease.
@@ -112,7 +112,7 @@ impl DirectoryCache {
     ) -> Option<Instant> {
         let mut tables = self.tables.lock();
         let key = Key::Entry(parent, name.clone());
-        if !tables.clock.is_unchanged(&key, request.ticket) {
+        if !tables.clock.is_unchanged(&key, request.clock_time) {
             return None;
         }
         if tables.entries.len() >= MAX_RECORD_COUNT {
@@ -130,7 +130,7 @@ impl DirectoryCache {
     ) -> LeasedAttributes {
         let mut tables = self.tables.lock();
         let key = Key::Attributes(attributes.inode);
-        if !tables.clock.is_unchanged(&key, request.ticket) {
+        if !tables.clock.is_unchanged(&key, request.clock_time) {
             return attributes.into();
         }
         let record = tables.get_or_insert_record(attributes);

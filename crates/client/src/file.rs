@@ -31,7 +31,7 @@ pub struct File {
 impl Client {
     /// Asks the inode's shard unless the inode is leased, so the handle sees every completed close (P3).
     pub async fn open_file(&self, inode: InodeId, access: Access) -> Result<File> {
-        let write_ticket = self.state.open_inodes.lock().write_clock.get_ticket();
+        let write_clock_time = self.state.open_inodes.lock().write_clock.get_time();
         // Holding the shared state keeps `commit_count` comparable with its buffer's later counts.
         let open_inode = self.find_open_inode(inode);
         let commit_count = open_inode
@@ -46,7 +46,7 @@ impl Client {
         };
         let is_unwritten = {
             let table = self.state.open_inodes.lock();
-            table.write_clock.is_unchanged(&inode, write_ticket)
+            table.write_clock.is_unchanged(&inode, write_clock_time)
         };
         let file = self.create_handle(handle, &page, access);
         let mut extent_cache = file.inode.extent_cache.lock();
@@ -121,7 +121,7 @@ impl File {
         }
         self.inode.client.balance_buffers();
         if !self.inode.client.has_space(data.len() as u64)
-            || self.inode.find_doubtful_session().is_some()
+            || self.inode.find_unconfirmed_session().is_some()
         {
             return None;
         }

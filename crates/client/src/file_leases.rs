@@ -20,7 +20,7 @@ use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::Client;
-use crate::change_clock::Ticket;
+use crate::change_clock::LogicalTime;
 use crate::directory_cache::LeaseRequest;
 
 /// Expired records are removed this often, which closes their handles.
@@ -33,7 +33,7 @@ pub(crate) struct LeasedFile {
     pub attributes: Attributes,
     pub content: Option<(OpenHandle, ExtentPage)>,
     pub request: LeaseRequest,
-    pub write_ticket: Ticket,
+    pub write_clock_time: LogicalTime,
 }
 
 impl LeasedFile {
@@ -130,7 +130,7 @@ impl Client {
                 .open_inodes
                 .lock()
                 .write_clock
-                .is_unchanged(&inode, file.write_ticket);
+                .is_unchanged(&inode, file.write_clock_time);
         is_valid.then_some(file)
     }
 }

@@ -88,7 +88,7 @@ impl HeldLocks {
 
 impl OpenInode {
     /// Returns the session that holds this inode's locks, if it may have expired.
-    pub(crate) fn find_doubtful_session(&self) -> Option<SessionId> {
+    pub(crate) fn find_unconfirmed_session(&self) -> Option<SessionId> {
         let session = self.locks.held.lock().session?;
         let sessions = &self.client.state.sessions;
         (!sessions.is_current(self.id.shard(), session)).then_some(session)
@@ -106,7 +106,7 @@ impl OpenInode {
     /// If a lock on this inode has been lost, drops its buffered writes and fails with
     /// `SessionExpired`.
     pub(crate) async fn confirm_locks(&self) -> Result<()> {
-        let Some(session) = self.find_doubtful_session() else {
+        let Some(session) = self.find_unconfirmed_session() else {
             return Ok(());
         };
         let request = SetLock {

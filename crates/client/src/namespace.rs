@@ -85,7 +85,7 @@ impl Client {
     async fn fetch_entry(&self, parent: InodeId, name: &Bytes) -> Result<Option<Entry>> {
         let cache = &self.state.directory_cache;
         let lease_request = cache.begin_request();
-        let write_ticket = self.state.open_inodes.lock().write_clock.get_ticket();
+        let write_clock_time = self.state.open_inodes.lock().write_clock.get_time();
         let is_open_expected = self.state.open_inodes.lock().is_open_expected();
         let pending_handle =
             is_open_expected.then(|| self.state.sessions.reserve_handle(parent.shard()));
@@ -102,9 +102,9 @@ impl Client {
                 location: (parent, name.clone()),
                 attributes,
                 content: (pending_handle.zip(lease.page))
-                    .map(|(handle, page)| (handle.finish(inode), page)),
+                    .map(|(handle, page)| (handle.into_open_handle(inode), page)),
                 request: lease_request,
-                write_ticket,
+                write_clock_time,
             });
         } else {
             drop(pending_handle);
@@ -116,7 +116,7 @@ impl Client {
         // Buffered writes could not be sampled before the request, because the inode was unknown.
         let is_unwritten = {
             let table = self.state.open_inodes.lock();
-            table.write_clock.is_unchanged(&inode, write_ticket)
+            table.write_clock.is_unchanged(&inode, write_clock_time)
         };
         let target = match response.attributes {
             Some(attributes) if lease_expiry.is_some() => {

@@ -26,7 +26,7 @@ impl Client {
         }
     }
 
-    /// Whether the cached summary has room for `length_bytes`.
+    /// Whether the cached summary has space for `length_bytes`.
     pub(crate) fn has_space(&self, length_bytes: u64) -> bool {
         can_store(&self.cluster().get_usage(), length_bytes)
     }

@@ -69,7 +69,7 @@ impl Experiment {
         }
     }
 
-    fn allocate(&mut self) -> Option<Vec<usize>> {
+    fn allocate_segment(&mut self) -> Option<Vec<usize>> {
         let reports = &self.model.reports;
         let count_zones = |drive: usize| {
             reports[drive]
@@ -77,7 +77,7 @@ impl Experiment {
                 .saturating_sub(reports[drive].reserved_zone_count)
         };
         let drives = match self.policy {
-            Policy::Greedy => self.model.allocate(BULK).ok()?,
+            Policy::Greedy => self.model.allocate_segment(BULK).ok()?,
             Policy::Copysets => (self.copysets.iter())
                 .filter(|drives| drives.iter().all(|&drive| count_zones(drive) > 0))
                 .min_by_key(|drives| {
@@ -128,7 +128,9 @@ fn measure_burst(policy: Policy, segment_count: usize, full_fraction: f64) {
             }
             experiment.end_writers();
             for _ in 0..segment_count {
-                experiment.allocate().expect("the drives have space");
+                experiment
+                    .allocate_segment()
+                    .expect("the drives have space");
             }
             experiment.writer_counts.into_iter().max().unwrap_or(0)
         })
@@ -147,7 +149,7 @@ fn measure_fill(policy: Policy, node_count: usize, drives_per_node: usize, zone_
     let mut segment_count = 0;
     let mut spread_at_85_percent = None;
     let total_zone_count = (node_count * drives_per_node) as f64 * f64::from(zone_count);
-    while experiment.allocate().is_some() {
+    while experiment.allocate_segment().is_some() {
         segment_count += 1;
         experiment.end_writers();
         if (segment_count * WIDTH) as f64 >= 0.85 * total_zone_count {
@@ -176,7 +178,9 @@ fn measure_scatter(policy: Policy) {
         let mut drives = match policy {
             // Over a long time all copysets are used equally often.
             Policy::Copysets => experiment.copysets[index % experiment.copysets.len()].clone(),
-            _ => experiment.allocate().expect("the drives have space"),
+            _ => experiment
+                .allocate_segment()
+                .expect("the drives have space"),
         };
         if index % 128 == 127 {
             experiment.end_writers();

@@ -51,7 +51,7 @@ impl Context {
     }
 
     /// Fails with `NotLeader` unless this node leads the cluster map.
-    pub fn use_monitor<T>(
+    pub fn with_monitor<T>(
         &self,
         operation: impl FnOnce(&mut Monitor, Instant) -> Result<T>,
     ) -> Result<T> {
@@ -176,19 +176,19 @@ impl ClusterService {
             Ok(())
         });
         self.add_route(router, |context, request: Heartbeat| {
-            context.use_monitor(|monitor, now| monitor.handle_heartbeat(request, now))
+            context.with_monitor(|monitor, now| monitor.handle_heartbeat(request, now))
         });
         self.add_route(router, |context, request: PlaceSegment| {
-            context.use_monitor(|monitor, now| monitor.placer.place_segment(&request, now))
+            context.with_monitor(|monitor, now| monitor.placer.place_segment(&request, now))
         });
         self.add_route(router, |context, request: PlaceColumn| {
-            context.use_monitor(|monitor, now| monitor.placer.place_column(&request, now))
+            context.with_monitor(|monitor, now| monitor.placer.place_column(&request, now))
         });
         self.add_route(router, |context, _: GetClusterUsage| {
-            context.use_monitor(|monitor, now| monitor.get_recent_usage(now))
+            context.with_monitor(|monitor, now| monitor.get_recent_usage(now))
         });
         self.add_route(router, |context, _: GetClusterStatus| {
-            context.use_monitor(|monitor, now| monitor.get_status(now))
+            context.with_monitor(|monitor, now| monitor.get_status(now))
         });
         let context = self.context.clone();
         router.add(move |request: WatchCluster| context.clone().watch_cluster(request));

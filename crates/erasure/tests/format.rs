@@ -40,15 +40,15 @@ fn generate_bytes(seed: u64, length_bytes: usize) -> Bytes {
     bytes.into()
 }
 
-fn encode(k: usize, pieces: &[Bytes]) -> Vec<Bytes> {
+fn encode_columns(k: usize, pieces: &[Bytes]) -> Vec<Bytes> {
     encode_whole_cells(SEGMENT, FIRST_BLOCK, BLOCK_COUNT, k as u8, pieces)
 }
 
 fn encode_random(k: usize, seed: u64) -> Vec<Bytes> {
-    encode(k, &[generate_bytes(seed, k * CELL_PAYLOAD_BYTES)])
+    encode_columns(k, &[generate_bytes(seed, k * CELL_PAYLOAD_BYTES)])
 }
 
-fn reconstruct(columns: &[Option<Bytes>], target: usize) -> Result<Bytes> {
+fn reconstruct_target(columns: &[Option<Bytes>], target: usize) -> Result<Bytes> {
     let k = columns.len() as u8 - 2;
     reconstruct_column(SEGMENT, FIRST_BLOCK, BLOCK_COUNT, k, columns, target as u8)
 }
@@ -123,14 +123,14 @@ fn encode_matches_reference_for_any_split_into_pieces() {
                 let limit = [2, 4080, 30_000][random.random_range(0..3)];
                 pieces.push(rest.split_to(random.random_range(0..=limit).min(rest.len())));
             }
-            let is_equal = encode(k, &pieces) == encode_reference(k, &payload);
+            let is_equal = encode_columns(k, &pieces) == encode_reference(k, &payload);
             assert!(is_equal, "k={k}, length_bytes={length_bytes}");
         }
     }
 }
 
 #[test]
-fn encode_of_tall_stripe_round_trips_through_parity() {
+fn encode_of_large_stripe_round_trips_through_parity() {
     let (block_count, cell_bytes) = (533, 533 * 4080);
     let payload = generate_bytes(9, 3 * cell_bytes);
     let cells = encode_whole_cells(
@@ -156,7 +156,7 @@ fn encode_matches_golden_vectors() {
     let payload: Bytes = (0..8 * CELL_PAYLOAD_BYTES)
         .map(|offset| (offset % 251) as u8)
         .collect();
-    let cells = encode(8, &[payload]);
+    let cells = encode_columns(8, &[payload]);
     let block_ends = [0, 7, 8, 9].map(|column| {
         format!(
             "{:032x}",
@@ -183,7 +183,7 @@ fn reconstruct_returns_original_for_every_pattern_of_two_erasures() {
                 let columns = erase_columns(&cells, &[first, second]);
                 for (target, expected) in cells.iter().enumerate() {
                     assert!(
-                        reconstruct(&columns, target).as_ref() == Ok(expected),
+                        reconstruct_target(&columns, target).as_ref() == Ok(expected),
                         "k={k}, erased={first},{second}, target={target}"
                     );
                 }
@@ -208,7 +208,7 @@ fn reconstruct_fails_for_every_pattern_of_three_erasures() {
                 .collect();
             for &target in &erased {
                 assert_eq!(
-                    reconstruct(&erase_columns(&cells, &erased), target),
+                    reconstruct_target(&erase_columns(&cells, &erased), target),
                     expected
                 );
             }
@@ -224,7 +224,7 @@ fn reconstruct_treats_bad_block_as_erasure_of_its_codeword_only() {
         columns[1] = Some(flip_bit(&cells[1], 5));
         columns[2] = Some(flip_bit(&cells[2], 4096 * 8 + 5));
         columns[3] = Some(cells[3].slice(..2 * 4096 + 100));
-        assert!(reconstruct(&columns, target).unwrap() == cells[target]);
+        assert!(reconstruct_target(&columns, target).unwrap() == cells[target]);
     }
 }
 
@@ -242,12 +242,12 @@ fn reconstruct_detects_wrong_source_with_valid_checksums() {
                 &other_cells[wrong][..4096]
             ));
             assert!(
-                reconstruct(&columns, 0).unwrap() == cells[0],
+                reconstruct_target(&columns, 0).unwrap() == cells[0],
                 "k={k}, wrong={wrong}"
             );
             columns[if wrong == k { k + 1 } else { k }] = None;
             assert!(matches!(
-                reconstruct(&columns, 0),
+                reconstruct_target(&columns, 0),
                 Err(Error::Undecodable { .. })
             ));
         }
@@ -255,7 +255,7 @@ fn reconstruct_detects_wrong_source_with_valid_checksums() {
             encode_whole_cells(SegmentId(9), FIRST_BLOCK, BLOCK_COUNT, k as u8, &[]);
         let columns = erase_columns(&foreign_cells, &[0]);
         assert!(matches!(
-            reconstruct(&columns, 0),
+            reconstruct_target(&columns, 0),
             Err(Error::Undecodable { .. })
         ));
     }
@@ -328,7 +328,7 @@ fn fuzzed_columns_yield_original_bytes_or_error() {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let k = random.random_range(1..=8);
         let payload = generate_bytes(seed, k * CELL_PAYLOAD_BYTES);
-        let cells = encode(k, std::slice::from_ref(&payload));
+        let cells = encode_columns(k, std::slice::from_ref(&payload));
         let mut columns = erase_columns(&cells, &[]);
         let mutation_count = random.random_range(0..6);
         for _ in 0..mutation_count {
@@ -347,7 +347,7 @@ fn fuzzed_columns_yield_original_bytes_or_error() {
             };
         }
         let target = random.random_range(0..k + 2);
-        match reconstruct(&columns, target) {
+        match reconstruct_target(&columns, target) {
             Ok(cell) => assert!(cell == cells[target], "seed={seed}"),
             Err(error) => assert!(mutation_count > 2, "seed={seed}: {error}"),
         }

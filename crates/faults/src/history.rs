@@ -193,7 +193,7 @@ impl Operation {
     }
 
     /// Whether this operation certainly took effect before `other` was invoked.
-    pub fn precedes(&self, other: &Self, clock_skew: Time) -> bool {
+    pub fn happens_before(&self, other: &Self, clock_skew: Time) -> bool {
         let deadline = self.get_effect_deadline();
         deadline < other.start_time
             || (deadline - clock_skew < other.start_time && self.get_client() == other.get_client())

@@ -99,7 +99,7 @@ fn list_rules(prefix: &[Operation], suffix: &[Operation]) -> Vec<Rule> {
 }
 
 #[test]
-fn checker_judges_reads_of_a_replaced_file() {
+fn checker_validates_reads_of_a_replaced_file() {
     let writes = [
         create_replace((0, 1), 1, Outcome::Done),
         create_replace((10, 20), 2, Outcome::Done),
@@ -138,7 +138,7 @@ fn failed_rename_may_take_effect_late_but_is_never_undone() {
 }
 
 #[test]
-fn checker_judges_rewrites_and_overwrites() {
+fn checker_validates_rewrites_and_overwrites() {
     let create_done = |times, action| create_file_operation(times, action, Outcome::Done);
     let mut writes = vec![create_done(
         (0, 5),
@@ -175,7 +175,7 @@ fn checker_judges_rewrites_and_overwrites() {
 }
 
 #[test]
-fn checker_judges_appends() {
+fn checker_validates_appends() {
     let create_append = |times, content, outcome| {
         create_file_operation(
             times,
@@ -207,7 +207,7 @@ fn checker_judges_appends() {
 }
 
 #[test]
-fn checker_judges_a_locked_counter() {
+fn checker_validates_a_locked_counter() {
     let check_results = |outcomes: [Outcome; 3]| {
         let create_increment = |(time, outcome): (Time, _)| {
             create_file_operation(
@@ -238,7 +238,7 @@ fn checker_judges_a_locked_counter() {
 }
 
 #[test]
-fn checker_judges_operations_on_names() {
+fn checker_validates_operations_on_names() {
     const VIOLATION: [Rule; 1] = [Rule::LinearizableNamespace];
     let create = |times, outcome| create_name_operation(times, "a", NameAction::Create, outcome);
     let open = |times, path, outcome| create_name_operation(times, path, NameAction::Open, outcome);
@@ -326,7 +326,9 @@ fn remove_reads_during_appends(history: &mut History) {
     history.operations.retain(|read| {
         read.action != Action::File(FileAction::Read)
             || appends.iter().all(|append| {
-                append.path != read.path || append.precedes(read, 0) || read.precedes(append, 0)
+                append.path != read.path
+                    || append.happens_before(read, 0)
+                    || read.happens_before(append, 0)
             })
     });
 }

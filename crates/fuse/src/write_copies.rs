@@ -1,4 +1,4 @@
-//! Bounds the copies of writes that wait for room in the write buffer.
+//! Bounds the copies of writes that wait for space in the write buffer.
 //!
 //! The kernel hands over a write with its data, so only a FUSE thread that stops reading requests
 //! leaves the data of further writers in their own memory. That delays all other requests too, so

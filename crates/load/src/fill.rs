@@ -36,11 +36,11 @@ pub async fn fill_tree(
     report: &mut Report,
 ) -> Result<()> {
     let connect = async |_| {
-        let cluster = connector.connect().await?;
+        let cluster = connector.connect_to_cluster().await?;
         anyhow::Ok(Client::new(cluster, ClientConfig::default()))
     };
     let clients = try_join_all((0..arguments.client_count.get()).map(connect)).await?;
-    let directories = create_directories(&clients[0], tree.name(), tree.count_directories());
+    let directories = create_directories(&clients[0], tree.format_name(), tree.count_directories());
     let directories = Arc::new(directories.await?);
     let next_index = Arc::new(AtomicU64::new(arguments.existing_file_count.into()));
     let recorder = Arc::new(Recorder::default());

@@ -38,7 +38,7 @@ impl Summary {
         }
     }
 
-    fn format(&self) -> String {
+    fn format_summary(&self) -> String {
         format!(
             "{:.0}/s, p50 {:.2} ms, p99 {:.2} ms, max {:.0} ms",
             self.per_second, self.p50_ms, self.p99_ms, self.max_ms
@@ -94,7 +94,7 @@ impl Recorder {
             let mut line = format!("{:>4} s", start_time.elapsed().as_secs());
             for (&operation, histogram) in &window {
                 let summary = Summary::new(histogram, WINDOW_DURATION);
-                line += &format!("  {operation} {}", summary.format());
+                line += &format!("  {operation} {}", summary.format_summary());
                 let worst = worst_p99_ms.entry(operation).or_default();
                 *worst = worst.max(summary.p99_ms);
             }
@@ -108,7 +108,10 @@ impl Recorder {
         for (operation, histogram) in &total {
             let summary = Summary::new(histogram, duration);
             let worst_ms = worst_p99_ms.get(operation).unwrap_or(&summary.p99_ms);
-            let text = format!("{}; worst second's p99 {worst_ms:.1} ms", summary.format());
+            let text = format!(
+                "{}; worst second's p99 {worst_ms:.1} ms",
+                summary.format_summary()
+            );
             report.add_row(&operation.to_string(), text);
             report.add_field(&format!("{operation}_worst_second_p99_ms"), worst_ms);
             report.add_field(&operation.to_string(), summary);

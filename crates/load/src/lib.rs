@@ -65,7 +65,7 @@ pub struct Connector {
 }
 
 impl Connector {
-    async fn connect(&self) -> Result<ClusterClient> {
+    async fn connect_to_cluster(&self) -> Result<ClusterClient> {
         let rpc = RpcClient::new(self.network.clone());
         let connect = ClusterClient::connect(rpc, self.seeds.clone(), self.environment.clone());
         (tokio::time::timeout(CONNECT_TIMEOUT, connect).await)
@@ -78,7 +78,7 @@ pub async fn run_load(arguments: &LoadArguments, connector: Connector) -> Result
     let tree = arguments.tree;
     let mut report = Report::with_title(format!("bench metadata, {tree}"), arguments.json);
     report.add_field("tree", tree);
-    let cluster = connector.connect().await?;
+    let cluster = connector.connect_to_cluster().await?;
     let mut observer = Observer::start(cluster.clone(), arguments.pid_directory.as_deref()).await?;
     match &arguments.phase {
         Phase::Fill(phase) => fill::fill_tree(phase, tree, &connector, &mut report).await?,

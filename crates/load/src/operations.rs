@@ -135,6 +135,6 @@ pub fn mutate_with_mount(operation: Operation, directory: &Path, index: u32) -> 
             .map(drop)
             .with_context(|| format!("cannot create {}", spec.path.display())),
         Operation::Write => spec.write(),
-        _ => spec.replace(),
+        _ => spec.write_atomically(),
     }
 }

@@ -190,7 +190,10 @@ async fn connect_clients(
     for _ in 0..count {
         let (connector, probes) = (connector.clone(), probes.clone());
         tasks.spawn(async move {
-            let client = Client::new(connector.connect().await?, ClientConfig::default());
+            let client = Client::new(
+                connector.connect_to_cluster().await?,
+                ClientConfig::default(),
+            );
             for inode in probes {
                 client.get_attributes(inode).await?;
             }
@@ -222,7 +225,10 @@ pub async fn run_mix(
     let zipf = Zipf::new(tree.file_count.get().into(), arguments.zipf_exponent)
         .with_context(|| format!("invalid --zipf {}", arguments.zipf_exponent))?;
     let environment = &connector.environment;
-    let verifier = Client::new(connector.connect().await?, ClientConfig::default());
+    let verifier = Client::new(
+        connector.connect_to_cluster().await?,
+        ClientConfig::default(),
+    );
     let directories = (tree.find_directories(&verifier).await)
         .with_context(|| format!("`fill` must first create the {tree}"))?;
     let run_name = format!("run-{:016x}", environment.generate_u64());

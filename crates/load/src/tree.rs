@@ -32,7 +32,12 @@ pub struct Tree {
 
 impl fmt::Display for Tree {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{} files in /{}", self.file_count, self.name())
+        write!(
+            formatter,
+            "{} files in /{}",
+            self.file_count,
+            self.format_name()
+        )
     }
 }
 
@@ -67,7 +72,7 @@ pub fn verify_attributes(index: u32, uid: u32, size_bytes: u64) -> Result<()> {
 }
 
 impl Tree {
-    pub fn name(&self) -> String {
+    pub fn format_name(&self) -> String {
         format!("tree-{}", self.files_per_directory)
     }
 
@@ -80,7 +85,7 @@ impl Tree {
     }
 
     pub fn get_directory_path(&self, directory_index: u32) -> PathBuf {
-        Path::new(&self.name()).join(format_name(directory_index))
+        Path::new(&self.format_name()).join(format_name(directory_index))
     }
 
     pub fn get_file_path(&self, file_index: u32) -> PathBuf {

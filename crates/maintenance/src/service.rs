@@ -211,7 +211,11 @@ impl MaintenanceService {
                 .or_insert_with(|| {
                     let scrubber = Arc::new(Scrubber::new(cluster.clone(), drive.clone()));
                     let tasks = [
-                        tokio::spawn(scrubber.clone().run(self.config.scrub_period)),
+                        tokio::spawn(
+                            scrubber
+                                .clone()
+                                .run_periodic_scrubs(self.config.scrub_period),
+                        ),
                         tokio::spawn(run_reconciliation(cluster.clone(), drive)),
                     ];
                     DriveChecks {

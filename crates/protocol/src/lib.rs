@@ -16,7 +16,7 @@ pub mod worker;
 
 pub use error::{Error, FileError, Result};
 pub use ids::*;
-pub use request::{Lane, Request, Role};
+pub use request::{Request, Role, TrafficClass};
 
 /// Version of every on-drive header and record.
 pub const FORMAT_VERSION: u16 = 1;

@@ -13,7 +13,7 @@ pub enum Role {
 
 /// Selects a connection to the peer, so that bulk data never delays a small message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Lane {
+pub enum TrafficClass {
     Control,
     Bulk,
 }
@@ -26,22 +26,22 @@ pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
     const METHOD: u16;
     /// The lowest role that may make this request.
     const ROLE: Role;
-    const LANE: Lane;
+    const TRAFFIC_CLASS: TrafficClass;
     /// Whether the handler usually answers from memory within microseconds. Such requests are
     /// batched under load, and their handlers start on the connection's task.
     const IS_POINT_READ: bool = false;
     type Response: Serialize + DeserializeOwned + Send + 'static;
 }
 
-/// Implements [`Request`] for each `method: Type => Response, Role, Lane;` row.
+/// Implements [`Request`] for each `method: Type => Response, Role, TrafficClass;` row.
 /// A row may end in `, IS_POINT_READ`.
 #[macro_export]
 macro_rules! define_requests {
-    ($($method:literal: $request:ty => $response:ty, $role:ident, $lane:ident $(, $flag:ident)?;)+) => {$(
+    ($($method:literal: $request:ty => $response:ty, $role:ident, $traffic_class:ident $(, $flag:ident)?;)+) => {$(
         impl $crate::Request for $request {
             const METHOD: u16 = $method;
             const ROLE: $crate::Role = $crate::Role::$role;
-            const LANE: $crate::Lane = $crate::Lane::$lane;
+            const TRAFFIC_CLASS: $crate::TrafficClass = $crate::TrafficClass::$traffic_class;
             $(const $flag: bool = true;)?
             type Response = $response;
         }

@@ -121,7 +121,7 @@ impl Extent {
     }
 
     /// Returns the part of this extent that lies inside `file_range`.
-    pub fn clip(&self, file_range: Range<u64>) -> Option<Self> {
+    pub fn clip_to_range(&self, file_range: Range<u64>) -> Option<Self> {
         let start = self.file_offset.max(file_range.start);
         let end = self.end_offset().min(file_range.end);
         (start < end).then(|| Self {
@@ -133,7 +133,7 @@ impl Extent {
     }
 
     /// Returns the union with `next` if `next` continues this extent in the file and the stripe.
-    pub fn merge(&self, next: &Self) -> Option<Self> {
+    pub fn merge_adjacent(&self, next: &Self) -> Option<Self> {
         (self.stripe == next.stripe
             && self.end_offset() == next.file_offset
             && self.stripe_offset + self.length_bytes == next.stripe_offset)
@@ -154,7 +154,7 @@ pub struct SegmentLease {
     pub epoch: LeaseEpoch,
 }
 
-/// Leases a pooled or a new segment of `stream` that has room for at least one block.
+/// Leases a pooled or a new segment of `stream` that has space for at least one block.
 ///
 /// Fails with `Error::NoWritableSegment` while the caller should wait, and with
 /// `FileError::NoSpace` when waiting cannot help.
@@ -217,11 +217,11 @@ mod tests {
             stripe,
             stripe_offset: 7,
         };
-        let head = extent.clip(0..120).unwrap();
-        let tail = extent.clip(120..999).unwrap();
+        let head = extent.clip_to_range(0..120).unwrap();
+        let tail = extent.clip_to_range(120..999).unwrap();
         assert_eq!((tail.stripe_offset, tail.length_bytes), (27, 30));
-        assert_eq!(head.merge(&tail), Some(extent));
-        assert_eq!(tail.merge(&head), None);
-        assert_eq!(extent.clip(150..160), None);
+        assert_eq!(head.merge_adjacent(&tail), Some(extent));
+        assert_eq!(tail.merge_adjacent(&head), None);
+        assert_eq!(extent.clip_to_range(150..160), None);
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{InodeId, Lane, Request, Role, SessionId, ShardId};
+use crate::{InodeId, Request, Role, SessionId, ShardId, TrafficClass};
 
 /// A leader expires a session that has sent it no [`KeepAlive`] for this long.
 pub const SESSION_TIMEOUT: Duration = Duration::from_secs(30);
@@ -49,7 +49,7 @@ pub struct SessionRequest<M> {
 impl<M: Mutation> Request for SessionRequest<M> {
     const METHOD: u16 = M::METHOD;
     const ROLE: Role = M::ROLE;
-    const LANE: Lane = Lane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
     type Response = M::Response;
 }
 

@@ -77,7 +77,7 @@ async fn start_node(
     Emulator::create_file(&path, GEOMETRY)?;
     let drive = Arc::new(Emulator::open_file(
         &path,
-        Some(TimingModel::hdd(1)),
+        Some(TimingModel::for_hard_disk(1)),
         environment.clone(),
     )?);
     let listener = network.listen("127.0.0.1:0").await?;

@@ -149,7 +149,7 @@ impl<S: StateMachine> Group<S> {
     ///
     /// After `NotLeader` the command may still be applied, but before any command of a later term.
     /// After any other error it was not appended. `Unavailable` means that the log is waiting for a
-    /// snapshot or another leader, and `NoSpace` that no majority has room for the snapshot.
+    /// snapshot or another leader, and `NoSpace` that no majority has space for the snapshot.
     pub async fn propose(&self, command: S::Command) -> Result<S::Response> {
         let command = codec::encode(&command);
         let context = &self.replica.context;

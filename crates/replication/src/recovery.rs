@@ -9,7 +9,7 @@ use shinglefs_protocol::{Address, Error, GroupId, Result};
 use shinglefs_rpc::RpcClient;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::lost_state::{Answer, Floor, compute_floor};
+use crate::lost_state::{Floor, PollResult, compute_floor};
 use crate::messages::{PollReplica, ReplicaReport};
 use crate::replica::Replica;
 use crate::store::StoreError;
@@ -36,7 +36,7 @@ struct BestMembership {
 }
 
 impl BestMembership {
-    fn merge(&mut self, last_log_id: Option<LogId>, stored: &StoredMembership) {
+    fn merge_membership(&mut self, last_log_id: Option<LogId>, stored: &StoredMembership) {
         if last_log_id > self.last_log_id {
             *self = Self {
                 last_log_id,
@@ -51,7 +51,7 @@ impl BestMembership {
             .context
             .store
             .read_log(replica.member.replica, |log| log.get_membership())?;
-        self.merge(replica.log.get_last_log_id()?, &stored);
+        self.merge_membership(replica.log.get_last_log_id()?, &stored);
         if self.last_log_id.is_none() {
             self.membership = replica.membership_hint.borrow().clone();
         }
@@ -92,7 +92,7 @@ impl BestMembership {
         });
         let results = join_all(polls).await;
         for report in results.iter().flatten().flatten() {
-            self.merge(report.last_log_id, &report.membership);
+            self.merge_membership(report.last_log_id, &report.membership);
         }
         results
     }
@@ -103,7 +103,7 @@ pub(crate) struct Recovery<'a> {
     best: BestMembership,
     start_time: Instant,
     /// When each peer last answered. A round replaces only the entries of the peers that answer in it.
-    answer_times: BTreeMap<ReplicaId, Instant>,
+    response_times: BTreeMap<ReplicaId, Instant>,
     /// The incarnation in each peer's last answer, or `None` if its node did not have the replica.
     incarnations: BTreeMap<ReplicaId, Option<u64>>,
 }
@@ -114,7 +114,7 @@ impl<'a> Recovery<'a> {
             replica,
             best: BestMembership::default(),
             start_time: Instant::now(),
-            answer_times: BTreeMap::new(),
+            response_times: BTreeMap::new(),
             incarnations: BTreeMap::new(),
         }
     }
@@ -187,9 +187,9 @@ impl<'a> Recovery<'a> {
                 peers.iter().map(|peer| peer.address.clone()).collect(),
             )
             .await;
-        let mut answers = BTreeMap::new();
+        let mut poll_results = BTreeMap::new();
         for (peer, result) in peers.iter().zip(results) {
-            answers.insert(
+            poll_results.insert(
                 peer.replica,
                 self.convert_result(peer.replica, result, round_time),
             );
@@ -201,12 +201,12 @@ impl<'a> Recovery<'a> {
         let floor = compute_floor(
             replica.member.replica,
             &voter_sets,
-            &answers,
+            &poll_results,
             has_term_timeout_elapsed,
         );
         let silent_peers: Vec<_> = peers
             .iter()
-            .filter(|peer| answers[&peer.replica] == Answer::TimedOut)
+            .filter(|peer| poll_results[&peer.replica] == PollResult::TimedOut)
             .map(|peer| peer.node)
             .collect();
         if floor.is_some() && !silent_peers.is_empty() {
@@ -220,22 +220,22 @@ impl<'a> Recovery<'a> {
         peer: ReplicaId,
         result: Result<Option<ReplicaReport>>,
         round_time: Instant,
-    ) -> Answer {
-        let answer_time = self.answer_times.entry(peer).or_insert(round_time);
+    ) -> PollResult {
+        let response_time = self.response_times.entry(peer).or_insert(round_time);
         let Ok(report) = result else {
             let has_timed_out =
-                round_time >= *answer_time + self.replica.context.config.recovery_timeout;
+                round_time >= *response_time + self.replica.context.config.recovery_timeout;
             return if has_timed_out {
-                Answer::TimedOut
+                PollResult::TimedOut
             } else {
-                Answer::Pending
+                PollResult::Pending
             };
         };
-        *answer_time = Instant::now();
+        *response_time = Instant::now();
         let report = report.filter(|report| report.replica == peer);
         let incarnation = report.as_ref().map(|report| report.incarnation);
         if self.incarnations.insert(peer, incarnation) != Some(incarnation) {
-            return Answer::Pending;
+            return PollResult::Pending;
         }
         match report {
             Some(ReplicaReport {
@@ -244,14 +244,14 @@ impl<'a> Recovery<'a> {
                 is_confirmed_leader,
                 is_leader_silent,
                 ..
-            }) => Answer::Known {
+            }) => PollResult::Known {
                 term,
                 last_log_id,
                 is_confirmed_leader,
                 is_leader_silent,
             },
 
-            None => Answer::Lost,
+            None => PollResult::Lost,
         }
     }
 }

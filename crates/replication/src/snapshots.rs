@@ -51,8 +51,8 @@ impl Replica {
         (MAX_LOG_FACTOR * self.get_base_threshold_bytes()).max(log.get_snapshot_bytes())
     }
 
-    /// Fails if the leader's log or drive has no room for a command of `size_bytes`. If the drive is
-    /// the cause and other voters have room, one of them takes over and the error is transient.
+    /// Fails if the leader's log or drive has no space for a command of `size_bytes`. If the drive is
+    /// the cause and other voters have space, one of them takes over and the error is transient.
     pub fn check_log_space(&self, size_bytes: u64) -> Result<()> {
         let store = &self.context.store;
         let (log_bytes, limit_bytes) = store.read_log(self.member.replica, |log| {

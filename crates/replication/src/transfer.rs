@@ -14,16 +14,16 @@ use crate::replica::{Replica, convert_raft_error};
 use crate::types::Member;
 
 impl Replica {
-    /// Whether the replica has caught up, and its drive has room for commands and its snapshot.
+    /// Whether the replica has caught up, and its drive has space for commands and its snapshot.
     pub fn can_lead(&self) -> bool {
         self.floor.lock().is_none()
             && !self.is_out_of_space.load(Ordering::Relaxed)
             && self.context.store.check_space(0).is_ok()
     }
 
-    /// Returns the other voters that respond, and if `must_have_room`, only those that can lead.
+    /// Returns the other voters that respond, and if `requires_free_space`, those that can lead.
     /// Also returns the number of all voters.
-    fn list_responsive_voters(&self, must_have_room: bool) -> Result<(Vec<Member>, usize)> {
+    fn list_responsive_voters(&self, requires_free_space: bool) -> Result<(Vec<Member>, usize)> {
         let metrics = self.get_raft()?.server_metrics();
         let membership = metrics.borrow_watched().membership_config.clone();
         let contacts = self.contacts.lock();
@@ -31,13 +31,13 @@ impl Replica {
             .filter(|&voter| {
                 voter != self.member.replica
                     && (contacts.get_health(voter)).is_responsive(self.context.config.leader_lease)
-                    && (!must_have_room || contacts.successors.contains(&voter))
+                    && (!requires_free_space || contacts.successors.contains(&voter))
             })
             .filter_map(|voter| membership.get_node(&voter).cloned());
         Ok((voters.collect(), membership.voter_ids().count()))
     }
 
-    /// Returns a voter to take over, if a majority has room without this replica.
+    /// Returns a voter to take over, if a majority has space without this replica.
     pub fn find_successor(&self) -> Option<NodeId> {
         let (voters, voter_count) = self.list_responsive_voters(true).ok()?;
         (voters.len() > voter_count / 2).then(|| voters[0].node)

@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use shinglefs_protocol::{Error, Lane, Result};
+use shinglefs_protocol::{Error, Result, TrafficClass};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::Router;
@@ -122,9 +122,9 @@ pub(crate) struct ServerBudgets {
 impl ServerBudgets {
     pub fn new(router: &Router) -> Self {
         let requests = router.routes.iter().map(|(&method, route)| {
-            let limits = match route.lane {
-                Lane::Control => CONTROL_LIMITS,
-                Lane::Bulk => BULK_LIMITS,
+            let limits = match route.traffic_class {
+                TrafficClass::Control => CONTROL_LIMITS,
+                TrafficClass::Bulk => BULK_LIMITS,
             };
             (method, SharedBudget::new(limits))
         });

@@ -1,4 +1,4 @@
-//! The calling side: one multiplexed connection per address and lane.
+//! The calling side: one multiplexed connection per address and traffic class.
 //!
 //! Invariants:
 //! - A connection sends calls in the order in which their futures were first polled.
@@ -21,7 +21,7 @@ use bytes::Bytes;
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use shinglefs_protocol::{Address, Error, Lane, Request, Result, Role, codec};
+use shinglefs_protocol::{Address, Error, Request, Result, Role, TrafficClass, codec};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -49,7 +49,7 @@ pub struct RpcClient {
     channels: Arc<Mutex<ChannelPool>>,
 }
 
-type ChannelPool = FxHashMap<(Address, Lane), Arc<Channel>>;
+type ChannelPool = FxHashMap<(Address, TrafficClass), Arc<Channel>>;
 
 impl RpcClient {
     pub fn new(network: Arc<dyn Network>) -> Self {
@@ -82,7 +82,7 @@ impl RpcClient {
     ) -> Result<(R::Response, Bytes)> {
         let frame = Frame::encode(R::METHOD, FrameKind::Request, request, payload)?;
         let (body, payload) = self
-            .exchange_frames(address, R::LANE, R::IS_POINT_READ, frame, timeout)
+            .exchange_frames(address, R::TRAFFIC_CLASS, R::IS_POINT_READ, frame, timeout)
             .await?;
         Ok((codec::decode(&body)?, payload))
     }
@@ -90,16 +90,17 @@ impl RpcClient {
     async fn exchange_frames(
         &self,
         address: &Address,
-        lane: Lane,
+        traffic_class: TrafficClass,
         is_point_read: bool,
         frame: Frame,
         timeout: Duration,
     ) -> Reply {
-        let channel = self.get_channel(address, lane);
+        let channel = self.get_channel(address, traffic_class);
         let (_guard, receiver) = channel.calls.start_call(frame, is_point_read)?;
         // Waking a task is cheap from another task, but takes a thread switch from other threads.
-        let is_sent =
-            lane == Lane::Control && tokio::task::try_id().is_none() && channel.task.try_poll();
+        let is_sent = traffic_class == TrafficClass::Control
+            && tokio::task::try_id().is_none()
+            && channel.task.try_poll();
         if !is_sent {
             channel.calls.send_loop.wake();
         }
@@ -112,8 +113,8 @@ impl RpcClient {
         }
     }
 
-    fn get_channel(&self, address: &Address, lane: Lane) -> Arc<Channel> {
-        let key = (address.clone(), lane);
+    fn get_channel(&self, address: &Address, traffic_class: TrafficClass) -> Arc<Channel> {
+        let key = (address.clone(), traffic_class);
         let mut channels = self.channels.lock();
         if let Some(channel) = channels.get(&key)
             && !channel.task.is_finished()

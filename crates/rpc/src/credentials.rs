@@ -253,7 +253,7 @@ impl Credentials {
         save_private_file(path, &self.pem, |file| file.persist(path))
     }
 
-    pub fn info(&self) -> &CertificateInfo {
+    pub fn get_info(&self) -> &CertificateInfo {
         &self.info
     }
 

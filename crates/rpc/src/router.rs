@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};
-use shinglefs_protocol::{Error, Lane, Request, Result, Role, codec};
+use shinglefs_protocol::{Error, Request, Result, Role, TrafficClass, codec};
 
 use crate::frame::{Frame, FrameKind};
 
@@ -14,7 +14,7 @@ type Handler = dyn Fn(&[u8], Bytes) -> Result<BoxFuture<'static, Result<Frame>>>
 pub(crate) struct Route {
     pub request_name: &'static str,
     role: Role,
-    pub lane: Lane,
+    pub traffic_class: TrafficClass,
     pub is_point_read: bool,
     /// Takes the body and the payload of a request.
     pub handler: Box<Handler>,
@@ -54,7 +54,7 @@ impl Router {
         let route = Route {
             request_name,
             role: R::ROLE,
-            lane: R::LANE,
+            traffic_class: R::TRAFFIC_CLASS,
             is_point_read: R::IS_POINT_READ,
             handler,
         };

@@ -31,7 +31,7 @@ pub(crate) struct OpenSegment {
     failure: CancellationToken,
     /// Notified when the segment may have become releasable.
     released: Notify,
-    /// The stream's notifier, for writers that wait for a segment with room.
+    /// The stream's notifier, for writers that wait for a segment with space.
     stream_changed: Arc<Notify>,
 }
 

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 use crate::open_segment::{OpenSegment, StripeGuard};
 use crate::writer::WriterContext;
 
-/// Stripes that may be pending on one segment. Further ones wait for the first segment with room.
+/// Stripes that may be pending on one segment. Further ones wait for the first segment with space.
 const MAX_BACKLOG: usize = 4;
 /// The pause after a refused acquisition grows by this much with each consecutive refusal, because
 /// every refusal costs the shard a log entry.

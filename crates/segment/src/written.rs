@@ -47,7 +47,7 @@ impl WrittenPiece {
 
     pub(crate) fn slice(&self, range: Range<u64>) -> Self {
         let clip = |(extent, stripe): &(Extent, Arc<StripeGuard>)| {
-            let extent = extent.clip(range.clone())?;
+            let extent = extent.clip_to_range(range.clone())?;
             Some((
                 Extent {
                     file_offset: extent.file_offset - range.start,
@@ -72,7 +72,7 @@ impl WrittenPiece {
             .collect()
     }
 
-    pub fn leases(&self) -> impl Iterator<Item = SegmentLease> {
+    pub fn list_leases(&self) -> impl Iterator<Item = SegmentLease> {
         self.fragments
             .iter()
             .map(|(_, stripe)| stripe.segment.lease)

@@ -81,7 +81,7 @@ impl PendingHandle {
         self.sequence
     }
 
-    pub fn finish(self, inode: InodeId) -> OpenHandle {
+    pub fn into_open_handle(self, inode: InodeId) -> OpenHandle {
         self.set.open(inode).0
     }
 }
@@ -128,7 +128,7 @@ mod tests {
         let pending = set.reserve_handle();
         let (handle, _) = set.open(InodeId(7));
         assert_eq!(set.list_inodes(), (vec![InodeId(7)], 0));
-        let _created = pending.finish(InodeId(8));
+        let _created = pending.into_open_handle(InodeId(8));
         drop(handle);
         assert_eq!(set.list_inodes(), (vec![InodeId(8)], 3));
     }

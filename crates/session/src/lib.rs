@@ -131,7 +131,7 @@ impl Sessions {
         let pending = self.reserve_handle(request.parent.shard());
         request.handle_sequence = Some(pending.sequence());
         let entry = self.mutate(request).await?;
-        Ok((pending.finish(entry.attributes.inode), entry))
+        Ok((pending.into_open_handle(entry.attributes.inode), entry))
     }
 
     /// Ends every session, which releases its locks and seals the segments that it still leases.
@@ -160,7 +160,7 @@ impl Sessions {
             let link = Arc::new(ShardLink::new(shard));
             self.0.tasks.lock().spawn(
                 link.clone()
-                    .maintain(self.0.cluster.clone(), self.0.mount_id),
+                    .maintain_session(self.0.cluster.clone(), self.0.mount_id),
             );
             link
         });

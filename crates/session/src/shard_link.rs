@@ -67,7 +67,7 @@ impl ShardLink {
             .send_if_modified(|session| session.take_if(|session| session.id == id).is_some());
     }
 
-    pub(crate) async fn maintain(self: Arc<Self>, cluster: ClusterClient, mount_id: u64) {
+    pub(crate) async fn maintain_session(self: Arc<Self>, cluster: ClusterClient, mount_id: u64) {
         let mut receiver = self.session.subscribe();
         loop {
             let renewal_time = Mutex::new(Instant::now());

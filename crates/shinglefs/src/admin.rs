@@ -182,8 +182,8 @@ pub async fn follow_renewals(path: PathBuf, network: TlsNetwork) {
         let (path, network) = (path.clone(), network.clone());
         let reload = move || {
             let credentials = Credentials::load(&path)?;
-            let serial = credentials.info().peer.serial;
-            if serial != network.get_certificate_info().peer.serial {
+            let serial = credentials.get_info().peer.serial;
+            if serial != network.get_info().peer.serial {
                 network.replace_credentials(&credentials)?;
                 tracing::info!(%serial, "loaded renewed credentials");
             }

@@ -89,7 +89,7 @@ impl Auditor {
     }
 
     /// Audits until it is dropped, and checks that no sealed segment changes its length (I6).
-    pub(crate) async fn audit_continuously(self) {
+    pub(crate) async fn run_audit_loop(self) {
         let mut sealed_lengths = BTreeMap::new();
         loop {
             for segment in self.audit_segments().await {

@@ -350,12 +350,12 @@ impl Cluster {
     }
 
     /// Advances time by a millisecond. A process that has halted loses power.
-    pub fn step(&mut self) {
+    pub fn run_step(&mut self) {
         self.observer.advance_time();
-        self.network_process.step();
+        self.network_process.run_step();
         for index in 0..self.hosts.len() {
             if let Some(process) = &mut self.hosts[index].process {
-                process.step_if_due();
+                process.run_step_if_due();
                 if process.state.is_halted() {
                     self.cut_power(index);
                 }
@@ -364,7 +364,7 @@ impl Cluster {
     }
 
     pub fn run_for(&mut self, duration: Duration) {
-        (0..duration.as_millis()).for_each(|_| self.step());
+        (0..duration.as_millis()).for_each(|_| self.run_step());
     }
 
     /// Panics unless `is_done` holds within [`PROGRESS_TIMEOUT`].
@@ -373,7 +373,7 @@ impl Cluster {
             if is_done() {
                 return;
             }
-            self.step();
+            self.run_step();
         }
         panic!("no progress: {description} did not finish within {PROGRESS_TIMEOUT:?}");
     }

@@ -40,7 +40,7 @@ pub fn run_seed(seed: u64, log_level: Option<Level>) -> Outcome {
     });
     cluster.spawn_task(
         cluster.get_admin_index(),
-        cluster.get_auditor().audit_continuously(),
+        cluster.get_auditor().run_audit_loop(),
     );
 
     let mut injector = Injector::new(cluster, model.clone(), generator);

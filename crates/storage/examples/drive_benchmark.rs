@@ -163,7 +163,10 @@ async fn measure_file(path: &Path) -> Result<(), Box<dyn Error>> {
 
 /// Every 20 s, appends a burst of ten cells beside Poisson readers that use half of the drive.
 async fn measure_model() {
-    let (model, environment) = (Some(TimingModel::hdd(64)), Environment::from_seed(0));
+    let (model, environment) = (
+        Some(TimingModel::for_hard_disk(64)),
+        Environment::from_seed(0),
+    );
     let mut generator = environment.create_generator();
     let device = Emulator::create_in_memory(create_geometry(256, 4 << 20), model, environment);
     let drive = Drive::start(device).await;

@@ -24,7 +24,7 @@ fn create_drive(seed: u64) -> Emulator {
 }
 
 fn create_timed_drive(scale: u32) -> Emulator {
-    let model = Some(TimingModel::hdd(scale));
+    let model = Some(TimingModel::for_hard_disk(scale));
     Emulator::create_in_memory(GEOMETRY, model, Environment::from_seed(0))
 }
 

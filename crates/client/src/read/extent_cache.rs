@@ -87,7 +87,7 @@ impl ExtentCache {
         let mut extents = reply.extents;
         extents.dedup_by(|next, previous| {
             previous
-                .merge(next)
+                .merge_adjacent(next)
                 .map(|merged| *previous = merged)
                 .is_some()
         });

@@ -203,7 +203,7 @@ impl OpenInode {
     ) -> Result<()> {
         let length_bytes = range.end - range.start;
         let extent = (page.find_extents(range.clone()).first())
-            .and_then(|extent| extent.clip(range.clone()))
+            .and_then(|extent| extent.clip_to_range(range.clone()))
             .filter(|extent| {
                 u64::from(extent.length_bytes) == length_bytes
                     && length_bytes <= MAX_SMALL_READ_BYTES
@@ -259,7 +259,7 @@ impl OpenInode {
         let mut cache = self.client.state.prefetch_cache.lock();
         let find_pieces = |cache: &PrefetchCache| -> Vec<Piece> {
             (page.find_extents(range.clone()).iter())
-                .filter_map(|extent| extent.clip(range.clone()))
+                .filter_map(|extent| extent.clip_to_range(range.clone()))
                 .flat_map(|extent| cache.find_pieces(self.id, &extent))
                 .collect()
         };
@@ -370,10 +370,10 @@ impl OpenInode {
 
 /// Returns the first part of `extent` at or after `file_offset` that lies in a single cell.
 fn clip_to_cell(extent: &Extent, file_offset: u64) -> Option<Extent> {
-    let rest = extent.clip(file_offset..u64::MAX)?;
+    let rest = extent.clip_to_range(file_offset..u64::MAX)?;
     let cell_bytes = rest.stripe.cell_payload_bytes().max(1);
     let remaining_bytes = cell_bytes - rest.stripe_offset % cell_bytes;
-    rest.clip(0..rest.file_offset + u64::from(remaining_bytes))
+    rest.clip_to_range(0..rest.file_offset + u64::from(remaining_bytes))
 }
 
 /// Returns `range` of the concatenation of `buffers`.

@@ -3,7 +3,7 @@
 //! Invariants:
 //! - A chunk is addressed by its position in a stripe. Those bytes never change, so a chunk is
 //!   never stale; only the extents that lead to it can be.
-//! - Nothing waits for the budget. Without room a prefetch is skipped, and the read fetches
+//! - Nothing waits for the budget. Without space a prefetch is skipped, and the read fetches
 //!   exactly its own range.
 //! - A chunk is removed when all its bytes have been read, when its inode is closed, when it
 //!   is idle while the budget is used up, or when the budget shrinks. Readers that hold it keep its
@@ -137,7 +137,7 @@ impl PrefetchCache {
     }
 
     /// Starts `fetch` for each part of `extent` that no chunk holds. Returns `false` if the budget
-    /// has no room. `source_count` is the number of columns that `fetch` decodes from, or 0.
+    /// has no space. `source_count` is the number of columns that `fetch` decodes from, or 0.
     pub fn prefetch<F: Future<Output = Result<Vec<Bytes>>> + Send + 'static>(
         &mut self,
         inode: InodeId,
@@ -186,7 +186,7 @@ impl PrefetchCache {
         let to_file_offset = |offset: u32| extent.file_offset + u64::from(offset - start);
         let mut pieces = Vec::new();
         let mut push_piece = |first: u32, last: u32, source| {
-            let part = extent.clip(to_file_offset(first)..to_file_offset(last));
+            let part = extent.clip_to_range(to_file_offset(first)..to_file_offset(last));
             pieces.extend(part.map(|extent| Piece { extent, source }));
         };
         let mut position = start;
@@ -306,7 +306,7 @@ mod tests {
         }
     }
 
-    fn prefetch(cache: &mut PrefetchCache, inode: InodeId, range: Range<u32>) -> bool {
+    fn prefetch_range(cache: &mut PrefetchCache, inode: InodeId, range: Range<u32>) -> bool {
         cache.prefetch(inode, &create_extent(range), 0, |_| async {
             Ok(Vec::new())
         })
@@ -316,7 +316,7 @@ mod tests {
     async fn pieces_cover_extent_with_chunks_and_gaps() {
         let mut cache = PrefetchCache::new(1000, 16);
         for range in [0..10, 20..40, 50..90] {
-            assert!(prefetch(&mut cache, INODE, range));
+            assert!(prefetch_range(&mut cache, INODE, range));
         }
         let list_pieces = |range| -> Vec<_> {
             let pieces = cache.find_pieces(INODE, &create_extent(range)).into_iter();
@@ -335,43 +335,43 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn budget_is_released_by_reading_closing_and_idle_timeout() {
         let mut cache = PrefetchCache::new(100, 16);
-        assert!(prefetch(&mut cache, INODE, 0..100));
+        assert!(prefetch_range(&mut cache, INODE, 0..100));
         for range in [0..60, 60..100] {
-            assert!(!prefetch(&mut cache, InodeId(3), 0..100));
+            assert!(!prefetch_range(&mut cache, InodeId(3), 0..100));
             let pieces = cache.find_pieces(INODE, &create_extent(range));
             cache.consume_piece(INODE, &pieces[0], false);
         }
-        assert!(prefetch(&mut cache, InodeId(3), 0..100));
+        assert!(prefetch_range(&mut cache, InodeId(3), 0..100));
         cache.remove_inode(InodeId(3));
-        assert!(prefetch(&mut cache, InodeId(4), 0..100));
+        assert!(prefetch_range(&mut cache, InodeId(4), 0..100));
         tokio::time::sleep(IDLE_TIMEOUT).await;
-        assert!(prefetch(&mut cache, InodeId(5), 0..100));
+        assert!(prefetch_range(&mut cache, InodeId(5), 0..100));
         assert_eq!((cache.used_bytes, cache.inodes.len()), (100, 1));
     }
 
     #[tokio::test(start_paused = true)]
     async fn consumed_chunk_of_shared_inode_stays_until_its_space_is_needed() {
         let mut cache = PrefetchCache::new(100, 16);
-        assert!(prefetch(&mut cache, INODE, 0..60));
+        assert!(prefetch_range(&mut cache, INODE, 0..60));
         let find_piece =
             |cache: &PrefetchCache| cache.find_pieces(INODE, &create_extent(0..60)).remove(0);
         for _ in 0..2 {
             cache.consume_piece(INODE, &find_piece(&cache), true);
         }
-        assert!(prefetch(&mut cache, InodeId(3), 0..40));
+        assert!(prefetch_range(&mut cache, InodeId(3), 0..40));
         assert!(find_piece(&cache).source.is_some());
-        assert!(prefetch(&mut cache, InodeId(3), 40..100));
+        assert!(prefetch_range(&mut cache, InodeId(3), 40..100));
         assert!(find_piece(&cache).source.is_none());
-        assert!(!prefetch(&mut cache, InodeId(3), 100..101));
+        assert!(!prefetch_range(&mut cache, InodeId(3), 100..101));
     }
 
     #[tokio::test(start_paused = true)]
     async fn chunks_behind_a_pending_fetch_are_not_idle() {
         let mut cache = PrefetchCache::new(100, 16);
         assert!(cache.prefetch(INODE, &create_extent(0..50), 0, |_| std::future::pending()));
-        assert!(prefetch(&mut cache, INODE, 50..100));
+        assert!(prefetch_range(&mut cache, INODE, 50..100));
         tokio::time::sleep(IDLE_TIMEOUT).await;
-        assert!(!prefetch(&mut cache, InodeId(3), 0..50));
+        assert!(!prefetch_range(&mut cache, InodeId(3), 0..50));
     }
 
     #[tokio::test(start_paused = true)]
@@ -380,16 +380,16 @@ mod tests {
         assert!(cache.prefetch(INODE, &create_extent(0..10), 8, |_| async {
             Ok(Vec::new())
         }));
-        assert!(!prefetch(&mut cache, INODE, 10..30));
+        assert!(!prefetch_range(&mut cache, INODE, 10..30));
         tokio::task::yield_now().await;
-        assert!(prefetch(&mut cache, INODE, 10..100));
+        assert!(prefetch_range(&mut cache, INODE, 10..100));
     }
 
     #[tokio::test(start_paused = true)]
     async fn smaller_budget_evicts_latest_unread_chunks() {
         let mut cache = PrefetchCache::new(100, 16);
         for start in [0, 30, 60] {
-            assert!(prefetch(&mut cache, INODE, start..start + 30));
+            assert!(prefetch_range(&mut cache, INODE, start..start + 30));
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
         cache.consume_piece(
@@ -410,6 +410,6 @@ mod tests {
             };
             assert_eq!([0, 30, 60].map(is_cached), expected);
         }
-        assert!(!prefetch(&mut cache, INODE, 30..60));
+        assert!(!prefetch_range(&mut cache, INODE, 30..60));
     }
 }

@@ -196,7 +196,7 @@ pub(super) fn take_batches(
                 chunks: Vec::new(),
                 pieces: Vec::new(),
             };
-            batch.fill(files, &selected_inodes, stripe_bytes);
+            batch.add_chunks(files, &selected_inodes, stripe_bytes);
             batches.push(batch);
         }
     }
@@ -205,7 +205,7 @@ pub(super) fn take_batches(
 
 impl Batch {
     /// Takes chunks up to `stripe_bytes`, and at least one.
-    fn fill(
+    fn add_chunks(
         &mut self,
         files: &mut BTreeMap<InodeId, FileState>,
         inodes: &[InodeId],

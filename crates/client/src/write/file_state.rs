@@ -283,7 +283,7 @@ impl FileState {
                 .list_durable_chunks()
                 .any(|(_, written)| !written.is_leased_to(session))
         {
-            self.fail(Error::SessionExpired { session });
+            self.fail_writes(Error::SessionExpired { session });
         }
         let mut chunk_count = 0;
         for (chunk, written) in self.list_durable_chunks() {
@@ -313,7 +313,7 @@ impl FileState {
             };
             for extent in written.to_extents(offset) {
                 if let Some(last) = update.extents.last_mut()
-                    && let Some(merged) = last.merge(&extent)
+                    && let Some(merged) = last.merge_adjacent(&extent)
                 {
                     *last = merged;
                 } else {
@@ -321,7 +321,7 @@ impl FileState {
                     *extent_allowance = extent_allowance.saturating_sub(1);
                 }
             }
-            leases.extend(written.leases());
+            leases.extend(written.list_leases());
             chunk_count += 1;
         }
         self.committing_count = chunk_count;
@@ -354,7 +354,7 @@ impl FileState {
         for (sequence, chunk) in (self.first_sequence..).zip(&mut self.chunks) {
             let is_lost = |written: &mut WrittenPiece| {
                 written
-                    .leases()
+                    .list_leases()
                     .any(|lease| lost_segments.contains(&lease.segment))
             };
             if chunk.written.take_if(is_lost).is_some() {
@@ -368,7 +368,7 @@ impl FileState {
     }
 
     /// Drops every buffered byte and sets the sticky error.
-    pub(super) fn fail(&mut self, error: Error) {
+    pub(super) fn fail_writes(&mut self, error: Error) {
         self.progressed.notify_waiters();
         *self = Self {
             reference_count: self.reference_count,
@@ -495,7 +495,7 @@ mod tests {
     fn failure_releases_budget_and_fails_later_flushes() {
         let (mut file, budget) = (FileState::default(), Arc::new(Semaphore::new(100)));
         write_bytes(&mut file, &budget, WritePosition::At(0), b"abcdefghi");
-        file.fail(FileError::NoSpace.into());
+        file.fail_writes(FileError::NoSpace.into());
         assert_eq!(budget.available_permits(), 100);
         let sequence = file.begin_flush();
         assert_eq!(

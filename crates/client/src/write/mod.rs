@@ -254,7 +254,7 @@ impl FileBuffer {
     pub fn discard_writes(&self, error: Error) {
         self.0
             .shard
-            .access_file(self.0.inode, |file| file.fail(error));
+            .access_file(self.0.inode, |file| file.fail_writes(error));
     }
 
     fn calculate_charge(&self, data: &[u8]) -> u32 {

@@ -207,7 +207,7 @@ impl ShardBuffer {
             {
                 Ok(_) if file.error.is_some() => {}
                 Ok(written) => file.mark_written(sequence, written),
-                Err(error) => file.fail(error.clone()),
+                Err(error) => file.fail_writes(error.clone()),
             }
             state.release_file(inode);
         }
@@ -253,7 +253,7 @@ impl ShardBuffer {
         state.commit_count -= 1;
         for (inode, update_result) in updated_inodes.into_iter().zip(result.iter().flatten()) {
             if let Err(error) = update_result {
-                state.get_file(inode).fail((*error).into());
+                state.get_file(inode).fail_writes((*error).into());
             }
         }
         for inode in inodes {
@@ -263,7 +263,7 @@ impl ShardBuffer {
                 Err(Error::LeaseLost { segments }) => file.retry_commit(segments),
                 Err(error) => {
                     tracing::error!(%inode, %error, "dropping buffered writes after a failed commit");
-                    file.fail(error.clone());
+                    file.fail_writes(error.clone());
                 }
             }
             state.release_file(inode);

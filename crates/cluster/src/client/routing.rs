@@ -154,7 +154,7 @@ impl LeaderRouter {
                 tokio::select! {
                     biased;
                     _ = receiver.changed() => {}
-                    () = self.probe_repeatedly(group, &group_route, start_time) => {}
+                    () = self.run_probe_loop(group, &group_route, start_time) => {}
                 }
                 continue;
             };
@@ -166,7 +166,7 @@ impl LeaderRouter {
                     if !is_repeated {
                         sleep(FIRST_PROBE_DELAY).await;
                     }
-                    self.probe_repeatedly(group, &group_route, start_time).await;
+                    self.run_probe_loop(group, &group_route, start_time).await;
                 } => None,
             };
             match result {
@@ -212,7 +212,7 @@ impl LeaderRouter {
     }
 
     /// Never returns. The interval grows with the time since `start_time`.
-    async fn probe_repeatedly(&self, group: GroupId, route: &GroupRoute, start_time: Instant) {
+    async fn run_probe_loop(&self, group: GroupId, route: &GroupRoute, start_time: Instant) {
         loop {
             let interval =
                 (start_time.elapsed() / 16).clamp(MIN_PROBE_INTERVAL, MAX_PROBE_INTERVAL);

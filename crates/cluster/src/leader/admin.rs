@@ -32,7 +32,7 @@ pub(crate) async fn change_cluster(
     let mut next_state = state.clone();
     let change = MapChange::Administer(request.action.clone());
     next_state.apply_change(change.clone());
-    let effect = context.use_monitor(|monitor, now| {
+    let effect = context.with_monitor(|monitor, now| {
         monitor.set_map(state.map.clone(), now);
         monitor.check_action(&request.action, &next_state, now)
     })?;

@@ -127,8 +127,8 @@ pub(super) fn choose_leader_transfer(
             .min_by_key(|&voter| count_led_groups(voter))?;
         let destination_count = count_led_groups(destination);
         let gain = count_led_groups(source).saturating_sub(destination_count);
-        // A gain of 1 helps only by making room on `source` for a group of a busier leader.
-        let is_room_needed = || {
+        // A gain of 1 helps only by freeing capacity on `source` for a group of a busier leader.
+        let is_capacity_needed = || {
             groups.iter().any(|other| {
                 other.group != GroupId::ClusterMap
                     && other.voters.contains(&source)
@@ -143,7 +143,7 @@ pub(super) fn choose_leader_transfer(
         if !is_active(map, source) {
             return Some((usize::MAX, transfer));
         }
-        let is_useful = gain >= 2 || (gain == 1 && is_room_needed());
+        let is_useful = gain >= 2 || (gain == 1 && is_capacity_needed());
         (is_balancing_allowed && report.group != GroupId::ClusterMap && is_useful)
             .then_some((gain, transfer))
     });

@@ -93,7 +93,7 @@ async fn run_tick(context: &Context, group: &Group<MapState>) -> Result<()> {
     // A leader that is cut off from its quorum must not count the nodes' silence.
     group.confirm_leadership().await?;
     let changes =
-        context.use_monitor(|monitor, now| Ok(monitor.advance_time(TICK_INTERVAL, now)))?;
+        context.with_monitor(|monitor, now| Ok(monitor.advance_time(TICK_INTERVAL, now)))?;
     if changes.is_empty() {
         return Ok(());
     }
@@ -115,7 +115,7 @@ async fn commit_changes(
     }
     group.propose(changes).await?;
     let map = group.read(|state| state.map.clone());
-    context.use_monitor(|monitor, now| {
+    context.with_monitor(|monitor, now| {
         monitor.set_map(map, now);
         Ok(())
     })
@@ -125,7 +125,7 @@ async fn announce_leader(context: &Context, term: u64) {
     let mut calls = JoinSet::new();
     let interval = context.config.get_heartbeat_interval();
     loop {
-        let addresses = context.use_monitor(|monitor, _| Ok(monitor.list_silent_addresses()));
+        let addresses = context.with_monitor(|monitor, _| Ok(monitor.list_silent_addresses()));
         for address in addresses.unwrap_or_default() {
             let rpc = context.client.rpc().clone();
             let request = AnnounceLeader(LeaderHint {

@@ -321,8 +321,8 @@ impl Monitor {
 
     /// Fails with `Unavailable` until the nodes have had time to report to this leader.
     pub fn update_usage(&mut self, now: Instant) -> Result<Arc<ClusterUsage>> {
-        let is_heard = self.nodes.values().all(|record| record.identity.is_some());
-        if !is_heard && now < self.start_time + self.config.get_heartbeat_interval() * 2 {
+        let has_all_heartbeats = self.nodes.values().all(|record| record.identity.is_some());
+        if !has_all_heartbeats && now < self.start_time + self.config.get_heartbeat_interval() * 2 {
             return Err(Error::Unavailable {
                 reason: "the map leader is waiting for its first heartbeats".to_owned(),
             });

@@ -31,7 +31,7 @@ pub(super) async fn create_missing_shards(
     };
 
     if state.planned_shards.is_empty() {
-        let mut planner = context.use_monitor(|monitor, _| Ok(monitor.create_voter_planner()))?;
+        let mut planner = context.with_monitor(|monitor, _| Ok(monitor.create_voter_planner()))?;
         let mut creations = Vec::new();
         for offset in 0..missing_count.min(MAX_BATCH_SHARD_COUNT) {
             creations.push(create_members(offset, planner.choose_voters()?));
@@ -55,8 +55,8 @@ pub(super) async fn create_missing_shards(
                 .is_none_or(|node| node.liveness == NodeLiveness::Lost)
         });
         if has_lost_member || matches!(error, Error::InvalidRequest { .. }) {
-            let voters =
-                context.use_monitor(|monitor, _| monitor.create_voter_planner().choose_voters())?;
+            let voters = context
+                .with_monitor(|monitor, _| monitor.create_voter_planner().choose_voters())?;
             plans[0] = create_members(ready_count, voters).await?;
             changes.push(MapChange::PlanShards(plans));
         }

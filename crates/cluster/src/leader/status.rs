@@ -22,7 +22,7 @@ const DUPLICATE_NOTICE_DURATION: Duration = Duration::from_secs(10);
 struct Problems(Vec<Problem>);
 
 impl Problems {
-    fn add(&mut self, health: Health, description: String) {
+    fn add_problem(&mut self, health: Health, description: String) {
         self.0.push(Problem {
             health,
             description,
@@ -88,10 +88,10 @@ impl Monitor {
             let description = format!(
                 "{writable_count} nodes have a writable drive, but writes need {MIN_COLUMN_COUNT}"
             );
-            problems.add(Health::Unavailable, description);
+            problems.add_problem(Health::Unavailable, description);
         }
         if self.map.shards.is_empty() {
-            problems.add(
+            problems.add_problem(
                 Health::Unavailable,
                 "no shard has been created yet".to_owned(),
             );
@@ -100,16 +100,16 @@ impl Monitor {
             .drive_failure_time
             .is_some_and(|time| now < time + DAMAGE_REPORT_DELAY)
         {
-            problems.add(Health::Degraded, "a drive has just failed".to_owned());
+            problems.add_problem(Health::Degraded, "a drive has just failed".to_owned());
         }
         for (node, info) in &self.map.nodes {
             let address = &info.address;
             match info.liveness {
                 NodeLiveness::Up => {}
                 NodeLiveness::Down => {
-                    problems.add(Health::Degraded, format!("{node} at {address} is down"))
+                    problems.add_problem(Health::Degraded, format!("{node} at {address} is down"))
                 }
-                NodeLiveness::Lost => problems.add(
+                NodeLiveness::Lost => problems.add_problem(
                     Health::Degraded,
                     format!("{node} at {address} is lost; restart or remove it"),
                 ),
@@ -117,15 +117,17 @@ impl Monitor {
             match info.mode {
                 NodeMode::Active => {}
                 NodeMode::Maintenance => {
-                    problems.add(Health::Healthy, format!("{node} is in maintenance"))
+                    problems.add_problem(Health::Healthy, format!("{node} is in maintenance"))
                 }
-                NodeMode::Draining => problems.add(Health::Healthy, format!("{node} is draining")),
+                NodeMode::Draining => {
+                    problems.add_problem(Health::Healthy, format!("{node} is draining"))
+                }
             }
             let Some(record) = self.nodes.get(node) else {
                 continue;
             };
             if info.liveness == NodeLiveness::Up && record.identity.is_none() {
-                problems.add(
+                problems.add_problem(
                     Health::Degraded,
                     format!("{node} at {address} has not reported yet"),
                 );
@@ -135,34 +137,34 @@ impl Monitor {
                 .keys()
                 .any(|drive| !self.map.drives.contains_key(drive))
             {
-                problems.add(
+                problems.add_problem(
                     Health::Degraded,
                     format!("{node} is registering its drives"),
                 );
             }
             if let Some(reason) = &record.metadata_drive_failure {
-                problems.add(
+                problems.add_problem(
                     Health::Degraded,
                     format!("the metadata drive of {node} accepts no writes: {reason}"),
                 );
             }
             for refusal in &record.drive_refusals {
-                problems.add(Health::Degraded, refusal.clone());
+                problems.add_problem(Health::Degraded, refusal.clone());
             }
             if let Some((refusal, time)) = &record.duplicate_refusal
                 && now < *time + DUPLICATE_NOTICE_DURATION
             {
-                problems.add(Health::Healthy, refusal.clone());
+                problems.add_problem(Health::Healthy, refusal.clone());
             }
         }
         for (id, drive) in &self.map.drives {
             if drive.is_failed {
-                problems.add(
+                problems.add_problem(
                     Health::Healthy,
                     format!("{id} of {} has failed or is absent", drive.node),
                 );
             } else if drive.is_draining {
-                problems.add(
+                problems.add_problem(
                     Health::Healthy,
                     format!("{id} of {} is draining", drive.node),
                 );
@@ -175,7 +177,7 @@ fn check_groups(groups: &[GroupReport], problems: &mut Problems) {
     for report in groups {
         let (group, healthy_count) = (report.group, report.healthy_voter_count);
         if report.leader.is_none() {
-            problems.add(
+            problems.add_problem(
                 Health::Unavailable,
                 format!(
                     "the {group} has no leader; its voters are {:?}",
@@ -183,7 +185,7 @@ fn check_groups(groups: &[GroupReport], problems: &mut Problems) {
                 ),
             );
         } else if healthy_count < VOTER_COUNT {
-            problems.add(
+            problems.add_problem(
                 Health::Degraded,
                 format!("the {group} has {healthy_count} of {VOTER_COUNT} healthy voters"),
             );
@@ -194,7 +196,7 @@ fn check_groups(groups: &[GroupReport], problems: &mut Problems) {
 fn check_segments(usage: &ClusterUsage, problems: &mut Problems) {
     let unreadable_count = usage.sum_shards(|shard| shard.maintenance.unreadable_segment_count);
     if unreadable_count > 0 {
-        problems.add(
+        problems.add_problem(
             Health::Unavailable,
             format!("{unreadable_count} segments lack more than two columns"),
         );
@@ -206,9 +208,9 @@ fn check_segments(usage: &ClusterUsage, problems: &mut Problems) {
         let description = format!(
             "{degraded_count} segments are degraded, and {unprotected_count} of them have no redundancy"
         );
-        problems.add(Health::Degraded, description);
+        problems.add_problem(Health::Degraded, description);
     }
     if usage.capacity_bytes > 0 && usage.available_bytes() == 0 {
-        problems.add(Health::Healthy, "the cluster is full".to_owned());
+        problems.add_problem(Health::Healthy, "the cluster is full".to_owned());
     }
 }

@@ -51,7 +51,7 @@ impl Placer {
         let may_open_segment = is_bulk
             && (request.pooled_segments.len() as u64)
                 < MAX_POOLED_BURST_COUNT * self.count_disjoint_segments()
-            && self.has_room_for_open_segment();
+            && self.has_capacity_for_open_segment();
         let mut indexes = match pooled {
             None => self.choose_new_drives(request, load_weight, now)?,
             Some((segment, drives, pooled_cost)) => {

@@ -78,7 +78,7 @@ pub(crate) struct Capacity {
 }
 
 impl Capacity {
-    pub fn compute(map: &ClusterMap, get_reserved_zone_count: impl Fn(DriveId) -> u32) -> Self {
+    pub fn from_map(map: &ClusterMap, get_reserved_zone_count: impl Fn(DriveId) -> u32) -> Self {
         let (zone_counts, width) = (list_node_zone_counts(map), compute_full_width(map));
         if zone_counts.len() < width {
             return Self::default();

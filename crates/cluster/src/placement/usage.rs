@@ -42,7 +42,7 @@ impl Placer {
 
     /// Returns the capacity that `map`, which may be hypothetical, gives with the known reserves.
     pub(crate) fn compute_capacity(&self, map: &ClusterMap) -> Capacity {
-        Capacity::compute(map, |id| {
+        Capacity::from_map(map, |id| {
             let report =
                 (self.find_drive_index(id)).and_then(|index| self.drives[index].report.as_ref());
             report.map_or(0, |report| report.reserved_zone_count)
@@ -124,7 +124,7 @@ impl Placer {
 
     /// Whether open segments, whose tails the cleaner cannot use, would fit into two thirds of the
     /// free space.
-    pub(super) fn has_room_for_open_segment(&self) -> bool {
+    pub(super) fn has_capacity_for_open_segment(&self) -> bool {
         let segment_bytes =
             self.map.parameters.column_payload_bytes() * MAX_DATA_COLUMN_COUNT as u64;
         let open_segment_count = self.usage.sum_shards(|shard| shard.open_segment_count);

@@ -45,7 +45,7 @@ fn fill_cluster(model: &mut Model, stream: Stream, batch_size: usize) -> f64 {
     let segment_bytes = 8 * model.map.parameters.column_payload_bytes();
     loop {
         for _ in 0..batch_size {
-            match model.allocate(stream) {
+            match model.allocate_segment(stream) {
                 Ok(drives) => {
                     assert_eq!(drives.len(), 10);
                     model.shard.live_bytes += segment_bytes;
@@ -82,7 +82,7 @@ fn bulk_burst_shares_no_drive_despite_uneven_space_and_background_load() {
         model.advance_time(TICK);
         let mut used_drives = BTreeSet::new();
         for _ in 0..176 {
-            let drives = model.allocate(BULK).unwrap();
+            let drives = model.allocate_segment(BULK).unwrap();
             assert_eq!(
                 drives
                     .iter()
@@ -110,7 +110,7 @@ fn burst_stays_disjoint_while_pooled_segments_fill_and_are_replaced() {
             stream: BULK,
             avoided_nodes: Vec::new(),
             pooled_segments: (0..14)
-                .map(|id| (SegmentId(id), to_ids(model.allocate(BULK).unwrap())))
+                .map(|id| (SegmentId(id), to_ids(model.allocate_segment(BULK).unwrap())))
                 .collect(),
             filled_segments: Vec::new(),
         };
@@ -149,7 +149,7 @@ fn burst_stays_disjoint_while_pooled_segments_fill_and_are_replaced() {
 #[test]
 fn reported_write_load_keeps_drives_disjoint_after_grant_expires() {
     let mut model = Model::new(20, 2, 1000, 1);
-    let busy_drives = model.allocate(BULK).unwrap();
+    let busy_drives = model.allocate_segment(BULK).unwrap();
     for &drive in &busy_drives {
         model.reports[drive].write_load = 0.9;
     }
@@ -157,7 +157,7 @@ fn reported_write_load_keeps_drives_disjoint_after_grant_expires() {
     for _ in 0..2 {
         assert!(
             model
-                .allocate(BULK)
+                .allocate_segment(BULK)
                 .unwrap()
                 .iter()
                 .all(|drive| !busy_drives.contains(drive))
@@ -188,7 +188,12 @@ fn every_drive_gets_its_share_of_parity_columns() {
     // Five times each drive's parity columns, less all its columns.
     let mut differences = [0i32; 120];
     for _ in 0..400 {
-        for (column, drive) in model.allocate(BULK).unwrap().into_iter().enumerate() {
+        for (column, drive) in model
+            .allocate_segment(BULK)
+            .unwrap()
+            .into_iter()
+            .enumerate()
+        {
             differences[drive] += if column < 8 { -1 } else { 4 };
         }
         model.advance_time(TICK);
@@ -203,18 +208,25 @@ fn every_drive_gets_its_share_of_parity_columns() {
 fn grants_between_reports_never_exceed_empty_zones() {
     let mut model = Model::new(10, 1, 1000, 3);
     set_available_zones(&mut model, 0..10, 5);
-    assert_eq!((0..20).filter(|_| model.allocate(BULK).is_ok()).count(), 5);
+    assert_eq!(
+        (0..20)
+            .filter(|_| model.allocate_segment(BULK).is_ok())
+            .count(),
+        5
+    );
 }
 
 #[test]
 fn width_narrows_for_down_or_avoided_nodes_but_not_for_full_ones() {
     let mut model = Model::new(10, 1, 1000, 4);
-    assert_eq!(model.allocate(Stream::Staging).unwrap().len(), 3);
-    let drives = model.allocate_avoiding(BULK, vec![NodeId(4)]).unwrap();
+    assert_eq!(model.allocate_segment(Stream::Staging).unwrap().len(), 3);
+    let drives = model
+        .allocate_disjoint_segment(BULK, vec![NodeId(4)])
+        .unwrap();
     assert!(drives.len() == 9 && !drives.contains(&4));
     assert_eq!(
         model
-            .allocate_avoiding(BULK, (0..10).map(NodeId).collect())
+            .allocate_disjoint_segment(BULK, (0..10).map(NodeId).collect())
             .unwrap()
             .len(),
         3
@@ -222,14 +234,17 @@ fn width_narrows_for_down_or_avoided_nodes_but_not_for_full_ones() {
 
     model.reports[0].empty_zone_count = 0;
     model.advance_time(TICK);
-    assert!(is_waiting(model.allocate(BULK)));
-    assert_eq!(model.allocate(Stream::Survivor(0)).unwrap().len(), 9);
+    assert!(is_waiting(model.allocate_segment(BULK)));
+    assert_eq!(
+        model.allocate_segment(Stream::Survivor(0)).unwrap().len(),
+        9
+    );
 
     model.change_map(|map| {
         map.nodes.get_mut(&NodeId(0)).unwrap().liveness = NodeLiveness::Down;
         map.nodes.get_mut(&NodeId(1)).unwrap().mode = NodeMode::Maintenance;
     });
-    let drives = model.allocate(BULK).unwrap();
+    let drives = model.allocate_segment(BULK).unwrap();
     assert!(drives.len() == 8 && drives.iter().all(|&drive| drive >= 2));
 
     model.change_map(|map| {
@@ -238,7 +253,7 @@ fn width_narrows_for_down_or_avoided_nodes_but_not_for_full_ones() {
             .skip(4)
             .for_each(|drive| drive.is_failed = true)
     });
-    assert!(is_waiting(model.allocate(Stream::Staging)));
+    assert!(is_waiting(model.allocate_segment(Stream::Staging)));
 }
 
 #[test]
@@ -249,7 +264,7 @@ fn reserves_are_granted_by_allocation_class() {
         excluded_drives: Vec::new(),
     };
     set_available_zones(&mut model, 0..10, 0);
-    assert!(is_waiting(model.allocate(PACKED)));
+    assert!(is_waiting(model.allocate_segment(PACKED)));
     let repair_count = (0..20)
         .filter(|_| model.placer.place_column(&request, model.now) == Ok(DriveId(0)))
         .count();
@@ -257,7 +272,7 @@ fn reserves_are_granted_by_allocation_class() {
     model.advance_time(TICK);
     assert_eq!(
         (0..20)
-            .filter(|_| model.allocate(Stream::Survivor(0)).is_ok())
+            .filter(|_| model.allocate_segment(Stream::Survivor(0)).is_ok())
             .count(),
         15
     );
@@ -271,15 +286,15 @@ fn no_space_is_deferred_while_garbage_is_reclaimable() {
     model.shard.maintenance.best_victim_score = 1.0;
     set_available_zones(&mut model, 0..3, 0);
     assert_eq!(model.advance_time(40 * SECOND).writable_segment_count, 0);
-    assert!(is_waiting(model.allocate(BULK)));
+    assert!(is_waiting(model.allocate_segment(BULK)));
     set_available_zones(&mut model, 0..5, 0);
-    assert!(is_waiting(model.allocate(BULK)));
+    assert!(is_waiting(model.allocate_segment(BULK)));
     model.shard.maintenance = Default::default();
     model.advance_time(2 * SECOND);
-    assert!(is_waiting(model.allocate(BULK)));
+    assert!(is_waiting(model.allocate_segment(BULK)));
     model.advance_time(4 * SECOND);
-    assert_eq!(model.allocate(BULK), Err(NO_SPACE));
-    assert!(model.allocate(Stream::Survivor(0)).is_ok());
+    assert_eq!(model.allocate_segment(BULK), Err(NO_SPACE));
+    assert!(model.allocate_segment(Stream::Survivor(0)).is_ok());
 }
 
 #[test]
@@ -290,7 +305,7 @@ fn no_space_ends_the_wait_for_a_cleaner_that_makes_nothing_writable() {
     model.shard.maintenance.best_victim_score = 1.0;
     set_available_zones(&mut model, 0..5, 0);
     model.advance_time(100 * SECOND);
-    assert_eq!(model.allocate(BULK), Err(NO_SPACE));
+    assert_eq!(model.allocate_segment(BULK), Err(NO_SPACE));
 }
 
 #[test]
@@ -299,11 +314,11 @@ fn segment_loses_up_to_two_columns_before_no_space() {
     model.shard.live_bytes = model.advance_time(TICK).capacity_bytes / 10 * 9;
     set_available_zones(&mut model, 0..4, 0);
     model.advance_time(2 * SECOND);
-    assert!(is_waiting(model.allocate(BULK)));
+    assert!(is_waiting(model.allocate_segment(BULK)));
     model.advance_time(4 * SECOND);
-    assert_eq!(model.allocate(BULK).unwrap().len(), 8);
+    assert_eq!(model.allocate_segment(BULK).unwrap().len(), 8);
     set_available_zones(&mut model, 0..5, 0);
-    assert_eq!(model.allocate(BULK), Err(NO_SPACE));
+    assert_eq!(model.allocate_segment(BULK), Err(NO_SPACE));
 }
 
 #[test]
@@ -318,7 +333,7 @@ fn slow_drive_and_drive_without_open_zone_slot_are_last_resorts() {
     for _ in 0..20 {
         assert!(
             model
-                .allocate(BULK)
+                .allocate_segment(BULK)
                 .unwrap()
                 .iter()
                 .all(|&drive| drive != 3 && drive != 4)
@@ -326,7 +341,7 @@ fn slow_drive_and_drive_without_open_zone_slot_are_last_resorts() {
     }
     assert_eq!(
         model
-            .allocate_avoiding(BULK, vec![NodeId(0), NodeId(1)])
+            .allocate_disjoint_segment(BULK, vec![NodeId(0), NodeId(1)])
             .unwrap()
             .len(),
         10
@@ -351,7 +366,7 @@ fn slow_drives_are_published_only_while_they_are_few() {
 #[test]
 fn pooled_segment_is_preferred_unless_bulk_writer_would_share_its_drives() {
     let mut model = Model::new(20, 2, 1000, 8);
-    let drives = model.allocate(BULK).unwrap();
+    let drives = model.allocate_segment(BULK).unwrap();
     model.advance_time(SECOND);
     let pooled = Placement::Pooled(SegmentId(9));
     assert_eq!(offer_pooled_segment(&mut model, BULK, &drives), pooled);
@@ -383,7 +398,7 @@ fn segment_has_at_most_two_columns_in_each_of_five_racks() {
         }
     });
     for _ in 0..50 {
-        let mut drives = model.allocate(BULK).unwrap();
+        let mut drives = model.allocate_segment(BULK).unwrap();
         assert!((0..5).all(|rack| drives.iter().filter(|&drive| drive % 5 == rack).count() == 2));
         let lost_drive = drives.pop().unwrap();
         let request = PlaceColumn {
@@ -437,7 +452,7 @@ fn target_follows_bursts_but_not_sustained_ingest() {
     let idle_target = model.advance_time(TICK).target_writable_segment_count;
     assert_eq!(idle_target, 7);
     for _ in 0..300 {
-        model.allocate(BULK).unwrap();
+        model.allocate_segment(BULK).unwrap();
         model.advance_time(TICK);
     }
     assert_eq!(
@@ -447,7 +462,7 @@ fn target_follows_bursts_but_not_sustained_ingest() {
         idle_target
     );
     for _ in 0..40 {
-        model.allocate(BULK).unwrap();
+        model.allocate_segment(BULK).unwrap();
     }
     let usage = model.advance_time(10 * SECOND);
     assert_eq!(usage.target_writable_segment_count, 60);
@@ -467,7 +482,7 @@ fn target_forgets_burst_that_does_not_recur_during_other_writes() {
     let idle_target = model.advance_time(TICK).target_writable_segment_count;
     let mut allocate_segments = |stream, segment_count| {
         for _ in 0..segment_count {
-            model.allocate(stream).unwrap();
+            model.allocate_segment(stream).unwrap();
         }
         let usage = model.advance_time(10 * SECOND);
         usage.target_writable_segment_count
@@ -486,7 +501,9 @@ fn grant_rate_falls_gradually_with_writable_space() {
         (0..40)
             .map(|_| {
                 set_available_zones(&mut model, 0..10, writable_count);
-                (0..3).filter(|_| model.allocate(PACKED).is_ok()).count()
+                (0..3)
+                    .filter(|_| model.allocate_segment(PACKED).is_ok())
+                    .count()
             })
             .sum::<usize>()
     };
@@ -505,5 +522,5 @@ fn ten_nodes_keep_their_capacity_after_one_of_two_drives_fails() {
     model.shard.live_bytes = capacity_bytes / 2;
     model.change_map(|map| map.drives.get_mut(&DriveId(0)).unwrap().is_failed = true);
     assert!(model.advance_time(TICK).capacity_bytes > capacity_bytes / 10 * 9);
-    assert_eq!(model.allocate(BULK).unwrap().len(), 9);
+    assert_eq!(model.allocate_segment(BULK).unwrap().len(), 9);
 }

@@ -104,7 +104,7 @@ impl Model {
     }
 
     /// Returns the indexes of the drives of a new segment, and takes one zone from each.
-    pub fn allocate_avoiding(
+    pub fn allocate_disjoint_segment(
         &mut self,
         stream: Stream,
         avoided_nodes: Vec<NodeId>,
@@ -125,7 +125,7 @@ impl Model {
         Ok(indexes)
     }
 
-    pub fn allocate(&mut self, stream: Stream) -> Result<Vec<usize>> {
-        self.allocate_avoiding(stream, Vec::new())
+    pub fn allocate_segment(&mut self, stream: Stream) -> Result<Vec<usize>> {
+        self.allocate_disjoint_segment(stream, Vec::new())
     }
 }

@@ -45,13 +45,13 @@ fn create_segment(drive: DriveId) -> Segment {
 async fn shards_are_added_to_live_cluster() {
     let cluster = TestCluster::start(6, 1).await;
     cluster
-        .administer(AdminAction::SetShardCount(4), false)
+        .run_admin_action(AdminAction::SetShardCount(4), false)
         .await
         .unwrap();
     cluster.call_shard(3).await;
     assert_refused(
         cluster
-            .administer(AdminAction::SetShardCount(2), false)
+            .run_admin_action(AdminAction::SetShardCount(2), false)
             .await,
         "cannot decrease",
     );
@@ -80,7 +80,7 @@ async fn added_nodes_receive_replicas_and_leaders() {
 async fn maintenance_is_refused_beyond_tolerance_and_prevents_loss() {
     let mut cluster = TestCluster::start(6, 2).await;
     cluster
-        .administer(set_mode(0, NodeMode::Maintenance), false)
+        .run_admin_action(set_mode(0, NodeMode::Maintenance), false)
         .await
         .unwrap();
     cluster
@@ -97,12 +97,12 @@ async fn maintenance_is_refused_beyond_tolerance_and_prevents_loss() {
     assert_eq!(status.map.nodes[&NodeId(0)].liveness, NodeLiveness::Down);
     assert!(has_voter(&status, 0));
     cluster
-        .administer(set_mode(1, NodeMode::Maintenance), false)
+        .run_admin_action(set_mode(1, NodeMode::Maintenance), false)
         .await
         .unwrap();
     assert_refused(
         cluster
-            .administer(set_mode(2, NodeMode::Maintenance), true)
+            .run_admin_action(set_mode(2, NodeMode::Maintenance), true)
             .await,
         "stripes unreadable",
     );
@@ -120,7 +120,7 @@ async fn maintenance_is_refused_while_segments_have_no_redundancy() {
     sleep(Duration::from_secs(1)).await;
     assert_refused(
         cluster
-            .administer(set_mode(2, NodeMode::Maintenance), false)
+            .run_admin_action(set_mode(2, NodeMode::Maintenance), false)
             .await,
         "lack up to 2 columns",
     );
@@ -134,7 +134,7 @@ async fn draining_down_node_ends_its_grace_period() {
     let liveness = cluster.get_status().await.map.nodes[&NodeId(5)].liveness;
     assert_eq!(liveness, NodeLiveness::Down);
     let action = set_mode(5, NodeMode::Draining);
-    cluster.administer(action, false).await.unwrap();
+    cluster.run_admin_action(action, false).await.unwrap();
     sleep(Duration::from_secs(1)).await;
     let liveness = cluster.get_status().await.map.nodes[&NodeId(5)].liveness;
     assert_eq!(liveness, NodeLiveness::Lost);
@@ -144,7 +144,7 @@ async fn draining_down_node_ends_its_grace_period() {
 async fn node_is_removed_only_after_drain_and_stop() {
     let mut cluster = TestCluster::start(6, 2).await;
     let effect = cluster
-        .administer(set_mode(3, NodeMode::Draining), true)
+        .run_admin_action(set_mode(3, NodeMode::Draining), true)
         .await
         .unwrap();
     assert_eq!(
@@ -158,18 +158,21 @@ async fn node_is_removed_only_after_drain_and_stop() {
     );
     assert_eq!(
         cluster
-            .administer(set_mode(3, NodeMode::Draining), false)
+            .run_admin_action(set_mode(3, NodeMode::Draining), false)
             .await,
         Ok(effect)
     );
     assert_refused(
         cluster
-            .administer(set_mode(4, NodeMode::Draining), false)
+            .run_admin_action(set_mode(4, NodeMode::Draining), false)
             .await,
         "leaves 4 active nodes",
     );
     let removal = AdminAction::RemoveNode(NodeId(3));
-    assert_refused(cluster.administer(removal.clone(), false).await, "is up");
+    assert_refused(
+        cluster.run_admin_action(removal.clone(), false).await,
+        "is up",
+    );
     cluster
         .wait_for_status(|status| !has_voter(status, 3))
         .await;
@@ -177,11 +180,11 @@ async fn node_is_removed_only_after_drain_and_stop() {
     sleep(Duration::from_secs(3)).await;
     cluster.script.lock().segments = vec![create_segment(DriveId(301))];
     assert_refused(
-        cluster.administer(removal.clone(), false).await,
+        cluster.run_admin_action(removal.clone(), false).await,
         "holds a column",
     );
     cluster.script.lock().segments.clear();
-    cluster.administer(removal, false).await.unwrap();
+    cluster.run_admin_action(removal, false).await.unwrap();
     let status = cluster.wait_until_healthy().await;
     assert_eq!((status.map.nodes.len(), status.map.drives.len()), (5, 10));
 }
@@ -194,14 +197,14 @@ async fn drive_is_drained_only_if_live_bytes_fit_and_removed_once_detached() {
     cluster.script.lock().shard_report.live_bytes = available_bytes / 10 * 9;
     sleep(Duration::from_secs(1)).await;
     assert_refused(
-        cluster.administer(drain.clone(), false).await,
+        cluster.run_admin_action(drain.clone(), false).await,
         "bytes are live",
     );
     cluster.script.lock().shard_report.live_bytes = 0;
     sleep(Duration::from_secs(1)).await;
     assert_eq!(
         cluster
-            .administer(drain, false)
+            .run_admin_action(drain, false)
             .await
             .unwrap()
             .moved_column_count,
@@ -209,12 +212,12 @@ async fn drive_is_drained_only_if_live_bytes_fit_and_removed_once_detached() {
     );
     let removal = AdminAction::RemoveDrive(DriveId(200));
     assert_refused(
-        cluster.administer(removal.clone(), false).await,
+        cluster.run_admin_action(removal.clone(), false).await,
         "still has",
     );
     cluster.script.lock().drives.get_mut(&2).unwrap().remove(0);
     sleep(Duration::from_secs(1)).await;
-    cluster.administer(removal, false).await.unwrap();
+    cluster.run_admin_action(removal, false).await.unwrap();
     assert_eq!(cluster.wait_until_healthy().await.map.drives.len(), 9);
 }
 
@@ -222,7 +225,7 @@ async fn drive_is_drained_only_if_live_bytes_fit_and_removed_once_detached() {
 async fn revocation_reaches_clients() {
     let cluster = TestCluster::start(5, 1).await;
     cluster
-        .administer(AdminAction::RevokeCertificate(42), false)
+        .run_admin_action(AdminAction::RevokeCertificate(42), false)
         .await
         .unwrap();
     sleep(Duration::from_millis(500)).await;

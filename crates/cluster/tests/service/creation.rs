@@ -13,7 +13,7 @@ async fn creation_spreads_voters_and_leaders_over_nodes_and_racks() {
     let mut cluster = TestCluster::new();
     cluster.rack_count = 3;
     cluster.start_nodes(0..12).await;
-    cluster.create(12, 11).await.unwrap();
+    cluster.create_cluster(12, 11).await.unwrap();
     let status = cluster.get_status().await;
     assert_eq!(
         (status.health, status.map.shards.len(), status.drives.len()),
@@ -61,23 +61,23 @@ async fn creation_refuses_invalid_arguments() {
     let mut cluster = TestCluster::new();
     cluster.start_nodes(0..4).await;
     cluster.start_node_as(4, NodeId(9)).await;
-    assert_refused(cluster.create(4, 1).await, "at least 5 nodes");
-    assert_refused(cluster.create(5, 0).await, "shard_count is 0");
-    assert_refused(cluster.create(5, 1).await, "node-4 is node 9");
+    assert_refused(cluster.create_cluster(4, 1).await, "at least 5 nodes");
+    assert_refused(cluster.create_cluster(5, 0).await, "shard_count is 0");
+    assert_refused(cluster.create_cluster(5, 1).await, "node-4 is node 9");
     assert_eq!(cluster.count_replicas(), 0);
 }
 
 #[tokio::test(start_paused = true)]
 async fn creation_refuses_existing_cluster_before_its_leader_is_elected() {
     let mut cluster = TestCluster::start(5, 1).await;
-    assert_refused(cluster.create(5, 1).await, "already belongs");
+    assert_refused(cluster.create_cluster(5, 1).await, "already belongs");
     for index in 0..5 {
         cluster.stop_node(index).await;
     }
     cluster.wipe_node(0);
     cluster.wipe_node(1);
     cluster.start_nodes(0..5).await;
-    assert_refused(cluster.create(5, 1).await, "already belongs");
+    assert_refused(cluster.create_cluster(5, 1).await, "already belongs");
 }
 
 #[tokio::test(start_paused = true)]
@@ -90,7 +90,7 @@ async fn creation_resumes_after_map_group_was_initialized() {
     initialize_group(&cluster.admin, GroupId::ClusterMap, &members)
         .await
         .unwrap();
-    cluster.create(6, 2).await.unwrap();
+    cluster.create_cluster(6, 2).await.unwrap();
     cluster.call_shard(1).await;
 }
 
@@ -107,7 +107,7 @@ async fn creation_completes_after_caller_and_map_leader_stop_at_any_time() {
         let _ = timeout(Duration::from_millis(interruption_ms), creation).await;
         cluster.stop_node(0).await;
         cluster.start_nodes([0]).await;
-        if let Err(error) = cluster.create(6, 2).await {
+        if let Err(error) = cluster.create_cluster(6, 2).await {
             assert!(
                 error.to_string().contains("already"),
                 "{interruption_ms} ms: {error}"

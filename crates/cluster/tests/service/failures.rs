@@ -159,7 +159,7 @@ async fn full_restart_recovers_when_both_seeds_are_blank() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn full_restart_recovers_and_replaces_voters_when_both_seeds_are_gone() {
+async fn full_restart_recovers_and_replaces_voters_when_both_seeds_are_removed() {
     let mut cluster = TestCluster::start(8, 3).await;
     for index in 0..8 {
         cluster.stop_node(index).await;

@@ -138,11 +138,14 @@ impl TestCluster {
     pub async fn start(node_count: u32, shard_count: u16) -> Self {
         let mut cluster = Self::new();
         cluster.start_nodes(0..node_count).await;
-        cluster.create(node_count, shard_count).await.unwrap();
+        cluster
+            .create_cluster(node_count, shard_count)
+            .await
+            .unwrap();
         cluster
     }
 
-    pub async fn create(&mut self, node_count: u32, shard_count: u16) -> Result<()> {
+    pub async fn create_cluster(&mut self, node_count: u32, shard_count: u16) -> Result<()> {
         create_cluster(
             &self.admin,
             PARAMETERS,
@@ -345,7 +348,11 @@ impl TestCluster {
             .await
     }
 
-    pub async fn administer(&self, action: AdminAction, is_dry_run: bool) -> Result<ChangeEffect> {
+    pub async fn run_admin_action(
+        &self,
+        action: AdminAction,
+        is_dry_run: bool,
+    ) -> Result<ChangeEffect> {
         self.client()
             .call_map_leader(&ChangeCluster { action, is_dry_run })
             .await

@@ -14,7 +14,7 @@ use anyhow::{Context, Result, ensure};
 use shinglefs_maintenance::CLEANING_STEPS;
 
 use super::harness::{Harness, list_nodes, log_step};
-use super::node_faults::{DriveKind, blank_drives};
+use super::node_faults::{DriveKind, erase_drives};
 use super::nodes::get_process_directory;
 use super::process::{STEP_TIMEOUT, wait_for_value};
 use crate::content::generate_content;
@@ -187,9 +187,9 @@ pub fn race_with_delayed_copies(harness: &mut Harness) -> Result<()> {
             let node = round.victim_nodes.iter().find(|&&node| node != worker);
             let node = *node.context("file-info lists no column")?;
             harness.kill_nodes(&[node])?;
-            blank_drives(harness, node, DriveKind::Data)?;
+            erase_drives(harness, node, DriveKind::Data)?;
             harness.start_nodes(&[node])?;
-            harness.sleep_randomly(500, 3000);
+            harness.sleep_random_duration(500, 3000);
         }
         harness.cluster.resume_node(worker)?;
         round.verify_files(harness, step)?;

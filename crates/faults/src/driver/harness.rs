@@ -133,7 +133,7 @@ impl Harness {
         workload.args([&seed, "--duration-seconds=86400", "--stop-file"]);
         self.workload = Some(workload.arg(self.directory.join("stop")).spawn()?);
         log_step("the workload started");
-        self.sleep_randomly(2000, 4000);
+        self.sleep_random_duration(2000, 4000);
         Ok(())
     }
 
@@ -155,7 +155,7 @@ impl Harness {
         command
     }
 
-    pub fn sleep_randomly(&mut self, min_ms: u64, max_ms: u64) {
+    pub fn sleep_random_duration(&mut self, min_ms: u64, max_ms: u64) {
         sleep(Duration::from_millis(
             self.random.random_range(min_ms..=max_ms),
         ));

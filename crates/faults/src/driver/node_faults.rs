@@ -46,7 +46,7 @@ pub const NODE_FAULTS: [(&str, NodeFault); 9] = [
 ];
 
 pub fn list_drive_paths(harness: &Harness, node: usize, kind: DriveKind) -> Vec<PathBuf> {
-    let directory = harness.cluster.node_directory(node);
+    let directory = harness.cluster.get_node_directory(node);
     match kind {
         DriveKind::Data => (0..DRIVES_PER_NODE)
             .map(|drive| directory.join(format!("data-{drive}.drive")))
@@ -55,7 +55,7 @@ pub fn list_drive_paths(harness: &Harness, node: usize, kind: DriveKind) -> Vec<
     }
 }
 
-pub fn blank_drives(harness: &Harness, node: usize, kind: DriveKind) -> Result<()> {
+pub fn erase_drives(harness: &Harness, node: usize, kind: DriveKind) -> Result<()> {
     (list_drive_paths(harness, node, kind).iter())
         .try_for_each(|path| replace_with_blank_drive(path))
 }
@@ -106,7 +106,7 @@ impl NodeFault {
             Self::DeadDrives(kind) => set_drive_faults(harness, node, kind, DriveFault::Dead),
             Self::EmptyDrives(kind) => {
                 harness.kill_nodes(&[node])?;
-                blank_drives(harness, node, kind)?;
+                erase_drives(harness, node, kind)?;
                 harness.start_nodes(&[node])
             }
             Self::OldDrives(kind) => {
@@ -138,7 +138,7 @@ pub fn run_fault_pair(harness: &mut Harness, faults: [NodeFault; 2]) -> Result<(
     for &(fault, node) in &victims {
         fault.prepare_fault(harness, node)?;
     }
-    harness.sleep_randomly(1000, 3000);
+    harness.sleep_random_duration(1000, 3000);
     if harness.random.random() {
         victims.reverse();
     }
@@ -146,10 +146,10 @@ pub fn run_fault_pair(harness: &mut Harness, faults: [NodeFault; 2]) -> Result<(
         fault.inject_fault(harness, node)?;
         // Either both faults strike at once, or the second one strikes during the failover.
         if harness.random.random() {
-            harness.sleep_randomly(0, 2000);
+            harness.sleep_random_duration(0, 2000);
         }
     }
-    harness.sleep_randomly(3000, 5000);
+    harness.sleep_random_duration(3000, 5000);
     harness.wait_for_progress()?;
     // Shows that the packet filter took effect.
     if faults.contains(&NodeFault::Partition) {

@@ -45,7 +45,7 @@ fn kill_blocked_process(child: &mut Child, description: &str) -> Result<()> {
 }
 
 pub fn run_outage(harness: &mut Harness) -> Result<()> {
-    let mounts = harness.cluster.mount_paths();
+    let mounts = harness.cluster.list_mount_paths();
     let content = generate_content(1, 0, 3 * PART_BYTES);
     let parts: Vec<_> = content.chunks(PART_BYTES as usize).collect();
     let mut survivor = start_writer(&mounts[0].join("survivor"), parts[0])?;

@@ -18,7 +18,7 @@ use super::harness::{
     Harness, MOUNT_COUNT, ZONE_SIZE_BYTES, get_mount_scope, list_nodes, log_step,
 };
 use super::node_faults::{
-    DriveKind, NODE_FAULTS, NodeFault, blank_drives, list_drive_paths, run_fault_pair,
+    DriveKind, NODE_FAULTS, NodeFault, erase_drives, list_drive_paths, run_fault_pair,
     set_drive_faults,
 };
 use super::outage::run_outage;
@@ -99,7 +99,7 @@ fn kill_mount(harness: &mut Harness) -> Result<()> {
     let mount = harness.random.random_range(0..MOUNT_COUNT);
     let start_time = get_time();
     harness.kill_mount(mount)?;
-    harness.sleep_randomly(0, 1000);
+    harness.sleep_random_duration(0, 1000);
     harness.cluster.start_missing_processes()?;
     harness.record_exemption(get_mount_scope(mount), start_time)
 }
@@ -110,13 +110,13 @@ fn kill_mounts(harness: &mut Harness) -> Result<()> {
         let node = harness.choose_victim(&[])?;
         let mount = harness.random.random_range(0..MOUNT_COUNT);
         harness.cluster.pause_node(node)?;
-        harness.sleep_randomly(20, 200);
+        harness.sleep_random_duration(20, 200);
         let start_time = get_time();
         harness.kill_mount(mount)?;
         harness.cluster.resume_node(node)?;
         harness.cluster.start_missing_processes()?;
         harness.record_exemption(get_mount_scope(mount), start_time)?;
-        harness.sleep_randomly(1000, 3000);
+        harness.sleep_random_duration(1000, 3000);
     }
     Ok(())
 }
@@ -126,7 +126,7 @@ fn pause_mount(harness: &mut Harness) -> Result<()> {
     for duration in [Duration::from_secs(5), BEYOND_SESSION_TIMEOUT] {
         let node = harness.choose_victim(&[])?;
         harness.cluster.pause_node(node)?;
-        harness.sleep_randomly(20, 200);
+        harness.sleep_random_duration(20, 200);
         log_step(format_args!("pausing mount 0 for {duration:?}"));
         let start_time = get_time();
         harness.cluster.pause_mount(0)?;
@@ -146,17 +146,17 @@ fn pause_mount(harness: &mut Harness) -> Result<()> {
 
 /// Leaves the mounts paused, within their sessions, with stripes that are durable and not committed.
 /// Two columns of those segments are rebuilt meanwhile, up to the committed length only.
-fn pause_mounts_and_blank_drives(harness: &mut Harness, victims: &[usize]) -> Result<()> {
+fn pause_mounts_and_erase_drives(harness: &mut Harness, victims: &[usize]) -> Result<()> {
     log_step(format_args!("pausing nodes {victims:?}, then all mounts"));
     (victims.iter()).try_for_each(|&node| harness.cluster.pause_node(node))?;
-    harness.sleep_randomly(150, 200);
+    harness.sleep_random_duration(150, 200);
     (0..MOUNT_COUNT).try_for_each(|mount| harness.cluster.pause_mount(mount))?;
     let resume_time = Instant::now() + REBUILD_PAUSE;
     (victims.iter()).try_for_each(|&node| harness.cluster.resume_node(node))?;
     // The victims complete the appends, whose replies wait in the mounts' sockets.
     sleep(Duration::from_secs(1));
     harness.kill_nodes(victims)?;
-    (victims.iter()).try_for_each(|&node| blank_drives(harness, node, DriveKind::Data))?;
+    (victims.iter()).try_for_each(|&node| erase_drives(harness, node, DriveKind::Data))?;
     harness.start_nodes(victims)?;
     sleep(resume_time.saturating_duration_since(Instant::now()));
     Ok(())
@@ -169,14 +169,14 @@ fn rebuild_under_paused_mounts(harness: &mut Harness) -> Result<()> {
     for round in 1..=REBUILD_ROUND_COUNT {
         harness.wait_for_progress()?;
         victims = harness.choose_victims(2)?;
-        pause_mounts_and_blank_drives(harness, &victims)?;
+        pause_mounts_and_erase_drives(harness, &victims)?;
         if round == REBUILD_ROUND_COUNT {
             // Further operations would replace the files of the late commits.
             harness.request_workload_stop()?;
         }
         log_step("resuming all mounts");
         (0..MOUNT_COUNT).try_for_each(|mount| harness.cluster.resume_mount(mount))?;
-        harness.sleep_randomly(500, 1000);
+        harness.sleep_random_duration(500, 1000);
         harness.wait_until_healthy()?;
         harness.cluster.admin().run_fsck()?;
     }
@@ -197,9 +197,9 @@ fn kill_leaders(harness: &mut Harness) -> Result<()> {
     for _ in 0..LEADER_KILL_COUNT {
         let node = harness.choose_victim(&[])?;
         harness.kill_nodes(&[node])?;
-        harness.sleep_randomly(0, 500);
+        harness.sleep_random_duration(0, 500);
         harness.start_nodes(&[node])?;
-        harness.sleep_randomly(1000, 2500);
+        harness.sleep_random_duration(1000, 2500);
     }
     Ok(())
 }
@@ -223,7 +223,7 @@ fn crash_transactions(harness: &mut Harness) -> Result<()> {
         if let Some(next_step) = next_step {
             crash_at_step(harness, next_step, None)?;
         }
-        harness.sleep_randomly(2000, 3000);
+        harness.sleep_random_duration(2000, 3000);
     }
     Ok(())
 }
@@ -232,7 +232,7 @@ fn crash_transactions(harness: &mut Harness) -> Result<()> {
 fn crash_cluster(harness: &mut Harness) -> Result<()> {
     for _ in 0..2 {
         harness.kill_nodes(&list_nodes())?;
-        harness.sleep_randomly(0, 3000);
+        harness.sleep_random_duration(0, 3000);
         harness.start_nodes(&list_nodes())?;
         harness.wait_for_progress()?;
     }
@@ -248,8 +248,8 @@ fn crash_cluster_and_lose_two_nodes(harness: &mut Harness) -> Result<()> {
     harness.kill_nodes(&list_nodes())?;
     for node in victims {
         log_step(format_args!("blanking all drives of node {node}"));
-        blank_drives(harness, node, DriveKind::Data)?;
-        blank_drives(harness, node, DriveKind::Metadata)?;
+        erase_drives(harness, node, DriveKind::Data)?;
+        erase_drives(harness, node, DriveKind::Metadata)?;
     }
     harness.start_nodes(&list_nodes())
 }
@@ -309,7 +309,7 @@ fn lose_three_columns(harness: &mut Harness) -> Result<()> {
     for &node in &victims {
         set_drive_faults(harness, node, DriveKind::Data, DriveFault::Dead)?;
     }
-    harness.sleep_randomly(3000, 5000);
+    harness.sleep_random_duration(3000, 5000);
     harness.wait_for_threads(&["checkpoint", "churn", "names"])?;
     harness.stop_workload()?;
     let affected_paths = read_back_with_losses(harness)?;

@@ -128,7 +128,7 @@ pub fn run_workload(options: &WorkloadOptions, is_stopped: impl Fn() -> bool + S
         move || {
             while !is_stopped() {
                 step(&mut worker)?;
-                worker.sleep_randomly(max_delay_ms);
+                worker.sleep_random_duration(max_delay_ms);
             }
             Ok(())
         }

@@ -99,7 +99,7 @@ impl Worker {
         })
     }
 
-    pub fn sleep_randomly(&mut self, max_delay_ms: u64) {
+    pub fn sleep_random_duration(&mut self, max_delay_ms: u64) {
         sleep(Duration::from_millis(
             self.random.random_range(0..=max_delay_ms),
         ));
@@ -216,7 +216,7 @@ impl Worker {
             (self.recorder).begin_operation(&mount, path, Action::File(FileAction::Read))?;
         let file = read.open_file(path, OFlags::RDONLY);
         self.run_file_action(path, FileAction::Remove)?;
-        self.sleep_randomly(2000);
+        self.sleep_random_duration(2000);
         let result = file.and_then(|file| read.read_file(file));
         self.recorder.finish_operation(read, result).map(drop)
     }

@@ -59,7 +59,7 @@ impl Scrubber {
     }
 
     /// Visits each zone once per `period`.
-    pub async fn run(self: Arc<Self>, period: Duration) {
+    pub async fn run_periodic_scrubs(self: Arc<Self>, period: Duration) {
         let zone_count = self.count_data_zones();
         let interval = (period / zone_count).max(Duration::from_millis(1));
         // The position follows from the wall time, so a restart resumes without stored state.

@@ -55,7 +55,7 @@ pub async fn check_filesystem(cluster: &ClusterClient) -> Result<FsckReport> {
     let mut pass_count = 0;
     loop {
         let namespace = Namespace::load(cluster).await?;
-        let mut check = SegmentCheck::run(cluster, &namespace, &mut inspections).await?;
+        let mut check = SegmentCheck::check_segments(cluster, &namespace, &mut inspections).await?;
         check.suspects.append(&mut namespace.find_suspects());
         if let Some((suspects, lost_inodes)) = &earlier {
             check.suspects.retain(|suspect| suspects.contains(suspect));

@@ -36,7 +36,7 @@ pub type Inspections = BTreeMap<ColumnReference, bool>;
 
 impl SegmentCheck {
     /// Reads only those columns that `inspections` does not know to be valid.
-    pub async fn run(
+    pub async fn check_segments(
         cluster: &ClusterClient,
         namespace: &Namespace,
         inspections: &mut Inspections,
@@ -259,7 +259,7 @@ async fn check_file(cluster: &ClusterClient, inode: InodeId) -> Result<Vec<Strin
         for extent in page
             .extents
             .iter()
-            .filter_map(|extent| extent.clip(offset..page.end_offset))
+            .filter_map(|extent| extent.clip_to_range(offset..page.end_offset))
         {
             extent_bytes += u64::from(extent.length_bytes);
             if !page

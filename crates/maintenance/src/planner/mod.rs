@@ -368,9 +368,14 @@ impl Planner {
         } else {
             best_score * MIN_SCORE_RATIO
         };
-        let rival_score = best_score.max(self.survey.report.best_victim_score) * MIN_SCORE_RATIO;
-        let rival_count = scores.iter().filter(|score| **score >= rival_score).count();
-        let task_count = compute_task_count(self.get_deficit(), max_task_count, rival_count + 1);
+        let min_comparable_score =
+            best_score.max(self.survey.report.best_victim_score) * MIN_SCORE_RATIO;
+        let comparable_count = scores
+            .iter()
+            .filter(|score| **score >= min_comparable_score)
+            .count();
+        let task_count =
+            compute_task_count(self.get_deficit(), max_task_count, comparable_count + 1);
         loop {
             let young_count = self.tasks.count_tasks(TaskKind::YoungCleaning);
             if self.tasks.count_tasks(TaskKind::Cleaning) + young_count >= task_count {

@@ -65,10 +65,10 @@ pub fn plan_reads(extents: &[(InodeId, Extent)], max_cell_block_count: u32) -> V
                 extent.file_offset + u64::from(cell_bytes - extent.stripe_offset % cell_bytes);
             fragments.extend(
                 extent
-                    .clip(0..cell_end)
+                    .clip_to_range(0..cell_end)
                     .map(|extent| Fragment { inode, extent }),
             );
-            remainder = extent.clip(cell_end..u64::MAX);
+            remainder = extent.clip_to_range(cell_end..u64::MAX);
         }
     }
     fragments.sort_by_key(|fragment| {
@@ -240,7 +240,7 @@ impl StripePacker {
         while remaining_bytes > 0 {
             let (mut fragment, mut data) = run.pieces.pop_front().expect("the length is exact");
             let split_offset = fragment.extent.file_offset + remaining_bytes as u64;
-            if let Some(extent) = fragment.extent.clip(split_offset..u64::MAX) {
+            if let Some(extent) = fragment.extent.clip_to_range(split_offset..u64::MAX) {
                 run.pieces.push_front((
                     Fragment { extent, ..fragment },
                     data.split_off(remaining_bytes),

@@ -126,7 +126,11 @@ mod tests {
     use super::*;
     use crate::policy::test_fixture::{create_map, create_segment, set_liveness};
 
-    fn select(map: &ClusterMap, overdue_nodes: &[u32], segment: &Segment) -> Option<Repair> {
+    fn select_test_repair(
+        map: &ClusterMap,
+        overdue_nodes: &[u32],
+        segment: &Segment,
+    ) -> Option<Repair> {
         let topology = Topology::new(map, &overdue_nodes.iter().copied().map(NodeId).collect());
         select_repair(
             segment,
@@ -145,33 +149,39 @@ mod tests {
     fn repair_waits_for_one_down_node_until_it_is_lost() {
         let (mut map, segment) = (create_map(12), create_segment(1, 10, 0.9));
         set_liveness(&mut map, &[3], NodeLiveness::Down);
-        assert_eq!(select(&map, &[3], &segment), None);
+        assert_eq!(select_test_repair(&map, &[3], &segment), None);
         set_liveness(&mut map, &[3], NodeLiveness::Lost);
-        assert_eq!(select(&map, &[3], &segment), create_repair(Some(3), false));
+        assert_eq!(
+            select_test_repair(&map, &[3], &segment),
+            create_repair(Some(3), false)
+        );
     }
 
     #[test]
     fn repair_is_urgent_for_two_overdue_nodes_outside_maintenance() {
         let (mut map, segment) = (create_map(12), create_segment(1, 10, 0.1));
         set_liveness(&mut map, &[3, 5], NodeLiveness::Down);
-        assert_eq!(select(&map, &[], &segment), None);
+        assert_eq!(select_test_repair(&map, &[], &segment), None);
         assert_eq!(
-            select(&map, &[3, 5], &segment),
+            select_test_repair(&map, &[3, 5], &segment),
             create_repair(Some(3), true)
         );
         for node in [3, 5] {
             map.nodes.get_mut(&NodeId(node)).unwrap().mode = NodeMode::Maintenance;
         }
-        assert_eq!(select(&map, &[3, 5], &segment), None);
+        assert_eq!(select_test_repair(&map, &[3, 5], &segment), None);
     }
 
     #[test]
     fn repair_skips_three_unreadable_columns_but_not_three_damaged_ones() {
         let (mut map, mut segment) = (create_map(14), create_segment(1, 10, 0.9));
         segment.damaged_columns = 0b1110;
-        assert_eq!(select(&map, &[], &segment), create_repair(Some(1), true));
+        assert_eq!(
+            select_test_repair(&map, &[], &segment),
+            create_repair(Some(1), true)
+        );
         set_liveness(&mut map, &[1, 2, 3], NodeLiveness::Lost);
-        assert_eq!(select(&map, &[], &segment), None);
+        assert_eq!(select_test_repair(&map, &[], &segment), None);
     }
 
     #[test]
@@ -179,7 +189,7 @@ mod tests {
         let mut map = create_map(12);
         set_liveness(&mut map, &[0], NodeLiveness::Lost);
         assert_eq!(
-            select(&map, &[], &create_segment(1, 10, 0.1)),
+            select_test_repair(&map, &[], &create_segment(1, 10, 0.1)),
             create_repair(None, false)
         );
     }
@@ -188,7 +198,10 @@ mod tests {
     fn repair_narrows_segment_without_spare_node_only_while_space_is_writable() {
         let (mut map, segment) = (create_map(10), create_segment(1, 10, 1.0));
         set_liveness(&mut map, &[0], NodeLiveness::Lost);
-        assert_eq!(select(&map, &[], &segment), create_repair(None, false));
+        assert_eq!(
+            select_test_repair(&map, &[], &segment),
+            create_repair(None, false)
+        );
         let topology = Topology::new(&map, &Default::default());
         let faults = ColumnFaults::new(&segment, &topology);
         assert_eq!(select_repair(&segment, faults, &topology, false, 0), None);
@@ -199,7 +212,7 @@ mod tests {
         let mut map = create_map(11);
         map.nodes.get_mut(&NodeId(7)).unwrap().mode = NodeMode::Draining;
         assert_eq!(
-            select(&map, &[], &create_segment(1, 10, 0.9)),
+            select_test_repair(&map, &[], &create_segment(1, 10, 0.9)),
             create_repair(Some(7), false)
         );
     }

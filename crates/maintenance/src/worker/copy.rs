@@ -250,9 +250,10 @@ impl Copy<'_> {
             .flat_map(|(Fragment { inode, extent }, piece)| {
                 let destinations = piece.to_extents(extent.file_offset).into_iter();
                 destinations
-                    .zip(piece.leases())
+                    .zip(piece.list_leases())
                     .map(|(destination, lease)| {
-                        let source = extent.clip(destination.file_offset..destination.end_offset());
+                        let source =
+                            extent.clip_to_range(destination.file_offset..destination.end_offset());
                         let source = source.expect("a piece is as long as its source");
                         (
                             ExtentMove {

@@ -75,7 +75,7 @@ impl ShardLeader {
     /// Commits one batch, and returns whether it was full. The commit also settles earlier proposals.
     async fn collect_garbage(&self) -> Result<bool> {
         let orphans = self.group.read(|state| state.orphans().clone());
-        let (garbage, doubtful_count, is_in_doubt) = {
+        let (garbage, indeterminate_count, is_in_doubt) = {
             let soft = &mut *self.soft_state.lock();
             let garbage = Garbage {
                 orphans: soft.handles.choose_orphans(&orphans, MAX_GARBAGE_COUNT),
@@ -92,11 +92,11 @@ impl ShardLeader {
                     .take(MAX_GARBAGE_COUNT)
                     .collect(),
             };
-            let doubtful_count = soft.doubtful_proposal_count;
+            let indeterminate_count = soft.indeterminate_proposal_count;
             (
                 garbage,
-                doubtful_count,
-                soft.settled_proposal_count < doubtful_count,
+                indeterminate_count,
+                soft.settled_proposal_count < indeterminate_count,
             )
         };
         let counts = [
@@ -110,7 +110,7 @@ impl ShardLeader {
         self.commit_action(Action::CollectGarbage(garbage)).await?;
         self.zone_tasks_changed.notify_one();
         let mut soft = self.soft_state.lock();
-        soft.settled_proposal_count = doubtful_count;
+        soft.settled_proposal_count = indeterminate_count;
         soft.finished_decisions.drain(..counts[1]);
         soft.finished_zone_tasks.drain(..counts[2]);
         Ok(counts.contains(&MAX_GARBAGE_COUNT))

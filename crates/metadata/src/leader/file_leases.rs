@@ -132,7 +132,8 @@ impl FileLeaseTable {
         }) && self.records.len() < MAX_RECORD_COUNT;
         if is_granted {
             for key in keys {
-                (self.get_or_insert_record(key, now).lease).extend(mount_id, now + LEASE_DURATION);
+                (self.get_or_insert_record(key, now).lease)
+                    .extend_lease(mount_id, now + LEASE_DURATION);
             }
         }
         is_granted
@@ -154,7 +155,7 @@ impl FileLeaseTable {
         for key in keys {
             let record = self.records.get_mut(key).expect("a blocked key is kept");
             record.block_count -= 1;
-            record.contention.extend(mount_id, expiry);
+            record.contention.extend_lease(mount_id, expiry);
         }
     }
 }

@@ -41,7 +41,7 @@ impl Lease {
         self.latest_expiry <= now
     }
 
-    pub(super) fn extend(&mut self, mount_id: u64, expiry: Instant) {
+    pub(super) fn extend_lease(&mut self, mount_id: u64, expiry: Instant) {
         if self.latest_mount_id != mount_id {
             self.latest_mount_id = mount_id;
             self.other_mounts_expiry = self.latest_expiry;
@@ -82,7 +82,7 @@ impl LeaseTable {
         }
         let now = Instant::now();
         let lease = self.leases.entry(key).or_insert(Lease::new(now));
-        lease.extend(mount_id, now + LEASE_DURATION);
+        lease.extend_lease(mount_id, now + LEASE_DURATION);
         true
     }
 

@@ -77,7 +77,7 @@ struct SoftState {
     segment_ages: BTreeMap<SegmentId, SegmentAge>,
     fragmented_inode_cursor: InodeId,
     /// Proposals that failed with `NotLeader`, and so may still be committed.
-    doubtful_proposal_count: u64,
+    indeterminate_proposal_count: u64,
     /// Those of them that precede a later commit of this term, and so are no longer in doubt.
     settled_proposal_count: u64,
 }
@@ -156,7 +156,7 @@ impl ShardLeader {
             reserved_segments: BTreeSet::new(),
             segment_ages: BTreeMap::new(),
             fragmented_inode_cursor: InodeId::default(),
-            doubtful_proposal_count: 0,
+            indeterminate_proposal_count: 0,
             settled_proposal_count: 0,
         };
         let leader = Arc::new(Self {
@@ -263,7 +263,7 @@ impl ShardLeader {
     ) -> Result<T> {
         let mut soft = self.soft_state.lock();
         if self.term_end.is_cancelled()
-            || soft.settled_proposal_count < soft.doubtful_proposal_count
+            || soft.settled_proposal_count < soft.indeterminate_proposal_count
         {
             return Err(self.create_not_leader_error());
         }
@@ -289,7 +289,7 @@ impl ShardLeader {
         };
         let response = self.group.propose(command).await;
         if matches!(response, Err(Error::NotLeader { .. })) {
-            self.soft_state.lock().doubtful_proposal_count += 1;
+            self.soft_state.lock().indeterminate_proposal_count += 1;
         }
         match response? {
             Err(Refusal::Failed(error)) => Err(error),

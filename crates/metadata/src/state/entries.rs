@@ -16,7 +16,7 @@ use shinglefs_protocol::{FileError, InodeId};
 use siphasher::sip::SipHasher13;
 
 use super::lifetime::LifetimeHistory;
-use super::{ShardState, require};
+use super::{ShardState, check_condition};
 
 /// The number of names in one directory that may have the same hash.
 const BUCKET_SIZE: u64 = 256;
@@ -111,10 +111,10 @@ impl<'de> Deserialize<'de> for Entry {
 }
 
 pub fn validate_name(name: &[u8]) -> Result<(), FileError> {
-    require(name.len() <= MAX_NAME_BYTES, FileError::NameTooLong)?;
+    check_condition(name.len() <= MAX_NAME_BYTES, FileError::NameTooLong)?;
     let is_reserved = matches!(name, b"" | b"." | b"..");
     let has_separator = name.iter().any(|byte| matches!(byte, b'/' | 0));
-    require(!is_reserved && !has_separator, FileError::InvalidArgument)
+    check_condition(!is_reserved && !has_separator, FileError::InvalidArgument)
 }
 
 pub fn is_directory(target: Option<EntryTarget>) -> bool {
@@ -152,7 +152,7 @@ impl ShardState {
                 unused_cookie += 1;
             }
         }
-        require(unused_cookie < end_cookie, FileError::NoSpace)?;
+        check_condition(unused_cookie < end_cookie, FileError::NoSpace)?;
         Ok((unused_cookie, None))
     }
 

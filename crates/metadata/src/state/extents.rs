@@ -171,8 +171,8 @@ impl ShardState {
         for extent in overlapping {
             self.remove_extent(inode, extent, &mut totals);
             let remainders = [
-                extent.clip(0..range.start),
-                extent.clip(range.end..u64::MAX),
+                extent.clip_to_range(0..range.start),
+                extent.clip_to_range(range.end..u64::MAX),
             ];
             for remainder in remainders.into_iter().flatten() {
                 self.insert_extent(inode, remainder, &mut totals);
@@ -191,7 +191,7 @@ impl ShardState {
     pub(super) fn map_extent(&mut self, inode: InodeId, mut extent: Extent) {
         let mut totals = self.clip_extents(inode, extent.file_offset..extent.end_offset());
         if let Some(previous) = self.find_previous_extent(inode, extent.file_offset)
-            && let Some(merged) = previous.merge(&extent)
+            && let Some(merged) = previous.merge_adjacent(&extent)
         {
             self.remove_extent(inode, previous, &mut totals);
             extent = merged;

@@ -13,7 +13,7 @@ use shinglefs_protocol::{Error, FileError, InodeId, Result, SessionId};
 
 use super::inode::convert_to_nanoseconds;
 use super::lifetime::parse_lifetime;
-use super::{Context, Refusal, ShardState, require};
+use super::{Context, Refusal, ShardState, check_condition};
 
 pub const MODE_MASK: u16 = 0o7777;
 /// The estimated memory of one extended attribute, without its name and value.
@@ -91,7 +91,7 @@ impl ShardState {
         request: &ChangeRange,
     ) -> Result<Attributes, FileError> {
         let file = self.get_regular_file(request.inode)?;
-        require(request.length_bytes > 0, FileError::InvalidArgument)?;
+        check_condition(request.length_bytes > 0, FileError::InvalidArgument)?;
         let end = get_range_end(request.offset, request.length_bytes)?;
         let is_extended = request.is_size_extended && end > file.size_bytes;
         if request.is_hole_punched {
@@ -100,7 +100,7 @@ impl ShardState {
                 let is_split = first.is_some_and(|extent| {
                     extent.file_offset < request.offset && extent.end_offset() > end
                 });
-                require(!is_split, FileError::NoSpace)?;
+                check_condition(!is_split, FileError::NoSpace)?;
             }
             self.unmap_range(request.inode, request.offset..end);
         }
@@ -143,7 +143,7 @@ impl ShardState {
         update: &FileUpdate,
     ) -> Result<Attributes, FileError> {
         let mut size_bytes = self.get_regular_file(update.inode)?.size_bytes;
-        require(!context.is_memory_exhausted, FileError::NoSpace)?;
+        check_condition(!context.is_memory_exhausted, FileError::NoSpace)?;
         let base_offset = if update.is_append { size_bytes } else { 0 };
         for extent in &update.extents {
             let start = get_range_end(base_offset, extent.file_offset)?;
@@ -200,10 +200,10 @@ impl ShardState {
             let copies: Vec<_> = self
                 .list_extents(*inode, source_range.clone())
                 .filter_map(|current| {
-                    let overlap = current.clip(source_range.clone())?;
+                    let overlap = current.clip_to_range(source_range.clone())?;
                     let range = overlap.file_offset..overlap.end_offset();
-                    let is_unchanged = source.clip(range.clone())? == overlap;
-                    destination.clip(range).filter(|_| is_unchanged)
+                    let is_unchanged = source.clip_to_range(range.clone())? == overlap;
+                    destination.clip_to_range(range).filter(|_| is_unchanged)
                 })
                 .collect();
             for copy in copies {
@@ -249,27 +249,27 @@ impl ShardState {
             precondition,
         } = request;
         let mut xattrs = self.get_xattrs(inode)?;
-        require(
+        check_condition(
             !name.is_empty() && !name.contains(&0),
             FileError::InvalidArgument,
         )?;
-        require(name.len() <= MAX_NAME_BYTES, FileError::AttributeTooLarge)?;
+        check_condition(name.len() <= MAX_NAME_BYTES, FileError::AttributeTooLarge)?;
         if let Some(index) = xattrs.iter().position(|(existing, _)| *existing == name) {
-            require(
+            check_condition(
                 precondition != XattrPrecondition::Absent,
                 FileError::AlreadyExists,
             )?;
             xattrs.remove(index);
         } else {
             let may_be_absent = value.is_some() && precondition != XattrPrecondition::Present;
-            require(may_be_absent, FileError::NoAttribute)?;
+            check_condition(may_be_absent, FileError::NoAttribute)?;
         }
         if let Some(value) = value {
             let is_valid = name != LIFETIME_XATTR || parse_lifetime(&value).is_some();
-            require(is_valid, FileError::InvalidArgument)?;
-            require(!context.is_at_memory_cap, FileError::NoSpace)?;
+            check_condition(is_valid, FileError::InvalidArgument)?;
+            check_condition(!context.is_at_memory_cap, FileError::NoSpace)?;
             xattrs.push((name, value));
-            require(
+            check_condition(
                 count_xattr_bytes(&xattrs) <= MAX_XATTR_BYTES,
                 FileError::AttributeTooLarge,
             )?;

@@ -9,7 +9,7 @@ use shinglefs_protocol::{FileError, InodeId, ShardId};
 
 use super::entries::Directory;
 use super::lifetime::LifetimeHistory;
-use super::{ReadScope, ShardState, require};
+use super::{ReadScope, ShardState, check_condition};
 use crate::transaction::NewInode;
 
 pub const NANOSECONDS_PER_SECOND: i64 = 1_000_000_000;
@@ -110,8 +110,8 @@ impl ShardState {
 
     pub(super) fn get_regular_file(&self, inode: InodeId) -> Result<&Inode, FileError> {
         let file = self.get_inode(inode)?;
-        require(file.kind != FileKind::Directory, FileError::IsDirectory)?;
-        require(file.kind == FileKind::Regular, FileError::InvalidArgument)?;
+        check_condition(file.kind != FileKind::Directory, FileError::IsDirectory)?;
+        check_condition(file.kind == FileKind::Regular, FileError::InvalidArgument)?;
         Ok(file)
     }
 

@@ -11,7 +11,7 @@ use shinglefs_protocol::{Error, FileError, InodeId};
 
 use super::entries::is_directory;
 use super::inode::{ANONYMOUS_BIT, convert_to_nanoseconds};
-use super::{Context, Refusal, ShardState, require};
+use super::{Context, Refusal, ShardState, check_condition};
 use crate::transaction::{
     FinishTransaction, LeaseKey, PrepareTransaction, Step, TransactionId, Vote,
 };
@@ -139,16 +139,16 @@ impl ShardState {
             Step::AddLink(id) => {
                 self.check_unblocked(ReadScope::Inode(*id))?;
                 let inode = self.get_inode(*id)?;
-                require(inode.kind != FileKind::Directory, FileError::NotPermitted)?;
+                check_condition(inode.kind != FileKind::Directory, FileError::NotPermitted)?;
                 let is_linkable = inode.link_count > 0 || inode.mode & ANONYMOUS_BIT != 0;
-                require(is_linkable, FileError::NotFound)?;
-                require(inode.link_count < MAX_LINK_COUNT, FileError::TooManyLinks)?;
+                check_condition(is_linkable, FileError::NotFound)?;
+                check_condition(inode.link_count < MAX_LINK_COUNT, FileError::TooManyLinks)?;
             }
             Step::DropLink { inode, .. } => {
                 self.check_unblocked(ReadScope::InodeAndEntries(*inode))?;
                 self.check_linked(*inode)?;
                 let directory = self.directories.get(inode);
-                require(
+                check_condition(
                     directory.is_none_or(|found| found.entry_count == 0),
                     FileError::NotEmpty,
                 )?;
@@ -319,13 +319,15 @@ impl ShardState {
         };
         for step in &request.steps {
             match step {
-                Step::CreateInode(_) => require(!context.is_at_memory_cap, FileError::NoSpace)?,
+                Step::CreateInode(_) => {
+                    check_condition(!context.is_at_memory_cap, FileError::NoSpace)?
+                }
                 Step::SetEntry {
                     expected: None,
                     target: Some(_),
                     ..
                 } => {
-                    require(!context.is_memory_exhausted, FileError::NoSpace)?;
+                    check_condition(!context.is_memory_exhausted, FileError::NoSpace)?;
                 }
                 Step::AddLink(inode) => {
                     let mut attributes = self.get_attributes(*inode)?;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use shinglefs_protocol::file::{Attributes, FileLock, LockMode, SetLock};
 use shinglefs_protocol::{FileError, InodeId, SessionId};
 
-use super::{Context, ShardState, require};
+use super::{Context, ShardState, check_condition};
 
 const MAX_LOCK_COUNT_PER_INODE: usize = 8192;
 
@@ -56,16 +56,16 @@ impl ShardState {
         session: SessionId,
         SetLock { inode, mut lock }: SetLock,
     ) -> Result<Option<Attributes>, FileError> {
-        require(
+        check_condition(
             lock.first_offset <= lock.last_offset,
             FileError::InvalidArgument,
         )?;
         if lock.mode != LockMode::Unlocked {
             self.get_inode(inode)?;
-            require(!context.is_memory_exhausted, FileError::NoSpace)?;
+            check_condition(!context.is_memory_exhausted, FileError::NoSpace)?;
         }
         let conflict = self.find_lock_conflict(session, inode, lock);
-        require(conflict.is_none(), FileError::LockConflict)?;
+        check_condition(conflict.is_none(), FileError::LockConflict)?;
         let mut locks = Vec::new();
         for &(holder, held) in self.list_locks(inode) {
             let is_own = is_same_owner(&(holder, held), &(session, lock));
@@ -100,7 +100,7 @@ impl ShardState {
         if lock.mode != LockMode::Unlocked {
             locks.push((session, lock));
         }
-        require(locks.len() <= MAX_LOCK_COUNT_PER_INODE, FileError::NoSpace)?;
+        check_condition(locks.len() <= MAX_LOCK_COUNT_PER_INODE, FileError::NoSpace)?;
         self.store_locks(inode, locks);
         Ok(self.get_attributes(inode).ok())
     }

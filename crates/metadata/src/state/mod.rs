@@ -241,6 +241,6 @@ impl StateMachine for ShardState {
 }
 
 /// Returns `error` unless `condition` holds.
-fn require(condition: bool, error: FileError) -> Result<(), FileError> {
+fn check_condition(condition: bool, error: FileError) -> Result<(), FileError> {
     if condition { Ok(()) } else { Err(error) }
 }

@@ -16,7 +16,8 @@ use super::entries::{is_directory, validate_name};
 use super::files::MODE_MASK;
 use super::inode::{ANONYMOUS_BIT, Inode};
 use super::{
-    Context, NamespaceChange, Operation, ReadScope, Refusal, RequestResult, ShardState, require,
+    Context, NamespaceChange, Operation, ReadScope, Refusal, RequestResult, ShardState,
+    check_condition,
 };
 use crate::transaction::{LeaseKey, NewInode, Step};
 
@@ -66,7 +67,7 @@ impl ShardState {
     pub fn read_entry(&self, parent: InodeId, name: &[u8]) -> Result<Option<EntryTarget>, Refusal> {
         self.check_unblocked(ReadScope::Entry(parent, name))?;
         let target = self.find_entry(parent, name)?;
-        require(!self.orphans.contains(&parent), FileError::NotFound)?;
+        check_condition(!self.orphans.contains(&parent), FileError::NotFound)?;
         Ok(target)
     }
 
@@ -102,14 +103,14 @@ impl ShardState {
     ) -> Result<Vec<Step>, Refusal> {
         if !is_anonymous(request) {
             let existing = self.read_entry(request.parent, &request.name)?;
-            require(existing.is_none(), FileError::AlreadyExists)?;
+            check_condition(existing.is_none(), FileError::AlreadyExists)?;
         }
         let has_target = !request.symlink_target.is_empty();
-        require(
+        check_condition(
             has_target == (request.kind == FileKind::Symlink),
             FileError::InvalidArgument,
         )?;
-        require(
+        check_condition(
             request.symlink_target.len() <= MAX_SYMLINK_BYTES,
             FileError::NameTooLong,
         )?;
@@ -138,7 +139,7 @@ impl ShardState {
         }
         if request.kind == FileKind::Directory {
             template.shard = request.directory_shard.unwrap_or(self.shard);
-            require(
+            check_condition(
                 usize::from(template.shard.0) < MAX_SHARD_COUNT,
                 FileError::InvalidArgument,
             )?;
@@ -167,7 +168,7 @@ impl ShardState {
         request: &CreateLink,
     ) -> Result<Vec<Step>, Refusal> {
         let existing = self.read_entry(request.parent, &request.name)?;
-        require(existing.is_none(), FileError::AlreadyExists)?;
+        check_condition(existing.is_none(), FileError::AlreadyExists)?;
         // The kind of another shard's inode is unknown until its vote, and unused until the commit.
         let remote = change
             .participants
@@ -223,11 +224,11 @@ impl ShardState {
             _ => return Err(Refusal::Outdated),
         };
         let is_exchange = *mode == RenameMode::Exchange;
-        require(
+        check_condition(
             target.is_none() || *mode != RenameMode::NoReplace,
             FileError::AlreadyExists,
         )?;
-        require(target.is_some() || !is_exchange, FileError::NotFound)?;
+        check_condition(target.is_some() || !is_exchange, FileError::NotFound)?;
         if target == Some(source) {
             // This changes nothing, but confirms the target that was read from another shard.
             return Ok(vec![create_entry_step(
@@ -278,7 +279,7 @@ impl ShardState {
             Operation::Create(_) | Operation::Link(_) => context.is_at_memory_cap,
             Operation::Remove(_) | Operation::Rename(_) => false,
         };
-        require(!is_full, FileError::NoSpace)?;
+        check_condition(!is_full, FileError::NoSpace)?;
         let prepared = change
             .participants
             .iter()

@@ -132,7 +132,7 @@ fn search_page<K: Ord, V>(page: &impl Items<K, V>, key: &K) -> Result<usize, usi
     }
 }
 
-/// Moves `page` to a new allocation with room for `item_count` items, rounded up to a step.
+/// Moves `page` to a new allocation with space for `item_count` items, rounded up to a step.
 ///
 /// Resizing in place would leave fragments between live pages that are too small to reuse.
 fn reallocate_page<T>(page: &mut Vec<T>, item_count: usize) {

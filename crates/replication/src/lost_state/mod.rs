@@ -16,7 +16,7 @@ use crate::types::{LogId, ReplicaId};
 /// An answer counts only if the same process gave it in the previous round too. Then every other
 /// answer of this round is newer than any loss of state on that peer.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) enum Answer {
+pub(crate) enum PollResult {
     Known {
         term: u64,
         last_log_id: Option<LogId>,
@@ -56,18 +56,18 @@ fn convert_log_id(log_id: Option<LogId>) -> Option<(u64, u64)> {
 pub(crate) fn compute_floor(
     replica: ReplicaId,
     voter_sets: &[BTreeSet<ReplicaId>],
-    answers: &BTreeMap<ReplicaId, Answer>,
+    poll_results: &BTreeMap<ReplicaId, PollResult>,
     has_term_timeout_elapsed: bool,
 ) -> Option<Floor> {
     let mut floor = Floor::default();
     let (mut has_confirmed_leader, mut are_leaders_silent) = (false, true);
-    for answer in answers.values() {
-        if let Answer::Known {
+    for result in poll_results.values() {
+        if let PollResult::Known {
             term,
             last_log_id,
             is_confirmed_leader,
             is_leader_silent,
-        } = *answer
+        } = *result
         {
             floor.term = floor.term.max(term);
             floor.last_log_id = floor.last_log_id.max(convert_log_id(last_log_id));
@@ -75,18 +75,19 @@ pub(crate) fn compute_floor(
             are_leaders_silent &= is_leader_silent;
         }
     }
-    let has_answer = |expected| answers.values().any(|answer| *answer == expected);
+    let has_result = |expected| poll_results.values().any(|result| *result == expected);
     let has_majority = !voter_sets.is_empty()
         && voter_sets.iter().all(|voters| {
             let is_known = |voter: &&ReplicaId| {
-                **voter == replica || matches!(answers.get(voter), Some(Answer::Known { .. }))
+                **voter == replica
+                    || matches!(poll_results.get(voter), Some(PollResult::Known { .. }))
             };
             voters.iter().filter(is_known).count() > voters.len() / 2
         });
     // A peer that timed out may be a leader that still counts a lost acknowledgement.
     let is_poll_complete = has_majority
-        && !has_answer(Answer::Pending)
-        && (are_leaders_silent || !has_answer(Answer::TimedOut));
+        && !has_result(PollResult::Pending)
+        && (are_leaders_silent || !has_result(PollResult::TimedOut));
     // A silent peer may be a candidate that counts a lost vote until its term times out.
     let is_leader_sufficient = has_confirmed_leader && has_term_timeout_elapsed;
     (is_poll_complete || is_leader_sufficient).then_some(floor)

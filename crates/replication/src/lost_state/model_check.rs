@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use stateright::{Checker, Model, Property};
 
-use super::{Answer, Floor, compute_floor};
+use super::{Floor, PollResult, compute_floor};
 use crate::types::{LogId, create_log_id};
 
 const NODE_COUNT: usize = 5;
@@ -116,15 +116,15 @@ struct GroupModel {
 }
 
 impl GroupModel {
-    fn includes(&self, part: Omission) -> bool {
+    fn includes_rule(&self, part: Omission) -> bool {
         self.omission != Some(part)
     }
 
     /// A leader whose term has not timed out has reached a quorum recently. A node reports that
     /// contact for one round longer than the term timeout.
     fn get_contacted_nodes(&self, state: &State) -> u8 {
-        let is_relevant =
-            self.second_failure == SecondFailure::Silent && self.includes(Omission::LeaderSilence);
+        let is_relevant = self.second_failure == SecondFailure::Silent
+            && self.includes_rule(Omission::LeaderSilence);
         state
             .nodes
             .iter()
@@ -135,7 +135,7 @@ impl GroupModel {
             })
     }
 
-    fn vote(&self, state: &mut State, index: usize, voter_index: usize) -> Option<()> {
+    fn request_vote(&self, state: &mut State, index: usize, voter_index: usize) -> Option<()> {
         let (candidate, voter) = (state.nodes[index], state.nodes[voter_index]);
         let Role::Candidate { votes } = candidate.role else {
             return None;
@@ -169,7 +169,7 @@ impl GroupModel {
         Some(())
     }
 
-    fn replicate(&self, state: &mut State, index: usize, follower_index: usize) -> Option<()> {
+    fn replicate_log(&self, state: &mut State, index: usize, follower_index: usize) -> Option<()> {
         let (leader, follower) = (state.nodes[index], state.nodes[follower_index]);
         let Role::Leader {
             votes,
@@ -226,7 +226,7 @@ impl GroupModel {
         round.has_peer_restarted |= peer_index <= 1
             && peer.has_failed
             && !round.had_peer_failed
-            && self.includes(Omission::SecondRound);
+            && self.includes_rule(Omission::SecondRound);
         state.nodes[index].role = Role::Restarted(Some(round));
         Some(())
     }
@@ -236,42 +236,43 @@ impl GroupModel {
         let Role::Restarted(Some(round)) = node.role else {
             return None;
         };
-        let get_answer = |peer: usize| match self.second_failure {
-            _ if peer <= 1 && round.has_peer_restarted => Answer::Pending,
-            _ if round.answered_nodes & 1 << peer != 0 => Answer::Known {
+        let get_result = |peer: usize| match self.second_failure {
+            _ if peer <= 1 && round.has_peer_restarted => PollResult::Pending,
+            _ if round.answered_nodes & 1 << peer != 0 => PollResult::Known {
                 term: round.term.into(),
                 last_log_id: get_last_log_id(round.log),
                 is_confirmed_leader: round.has_confirmed_leader,
                 is_leader_silent: !round.has_leader_contact,
             },
-            _ if peer != 1 => Answer::Pending,
-            SecondFailure::Silent if round.has_term_timeout_elapsed => Answer::TimedOut,
-            SecondFailure::BlankDrive if round.had_peer_failed => Answer::Lost,
+            _ if peer != 1 => PollResult::Pending,
+            SecondFailure::Silent if round.has_term_timeout_elapsed => PollResult::TimedOut,
+            SecondFailure::BlankDrive if round.had_peer_failed => PollResult::Lost,
             SecondFailure::BlankDrive
-                if state.nodes[1].role == Role::Blank && !self.includes(Omission::SecondRound) =>
+                if state.nodes[1].role == Role::Blank
+                    && !self.includes_rule(Omission::SecondRound) =>
             {
-                Answer::Lost
+                PollResult::Lost
             }
-            _ => Answer::Pending,
+            _ => PollResult::Pending,
         };
-        let answers: BTreeMap<_, _> = (0..NODE_COUNT)
+        let poll_results: BTreeMap<_, _> = (0..NODE_COUNT)
             .filter(|&peer| peer != index)
-            .map(|peer| (peer as u64, get_answer(peer)))
+            .map(|peer| (peer as u64, get_result(peer)))
             .collect();
         let voters = BTreeSet::from_iter(0..NODE_COUNT as u64);
         let floor = compute_floor(
             index as u64,
             &[voters],
-            &answers,
+            &poll_results,
             round.has_term_timeout_elapsed,
         )?;
         state.nodes[index] = Node {
-            term: if self.includes(Omission::TermAdoption) {
+            term: if self.includes_rule(Omission::TermAdoption) {
                 floor.term as u8
             } else {
                 node.term
             },
-            floor: if self.includes(Omission::LogFloor) {
+            floor: if self.includes_rule(Omission::LogFloor) {
                 Floor { term: 0, ..floor }
             } else {
                 Floor::default()
@@ -338,13 +339,15 @@ impl Model for GroupModel {
                 state.nodes[index].term += 1;
                 state.nodes[index].role = Role::Candidate { votes: 1 << index };
             }
-            Action::Vote(index, voter) => self.vote(&mut state, index, voter)?,
-            Action::Replicate(index, follower) => self.replicate(&mut state, index, follower)?,
+            Action::Vote(index, voter) => self.request_vote(&mut state, index, voter)?,
+            Action::Replicate(index, follower) => {
+                self.replicate_log(&mut state, index, follower)?
+            }
             Action::TimeOut(index) => state.nodes[index].role = Role::Follower,
             Action::Fail(index) => {
                 let role = match self.second_failure {
                     SecondFailure::BlankDrive if index == 1 => Role::Blank,
-                    _ if self.includes(Omission::WholeRule) => Role::Restarted(None),
+                    _ if self.includes_rule(Omission::WholeRule) => Role::Restarted(None),
                     _ => Role::Follower,
                 };
                 state.nodes[index] = Node {
@@ -357,7 +360,7 @@ impl Model for GroupModel {
                 let holds_lost_vote = |node: &Node| matches!(node.role, Role::Candidate { votes } if votes & 1 << index != 0);
                 state.nodes[index].role = Role::Restarted(Some(Round {
                     has_term_timeout_elapsed: !state.nodes.iter().any(holds_lost_vote)
-                        || !self.includes(Omission::TermTimeout),
+                        || !self.includes_rule(Omission::TermTimeout),
                     had_peer_failed: state.nodes[1 - index].has_failed,
                     contacted_nodes: self.get_contacted_nodes(&state),
                     ..Round::default()

@@ -92,9 +92,9 @@ impl RaftLogReader<RaftTypes> for RaftLog {
             let mut size_bytes = 0;
             let entries = log.entries.list_entries(start..end);
             let entries = entries.take_while(|stored| {
-                let has_room = size_bytes < limit_bytes;
+                let has_capacity = size_bytes < limit_bytes;
                 size_bytes += stored.get_size_bytes();
-                has_room
+                has_capacity
             });
             entries.map(|stored| stored.entry).collect()
         })?)

@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep};
 
 pub const GROUP: GroupId = GroupId::Shard(ShardId(0));
 pub const OTHER_GROUP: GroupId = GroupId::ClusterMap;
-pub const TINY_DRIVE: DeviceGeometry = DeviceGeometry {
+pub const SMALL_DRIVE: DeviceGeometry = DeviceGeometry {
     zone_count: 48,
     zone_size_bytes: 64 << 10,
     max_open_zone_count: 3,
@@ -104,7 +104,7 @@ pub async fn wait_until<T>(description: &str, mut probe: impl FnMut() -> Option<
 impl Cluster {
     /// Starts `node_count` nodes on tiny drives, and [`GROUP`] on the first five.
     pub async fn start(seed: u64, node_count: usize) -> Self {
-        Self::start_with_geometry(seed, node_count, TINY_DRIVE).await
+        Self::start_with_geometry(seed, node_count, SMALL_DRIVE).await
     }
 
     pub async fn start_with_geometry(
@@ -158,7 +158,7 @@ impl Cluster {
     pub fn create_drive(&self) -> Emulator {
         Emulator::create_in_memory(
             self.geometry,
-            Some(TimingModel::hdd(1)),
+            Some(TimingModel::for_hard_disk(1)),
             self.environment.clone(),
         )
     }

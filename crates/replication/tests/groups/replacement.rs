@@ -91,11 +91,11 @@ async fn small_group_grows_to_five_voters() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn voter_with_full_drive_is_unhealthy_and_replaced_on_a_node_with_room() {
+async fn voter_with_full_drive_is_unhealthy_and_replaced_on_a_node_with_free_space() {
     let mut cluster = Cluster::start(6, 7).await;
     let geometry = DeviceGeometry {
         zone_count: 16,
-        ..TINY_DRIVE
+        ..SMALL_DRIVE
     };
     // Node 5 is the first choice among the spare nodes.
     for node in [3, 5] {

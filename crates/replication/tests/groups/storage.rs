@@ -16,7 +16,7 @@ async fn zones_are_reclaimed_while_another_group_is_idle() {
     for _ in 0..40 {
         cluster.write_keys(GROUP, 0..300).await;
     }
-    let capacity_bytes = u64::from(TINY_DRIVE.zone_count) * TINY_DRIVE.zone_size_bytes;
+    let capacity_bytes = u64::from(SMALL_DRIVE.zone_count) * SMALL_DRIVE.zone_size_bytes;
     assert!(cluster.drives[0].get_statistics().written_bytes > 2 * capacity_bytes);
     assert_eq!(
         cluster.get_status(0, OTHER_GROUP).unwrap().snapshot_bytes,
@@ -43,7 +43,7 @@ async fn lagging_replica_receives_snapshot_and_keeps_it_across_restart() {
     for _ in 0..2 {
         cluster.start_node(4).await;
         cluster.verify_voters(GROUP, &[0, 1, 2, 3, 4]).await;
-        assert!(cluster.get_status(4, GROUP).unwrap().snapshot_bytes > TINY_DRIVE.zone_size_bytes);
+        assert!(cluster.get_status(4, GROUP).unwrap().snapshot_bytes > SMALL_DRIVE.zone_size_bytes);
         cluster.crash_node(4).await;
     }
 }
@@ -159,11 +159,11 @@ async fn silent_follower_does_not_fill_log() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn leader_with_full_drive_hands_over_to_a_voter_with_room() {
+async fn leader_with_full_drive_hands_over_to_a_voter_with_free_space() {
     let mut cluster = Cluster::start(8, 5).await;
     let geometry = DeviceGeometry {
         zone_count: 16,
-        ..TINY_DRIVE
+        ..SMALL_DRIVE
     };
     cluster.crash_node(3).await;
     cluster.drives[3] = Emulator::create_in_memory(geometry, None, cluster.environment.clone());

@@ -107,7 +107,7 @@ impl TlsConfigs {
         server.alpn_protocols = alpn_protocols;
 
         Ok(Self {
-            info: credentials.info().clone(),
+            info: credentials.get_info().clone(),
             authority: credentials.authority.clone(),
             client: Arc::new(client),
             server: Arc::new(server),
@@ -127,7 +127,7 @@ impl TlsNetwork {
         })
     }
 
-    pub fn get_certificate_info(&self) -> CertificateInfo {
+    pub fn get_info(&self) -> CertificateInfo {
         self.configs.lock().info.clone()
     }
 

@@ -143,7 +143,7 @@ impl<S: Stream, Data> RecordStream<S, Data> {
         Ok(())
     }
 
-    /// Makes one socket read into `buffer`, which has room for a record, and leaves only
+    /// Makes one socket read into `buffer`, which has space for a record, and leaves only
     /// authenticated data there. That may be none.
     fn poll_receive(
         &mut self,

@@ -11,7 +11,7 @@ const VALIDITY: std::time::Duration = Credentials::DEFAULT_VALIDITY;
 
 fn create_credentials(environment: &Environment) -> (Authority, Credentials) {
     let authority = Authority::create("test", environment).unwrap();
-    let credentials = authority.issue_credentials("alice", Role::Admin, VALIDITY, environment);
+    let credentials = authority.issue_credentials("operator", Role::Admin, VALIDITY, environment);
     (authority, credentials.unwrap())
 }
 
@@ -42,18 +42,18 @@ fn loaded_authority_renews_loaded_credentials() {
     }
 
     let loaded = Credentials::load(&paths[1]).unwrap();
-    assert_eq!(loaded.info(), original.info());
+    assert_eq!(loaded.get_info(), original.get_info());
     let authority = Authority::load(&paths[0]).unwrap();
     let renewed = authority
         .renew_credentials(&loaded, 2 * VALIDITY, &environment)
         .unwrap();
-    let renewed = renewed.info();
+    let renewed = renewed.get_info();
     assert_eq!(
         (renewed.name.as_str(), renewed.peer.role),
-        ("alice", Role::Admin)
+        ("operator", Role::Admin)
     );
-    assert_ne!(renewed.peer.serial, original.info().peer.serial);
-    assert!(renewed.expiry_time > original.info().expiry_time);
+    assert_ne!(renewed.peer.serial, original.get_info().peer.serial);
+    assert!(renewed.expiry_time > original.get_info().expiry_time);
     assert_eq!(
         renewed.peer.serial.to_string().parse(),
         Ok(renewed.peer.serial)

@@ -236,7 +236,7 @@ async fn revocation_ends_established_connection_and_refuses_new_ones() {
     let client = create_client(&credentials, Encryption::Enabled);
     let (long_poll, ()) = tokio::join!(biased; client.call(&address, &LongPoll, TIMEOUT), async {
         client.call(&address, &Record { value: 0, delay_ms: 0 }, TIMEOUT).await.unwrap();
-        fixture.server_network.set_revoked_serials([credentials.info().peer.serial].into());
+        fixture.server_network.set_revoked_serials([credentials.get_info().peer.serial].into());
     });
     assert_unreachable(long_poll, "");
     assert_unreachable(fixture.call_echo(&client).await, "");
@@ -256,7 +256,7 @@ async fn client_refuses_revoked_server() {
     let fixture = TlsFixture::start(Role::Node, Encryption::Enabled).await;
     let credentials = issue_credentials(&fixture.authority, Role::Client);
     let network = TlsNetwork::new(&credentials, Encryption::Enabled).unwrap();
-    network.set_revoked_serials([fixture.server_credentials.info().peer.serial].into());
+    network.set_revoked_serials([fixture.server_credentials.get_info().peer.serial].into());
     assert_unreachable(
         fixture.call_echo(&RpcClient::new(Arc::new(network))).await,
         "is revoked",

@@ -66,7 +66,7 @@ impl ClusterAccess {
     /// Fails unless the credentials have at least `required_role`.
     pub fn create_network(&self, required_role: shinglefs_protocol::Role) -> Result<TlsNetwork> {
         let credentials = Credentials::load(&self.credentials)?;
-        let (path, info) = (self.credentials.display(), credentials.info());
+        let (path, info) = (self.credentials.display(), credentials.get_info());
         let (role, expiry_time) = (info.peer.role, info.expiry_time);
         anyhow::ensure!(
             role >= required_role,
@@ -142,7 +142,7 @@ impl EmulatorSettings {
         } else {
             1
         };
-        (self.drive_model == DriveModel::Hdd).then(|| TimingModel::hdd(scale))
+        (self.drive_model == DriveModel::Hdd).then(|| TimingModel::for_hard_disk(scale))
     }
 }
 

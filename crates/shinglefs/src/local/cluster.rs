@@ -70,7 +70,10 @@ impl LocalProcesses {
     }
 
     /// Runs `operation`, but fails as soon as a process that this command has started exits.
-    pub async fn supervise<T>(&mut self, operation: impl Future<Output = Result<T>>) -> Result<T> {
+    pub async fn supervise_operation<T>(
+        &mut self,
+        operation: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
         let mut operation = std::pin::pin!(operation);
         loop {
             let result = timeout(POLL_INTERVAL, &mut operation).await;
@@ -125,13 +128,13 @@ impl LocalProcesses {
                 mount_points.push(mount_point.clone());
             }
         }
-        self.supervise(try_join_all(mount_points.into_iter().map(wait_for_mount)))
+        self.supervise_operation(try_join_all(mount_points.into_iter().map(wait_for_mount)))
             .await
             .map(drop)
     }
 
     /// Stops the mounts first, so that they can commit their buffered writes.
-    pub async fn stop(&self, is_selected: fn(&Daemon) -> bool) -> Result<()> {
+    pub async fn stop_daemons(&self, is_selected: fn(&Daemon) -> bool) -> Result<()> {
         let nodes = || self.nodes.iter().filter(|daemon| is_selected(daemon));
         nodes().for_each(|daemon| daemon.send_signal(Signal::CONT));
         let mounts = self.mounts.iter().filter(|(daemon, _)| is_selected(daemon));

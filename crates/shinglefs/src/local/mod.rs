@@ -77,7 +77,9 @@ fn lock_directory(directory: &Path) -> Result<(PathBuf, File)> {
 
 async fn stop_all_processes(directory: &Path) -> Result<()> {
     let flags = LocalFlags::load(&directory.join(FLAGS_NAME))?;
-    LocalProcesses::new(directory, &flags).stop(|_| true).await
+    LocalProcesses::new(directory, &flags)
+        .stop_daemons(|_| true)
+        .await
 }
 
 fn has_cluster(directory: &Path) -> bool {
@@ -112,7 +114,7 @@ async fn run_up(directory: &Path, flags: LocalFlags) -> Result<()> {
         () = termination => Err(anyhow!("interrupted")),
     };
     if result.is_err() {
-        if let Err(error) = processes.stop(Daemon::was_started).await {
+        if let Err(error) = processes.stop_daemons(Daemon::was_started).await {
             eprintln!("warning: {error:#}");
         }
         return result;
@@ -198,16 +200,16 @@ async fn start_cluster(
     let started_nodes = processes.start_nodes().await?;
     if is_new {
         processes
-            .supervise(connector.create_cluster(&creation))
+            .supervise_operation(connector.create_cluster(&creation))
             .await?;
         processes
-            .supervise(assign_root_directory(&connector))
+            .supervise_operation(assign_root_directory(&connector))
             .await?;
         fs::remove_file(directory.join(INCOMPLETE_MARKER_NAME))?;
         File::open(directory)?.sync_all()?;
     } else if !started_nodes.is_empty() {
         processes
-            .supervise(wait_for_recovery(&connector, &started_nodes))
+            .supervise_operation(wait_for_recovery(&connector, &started_nodes))
             .await?;
     }
     processes.start_mounts().await

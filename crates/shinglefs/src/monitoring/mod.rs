@@ -184,7 +184,7 @@ async fn serve_metrics(State(server): State<Arc<Server>>) -> Response {
         drives: node.storage().list_reports(),
         scrub: node.maintenance().get_scrub_status(),
         groups,
-        credentials_expiry_time: server.network.get_certificate_info().expiry_time,
+        credentials_expiry_time: server.network.get_info().expiry_time,
         cluster: if leads_map {
             server.get_status().await.ok()
         } else {

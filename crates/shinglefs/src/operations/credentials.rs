@@ -84,7 +84,7 @@ impl From<RoleName> for Role {
 }
 
 fn format_credentials(path: &Path, credentials: &Credentials) -> String {
-    let info = credentials.info();
+    let info = credentials.get_info();
     format!(
         "{}: {:?}, role {}, serial {}, expires {}",
         path.display(),
@@ -120,7 +120,7 @@ pub async fn run_credentials(command: CredentialsCommand) -> Result<()> {
                 credentials.save(path)?;
                 let (summary, serial) = (
                     format_credentials(path, &credentials),
-                    previous.info().peer.serial,
+                    previous.get_info().peer.serial,
                 );
                 print_line(format!("{summary}; replaces serial {serial}"))
             })
@@ -145,7 +145,7 @@ async fn revoke_certificate(
     if !is_forced {
         let advice = "renew those credentials first, or use --force";
         let own_serial = Credentials::load(&connector.access.credentials)?
-            .info()
+            .get_info()
             .peer
             .serial;
         ensure!(

@@ -90,7 +90,7 @@ fn fsynced_data_survives_sigkill_of_all_processes_and_loss_of_two_nodes() {
         (0..2).for_each(|mount| cluster.kill_mount(mount).unwrap());
         (0..12).for_each(|node| cluster.kill_node(node).unwrap());
         for node in lost_nodes {
-            fs::remove_dir_all(cluster.node_directory(node)).unwrap();
+            fs::remove_dir_all(cluster.get_node_directory(node)).unwrap();
         }
         cluster.start_missing_processes().unwrap();
 

@@ -108,7 +108,7 @@ fn add_node(cluster: &TestCluster, node: usize) -> Server {
     let run = |arguments| assert_success(run_binary(directory, arguments));
     run("credentials issue --authority authority.pem --role node node-configs/added.pem");
     run("format --config node-configs/added.toml --dry-run");
-    assert!(!cluster.node_directory(node).exists());
+    assert!(!cluster.get_node_directory(node).exists());
     run("format --config node-configs/added.toml");
     Server::start(directory, "node --config node-configs/added.toml")
 }

@@ -200,7 +200,7 @@ impl Injector {
     /// Also restarts the hosts that have crashed, and ends the pauses and partitions that are due.
     fn run_for(&mut self, duration_ms: u64) {
         for _ in 0..duration_ms {
-            self.cluster.step();
+            self.cluster.run_step();
             let now_ms = self.get_time_ms();
             for index in 0..self.cluster.hosts.len() {
                 match self.return_times_ms.get(&index) {

@@ -80,7 +80,7 @@ impl Process {
     }
 
     /// Steps the process if it has runnable tasks or its clock lags too far.
-    pub fn step_if_due(&mut self) {
+    pub fn run_step_if_due(&mut self) {
         if self.is_paused {
             return;
         }
@@ -88,12 +88,12 @@ impl Process {
         if self.state.observer.get_time_ms() - self.clock_ms >= MAX_TIMER_DELAY_MS
             || metrics.global_queue_depth() + metrics.worker_local_queue_depth(0) > 0
         {
-            self.step();
+            self.run_step();
         }
     }
 
     /// Advances the process's clock to the simulation's, and runs its tasks until all of them wait.
-    pub fn step(&mut self) {
+    pub fn run_step(&mut self) {
         let observer = &self.state.observer;
         let lag_ms = observer.get_time_ms() - self.clock_ms;
         if lag_ms == 0 {

@@ -101,7 +101,7 @@ struct HandOverModel {
 }
 
 impl HandOverModel {
-    fn require(&self, check: Check, condition: bool) -> Option<()> {
+    fn require_condition(&self, check: Check, condition: bool) -> Option<()> {
         (condition || self.removed_check == Some(check)).then_some(())
     }
 }
@@ -156,11 +156,14 @@ impl Model for HandOverModel {
             } => {
                 let column =
                     Some(&mut state.columns[index]).filter(|column| !column.is_finished)?;
-                self.require(Check::DriveEpoch, column.epoch == epoch)?;
+                self.require_condition(Check::DriveEpoch, column.epoch == epoch)?;
                 if block == column.blocks.len() {
                     column.blocks.push(epoch);
                 }
-                self.require(Check::DuplicateContent, *column.blocks.get(block)? == epoch)?;
+                self.require_condition(
+                    Check::DuplicateContent,
+                    *column.blocks.get(block)? == epoch,
+                )?;
                 state.writers[epoch].as_mut()?.acknowledgements[block][index] = true;
             }
             Action::Commit {
@@ -168,7 +171,7 @@ impl Model for HandOverModel {
                 end_block,
                 is_release,
             } => {
-                self.require(
+                self.require_condition(
                     Check::ShardLease,
                     (state.phase, state.epoch) == (Phase::Leased, epoch),
                 )?;
@@ -194,7 +197,7 @@ impl Model for HandOverModel {
                     Some(&mut state.columns[index]).filter(|column| !column.is_finished)?;
                 let hand_over = &mut state.hand_overs[epoch - 1];
                 column.epoch = column.epoch.max(epoch);
-                let is_at_end = self.require(
+                let is_at_end = self.require_condition(
                     Check::WritePointer,
                     column.blocks.len() == hand_over.expected_block_count,
                 );

@@ -125,7 +125,7 @@ async fn dead_drive_is_noticed_while_idle_and_recovers() {
     fixture.device.inject_fault(Fault::DeadDrive).unwrap();
     sleep(Duration::from_secs(6)).await;
     assert!(fixture.drive.get_report().is_failed);
-    let result = fixture.bind_as(2, AllocationClass::Clean);
+    let result = fixture.bind_zone_of_class(2, AllocationClass::Clean);
     assert!(matches!(result, Err(Error::DriveFailed { .. })));
 
     fixture.device.clear_faults();

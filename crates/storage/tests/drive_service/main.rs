@@ -48,7 +48,7 @@ impl Fixture {
     }
 
     async fn start_with(seed: u64, config: DriveConfig) -> Self {
-        let model = Some(TimingModel::hdd(64));
+        let model = Some(TimingModel::for_hard_disk(64));
         let device = Emulator::create_in_memory(GEOMETRY, model, Environment::from_seed(seed));
         Self::start_on(device, config).await
     }
@@ -78,7 +78,11 @@ impl Fixture {
         }
     }
 
-    fn bind_as(&self, allocation: u64, class: AllocationClass) -> Result<ColumnLocation> {
+    fn bind_zone_of_class(
+        &self,
+        allocation: u64,
+        class: AllocationClass,
+    ) -> Result<ColumnLocation> {
         Ok(ColumnLocation {
             drive: self.drive.id(),
             zone: self
@@ -89,7 +93,7 @@ impl Fixture {
     }
 
     fn bind_column(&self, allocation: u64) -> ColumnLocation {
-        self.bind_as(allocation, AllocationClass::Foreground)
+        self.bind_zone_of_class(allocation, AllocationClass::Foreground)
             .unwrap()
     }
 

@@ -34,7 +34,7 @@ async fn open_zone_slots_are_reserved_for_repair_and_cleaning() {
     let mut locations = Vec::new();
     for (class, expected_count) in CLASSES.into_iter().zip([112, 120, 128]) {
         let error = loop {
-            match fixture.bind_as(locations.len() as u64, class) {
+            match fixture.bind_zone_of_class(locations.len() as u64, class) {
                 Ok(location) => locations.push(location),
                 Err(error) => break error,
             }
@@ -47,7 +47,9 @@ async fn open_zone_slots_are_reserved_for_repair_and_cleaning() {
         .map(|&location| fixture.append_blocks(location, 0, 1));
     try_join_all(appends).await.unwrap();
     fixture.finish_column(locations[0]).await.unwrap();
-    let location = fixture.bind_as(500, AllocationClass::Clean).unwrap();
+    let location = fixture
+        .bind_zone_of_class(500, AllocationClass::Clean)
+        .unwrap();
     fixture.append_blocks(location, 0, 1).await.unwrap();
     let report = fixture.drive.get_report();
     assert_eq!(
@@ -67,7 +69,7 @@ async fn empty_zones_are_reserved_for_repair_and_cleaning() {
     for (class, expected_count) in CLASSES.into_iter().zip([2, 1, 0]) {
         let error = loop {
             allocation += 1;
-            match fixture.bind_as(allocation, class) {
+            match fixture.bind_zone_of_class(allocation, class) {
                 Ok(location) => fixture.finish_column(location).await.unwrap(),
                 Err(error) => break error,
             }

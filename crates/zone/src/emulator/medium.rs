@@ -133,7 +133,7 @@ impl Medium {
     }
 
     /// Corrupts the written part of a range.
-    fn overwrite(
+    fn overwrite_range(
         &mut self,
         zone: ZoneId,
         offset_bytes: u64,
@@ -164,7 +164,7 @@ impl Medium {
         let offset_bytes = u64::from(block) * BLOCK_BYTES;
         let mut data = self.read_with_filler(zone, offset_bytes, BLOCK_SIZE_BYTES)?;
         data[bit as usize / 8 % BLOCK_SIZE_BYTES] ^= 1 << (bit % 8);
-        self.overwrite(zone, offset_bytes, data)
+        self.overwrite_range(zone, offset_bytes, data)
     }
 
     /// Keeps a random prefix of each zone's unflushed commands and closes all zones.
@@ -252,7 +252,7 @@ impl Zones for Medium {
         if let Some((target_zone, target_offset_bytes)) = self.faults.misdirection.take() {
             let filler = vec![FILLER_BYTE; length_bytes as usize];
             self.backing.write(zone, offset_bytes, &[filler.into()])?;
-            self.overwrite(target_zone, target_offset_bytes, buffers.concat())?;
+            self.overwrite_range(target_zone, target_offset_bytes, buffers.concat())?;
         } else {
             self.backing.write(zone, offset_bytes, buffers)?;
         }

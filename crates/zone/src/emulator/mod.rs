@@ -244,7 +244,7 @@ impl Drive {
         let mut controller = self.controller.lock();
         controller.check_alive(crash_count)?;
         let model = match (self.timing_model, controller.slowdown_factor) {
-            (model, Some(_)) => model.unwrap_or(TimingModel::hdd(1)),
+            (model, Some(_)) => model.unwrap_or(TimingModel::for_hard_disk(1)),
             (Some(model), None) if !controller.is_timing_disabled => model,
             _ => return Ok(None),
         };
@@ -280,7 +280,7 @@ impl Drive {
             .is_some_and(|limit| touched_bytes <= limit)
     }
 
-    fn apply<T>(
+    fn apply_command<T>(
         &self,
         command: Command,
         crash_count: u64,
@@ -350,10 +350,18 @@ impl CommandQueue for Emulator {
             sleep_until(completion).await;
         }
         let (result, _queue_guard) = if drive.is_inline(command) {
-            (drive.apply(command, crash_count, operation), queue_guard)
+            (
+                drive.apply_command(command, crash_count, operation),
+                queue_guard,
+            )
         } else {
             let drive = drive.clone();
-            let apply = move || (drive.apply(command, crash_count, operation), queue_guard);
+            let apply = move || {
+                (
+                    drive.apply_command(command, crash_count, operation),
+                    queue_guard,
+                )
+            };
             tokio::task::spawn_blocking(apply)
                 .await
                 .map_err(ZoneError::from_fatal)?

@@ -21,7 +21,7 @@ pub struct TimingModel {
 
 impl TimingModel {
     /// A 200 MB/s drive whose transfer rate is divided by `scale`.
-    pub fn hdd(scale: u32) -> Self {
+    pub fn for_hard_disk(scale: u32) -> Self {
         Self {
             transfer_bytes_per_second: 200e6 / f64::from(scale.max(1)),
             seek_time: Duration::from_millis(12),

@@ -34,7 +34,7 @@ pub(crate) struct BlockDrive {
     write_buffer: BytesMut,
 }
 
-fn allocate_aligned(length_bytes: usize) -> BytesMut {
+fn allocate_aligned_buffer(length_bytes: usize) -> BytesMut {
     let mut buffer = BytesMut::zeroed(length_bytes + BLOCK_SIZE_BYTES);
     buffer.advance(buffer.as_ptr().align_offset(BLOCK_SIZE_BYTES));
     buffer.truncate(length_bytes);
@@ -96,7 +96,7 @@ impl BlockDrive {
             geometry,
             active_zone_count: active_zones.count() as u32,
             zones,
-            write_buffer: allocate_aligned(request_block_count * BLOCK_SIZE_BYTES),
+            write_buffer: allocate_aligned_buffer(request_block_count * BLOCK_SIZE_BYTES),
         })
     }
 
@@ -205,7 +205,7 @@ impl Zones for BlockDrive {
         // Some drives refuse to read beyond the write pointer.
         let written_bytes = descriptor.report.write_pointer_bytes;
         let written_length = length_bytes.min(written_bytes.saturating_sub(offset_bytes) as usize);
-        let mut buffer = allocate_aligned(length_bytes);
+        let mut buffer = allocate_aligned_buffer(length_bytes);
         let (written_part, unwritten_part) = buffer.split_at_mut(written_length);
         unwritten_part.fill(FILLER_BYTE);
         let position = descriptor.start_bytes + offset_bytes;

@@ -53,8 +53,8 @@ fn create_steps<'a>(operations: &[&'a Operation], clock_skew: Time) -> Vec<Step<
                 .map(|(directory, _)| directory.to_owned());
             has_concurrent_target_change = *mode != RenameMode::NoReplace
                 && operations.iter().any(|other| {
-                    !operation.precedes(other, clock_skew)
-                        && !other.precedes(operation, clock_skew)
+                    !operation.happens_before(other, clock_skew)
+                        && !other.happens_before(operation, clock_skew)
                         && other.mount != operation.mount
                         && may_move_inode_to(other, target)
                 });

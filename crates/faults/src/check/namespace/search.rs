@@ -77,7 +77,9 @@ impl<'a> Search<'a> {
             let last = list[list.len() - 1];
             if is_known {
                 last.operation.get_client() == step.operation.get_client()
-                    && last.operation.precedes(step.operation, self.clock_skew)
+                    && last
+                        .operation
+                        .happens_before(step.operation, self.clock_skew)
             } else {
                 last.operation.path == step.operation.path && last.action == step.action
             }
@@ -124,7 +126,7 @@ impl<'a> Search<'a> {
         let (names, clock_skew) = (self.names[node.names_index].clone(), self.clock_skew);
         let is_enabled = |step: &Step| {
             !(next_steps.iter())
-                .any(|(_, next)| next.operation.precedes(step.operation, clock_skew))
+                .any(|(_, next)| next.operation.happens_before(step.operation, clock_skew))
         };
         let mut successors = Vec::new();
         for &(chain_index, step) in next_steps.iter().filter(|(_, step)| is_enabled(step)) {

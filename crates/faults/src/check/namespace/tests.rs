@@ -113,7 +113,7 @@ fn has_linearization(steps: &[&Step], names: &Names, clock_skew: Time) -> bool {
     steps.iter().all(|step| step.outcome.is_none())
         || steps.iter().enumerate().any(|(index, step)| {
             let others = [&steps[..index], &steps[index + 1..]].concat();
-            !(others.iter()).any(|other| other.operation.precedes(step.operation, clock_skew))
+            !(others.iter()).any(|other| other.operation.happens_before(step.operation, clock_skew))
                 && (step.list_successors(names).iter())
                     .any(|names| has_linearization(&others, names, clock_skew))
         })

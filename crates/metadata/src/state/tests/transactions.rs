@@ -152,7 +152,7 @@ impl Simulation {
             };
             for &(directory, mut ancestor) in moves {
                 while ancestor != InodeId::ROOT {
-                    require(ancestor != directory, FileError::InvalidArgument)?;
+                    check_condition(ancestor != directory, FileError::InvalidArgument)?;
                     ancestor = self
                         .get_state(ancestor.shard())
                         .read_parent(ancestor, change.transaction)?;

@@ -14,7 +14,7 @@ use std::pin::pin;
 use std::sync::atomic::Ordering;
 
 use parking_lot::Mutex;
-use shinglefs_protocol::file::{FileLock, FindLockConflict, LockMode, SetLock};
+use shinglefs_protocol::file::{FileLock, FindLockConflict, LockMode, LockWait, SetLock};
 use shinglefs_protocol::session::Mutation;
 use shinglefs_protocol::{Error, FileError, Result, SessionId};
 
@@ -165,36 +165,64 @@ impl OpenInode {
 }
 
 impl File {
-    /// Takes, changes or releases a lock. Waits for conflicting locks until `cancellation`
-    /// completes, and then fails with `LockConflict` without having taken the lock.
+    /// Takes, changes or releases a lock. Waits for conflicting locks, and for earlier waiters,
+    /// until `cancellation` completes, and then fails with `LockConflict` without having taken it.
     pub async fn set_lock(
         &self,
         lock: FileLock,
+        cancellation: impl Future<Output = ()>,
+    ) -> Result<()> {
+        self.change_lock(lock, LockWait::Queued, cancellation).await
+    }
+
+    /// Does what [`File::set_lock`] does, but neither joins the queue of waiters nor waits for it.
+    pub async fn set_lock_unqueued(
+        &self,
+        lock: FileLock,
+        cancellation: impl Future<Output = ()>,
+    ) -> Result<()> {
+        self.change_lock(lock, LockWait::Unqueued, cancellation)
+            .await
+    }
+
+    async fn change_lock(
+        &self,
+        lock: FileLock,
+        wait: LockWait,
         cancellation: impl Future<Output = ()>,
     ) -> Result<()> {
         if lock.mode == LockMode::Unlocked {
             let _order = self.inode.locks.request_order.lock().await;
             return self.inode.unlock(lock).await;
         }
+        // A failed `flock` conversion must give up its lock before it waits.
+        let is_queue_skipped = wait != LockWait::Queued || self.is_lock_holder(&lock);
+        if is_queue_skipped && self.try_lock(lock).await? {
+            return Ok(());
+        }
         let mut cancellation = pin!(cancellation);
-        while !self.try_lock(lock).await? {
+        loop {
             let wait_for_release = async {
-                while self.query_conflict(lock, true).await?.is_some() {}
+                while self.query_conflict(lock, wait).await?.is_some() {}
                 Ok::<_, Error>(())
             };
-            tokio::select! {
+            let is_cancelled = tokio::select! {
                 biased;
-                () = &mut cancellation => return Err(FileError::LockConflict.into()),
-                result = wait_for_release => result?,
+                () = &mut cancellation => true,
+                result = wait_for_release => result.map(|()| false)?,
+            };
+            // A signal does not fail a request for a lock that is free.
+            if !(is_cancelled && is_queue_skipped) && self.try_lock(lock).await? {
+                return Ok(());
+            } else if is_cancelled {
+                return Err(FileError::LockConflict.into());
             }
         }
-
-        Ok(())
     }
 
     /// Returns a lock of another owner that conflicts with `lock`.
     pub async fn find_lock_conflict(&self, lock: FileLock) -> Result<Option<FileLock>> {
-        self.query_conflict(lock, false).await
+        self.query_conflict(lock, LockWait::None).await
     }
 
     /// Whether any handle of the inode on this mount holds or has requested a lock.
@@ -202,10 +230,11 @@ impl File {
         !self.inode.locks.held.lock().holders.is_empty()
     }
 
-    /// Whether `owner` holds an `fcntl` lock on the inode.
-    pub fn has_range_lock(&self, owner: u64) -> bool {
+    /// Whether the owner of `lock` holds a lock of that type on the inode.
+    pub fn is_lock_holder(&self, lock: &FileLock) -> bool {
         let held = self.inode.locks.held.lock();
-        (held.holders.get(&(false, owner))).is_some_and(|holder| !holder.ranges.is_empty())
+        let holder = held.holders.get(&(lock.is_flock, lock.owner));
+        holder.is_some_and(|holder| !holder.ranges.is_empty())
     }
 
     /// Releases all `fcntl` locks of `owner` on the inode, as closing any descriptor must.
@@ -255,13 +284,13 @@ impl File {
         }
     }
 
-    async fn query_conflict(&self, lock: FileLock, is_waiting: bool) -> Result<Option<FileLock>> {
+    async fn query_conflict(&self, lock: FileLock, wait: LockWait) -> Result<Option<FileLock>> {
         let inode = self.inode.id;
         let create_request = |session| FindLockConflict {
             session,
             inode,
             lock,
-            is_waiting,
+            wait,
         };
         let client = &self.inode.client;
         client.call_in_session(inode.shard(), create_request).await

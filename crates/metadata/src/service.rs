@@ -7,7 +7,7 @@ use parking_lot::RwLock;
 use shinglefs_cluster::ClusterClient;
 use shinglefs_environment::Environment;
 use shinglefs_protocol::file::{
-    ChangeRange, CommitWrites, CreateInode, CreateLink, RemoveEntry, RenameEntry, SetLock, SetXattr,
+    ChangeRange, CommitWrites, CreateInode, CreateLink, RemoveEntry, RenameEntry, SetXattr,
 };
 use shinglefs_protocol::segment::ReleaseSegment;
 use shinglefs_protocol::session::{Mutation, RequestId, SessionRequest, ShardRequest};
@@ -148,7 +148,7 @@ impl MetadataService {
         self.add_change::<ChangeRange>(router, Change::ChangeRange);
         self.add_change::<CommitWrites>(router, Change::CommitWrites);
         self.add_change::<SetXattr>(router, Change::SetXattr);
-        self.add_change::<SetLock>(router, Change::SetLock);
+        self.add_mutation(router, ShardLeader::set_lock);
 
         self.add_mutation(router, ShardLeader::acquire_segment);
         self.add_change::<ReleaseSegment>(router, Change::ReleaseSegment);

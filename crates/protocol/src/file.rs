@@ -351,14 +351,23 @@ pub struct SetLock {
     pub lock: FileLock,
 }
 
-/// Returns a lock that conflicts with `lock`. With `is_waiting`, the leader first waits up to
-/// half a second for the conflict to end.
+/// How a [`FindLockConflict`] waits, for up to half a second, for the conflict to end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LockWait {
+    None,
+    Unqueued,
+    /// Also conflicts with earlier queued requests that can be granted. The request keeps its
+    /// position while it is repeated, until its [`SetLock`] succeeds.
+    Queued,
+}
+
+/// Returns a lock that conflicts with `lock`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FindLockConflict {
     pub session: SessionId,
     pub inode: InodeId,
     pub lock: FileLock,
-    pub is_waiting: bool,
+    pub wait: LockWait,
 }
 
 define_queries! {

@@ -14,6 +14,7 @@ mod file_leases;
 mod handles;
 mod keyed_mutex;
 mod leases;
+mod lock_queue;
 mod participant;
 mod pool;
 mod reads;
@@ -52,6 +53,7 @@ use file_leases::FileLeaseTable;
 use handles::HandleTable;
 use keyed_mutex::KeyedMutex;
 use leases::LeaseTable;
+use lock_queue::LockQueues;
 use pool::SegmentAge;
 
 /// The timeout of a request to another shard. It exceeds a lease wait plus a failover.
@@ -93,6 +95,8 @@ pub struct ShardLeader {
     soft_state: Mutex<SoftState>,
     intent_finished: Notify,
     lock_changed: Notify,
+    /// Nothing else is locked while this is.
+    lock_queues: Mutex<LockQueues>,
     zone_tasks_changed: Notify,
     /// Makes a duplicate of a mutation wait for the first.
     request_mutex: KeyedMutex<(SessionId, u64)>,
@@ -170,6 +174,7 @@ impl ShardLeader {
             soft_state: Mutex::new(soft_state),
             intent_finished: Notify::new(),
             lock_changed: Notify::new(),
+            lock_queues: Mutex::default(),
             zone_tasks_changed: Notify::new(),
             request_mutex: KeyedMutex::default(),
             name_mutex: KeyedMutex::default(),

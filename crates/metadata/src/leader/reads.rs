@@ -5,11 +5,10 @@
 
 use std::ops::Bound;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use shinglefs_protocol::file::{
-    Attributes, DirectoryPage, ExtentPage, FileKind, FileLock, FindLockConflict, GetAttributes,
+    Attributes, DirectoryPage, ExtentPage, FileKind, GetAttributes,
     GetAttributesResponse, GetExtents, GetXattrs, LookUp, LookUpResponse, OpenFile, ReadDirectory,
     ReadSymlink,
 };
@@ -22,7 +21,6 @@ use super::{ShardLeader, SoftState};
 use crate::state::{ReadScope, ShardState};
 use crate::transaction::LeaseKey;
 
-const LOCK_WAIT_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_PAGE_SEGMENT_COUNT: usize = 2048;
 /// A scan of the segment table yields to other tasks after this many rows.
 const SCAN_BATCH_SIZE: usize = 4096;
@@ -191,23 +189,6 @@ impl ShardLeader {
     ) -> Result<Vec<(Bytes, Bytes)>> {
         self.read_scope(ReadScope::Inode(inode), |state| state.get_xattrs(inode))
             .await
-    }
-
-    pub(crate) async fn find_lock_conflict(
-        self: Arc<Self>,
-        request: FindLockConflict,
-    ) -> Result<Option<FileLock>> {
-        let find_conflict = |state: &ShardState| {
-            state.find_lock_conflict(request.session, request.inode, request.lock)
-        };
-        if request.is_waiting {
-            let release = self.wait_until(&self.lock_changed, |state| {
-                find_conflict(state).is_none().then_some(())
-            });
-            let _ = tokio::time::timeout(LOCK_WAIT_TIMEOUT, release).await;
-        }
-        self.confirm_leadership().await?;
-        Ok(self.group.read(find_conflict))
     }
 
     pub(crate) async fn get_segment(self: Arc<Self>, request: GetSegment) -> Result<Segment> {

@@ -19,6 +19,14 @@ fn is_overlapping(lock: &FileLock, other: &FileLock) -> bool {
     lock.first_offset <= other.last_offset && other.first_offset <= lock.last_offset
 }
 
+pub fn is_conflicting(held: &HeldLock, requested: &HeldLock) -> bool {
+    requested.1.mode != LockMode::Unlocked
+        && held.1.is_flock == requested.1.is_flock
+        && !is_same_owner(held, requested)
+        && is_overlapping(&held.1, &requested.1)
+        && (held.1.mode == LockMode::Exclusive || requested.1.mode == LockMode::Exclusive)
+}
+
 impl ShardState {
     fn list_locks(&self, inode: InodeId) -> &[HeldLock] {
         self.locks.get(&inode).map_or(&[], |locks| locks)
@@ -30,13 +38,8 @@ impl ShardState {
         inode: InodeId,
         lock: FileLock,
     ) -> Option<FileLock> {
-        let conflict = self.list_locks(inode).iter().find(|held| {
-            lock.mode != LockMode::Unlocked
-                && held.1.is_flock == lock.is_flock
-                && !is_same_owner(held, &(session, lock))
-                && is_overlapping(&held.1, &lock)
-                && (held.1.mode == LockMode::Exclusive || lock.mode == LockMode::Exclusive)
-        });
+        let mut locks = self.list_locks(inode).iter();
+        let conflict = locks.find(|held| is_conflicting(held, &(session, lock)));
         conflict.map(|held| held.1)
     }
 

@@ -45,7 +45,7 @@ use extents::ExtentLocation;
 use inode::Inode;
 use intents::Intent;
 pub(crate) use intents::ReadScope;
-use locks::HeldLock;
+pub use locks::{HeldLock, is_conflicting};
 pub use namespace::Plan;
 use packed_items::PackedItems;
 use paged_map::PagedMap;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shinglefs_protocol::file::{FileLock, FindLockConflict, LockMode, SetLock};
+use shinglefs_protocol::file::{FileLock, FindLockConflict, LockMode, LockWait, SetLock};
 use shinglefs_protocol::session::SESSION_TIMEOUT;
 use shinglefs_protocol::{FileError, InodeId, ShardId};
 use shinglefs_session::Sessions;
@@ -97,7 +97,7 @@ async fn lock_survives_a_failover_and_ends_with_its_silent_session() {
         session,
         inode,
         lock,
-        is_waiting: true,
+        wait: LockWait::Queued,
     };
     wait_until(async || mount.cluster.call_shard(&request).await.unwrap().is_none()).await;
     assert!(!holder.sessions.is_current(ShardId::ROOT, holder_session));

@@ -8,6 +8,8 @@ use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::FileExt;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
+use std::sync::Mutex;
+use std::time::Duration;
 
 use anyhow::Result;
 use rustix::fs::{FlockOperation, Mode, OFlags, fcntl_lock, flock};
@@ -86,6 +88,28 @@ pub fn lock_passes_data_to_next_holder(workspace: &Workspace) -> Result<()> {
         let actual = fs::read(workspace.get_path(0, "a/counter"))?;
         assert_eq!(actual, [(MOUNT_COUNT * INCREMENT_COUNT) as u8]);
     }
+    Ok(())
+}
+
+/// The first holder asks again right after its release, and so comes last.
+pub fn waiters_get_lock_in_arrival_order(workspace: &Workspace) -> Result<()> {
+    const WAITER_COUNT: usize = 6;
+    const ARRIVAL_INTERVAL: Duration = Duration::from_millis(400);
+    let open_file = |index| workspace.open_writable(index % MOUNT_COUNT, "a/file");
+    let files = (0..=WAITER_COUNT).map(open_file);
+    let files = files.collect::<io::Result<Vec<_>>>()?;
+    files[WAITER_COUNT].lock()?;
+    let actual = Mutex::new(Vec::new());
+    run_threads(files.len(), |index| {
+        std::thread::sleep(ARRIVAL_INTERVAL * index as u32);
+        if index == WAITER_COUNT {
+            files[index].unlock()?;
+        }
+        files[index].lock()?;
+        actual.lock().unwrap().push(index);
+        Ok(files[index].unlock()?)
+    })?;
+    assert_eq!(actual.into_inner()?, Vec::from_iter(0..=WAITER_COUNT));
     Ok(())
 }
 

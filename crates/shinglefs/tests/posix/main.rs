@@ -59,6 +59,7 @@ fn main() -> ExitCode {
         locks: [
             locks_conflict_across_mounts,
             lock_passes_data_to_next_holder,
+            waiters_get_lock_in_arrival_order,
             locks_are_released_when_holder_is_killed,
             session_expiry_releases_locks_and_fails_buffered_writes,
         ],

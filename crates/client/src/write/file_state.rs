@@ -372,6 +372,7 @@ impl FileState {
         self.progressed.notify_waiters();
         *self = Self {
             reference_count: self.reference_count,
+            stalled_write_count: self.stalled_write_count,
             commit_count: self.commit_count + 1,
             error: self.error.take().or(Some(error)),
             ..Self::default()
@@ -461,6 +462,15 @@ mod tests {
         assert_eq!(file.get_queue_time(Instant::now()), Some(Duration::ZERO));
         file.end_stall();
         assert_eq!(file.get_queue_time(Instant::now() + second), Some(second));
+    }
+
+    #[test]
+    fn failure_keeps_the_count_of_stalled_writes() {
+        let mut file = FileState::default();
+        file.begin_stall();
+        file.fail_writes(FileError::NoSpace.into());
+        file.end_stall();
+        assert_eq!(file.stalled_write_count, 0);
     }
 
     #[test]

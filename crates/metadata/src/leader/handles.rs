@@ -140,6 +140,8 @@ impl HandleTable {
     /// Returns up to `max_count` of `orphans` to delete, and refuses new handles on them.
     pub fn choose_orphans(&mut self, orphans: &OrdSet<InodeId>, max_count: usize) -> Vec<InodeId> {
         self.chosen_orphans.retain(|inode| orphans.contains(inode));
+        // A file that was created without a name leaves `orphans` when it is linked.
+        self.orphan_times.retain(|inode, _| orphans.contains(inode));
         if orphans.is_empty() {
             return Vec::new();
         }
@@ -230,6 +232,16 @@ mod tests {
     async fn orphan_created_after_failover_does_not_wait_for_silent_session() {
         let mut table = HandleTable::new(vec![SESSION], Vec::new(), INODE);
         assert!(is_deleted_after_grace_period(&mut table).await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn linked_anonymous_file_is_forgotten_and_gets_a_new_grace_period() {
+        let (mut table, orphans) = (HandleTable::default(), OrdSet::unit(INODE));
+        table.choose_orphans(&orphans, 1);
+        table.choose_orphans(&OrdSet::new(), 1);
+        assert!(table.orphan_times.is_empty());
+        tokio::time::advance(ORPHAN_GRACE_PERIOD).await;
+        assert_eq!(table.choose_orphans(&orphans, 1), []);
     }
 
     #[test]

@@ -8,9 +8,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use shinglefs_protocol::file::{
-    Attributes, DirectoryPage, ExtentPage, FileKind, GetAttributes,
-    GetAttributesResponse, GetExtents, GetXattrs, LookUp, LookUpResponse, OpenFile, ReadDirectory,
-    ReadSymlink,
+    Attributes, DirectoryPage, ExtentPage, FileKind, GetAttributes, GetAttributesResponse,
+    GetExtents, GetXattrs, LookUp, LookUpResponse, OpenFile, ReadDirectory, ReadSymlink,
 };
 use shinglefs_protocol::maintenance::{ListInodes, ListLiveExtents, ListSegments, LiveExtent};
 use shinglefs_protocol::segment::{GetSegment, Segment};

@@ -1,8 +1,6 @@
 //! The interface to a network of authenticated byte streams.
 
 use std::convert::Infallible;
-use std::num::ParseIntError;
-use std::str::FromStr;
 use std::{fmt, io};
 
 use async_trait::async_trait;
@@ -22,14 +20,6 @@ pub struct CertificateSerial(pub u64);
 impl fmt::Display for CertificateSerial {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{:016x}", self.0)
-    }
-}
-
-impl FromStr for CertificateSerial {
-    type Err = ParseIntError;
-
-    fn from_str(text: &str) -> Result<Self, ParseIntError> {
-        u64::from_str_radix(text, 16).map(Self)
     }
 }
 

@@ -93,7 +93,8 @@ impl Connector {
         }
     }
 
-    async fn diagnose_timeout(&self, limit: Duration) -> anyhow::Error {
+    /// Returns `None` if all seeds answer.
+    async fn describe_unreachable_nodes(&self) -> Option<String> {
         let (seeds, request) = (
             self.access.list_seeds(),
             FindLeader {
@@ -105,10 +106,17 @@ impl Connector {
             .map(|seed| self.rpc.call(seed, &request, DIAGNOSIS_TIMEOUT));
         let results = futures::future::join_all(calls).await;
         let errors: Vec<_> = results.into_iter().filter_map(Result::err).collect();
-        let cause = match errors.first() {
-            Some(error) => format!("{} of {} nodes are unreachable, for example: {error}", errors.len(), seeds.len()),
-            None => "all nodes answer, but the cluster map has no leader; a new cluster needs `shinglefs create`".to_owned(),
-        };
+        let (error, error_count, seed_count) = (errors.first()?, errors.len(), seeds.len());
+        Some(format!(
+            "{error_count} of {seed_count} nodes are unreachable, for example: {error}"
+        ))
+    }
+
+    async fn diagnose_timeout(&self, limit: Duration) -> anyhow::Error {
+        let description = self.describe_unreachable_nodes().await;
+        let cause = description.as_deref().unwrap_or(
+            "all nodes answer, but the cluster map has no leader; a new cluster needs `shinglefs create`",
+        );
         anyhow!("the cluster did not answer within {limit:?}: {cause}")
     }
 
@@ -202,6 +210,11 @@ pub async fn follow_renewals(path: PathBuf, network: TlsNetwork) {
 
 pub async fn run_create(arguments: AdminArguments) -> Result<()> {
     let (connector, creation) = load_admin_config(&arguments.config)?;
+    if let Some(description) = connector.describe_unreachable_nodes().await {
+        print_line(format!(
+            "Waiting up to {NODE_START_TIMEOUT:?}: {description}"
+        ))?;
+    }
     connector.create_cluster(&creation).await?;
     let (cluster, node_count) = (connector.access.id.0, creation.node_ids.len());
     print_line(format!(

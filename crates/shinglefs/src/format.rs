@@ -3,8 +3,10 @@
 //! Invariant: every selected drive is checked before any is changed, and none that holds data is
 //! changed without `--force`.
 
+use std::collections::BTreeMap;
 use std::fs::{self, OpenOptions};
-use std::io::Write;
+use std::io::{ErrorKind, Write};
+use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -102,13 +104,16 @@ fn select_drives<'a>(
             .ok()
     };
     let is_same = |left: &Path, right: &Path| normalize_path(left) == normalize_path(right);
+    let mut listed_paths = BTreeMap::new();
+    for (path, _) in config.node.list_drives() {
+        if let Some(other) = listed_paths.insert(normalize_path(path), path) {
+            let (other, path) = (other.display(), path.display());
+            bail!("{other} and {path} are the same drive");
+        }
+    }
     for path in selected {
-        let is_listed = config
-            .node
-            .list_drives()
-            .any(|(listed, _)| is_same(listed, path));
         ensure!(
-            is_listed,
+            listed_paths.contains_key(&normalize_path(path)),
             "{} is not a drive of node {}",
             path.display(),
             config.node.id
@@ -131,14 +136,29 @@ async fn inspect_drive(
     environment: &Environment,
 ) -> Result<(Preparation, Option<String>)> {
     let is_emulated = config.emulator.is_some();
-    if !path.try_exists()? {
+    let metadata = match path.metadata() {
+        Err(error) if error.kind() == ErrorKind::NotFound => None,
+        result => Some(result.with_context(|| format!("cannot stat {}", path.display()))?),
+    };
+    let Some(metadata) = metadata else {
+        // A file in place of a mistyped device would be in memory, and lost at the next boot.
+        ensure!(
+            !path.starts_with("/dev") || path.starts_with("/dev/shm"),
+            "the device {} does not exist",
+            path.display()
+        );
         ensure!(
             is_emulated,
             "{} does not exist; an emulated drive needs an [emulator] table",
             path.display()
         );
         return Ok((Preparation::CreateEmulator, None));
-    }
+    };
+    ensure!(
+        metadata.is_file() || metadata.file_type().is_block_device(),
+        "{} is neither a block device nor a regular file",
+        path.display()
+    );
     let opened = match open_device(path, None, environment.clone()) {
         Err(ZoneError::InvalidDrive { reason, .. }) if is_emulated => {
             return Ok((

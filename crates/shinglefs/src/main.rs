@@ -104,7 +104,10 @@ enum Command {
 
 fn run_command(command: Command) -> Result<()> {
     match command {
-        Command::Demo(arguments) => shinglefs_bench::run_demo(arguments),
+        Command::Demo(arguments) => {
+            mount_point::check_fuse_device()?;
+            shinglefs_bench::run_demo(arguments)
+        }
         Command::Local(command) => run_async(local::run_local(command)),
         Command::Init(arguments) => init::run_init(arguments),
         Command::Format(arguments) => run_async(format::run_format(arguments)),

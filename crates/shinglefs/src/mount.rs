@@ -15,7 +15,7 @@ use tokio::time::timeout;
 
 use crate::admin::{Connector, follow_renewals, follow_revocations};
 use crate::config::{Budgets, ConfigFile, MountConfig, Period};
-use crate::mount_point::{check_fuse_device, detach_mount};
+use crate::mount_point::{check_fuse_device, detach_mount, is_mounted};
 use crate::process::{count_cores, limit_free_memory, run_on_workers, watch_termination};
 
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(20);
@@ -78,6 +78,11 @@ pub fn run_mount(arguments: MountArguments) -> Result<()> {
     let config = MountConfig::load(&arguments.config)?;
     check_fuse_device()?;
     let mount_point = resolve_mount_point(&arguments.mount_point)?;
+    ensure!(
+        !is_fuse_mount(&mount_point),
+        "{} is already a FUSE mount; unmount it first",
+        mount_point.display()
+    );
     let worker_count = (config.mount_settings.worker_threads)
         .map_or(count_cores().min(MAX_DEFAULT_WORKER_COUNT), |count| {
             count.get().into()
@@ -86,6 +91,11 @@ pub fn run_mount(arguments: MountArguments) -> Result<()> {
         worker_count,
         serve_mount(&config, &mount_point, &arguments, worker_count),
     )
+}
+
+fn is_fuse_mount(path: &Path) -> bool {
+    const FUSE_SUPER_MAGIC: rustix::fs::FsWord = 0x6573_5546;
+    is_mounted(path) && rustix::fs::statfs(path).is_ok_and(|stats| stats.f_type == FUSE_SUPER_MAGIC)
 }
 
 /// Detaches the mount that a killed process has left at `path`.
@@ -111,6 +121,7 @@ async fn serve_mount(
     worker_count: usize,
 ) -> Result<()> {
     let connector = Connector::new(config.cluster.clone(), Role::Client)?;
+    tracing::info!(timeout = %arguments.timeout, "connecting to the cluster");
     let cluster = connector.connect(arguments.timeout.0).await?;
     let credentials_path = config.cluster.credentials.clone();
     tokio::spawn(follow_renewals(credentials_path, connector.network.clone()));

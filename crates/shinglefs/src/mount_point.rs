@@ -18,8 +18,8 @@ pub fn check_fuse_device() -> Result<()> {
         .open(FUSE_DEVICE_PATH);
     result.map(drop).with_context(|| {
         format!(
-            "mounts need {FUSE_DEVICE_PATH} (run `modprobe fuse`; give a container \
-             `--device {FUSE_DEVICE_PATH} --cap-add SYS_ADMIN`), but it cannot be opened"
+            "mounts need {FUSE_DEVICE_PATH} (run `modprobe fuse`; give it mode 0666; give a \
+             container `--device {FUSE_DEVICE_PATH} --cap-add SYS_ADMIN`), but it cannot be opened"
         )
     })
 }

@@ -80,11 +80,11 @@ pub enum ZoneError {
     /// The write pointer has not moved, and the write can be repeated once there is space.
     #[error("{path}: the filesystem that holds this sparse drive file is full")]
     FilesystemFull { path: PathBuf },
-    #[error("cannot {operation} {path}: {source}")]
+    #[error("cannot {operation} {path}: {reason}")]
     Io {
         operation: &'static str,
         path: PathBuf,
-        source: io::Error,
+        reason: io::Error,
     },
 }
 
@@ -110,10 +110,10 @@ impl ZoneError {
     pub(crate) fn from_io(
         operation: &'static str,
         path: &Path,
-        source: impl Into<io::Error>,
+        reason: impl Into<io::Error>,
     ) -> Self {
-        let (path, source) = (path.to_owned(), source.into());
-        match source.kind() {
+        let (path, reason) = (path.to_owned(), reason.into());
+        match reason.kind() {
             io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => {
                 Self::FilesystemFull { path }
             }
@@ -121,7 +121,7 @@ impl ZoneError {
             _ => Self::Io {
                 operation,
                 path,
-                source,
+                reason,
             },
         }
     }

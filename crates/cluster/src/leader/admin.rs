@@ -101,7 +101,7 @@ impl Monitor {
                 let min_count = usize::from(next_state.target_shard_count);
                 if !(min_count..=MAX_SHARD_COUNT).contains(&usize::from(count)) {
                     return Err(create_refusal(format!(
-                        "the shard count is {count}, but it cannot decrease from its present value or exceed {MAX_SHARD_COUNT}"
+                        "the shard count is {count}, but it cannot decrease from {min_count} or exceed {MAX_SHARD_COUNT}"
                     )));
                 }
             }

@@ -40,6 +40,9 @@ macro_rules! ensure_key {
 pub(crate) use ensure_key;
 
 pub trait ConfigFile: DeserializeOwned {
+    /// Names the kind of file in errors, because a command may have been given another kind.
+    const KIND: &str;
+
     /// Lists the paths that are relative to the file's directory.
     fn list_paths(&mut self) -> Vec<&mut PathBuf>;
 
@@ -55,7 +58,8 @@ pub trait ConfigFile: DeserializeOwned {
                 .filter(|&byte| byte == b'\n')
                 .count()
                 + 1;
-            anyhow!("{}, line {line}: {message}", path.display())
+            let (kind, path) = (Self::KIND, path.display());
+            anyhow!("invalid {kind}: {path}, line {line}: {message}")
         };
         let mut config: Self = toml::from_str(text).map_err(|error| {
             let offset = error.span().map_or(0, |span| span.start);

@@ -19,7 +19,7 @@ pub use settings::{
     Budget, Budgets, ClusterAccess, DEFAULT_METADATA_DRIVE_SIZE, EmulatorSettings, MountSettings,
     NodeSettings,
 };
-pub use values::{DriveModel, Endpoint, HexClusterId, Period, Size, ZoneSize};
+pub use values::{DriveModel, Endpoint, HexClusterId, Period, Size, ZoneSize, parse_hex_id};
 
 pub const DEFAULT_SHARD_COUNT: u16 = 4;
 const DEFAULT_STATUS_ADDRESS: &str = "127.0.0.1:7480";
@@ -53,6 +53,8 @@ fn get_default_shard_count() -> u16 {
 }
 
 impl ConfigFile for ClusterDefinition {
+    const KIND: &str = "cluster definition";
+
     fn list_paths(&mut self) -> Vec<&mut PathBuf> {
         self.nodes
             .iter_mut()
@@ -140,14 +142,23 @@ impl NodeDefinition {
             "other hosts cannot connect to {}; use it as `listen`",
             self.address
         );
-        let key = format!("{table}.data_drives");
         ensure_key!(
             !self.data_drives.is_empty(),
-            key,
+            format!("{table}.data_drives"),
             "expected at least one drive"
         );
         let mut paths = BTreeSet::new();
-        for (path, _) in self.list_drives() {
+        for (path, kind) in self.list_drives() {
+            let key = match kind {
+                DriveKind::Metadata => format!("{table}.metadata_drive"),
+                DriveKind::Data => format!("{table}.data_drives"),
+            };
+            let text = path.to_string_lossy();
+            ensure_key!(
+                !(text.ends_with('/') || text.contains("/~/") || text.contains('*')),
+                key,
+                "expected the path of one drive, got {text:?}; `~` and `*` are not expanded"
+            );
             ensure_key!(
                 paths.insert(path),
                 key,
@@ -171,6 +182,8 @@ pub struct NodeConfig {
 }
 
 impl ConfigFile for NodeConfig {
+    const KIND: &str = "node configuration (node-I.toml)";
+
     fn list_paths(&mut self) -> Vec<&mut PathBuf> {
         self.node
             .list_paths()
@@ -199,6 +212,8 @@ pub struct MountConfig {
 }
 
 impl ConfigFile for MountConfig {
+    const KIND: &str = "mount configuration (mount.toml)";
+
     fn list_paths(&mut self) -> Vec<&mut PathBuf> {
         vec![&mut self.cluster.credentials]
     }
@@ -228,6 +243,8 @@ pub struct Creation {
 }
 
 impl ConfigFile for AdminConfig {
+    const KIND: &str = "admin configuration (admin.toml)";
+
     fn list_paths(&mut self) -> Vec<&mut PathBuf> {
         vec![&mut self.cluster.credentials]
     }

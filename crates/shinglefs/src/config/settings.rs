@@ -18,6 +18,8 @@ const DEFAULT_READ_CACHE_BYTES: u64 = 256 << 20;
 const MIN_DATA_ZONE_COUNT: u64 = 8;
 const MAX_DATA_ZONE_COUNT: u64 = 1 << 24;
 const MIN_METADATA_DRIVE_SIZE: Size = Size(16 << 20);
+/// A smaller `shard_memory` or `repair_bytes_per_second` is most likely a number without its unit.
+const MIN_NODE_LIMIT: Size = Size(64 << 10);
 pub const DEFAULT_METADATA_DRIVE_SIZE: Size = Size(512 << 20);
 
 pub(super) fn get_true() -> bool {
@@ -230,6 +232,17 @@ impl Budgets {
 
     pub(super) fn validate_node(&self, settings: &NodeSettings) -> Result<(), KeyError> {
         let create_key = |name| format!("node_settings.{name}");
+        for (name, size) in [
+            ("shard_memory", settings.shard_memory),
+            ("repair_bytes_per_second", settings.repair_bytes_per_second),
+        ] {
+            let size = size.unwrap_or(MIN_NODE_LIMIT);
+            ensure_key!(
+                size >= MIN_NODE_LIMIT,
+                create_key(name),
+                "expected at least {MIN_NODE_LIMIT}, got {size}"
+            );
+        }
         self.read_cache
             .validate(create_key("read_cache"), settings.read_cache)?;
         self.cleaner_memory

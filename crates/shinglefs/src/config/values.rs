@@ -4,7 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 use std::time::Duration;
 
-use anyhow::{Context, Error, Result, anyhow, ensure};
+use anyhow::{Context, Error, Result, ensure};
 use serde::de::{self, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use shinglefs_protocol::{Address, BLOCK_SIZE_BYTES, ClusterId};
@@ -29,7 +29,7 @@ impl<T> Visitor<'_> for TextVisitor<T> {
 }
 
 macro_rules! serialize_as_text {
-    ($($name:ty: $expected:literal,)+) => {$(
+    ($($name:ty: $expected:literal, $parse:expr;)+) => {$(
         impl Serialize for $name {
             fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
                 serializer.collect_str(self)
@@ -38,18 +38,18 @@ macro_rules! serialize_as_text {
 
         impl<'de> Deserialize<'de> for $name {
             fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-                deserializer.deserialize_any(TextVisitor($expected, str::parse))
+                deserializer.deserialize_any(TextVisitor($expected, $parse))
             }
         }
     )+};
 }
 
 serialize_as_text! {
-    Size: "a size such as \"512MiB\"",
-    ZoneSize: "a size such as \"256MiB\"",
-    Period: "a duration such as \"10m\"",
-    Endpoint: "an address as \"host:port\"",
-    HexClusterId: "16 hexadecimal digits",
+    Size: "a size such as \"512MiB\"", str::parse;
+    ZoneSize: "a size such as \"256MiB\"", str::parse;
+    Period: "a duration such as \"10m\"", Period::parse_with_unit;
+    Endpoint: "an address as \"host:port\"", str::parse;
+    HexClusterId: "16 hexadecimal digits", str::parse;
 }
 
 /// A positive number of bytes.
@@ -60,6 +60,12 @@ impl FromStr for Size {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self> {
+        let unit = text.trim().trim_start_matches(|c: char| !c.is_alphabetic());
+        ensure!(
+            !["Kb", "Mb", "Gb", "Tb"].contains(&unit),
+            "{unit} in {text:?} could mean bits or bytes; give bytes, as {}",
+            unit.to_uppercase()
+        );
         let size = text.trim().parse::<bytesize::ByteSize>().ok();
         size.map(|size| Self(size.0))
             .filter(|size| (1..=1 << 60).contains(&size.0))
@@ -91,6 +97,13 @@ impl FromStr for ZoneSize {
             (min..=max).contains(&size) && size.0.is_multiple_of(BLOCK_SIZE_BYTES as u64),
             "expected a multiple of 4KiB from {min} to {max}, got {size}"
         );
+        // `lsblk` prints 256M for 256MiB, and 256,000,000 is also a multiple of 4KiB.
+        let unit = text.to_lowercase();
+        ensure!(
+            !unit.contains(['k', 'm', 'g']) || unit.contains('i'),
+            "{text:?} is {} bytes; expected a binary unit, such as 256MiB",
+            size.0
+        );
         Ok(Self(size.0))
     }
 }
@@ -105,10 +118,27 @@ impl fmt::Display for ZoneSize {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Period(pub Duration);
 
+impl Period {
+    /// For a value that is usually minutes or days, so that a bare number is ambiguous.
+    pub fn parse_with_unit(text: &str) -> Result<Self> {
+        ensure!(
+            text.trim().parse::<u64>().is_err(),
+            "{text} has no unit, expected {text}s, {text}m, {text}h or {text}d"
+        );
+        text.parse()
+    }
+}
+
 impl FromStr for Period {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self> {
+        ensure!(
+            !text
+                .split(|c: char| !c.is_alphabetic())
+                .any(|unit| unit == "M"),
+            "M in {text:?} could mean minutes or months; write m or months"
+        );
         let duration = text
             .parse()
             .map(Duration::from_secs)
@@ -161,10 +191,15 @@ impl FromStr for HexClusterId {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        let id = u64::from_str_radix(text, 16);
-        id.map(|id| Self(ClusterId(id)))
-            .map_err(|_| anyhow!("expected 16 hexadecimal digits, got {text:?}"))
+        parse_hex_id(text).map(|id| Self(ClusterId(id)))
     }
+}
+
+/// Requires all 16 digits, so that a truncated id or an index is not taken for another id.
+pub fn parse_hex_id(text: &str) -> Result<u64> {
+    (u64::from_str_radix(text, 16).ok())
+        .filter(|_| text.len() == 16)
+        .with_context(|| format!("expected 16 hexadecimal digits, got {text:?}"))
 }
 
 impl fmt::Display for HexClusterId {
@@ -213,6 +248,21 @@ mod tests {
         assert!("0s".parse::<Period>().is_err());
         assert!("node0".parse::<Endpoint>().is_err());
         assert!("node0:65536".parse::<Endpoint>().is_err());
+    }
+
+    #[test]
+    fn values_reject_ambiguous_units() {
+        assert!("10Gb".parse::<Size>().is_err());
+        for text in ["256M", "256 MB", "1.024g"] {
+            assert!(text.parse::<ZoneSize>().is_err(), "{text}");
+        }
+        for text in ["256MiB", "256 mi", "268435456", "268435456B"] {
+            assert_eq!(text.parse::<ZoneSize>().unwrap(), ZoneSize(256 << 20));
+        }
+        for text in ["10M", "1h 30M", "30"] {
+            assert!(Period::parse_with_unit(text).is_err(), "{text}");
+        }
+        assert!(Period::parse_with_unit("6months").is_ok());
     }
 
     #[test]

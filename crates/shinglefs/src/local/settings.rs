@@ -64,6 +64,8 @@ pub struct LocalFlags {
 }
 
 impl ConfigFile for LocalFlags {
+    const KIND: &str = "settings of a local cluster";
+
     fn list_paths(&mut self) -> Vec<&mut PathBuf> {
         Vec::new()
     }

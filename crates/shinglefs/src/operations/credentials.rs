@@ -12,7 +12,7 @@ use tokio::time::timeout;
 
 use super::change_cluster;
 use crate::admin::{AdminArguments, CALL_TIMEOUT};
-use crate::config::Period;
+use crate::config::{Period, parse_hex_id};
 use crate::process::print_line;
 use crate::status::format_variant;
 
@@ -49,6 +49,7 @@ pub enum CredentialsCommand {
         #[arg(long = "force")]
         is_forced: bool,
         /// As `credentials show` prints it
+        #[arg(value_parser = |text: &str| parse_hex_id(text).map(CertificateSerial))]
         serial: CertificateSerial,
     },
 }
@@ -59,7 +60,12 @@ pub struct IssuerArguments {
     #[arg(long = "authority", value_name = "FILE")]
     authority_path: PathBuf,
     /// How long the credentials are valid
-    #[arg(long, value_name = "DURATION", default_value_t = Period(Credentials::DEFAULT_VALIDITY))]
+    #[arg(
+        long,
+        value_name = "DURATION",
+        value_parser = Period::parse_with_unit,
+        default_value_t = Period(Credentials::DEFAULT_VALIDITY)
+    )]
     validity: Period,
 }
 

@@ -1,8 +1,6 @@
 //! `drain`, `remove`, `maintenance`, `set-shards` and `wait-healthy`.
 
-use std::num::ParseIntError;
-
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use bytesize::ByteSize;
 use shinglefs_cluster::ClusterClient;
 use shinglefs_node::admin::ListDataDrives;
@@ -14,7 +12,7 @@ use shinglefs_protocol::{DriveId, NodeId};
 
 use super::{change_cluster, fetch_status, query_shard, wait_for_completion};
 use crate::admin::AdminArguments;
-use crate::config::Period;
+use crate::config::{Period, parse_hex_id};
 use crate::drive_commands::{Switch, call_node};
 use crate::process::print_line;
 use crate::status::get_pending_repair_bytes;
@@ -33,8 +31,10 @@ struct TargetArguments {
     drive: Option<DriveId>,
 }
 
-fn parse_drive_id(text: &str) -> Result<DriveId, ParseIntError> {
-    u64::from_str_radix(text, 16).map(DriveId)
+fn parse_drive_id(text: &str) -> Result<DriveId> {
+    parse_hex_id(text)
+        .map(DriveId)
+        .map_err(|error| anyhow!("{error}; `shinglefs list-drives` prints the ids"))
 }
 
 #[derive(Clone, Copy)]

@@ -197,7 +197,10 @@ fn maintenance_refuses_third_node() {
         cluster.run_admin("maintenance on --node 9"),
         "has no node 9",
     );
-    assert_error(cluster.run_admin("remove --drive 12ab"), "has no drive");
+    assert_error(
+        cluster.run_admin("remove --drive 00000000000012ab"),
+        "has no drive",
+    );
     assert_success(cluster.run_admin("maintenance off --node 0"));
     assert_success(cluster.run_admin("maintenance on --node 2"));
 }

@@ -83,6 +83,10 @@ fn cluster_from_definition_stores_files() {
         server
     };
     let mount = start_mount();
+    assert_error(
+        run("mount --config files/mount.toml mnt"),
+        "is already a FUSE mount",
+    );
     save_file(&mount_point.join("file"), &content);
     drop(mount);
     assert!(!mount_point.join("file").exists());
@@ -132,6 +136,61 @@ fn format_and_node_refuse_foreign_drives() {
 }
 
 #[test]
+fn format_refuses_paths_that_are_not_distinct_drives() {
+    for (path, expected) in [
+        ("link", "are the same drive"),
+        (
+            "/dev/shinglefs-absent",
+            "the device /dev/shinglefs-absent does not exist",
+        ),
+        ("0", "neither a block device nor a regular file"),
+        ("0/a/b", "cannot stat "),
+    ] {
+        let directory = write_definition(&create_definition().replace("0/b", path));
+        let run = |arguments: &str| run_binary(directory.path(), arguments);
+        let definition_directory = directory.path().join("definition");
+        fs::create_dir(definition_directory.join("0")).unwrap();
+        fs::write(definition_directory.join("0/a"), "existing data").unwrap();
+        std::os::unix::fs::symlink("0/a", definition_directory.join("link")).unwrap();
+        assert_success(run(INIT));
+        assert_error(
+            run(&get_node_arguments("format --force --dry-run", 0)),
+            expected,
+        );
+    }
+}
+
+#[test]
+fn commands_reject_wrong_file_kinds_and_ambiguous_values() {
+    let directory = write_definition(&create_definition());
+    assert_success(run_binary(directory.path(), INIT));
+    for (arguments, expected) in [
+        (
+            "status --config definition/cluster.toml",
+            "invalid admin configuration (admin.toml): definition/cluster.toml",
+        ),
+        (
+            "node --config files/mount.toml",
+            "invalid node configuration (node-I.toml): files/mount.toml",
+        ),
+        (
+            "credentials renew --authority files/authority.pem --validity 365 files/admin.pem",
+            "365 has no unit",
+        ),
+        (
+            "credentials revoke --config files/admin.toml c555ac5e",
+            "expected 16 hexadecimal digits",
+        ),
+        (
+            "drain --config files/admin.toml --drive 1",
+            "`shinglefs list-drives` prints the ids",
+        ),
+    ] {
+        assert_error(run_binary(directory.path(), arguments), expected);
+    }
+}
+
+#[test]
 fn definition_errors_name_line_and_key() {
     let definition = create_definition();
     for (original, replacement, expected) in [
@@ -169,6 +228,25 @@ fn definition_errors_name_line_and_key() {
         ),
         ("id = 2\r\n", "", "line 15: `nodes.2`: missing field `id`"),
         ("\"1/b\"", "\"1/m\"", "line 14: `nodes.1.data_drives`: "),
+        ("\"1/b\"", "\"sd*\"", "`~` and `*` are not expanded"),
+        ("\"1/m\"", "\"~/m\"", "line 13: `nodes.1.metadata_drive`: "),
+        ("\"1/m\"", "\"\"", "expected the path of one drive"),
+        ("1 MiB", "256M", "256000000 bytes; expected a binary unit"),
+        (
+            "shards = 2",
+            "node_settings.grace_period = \"10M\"",
+            "could mean minutes or months",
+        ),
+        (
+            "shards = 2",
+            "node_settings.scrub_period = 30",
+            "`node_settings.scrub_period`: 30 has no unit",
+        ),
+        (
+            "shards = 2",
+            "node_settings.shard_memory = 6",
+            "`node_settings.shard_memory`: expected at least 64KiB, got 6B",
+        ),
     ] {
         let directory = write_definition(&definition.replace(original, replacement));
         assert_error(run_binary(directory.path(), INIT), expected);

@@ -1,5 +1,10 @@
 # shellcheck shell=bash
-# Sourced by the other scripts. Installs whatever a build, a mount and the tests need and is missing.
+# Sourced by the other scripts. Installs whatever a build and a mount need and is missing.
+
+exit_with_error() {
+    echo "error: $*" >&2
+    exit 1
+}
 
 # Usage: install_packages COMMAND:PACKAGE...
 install_packages() {
@@ -8,20 +13,36 @@ install_packages() {
         command -v "${entry%%:*}" > /dev/null || packages+=("${entry#*:}")
     done
     ((${#packages[@]} > 0)) || return 0
-    if ! command -v apt-get > /dev/null; then
-        echo "error: install these packages first: ${packages[*]}" >&2
-        return 1
-    fi
     ((EUID == 0)) || sudo=(sudo)
+    if ! hash apt-get "${sudo[@]}" 2> /dev/null; then
+        exit_with_error "install these packages as root first: ${packages[*]}"
+    fi
     "${sudo[@]}" apt-get update -qq
-    "${sudo[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -qq -y "${packages[@]}"
+    "${sudo[@]}" env DEBIAN_FRONTEND=noninteractive \
+        apt-get install -qq -y --no-install-recommends "${packages[@]}"
 }
 
-install_packages cc:build-essential fusermount3:fuse3
-# The fault test creates namespaces, and partitions them with nftables.
-install_packages unshare:util-linux ip:iproute2 nft:nftables
-PATH=$PATH:${CARGO_HOME:-$HOME/.cargo}/bin
-if ! command -v cargo > /dev/null; then
-    install_packages curl:curl update-ca-certificates:ca-certificates
-    curl --proto '=https' --tlsv1.2 -sSf https://sh.rustup.rs | sh -s -- -y --no-modify-path
-fi
+# Succeeds if cargo has at least version $rust_version.
+has_rust() {
+    local version
+    version=$(cargo --version 2> /dev/null) &&
+        printf '%s\n' "$rust_version" "${version#cargo }" | sort --version-sort --check=quiet
+}
+
+# An older toolchain of the user stays the default.
+install_rust() {
+    if command -v rustup > /dev/null; then
+        export RUSTUP_TOOLCHAIN=$rust_version
+        has_rust || rustup toolchain install --no-self-update "$rust_version"
+    else
+        install_packages curl:curl
+        curl --proto '=https' --tlsv1.2 -sSf https://sh.rustup.rs | sh -s -- -y --no-modify-path
+    fi
+}
+
+rust_version=$(sed -n 's/^rust-version = "\(.*\)"$/\1/p' "$(dirname "${BASH_SOURCE[0]}")/../Cargo.toml")
+cargo_directory=${CARGO_HOME:-$HOME/.cargo}/bin
+PATH=$PATH:/usr/sbin:/sbin:$cargo_directory
+install_packages cc:build-essential fusermount3:fuse3 update-ca-certificates:ca-certificates
+has_rust || { PATH=$cargo_directory:$PATH && has_rust; } || install_rust ||
+    exit_with_error "cannot download Rust with rustup; install Rust $rust_version or later, and run $0 again"

@@ -17,6 +17,7 @@ install_crate() {
 
 # Usage: activate_python_environment NAME REQUIREMENTS_FILE
 activate_python_environment() {
+    python3 -c 'import ensurepip' 2>/dev/null || install_packages python3-venv:python3-venv
     python3 -m venv "$tools_directory/$1"
     PATH=$tools_directory/$1/bin:$PATH
     pip install --quiet --disable-pip-version-check --no-cache-dir --requirement "$2"
@@ -41,6 +42,5 @@ stop_cluster() {
 
 # Usage: get_status_field NAME
 get_status_field() {
-    "$SHINGLEFS" status --config "$cluster_directory/admin.toml" --json |
-        python3 -c 'import json, sys; print(json.load(sys.stdin)[sys.argv[1]])' "$1"
+    "$SHINGLEFS" status --config "$cluster_directory/admin.toml" --json | jq --exit-status ".$1"
 }

@@ -414,7 +414,9 @@ impl MountState {
                 }
             } else if !lock.is_flock && open.file.is_lock_holder(&lock) {
                 // The conflicting owner may be waiting for this one's range, as SQLite's writers do.
-                open.file.set_lock_unqueued(lock, std::future::ready(())).await?;
+                open.file
+                    .set_lock_unqueued(lock, std::future::ready(()))
+                    .await?;
             } else {
                 let grace_period = async { tokio::time::sleep(LOCK_RELEASE_GRACE_PERIOD).await };
                 open.file.set_lock_unqueued(lock, grace_period).await?;

@@ -54,10 +54,8 @@ fn loaded_authority_renews_loaded_credentials() {
     );
     assert_ne!(renewed.peer.serial, original.get_info().peer.serial);
     assert!(renewed.expiry_time > original.get_info().expiry_time);
-    assert_eq!(
-        renewed.peer.serial.to_string().parse(),
-        Ok(renewed.peer.serial)
-    );
+    let serial = renewed.peer.serial;
+    assert_eq!(serial.to_string(), format!("{:016x}", serial.0));
 }
 
 #[test]

@@ -13,9 +13,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use shinglefs_maintenance::CLEANING_STEPS;
 
-use super::harness::{Harness, list_nodes, log_step};
+use super::harness::{Harness, list_nodes};
 use super::node_faults::{DriveKind, erase_drives};
-use super::nodes::get_process_directory;
+
 use super::process::{STEP_TIMEOUT, wait_for_value};
 use crate::content::generate_content;
 
@@ -59,24 +59,6 @@ fn list_column_nodes(harness: &Harness, path: &Path) -> Result<Vec<usize>> {
     Ok(nodes.collect())
 }
 
-/// Returns the node that has stopped at the breakpoint of `step`.
-pub(super) fn wait_for_breakpoint(harness: &Harness, step: &str) -> Result<usize> {
-    let node = wait_for_value(STEP_TIMEOUT, || find_stopped_node(harness))
-        .with_context(|| format!("no node reached the step {step:?}"))?;
-    log_step(format_args!("node {node} stopped at the step {step:?}"));
-    Ok(node)
-}
-
-fn find_stopped_node(harness: &Harness) -> Result<Option<usize>> {
-    for node in list_nodes() {
-        let directory = get_process_directory(&harness.cluster, &format!("node-{node}"))?;
-        if fs::read_to_string(directory.join("status"))?.contains("(stopped)") {
-            return Ok(Some(node));
-        }
-    }
-    Ok(None)
-}
-
 impl Round {
     /// All rounds use the root directory, and so the survivor segments of one shard.
     fn write_files(harness: &Harness, index: usize) -> Result<Self> {
@@ -99,8 +81,8 @@ impl Round {
     /// Returns the node that has stopped at `step` of the victim's copy.
     fn stop_copy(&self, harness: &Harness, step: &str) -> Result<usize> {
         sleep(RELEASE_DELAY);
-        File::create(harness.directory.join(step))?;
-        wait_for_breakpoint(harness, step)
+        harness.set_breakpoint(step)?;
+        harness.wait_for_breakpoint(step)
     }
 
     fn change_files(&mut self) -> Result<()> {

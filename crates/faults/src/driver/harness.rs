@@ -49,7 +49,7 @@ pub struct Harness {
     pub random: ChaCha8Rng,
     nodes: Nodes,
     /// Also holds the breakpoints of the nodes.
-    pub directory: PathBuf,
+    directory: PathBuf,
     seed: u64,
     workload: Option<Child>,
     last_client_id: u8,
@@ -169,6 +169,20 @@ impl Harness {
     pub fn start_nodes(&mut self, nodes: &[usize]) -> Result<()> {
         log_step(format_args!("starting nodes {nodes:?}"));
         self.nodes.start_nodes(&self.cluster, nodes)
+    }
+
+    /// Makes the first node that reaches `step` stop there.
+    pub fn set_breakpoint(&self, step: &str) -> Result<()> {
+        File::create(self.directory.join(step))?;
+        Ok(())
+    }
+
+    /// Returns the node that has stopped at the breakpoint of `step`.
+    pub fn wait_for_breakpoint(&self, step: &str) -> Result<usize> {
+        let node = wait_for_value(STEP_TIMEOUT, || self.nodes.find_stopped_node(&self.cluster))
+            .with_context(|| format!("no node reached the step {step:?}"))?;
+        log_step(format_args!("node {node} stopped at the step {step:?}"));
+        Ok(node)
     }
 
     pub fn wait_for_mount_exit(&self, mount: usize, timeout: Duration) -> Result<()> {

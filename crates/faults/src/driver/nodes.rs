@@ -8,6 +8,7 @@ use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
+use procfs::process::{ProcState, Process};
 use shinglefs_bench::LocalCluster;
 
 use super::network::get_group_id;
@@ -60,6 +61,17 @@ impl Nodes {
             Some(child) => child.try_wait()?.is_some(),
             None => !get_process_directory(cluster, &format!("node-{node}"))?.exists(),
         })
+    }
+
+    /// Returns a node that SIGSTOP has stopped.
+    pub fn find_stopped_node(&self, cluster: &LocalCluster) -> Result<Option<usize>> {
+        for node in 0..self.nodes.len() {
+            let directory = get_process_directory(cluster, &format!("node-{node}"))?;
+            if Process::new_with_root(directory)?.stat()?.state()? == ProcState::Stopped {
+                return Ok(Some(node));
+            }
+        }
+        Ok(None)
     }
 
     /// Fails if a node has exited by itself.

@@ -12,7 +12,7 @@ use serde::Deserialize;
 use shinglefs_bench::DriveFault;
 use shinglefs_metadata::TRANSACTION_STEPS;
 
-use super::cleaning::{crash_at_each_step, race_with_delayed_copies, wait_for_breakpoint};
+use super::cleaning::{crash_at_each_step, race_with_delayed_copies};
 use super::drives::Corruption;
 use super::harness::{
     Harness, MOUNT_COUNT, ZONE_SIZE_BYTES, get_mount_scope, list_nodes, log_step,
@@ -208,15 +208,15 @@ fn kill_leaders(harness: &mut Harness) -> Result<()> {
 fn crash_transactions(harness: &mut Harness) -> Result<()> {
     let (recovery_step, steps) = TRANSACTION_STEPS.split_last().expect("there are steps");
     let crash_at_step = |harness: &mut Harness, step: &str, next_step: Option<&str>| {
-        let node = wait_for_breakpoint(harness, step)?;
+        let node = harness.wait_for_breakpoint(step)?;
         if let Some(next_step) = next_step {
-            std::fs::File::create(harness.directory.join(next_step))?;
+            harness.set_breakpoint(next_step)?;
         }
         harness.kill_nodes(&[node])?;
         harness.start_nodes(&[node])
     };
     for step in steps {
-        std::fs::File::create(harness.directory.join(step))?;
+        harness.set_breakpoint(step)?;
         // A participant asks for the decision only after its coordinator has crashed.
         let next_step = (*step == "transaction prepared").then_some(*recovery_step);
         crash_at_step(harness, step, next_step)?;

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
+use procfs::{Current, Meminfo};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
 
@@ -420,17 +421,9 @@ pub fn get_available_bytes(directory: &Path) -> Result<u64> {
         return Ok(free_bytes);
     }
     // The size of a tmpfs may exceed the memory that is left for it.
-    let memory_kib: u64 = fs::read_to_string("/proc/meminfo")?
-        .lines()
-        .find_map(|line| {
-            line.strip_prefix("MemAvailable:")?
-                .split_whitespace()
-                .next()?
-                .parse()
-                .ok()
-        })
-        .context("/proc/meminfo has no MemAvailable")?;
-    Ok(free_bytes.min(memory_kib << 10))
+    let memory_bytes =
+        (Meminfo::current()?.mem_available).context("/proc/meminfo has no MemAvailable")?;
+    Ok(free_bytes.min(memory_bytes))
 }
 
 pub fn generate_directory_path(parent: &Path) -> PathBuf {

@@ -8,6 +8,8 @@ use std::path::Path;
 use std::time::Duration;
 
 use futures::StreamExt;
+use procfs::FromRead;
+use procfs::process::{Stat, StatFlags};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const GRACE_POLL_INTERVAL: Duration = Duration::from_millis(1);
@@ -15,8 +17,7 @@ const GRACE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const GRACE_CPU_TICK_COUNT: u64 = 3;
 const MAX_CONCURRENT_THREAD_COUNT: usize = 32;
 const SIGKILL_MASK: u64 = 1 << 8;
-const PF_EXITING: u64 = 0x4;
-const EXIT_SIGNAL_MASK: u64 = 0x7f;
+const EXIT_SIGNAL_MASK: i32 = 0x7f;
 
 /// Never completes for a `thread_id` of 0, which the kernel sends if there is no visible caller.
 pub async fn wait_until_killed(thread_id: u32) {
@@ -25,7 +26,7 @@ pub async fn wait_until_killed(thread_id: u32) {
     }
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
-        if (read_status(thread_id).await).is_some_and(|status| status.is_killed) {
+        if (read_status(thread_id).await).is_some_and(|status| is_killed(&status)) {
             return;
         }
     }
@@ -37,9 +38,9 @@ pub async fn wait_for_grace_period(thread_ids: Vec<u32>) {
     let wait_for_thread = |thread_id| async move {
         let mut first_tick_count = None;
         while let Some(status) = read_status(thread_id).await
-            && status.is_runnable
-            && status.cpu_tick_count
-                < *first_tick_count.get_or_insert(status.cpu_tick_count) + GRACE_CPU_TICK_COUNT
+            && status.state == 'R'
+            && let tick_count = count_cpu_ticks(&status)
+            && tick_count < *first_tick_count.get_or_insert(tick_count) + GRACE_CPU_TICK_COUNT
         {
             tokio::time::sleep(GRACE_POLL_INTERVAL).await;
         }
@@ -52,31 +53,24 @@ pub fn has_exited(thread_id: u32) -> bool {
     !Path::new(&format!("/proc/{thread_id}")).exists()
 }
 
-struct ThreadStatus {
-    is_runnable: bool,
-    cpu_tick_count: u64,
-    is_killed: bool,
-}
-
 /// Returns `None` if the thread has exited.
-async fn read_status(thread_id: u32) -> Option<ThreadStatus> {
+async fn read_status(thread_id: u32) -> Option<Stat> {
     // Reading this file can wait for a lock that the thread holds during `execve`.
     let stat = tokio::fs::read(format!("/proc/{thread_id}/task/{thread_id}/stat")).await;
-    parse_status(&String::from_utf8_lossy(&stat.ok()?))
+    Stat::from_read(&stat.ok()?[..]).ok()
 }
 
-fn parse_status(stat: &str) -> Option<ThreadStatus> {
-    let fields: Vec<&str> = stat.rsplit_once(')')?.1.split_whitespace().collect();
-    // Field numbers are those of proc_pid_stat(5); number 3 follows the command name.
-    let parse_field = |number: usize| fields.get(number - 3)?.parse::<u64>().ok();
-    // The kernel turns a fatal signal into a pending `SIGKILL`, and later into the exit code.
-    let is_exiting = parse_field(9)? & PF_EXITING != 0;
-    let has_pending_kill = parse_field(31)? & SIGKILL_MASK != 0;
-    Some(ThreadStatus {
-        is_runnable: *fields.first()? == "R",
-        cpu_tick_count: parse_field(14)? + parse_field(15)?,
-        is_killed: has_pending_kill || is_exiting && parse_field(52)? & EXIT_SIGNAL_MASK != 0,
-    })
+fn count_cpu_ticks(status: &Stat) -> u64 {
+    status.utime + status.stime
+}
+
+/// The kernel turns a fatal signal into a pending `SIGKILL`, and later into the exit code.
+fn is_killed(status: &Stat) -> bool {
+    let is_exiting = status.flags & StatFlags::PF_EXITING.bits() != 0;
+    let has_exit_signal = status
+        .exit_code
+        .is_some_and(|code| code & EXIT_SIGNAL_MASK != 0);
+    status.signal & SIGKILL_MASK != 0 || is_exiting && has_exit_signal
 }
 
 #[cfg(test)]
@@ -87,16 +81,15 @@ mod tests {
 
     #[test]
     fn running_process_is_not_killed() {
-        let stat = std::fs::read_to_string("/proc/thread-self/stat").unwrap();
-        let status = parse_status(&stat).unwrap();
-        assert!(status.is_runnable && !status.is_killed);
+        let status = Stat::from_file("/proc/thread-self/stat").unwrap();
+        assert!(status.state == 'R' && !is_killed(&status));
     }
 
     #[tokio::test]
     async fn grace_period_ends_after_runnable_thread_has_used_cpu_time() {
         let mut sleeping = Command::new("sleep").arg("60").spawn().unwrap();
         let mut running = Command::new("sha256sum").arg("/dev/zero").spawn().unwrap();
-        let get_tick_count = async || read_status(running.id()).await.unwrap().cpu_tick_count;
+        let get_tick_count = async || count_cpu_ticks(&read_status(running.id()).await.unwrap());
         // A process can sleep while it starts.
         while get_tick_count().await < 2 {}
         let first_tick_count = get_tick_count().await;

@@ -167,15 +167,8 @@ impl Loader {
 }
 
 fn read_resident_bytes() -> Result<usize, Box<dyn Error>> {
-    let status = std::fs::read_to_string("/proc/self/status")?;
-    let value = status
-        .lines()
-        .find_map(|line| line.strip_prefix("VmRSS:")?.strip_suffix("kB"));
-    Ok(value
-        .ok_or("/proc/self/status has no VmRSS")?
-        .trim()
-        .parse::<usize>()?
-        * 1024)
+    let page_count = procfs::process::Process::myself()?.statm()?.resident;
+    Ok((page_count * procfs::page_size()) as usize)
 }
 
 fn main() -> Result<(), Box<dyn Error>> {

@@ -159,10 +159,11 @@ async fn measure_calls(
 
 /// Returns the user and system time of this process.
 fn read_cpu_time() -> Result<Duration, Box<dyn Error>> {
-    const TICK: Duration = Duration::from_millis(10);
-    let status = std::fs::read_to_string("/proc/self/stat")?;
-    let tick_counts = status.split(' ').skip(13).take(2).map(str::parse::<u32>);
-    Ok(TICK * tick_counts.sum::<Result<u32, _>>()?)
+    let status = procfs::process::Process::myself()?.stat()?;
+    let tick_count = (status.utime + status.stime) as f64;
+    Ok(Duration::from_secs_f64(
+        tick_count / procfs::ticks_per_second() as f64,
+    ))
 }
 
 #[tokio::main]

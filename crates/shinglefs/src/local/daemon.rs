@@ -13,6 +13,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use procfs::process::{Process, StatFlags};
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::mount::MAX_SHUTDOWN_TIME;
@@ -68,24 +69,20 @@ impl Daemon {
     }
 
     fn read_state(&self) -> Option<State> {
-        let number: u32 = fs::read_to_string(&self.pid_path)
+        let number = fs::read_to_string(&self.pid_path)
             .ok()?
             .trim()
             .parse()
             .ok()?;
-        let pid = Pid::from_raw(number.try_into().ok()?)?;
+        let process = Process::new(number).ok()?;
+        // `Process::cmdline` would refuse a path that is not UTF-8.
         let command_line = fs::read(format!("/proc/{number}/cmdline")).ok()?;
-        let status = fs::read_to_string(format!("/proc/{number}/status")).ok()?;
-        let get_field = |name| {
-            status
-                .lines()
-                .find_map(|line| line.strip_prefix(name))
-                .map(str::trim)
-        };
         if command_line.is_empty() {
             // The main thread has released its memory. Files are closed when the last thread ends.
-            let is_zombie = get_field("State:")?.starts_with('Z') && get_field("Threads:")? == "1";
-            return (!is_zombie && get_field("Kthread:") != Some("1")).then_some(State::Exiting);
+            let status = process.stat().ok()?;
+            let is_zombie = status.state == 'Z' && status.num_threads == 1;
+            let is_kernel_thread = status.flags & StatFlags::PF_KTHREAD.bits() != 0;
+            return (!is_zombie && !is_kernel_thread).then_some(State::Exiting);
         }
         let arguments = command_line
             .strip_suffix(&[0])?
@@ -94,14 +91,11 @@ impl Daemon {
         if !arguments.eq(self.arguments.iter().map(|argument| argument.as_bytes())) {
             return None;
         }
-        let pending_signals =
-            get_field("ShdPnd:").and_then(|mask| u64::from_str_radix(mask, 16).ok());
-        let is_killed =
-            pending_signals.is_some_and(|mask| mask >> (Signal::KILL.as_raw() - 1) & 1 == 1);
+        let is_killed = process.status().ok()?.shdpnd >> (Signal::KILL.as_raw() - 1) & 1 == 1;
         Some(if is_killed {
             State::Exiting
         } else {
-            State::Running(pid)
+            State::Running(Pid::from_raw(number)?)
         })
     }
 

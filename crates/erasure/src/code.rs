@@ -10,8 +10,6 @@ use shinglefs_protocol::{MAX_DATA_COLUMN_COUNT, PARITY_COLUMN_COUNT};
 
 use crate::block::Block;
 
-pub(crate) const MAX_COLUMN_COUNT: usize = MAX_DATA_COLUMN_COUNT + PARITY_COLUMN_COUNT;
-
 static CODES: LazyLock<Vec<Code>> =
     LazyLock::new(|| (1..=MAX_DATA_COLUMN_COUNT).map(Code::new).collect());
 

@@ -6,11 +6,12 @@
 
 use bytes::Bytes;
 use shinglefs_protocol::{
-    BLOCK_SIZE_BYTES, Error, MAX_DATA_COLUMN_COUNT, PARITY_COLUMN_COUNT, Result, SegmentId,
+    BLOCK_SIZE_BYTES, Error, MAX_COLUMN_COUNT, MAX_DATA_COLUMN_COUNT, PARITY_COLUMN_COUNT, Result,
+    SegmentId,
 };
 
 use crate::block::{Block, BlockAddress, verify_block, verify_hash, write_outer_trailer};
-use crate::code::{Code, MAX_COLUMN_COUNT};
+use crate::code::Code;
 
 /// The available blocks with one block index.
 struct Codeword<'a> {

@@ -12,12 +12,13 @@ use procfs::process::Process;
 use rand::seq::index::sample;
 use rand::{Rng, SeedableRng};
 use shinglefs_maintenance::policy::survey::{Survey, SurveyInput, TaskHistory};
-use shinglefs_maintenance::policy::topology::{FULL_COLUMN_COUNT, Topology};
+use shinglefs_maintenance::policy::topology::Topology;
 use shinglefs_protocol::cluster::{ClusterMap, DriveInfo, NodeInfo, NodeLiveness, NodeMode};
 use shinglefs_protocol::drive::ColumnLocation;
 use shinglefs_protocol::segment::{Lifetime, Segment, SegmentLayout, SegmentState, Stream};
 use shinglefs_protocol::{
-    AllocationId, DriveId, LeaseEpoch, MAX_DATA_COLUMN_COUNT, NodeId, SegmentId, ZoneId,
+    AllocationId, DriveId, LeaseEpoch, MAX_COLUMN_COUNT, MAX_DATA_COLUMN_COUNT, NodeId, SegmentId,
+    ZoneId,
 };
 
 const NODE_COUNT: u64 = 80;
@@ -48,7 +49,7 @@ fn create_map() -> ClusterMap {
 }
 
 fn create_segment(id: u64, map: &ClusterMap, generator: &mut impl Rng) -> Segment {
-    let nodes = sample(generator, NODE_COUNT as usize, FULL_COLUMN_COUNT);
+    let nodes = sample(generator, NODE_COUNT as usize, MAX_COLUMN_COUNT);
     let columns = nodes.iter().map(|node| ColumnLocation {
         drive: DriveId(node as u64 * DRIVES_PER_NODE + generator.random_range(0..DRIVES_PER_NODE)),
         zone: ZoneId(generator.random_range(1..ZONE_COUNT)),

@@ -28,8 +28,9 @@ pub async fn query_shard<R: ShardRequest>(
     cluster: &ClusterClient,
     request: R,
 ) -> Result<R::Response> {
-    let operation = format!("method {} of {}", R::METHOD, request.shard());
-    run_with_timeout(SHARD_TIMEOUT, operation, cluster.call_shard(&request)).await
+    cluster
+        .call_shard_with_timeout(&request, SHARD_TIMEOUT)
+        .await
 }
 
 /// Concatenates pages up to the first empty one, or until there are at least `max_count` items.

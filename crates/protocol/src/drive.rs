@@ -27,6 +27,17 @@ pub enum AllocationClass {
     Clean,
 }
 
+impl AllocationClass {
+    /// Returns the empty zones that this class must leave, if `Foreground` leaves `reserve_count`.
+    pub fn count_reserved_zones(self, reserve_count: u32) -> u32 {
+        match self {
+            Self::Foreground => reserve_count,
+            Self::Repair => (reserve_count / 3).max(1),
+            Self::Clean => 0,
+        }
+    }
+}
+
 /// The zone that holds one column of a segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ColumnLocation {

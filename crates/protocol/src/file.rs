@@ -343,6 +343,20 @@ pub struct FileLock {
     pub last_offset: u64,
 }
 
+impl FileLock {
+    /// Returns a lock on all offsets, with a `pid` of 0.
+    pub const fn for_whole_file(is_flock: bool, owner: u64, mode: LockMode) -> Self {
+        Self {
+            is_flock,
+            owner,
+            pid: 0,
+            mode,
+            first_offset: 0,
+            last_offset: u64::MAX,
+        }
+    }
+}
+
 /// Takes, changes or releases a lock, or fails with `LockConflict`. Locks are replicated state,
 /// and end with their session. Returns the attributes of the inode, if it exists.
 #[derive(Clone, Debug, Serialize, Deserialize)]

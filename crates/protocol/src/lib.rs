@@ -29,3 +29,4 @@ pub const BLOCK_SIZE_BYTES: usize = 4096;
 pub const BLOCK_PAYLOAD_BYTES: usize = 4080;
 pub const MAX_DATA_COLUMN_COUNT: usize = 8;
 pub const PARITY_COLUMN_COUNT: usize = 2;
+pub const MAX_COLUMN_COUNT: usize = MAX_DATA_COLUMN_COUNT + PARITY_COLUMN_COUNT;

@@ -10,9 +10,7 @@ use parking_lot::Mutex;
 use shinglefs_protocol::cluster::ClusterParameters;
 use shinglefs_protocol::drive::IoClass;
 use shinglefs_protocol::segment::Stream;
-use shinglefs_protocol::{
-    BLOCK_SIZE_BYTES, MAX_DATA_COLUMN_COUNT, PARITY_COLUMN_COUNT, Result, SegmentId, ShardId,
-};
+use shinglefs_protocol::{BLOCK_SIZE_BYTES, MAX_COLUMN_COUNT, Result, SegmentId, ShardId};
 use shinglefs_session::Sessions;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::task::JoinHandle;
@@ -88,8 +86,7 @@ impl SegmentWriter {
     pub fn new(sessions: Sessions, config: WriterConfig) -> Self {
         let shutdown = CancellationToken::new();
         let parameters = sessions.cluster().get_map().parameters;
-        let stripe_block_count = parameters.max_cell_block_count() as usize
-            * (MAX_DATA_COLUMN_COUNT + PARITY_COLUMN_COUNT);
+        let stripe_block_count = parameters.max_cell_block_count() as usize * MAX_COLUMN_COUNT;
         let unsent_block_count =
             (config.max_unsent_bytes / BLOCK_SIZE_BYTES).max(2 * stripe_block_count);
         let context = Arc::new(WriterContext {

@@ -101,14 +101,7 @@ async fn create_inodes(
         .create_file(describe("orphan"), Access::ReadWrite)
         .await?;
     orphan.write(WritePosition::At(0), b"orphan").await?;
-    let lock = FileLock {
-        is_flock: true,
-        owner: 1,
-        pid: 1,
-        mode: LockMode::Exclusive,
-        first_offset: 0,
-        last_offset: u64::MAX,
-    };
+    let lock = FileLock::for_whole_file(true, 1, LockMode::Exclusive);
     orphan.set_lock(lock, std::future::pending()).await?;
     remove_path(client, &get_path("orphan"), false).await?;
     Ok(orphan)

@@ -181,11 +181,7 @@ impl ZoneTable {
             .usable_zone_count
             .div_ceil(RESERVED_ZONE_DIVISOR)
             .max(self.min_reserved_zone_count);
-        match class {
-            AllocationClass::Foreground => reserve,
-            AllocationClass::Repair => (reserve / 3).max(1),
-            AllocationClass::Clean => 0,
-        }
+        class.count_reserved_zones(reserve)
     }
 
     fn get_slot_limit(&self, class: AllocationClass) -> u32 {

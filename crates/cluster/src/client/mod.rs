@@ -141,6 +141,35 @@ impl ClusterClient {
         self.call_shard_tracked(request).await.0
     }
 
+    /// Like [`Self::call_shard`], but fails with `Error::Unavailable` after `limit`.
+    pub async fn call_shard_with_timeout<R: ShardRequest>(
+        &self,
+        request: &R,
+        limit: Duration,
+    ) -> Result<R::Response> {
+        let group = GroupId::Shard(request.shard());
+        self.call_group_with_timeout(group, request, limit).await
+    }
+
+    /// Calls the leader of `group`, and retries transient errors. Fails with `Error::Unavailable`
+    /// after `limit`.
+    pub async fn call_group_with_timeout<R: Request>(
+        &self,
+        group: GroupId,
+        request: &R,
+        limit: Duration,
+    ) -> Result<R::Response> {
+        match timeout(limit, self.shared.router.call(group, request)).await {
+            Ok((result, _)) => result,
+            Err(_) => Err(Error::Unavailable {
+                reason: format!(
+                    "the {group} did not reply to method {} within {limit:?}",
+                    R::METHOD
+                ),
+            }),
+        }
+    }
+
     /// Like [`Self::call_shard`]. Also returns whether an earlier attempt may have been executed.
     pub async fn call_shard_tracked<R: ShardRequest>(
         &self,

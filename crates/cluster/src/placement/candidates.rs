@@ -80,10 +80,8 @@ impl DriveState {
     }
 
     fn count_reserved_zones(&self, class: AllocationClass) -> u32 {
-        self.report.as_ref().map_or(0, |report| match class {
-            AllocationClass::Foreground => report.reserved_zone_count,
-            AllocationClass::Repair => (report.reserved_zone_count / 3).max(1),
-            AllocationClass::Clean => 0,
+        self.report.as_ref().map_or(0, |report| {
+            class.count_reserved_zones(report.reserved_zone_count)
         })
     }
 

@@ -21,7 +21,7 @@ use std::time::Duration;
 use rand_chacha::ChaCha8Rng;
 use shinglefs_protocol::cluster::{ClusterMap, ClusterUsage, DriveHealth, NodeLiveness, NodeMode};
 use shinglefs_protocol::drive::DriveReport;
-use shinglefs_protocol::{DriveId, Error, MAX_DATA_COLUMN_COUNT, NodeId, PARITY_COLUMN_COUNT};
+use shinglefs_protocol::{DriveId, Error, MAX_COLUMN_COUNT, NodeId, PARITY_COLUMN_COUNT};
 use tokio::time::Instant;
 
 use candidates::{DriveState, WritableNode};
@@ -30,7 +30,6 @@ use space::BurstHistory;
 pub use space::compute_full_width;
 
 pub(crate) const MIN_COLUMN_COUNT: usize = 1 + PARITY_COLUMN_COUNT;
-const MAX_COLUMN_COUNT: usize = MAX_DATA_COLUMN_COUNT + PARITY_COLUMN_COUNT;
 
 /// A shard binds granted zones within this time.
 const CLAIM_DELAY: Duration = Duration::from_millis(100);

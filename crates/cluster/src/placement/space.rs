@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use shinglefs_protocol::cluster::{ClusterMap, DriveHealth, DriveInfo};
-use shinglefs_protocol::{DriveId, NodeId, PARITY_COLUMN_COUNT};
+use shinglefs_protocol::{DriveId, MAX_COLUMN_COUNT, NodeId, PARITY_COLUMN_COUNT};
 use tokio::time::Instant;
 
-use super::{MAX_COLUMN_COUNT, MIN_COLUMN_COUNT};
+use super::MIN_COLUMN_COUNT;
 
 /// The share of the capacity that stays free, so that the cleaner always has a net yield.
 const MIN_RESERVE_FRACTION: f64 = 0.04;

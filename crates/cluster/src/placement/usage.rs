@@ -6,11 +6,11 @@ use std::time::Duration;
 use shinglefs_protocol::cluster::{ClusterMap, ClusterUsage, ShardReport};
 use shinglefs_protocol::drive::AllocationClass;
 use shinglefs_protocol::segment::Stream;
-use shinglefs_protocol::{Error, FileError, MAX_DATA_COLUMN_COUNT, Result};
+use shinglefs_protocol::{Error, FileError, MAX_COLUMN_COUNT, MAX_DATA_COLUMN_COUNT, Result};
 use tokio::time::Instant;
 
 use super::space::{Capacity, count_segments};
-use super::{MAX_COLUMN_COUNT, MIN_COLUMN_COUNT, Placer, create_wait_error};
+use super::{MIN_COLUMN_COUNT, Placer, create_wait_error};
 
 const COLUMN_COUNT_HALF_LIFE: Duration = Duration::from_secs(10);
 /// Pacing would spread the remaining writable segments over this time.

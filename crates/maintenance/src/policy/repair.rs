@@ -1,10 +1,10 @@
 //! Whether a segment needs repair, how urgently, and by which method.
 
-use shinglefs_protocol::PARITY_COLUMN_COUNT;
 use shinglefs_protocol::cluster::DriveHealth;
 use shinglefs_protocol::segment::Segment;
+use shinglefs_protocol::{MAX_COLUMN_COUNT, PARITY_COLUMN_COUNT};
 
-use super::topology::{FULL_COLUMN_COUNT, Topology};
+use super::topology::Topology;
 
 /// Below this utilization a copy of the live bytes costs less I/O than a rebuild.
 const MAX_EVACUATION_UTILIZATION: f64 = 0.25;
@@ -28,7 +28,7 @@ impl ColumnFaults {
             lost: segment.damaged_columns,
             ..Self::default()
         };
-        let mut nodes = [None; FULL_COLUMN_COUNT];
+        let mut nodes = [None; MAX_COLUMN_COUNT];
         for (column, location) in segment.layout.columns.iter().enumerate() {
             let bit = 1 << column;
             match topology.get_health(location.drive) {

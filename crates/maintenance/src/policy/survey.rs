@@ -6,11 +6,11 @@ use std::time::Duration;
 use shinglefs_protocol::cluster::MaintenanceReport;
 use shinglefs_protocol::file::Timestamp;
 use shinglefs_protocol::segment::{OLDEST_GENERATION, Segment, SegmentState, Stream};
-use shinglefs_protocol::{BLOCK_SIZE_BYTES, PARITY_COLUMN_COUNT, SegmentId};
+use shinglefs_protocol::{BLOCK_SIZE_BYTES, MAX_COLUMN_COUNT, PARITY_COLUMN_COUNT, SegmentId};
 
 use super::cleaning::{scale_age, score_victim};
 use super::repair::{ColumnFaults, Repair, select_repair};
-use super::topology::{FULL_COLUMN_COUNT, Topology};
+use super::topology::Topology;
 
 /// More than a shard starts between two surveys.
 const MAX_QUEUE_LENGTH: usize = 1024;
@@ -151,7 +151,7 @@ impl Candidates {
                 .abs_diff(segment.creation_time.seconds);
             if segment.stream == Stream::Staging {
                 self.staging.push_back(id);
-            } else if destination_column_count == Some(FULL_COLUMN_COUNT)
+            } else if destination_column_count == Some(MAX_COLUMN_COUNT)
                 && age_seconds >= MIN_WIDENING_AGE.as_secs()
             {
                 self.narrow.push_back(id);

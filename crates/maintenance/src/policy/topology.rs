@@ -6,11 +6,9 @@ use rustc_hash::FxHashMap;
 use shinglefs_cluster::compute_full_width;
 use shinglefs_protocol::cluster::{ClusterMap, ClusterParameters, DriveHealth, NodeMode};
 use shinglefs_protocol::segment::Segment;
-use shinglefs_protocol::{DriveId, MAX_DATA_COLUMN_COUNT, NodeId, PARITY_COLUMN_COUNT};
+use shinglefs_protocol::{DriveId, NodeId, PARITY_COLUMN_COUNT};
 
 use super::cleaning::{compute_max_utilization, compute_utilization};
-
-pub const FULL_COLUMN_COUNT: usize = MAX_DATA_COLUMN_COUNT + PARITY_COLUMN_COUNT;
 
 #[derive(Clone, Copy)]
 struct DriveCondition {

@@ -392,13 +392,8 @@ impl ShardLeader {
     }
 
     async fn call_shard<R: ShardRequest>(&self, request: &R) -> Result<R::Response> {
-        let response = tokio::time::timeout(SHARD_CALL_TIMEOUT, self.cluster.call_shard(request));
-        response.await.unwrap_or_else(|_| {
-            let reason = format!(
-                "{} did not reply within {SHARD_CALL_TIMEOUT:?}",
-                request.shard()
-            );
-            Err(Error::Unavailable { reason })
-        })
+        (self.cluster)
+            .call_shard_with_timeout(request, SHARD_CALL_TIMEOUT)
+            .await
     }
 }

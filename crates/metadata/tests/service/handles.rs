@@ -71,14 +71,7 @@ async fn lock_survives_a_failover_and_ends_with_its_silent_session() {
         cluster.create_mount("holder").await,
     );
     let inode = mount.create_file(ROOT, "file").await;
-    let lock = FileLock {
-        is_flock: true,
-        owner: 1,
-        pid: 1,
-        mode: LockMode::Exclusive,
-        first_offset: 0,
-        last_offset: u64::MAX,
-    };
+    let lock = FileLock::for_whole_file(true, 1, LockMode::Exclusive);
     holder
         .sessions
         .mutate(SetLock { inode, lock })

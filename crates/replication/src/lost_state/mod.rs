@@ -51,7 +51,7 @@ fn convert_log_id(log_id: Option<LogId>) -> Option<(u64, u64)> {
 
 /// Returns the floor, or `None` if the replica must poll again.
 ///
-/// `voter_sets` has two sets during a membership change. `answers` has every voter but `replica`.
+/// `voter_sets` has two sets during a membership change. `poll_results` has every voter but `replica`.
 /// `has_term_timeout_elapsed` tells whether the round began at least a term timeout after the restart.
 pub(crate) fn compute_floor(
     replica: ReplicaId,

@@ -171,14 +171,7 @@ impl Application {
         change_count: usize,
     ) -> Result<()> {
         let inode = model.inode;
-        let lock = FileLock {
-            is_flock: model.is_flock,
-            owner: file.id(),
-            pid: 1,
-            mode: LockMode::Exclusive,
-            first_offset: 0,
-            last_offset: u64::MAX,
-        };
+        let lock = FileLock::for_whole_file(model.is_flock, file.id(), LockMode::Exclusive);
         file.set_lock(lock, std::future::pending()).await?;
         let mut content = read_to_end(file, 1 << 20).await?;
         confirm_lock(file).await?;

@@ -61,14 +61,7 @@ async fn lock_file(client: &Client, length_bytes: usize) -> File {
         .unwrap()
         .unwrap();
     let file = client.open_file(inode, Access::ReadWrite).await.unwrap();
-    let lock = FileLock {
-        is_flock: true,
-        owner: 1,
-        pid: 1,
-        mode: LockMode::Exclusive,
-        first_offset: 0,
-        last_offset: u64::MAX,
-    };
+    let lock = FileLock::for_whole_file(true, 1, LockMode::Exclusive);
     file.set_lock(lock, std::future::pending()).await.unwrap();
     file
 }

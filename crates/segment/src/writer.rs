@@ -186,31 +186,45 @@ impl<'a> Write<'a> {
     fn write_buffers(
         self,
         mut buffers: Vec<Bytes>,
-        failure_count: u32,
+        mut failure_count: u32,
     ) -> BoxFuture<'a, Result<WrittenPiece>> {
         Box::pin(async move {
             let length_bytes = count_bytes(&buffers);
             if length_bytes == 0 {
                 return Ok(WrittenPiece::default());
             }
-            let stripe = self.stream.reserve_stripe(length_bytes).await?;
-            let remainder = split_off_buffers(&mut buffers, stripe.capacity_bytes());
-            let (head, tail) = try_join(
-                self.write_stripe(stripe, buffers, failure_count),
-                self.write_buffers(remainder, failure_count),
-            )
-            .await?;
-            Ok(head.concatenate(tail))
+            // Retries iterate, because their number has no limit. A split shortens `buffers`.
+            loop {
+                let stripe = self.stream.reserve_stripe(length_bytes).await?;
+                let remainder = split_off_buffers(&mut buffers, stripe.capacity_bytes());
+                let attempt = self.write_stripe(stripe, buffers.clone(), failure_count);
+                if !remainder.is_empty() {
+                    let head = async {
+                        match attempt.await? {
+                            Some(written) => Ok(written),
+                            None => self.write_buffers(buffers, failure_count + 1).await,
+                        }
+                    };
+                    let tail = self.write_buffers(remainder, failure_count);
+                    let (head, tail) = try_join(head, tail).await?;
+                    return Ok(head.concatenate(tail));
+                }
+                if let Some(written) = attempt.await? {
+                    return Ok(written);
+                }
+                failure_count += 1;
+            }
         })
     }
 
     /// Starts the append before it returns, so that no cancellation leaves a gap in the segment.
+    /// Returns `None`, after a backoff, if the caller must write `buffers` again.
     fn write_stripe(
         self,
         stripe: StripeGuard,
         buffers: Vec<Bytes>,
         failure_count: u32,
-    ) -> impl Future<Output = Result<WrittenPiece>> {
+    ) -> impl Future<Output = Result<Option<WrittenPiece>>> {
         let length_bytes = count_bytes(&buffers);
         let (late_sender, late) = oneshot::channel();
         let task = self.context.spawn(append_stripe(
@@ -234,13 +248,12 @@ impl<'a> Write<'a> {
             };
             tokio::select! {
                 biased;
-                result = &mut append => match result {
-                    Some(written) => Ok(written),
-                    None => {
+                result = &mut append => {
+                    if result.is_none() {
                         sleep(MAX_RETRY_BACKOFF.min(RETRY_BACKOFF_STEP * failure_count)).await;
-                        self.write_buffers(buffers, failure_count + 1).await
                     }
-                },
+                    Ok(result)
+                }
                 true = is_hedge_due => {
                     let mut hedge = self.write_buffers(buffers, failure_count);
                     tokio::select! {
@@ -254,6 +267,7 @@ impl<'a> Write<'a> {
                             Err(error) => append.await.ok_or(error),
                         },
                     }
+                    .map(Some)
                 }
             }
         }

@@ -4,3 +4,4 @@ mod scenarios;
 mod seeds;
 mod step_crashes;
 mod stored_cluster;
+mod write_retries;

@@ -28,14 +28,7 @@ type OwnerKey = (bool, u64);
 const PROBE_LOCK: FileLock = create_full_unlock((true, u64::MAX));
 
 const fn create_full_unlock((is_flock, owner): OwnerKey) -> FileLock {
-    FileLock {
-        is_flock,
-        owner,
-        pid: 0,
-        mode: LockMode::Unlocked,
-        first_offset: 0,
-        last_offset: u64::MAX,
-    }
+    FileLock::for_whole_file(is_flock, owner, LockMode::Unlocked)
 }
 
 #[derive(Default)]

@@ -90,11 +90,6 @@ impl Client {
         (inode, table.next_file_id)
     }
 
-    /// Whether this mount has a handle of `id`.
-    pub fn is_open(&self, id: InodeId) -> bool {
-        self.state.open_inodes.lock().inodes.contains_key(&id)
-    }
-
     /// Whether `id` is open, and has been opened for writing since it was last fully closed.
     pub fn is_writable(&self, id: InodeId) -> bool {
         self.state

@@ -47,10 +47,6 @@ impl NodeDrive {
             open: Box::new(move || std::future::ready(Ok(opened.clone())).boxed()),
         }
     }
-
-    pub fn from_emulator(name: impl Into<String>, emulator: Emulator) -> Self {
-        Self::from_device(name, emulator.into())
-    }
 }
 
 pub(crate) struct StartedDrives {

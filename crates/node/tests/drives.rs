@@ -48,7 +48,7 @@ impl Fixture {
 
     async fn create_node(&self, cluster: u64, indexes: &[usize]) -> Result<Node, StartError> {
         let mut drives = (indexes.iter()).map(|&index| {
-            NodeDrive::from_emulator(format!("path {index}"), self.drives[index].clone())
+            NodeDrive::from_device(format!("path {index}"), self.drives[index].clone().into())
         });
         let identity = ClusterConfig::new(
             ClusterId(cluster),

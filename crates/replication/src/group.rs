@@ -34,7 +34,6 @@ pub struct GroupStatus {
     /// Voters that respond to the leader, itself included. Zero on a replica that does not lead.
     pub healthy_voter_count: usize,
     pub learners: Vec<NodeId>,
-    pub applied_index: Option<u64>,
     /// Bytes of the entries that are not purged.
     pub log_bytes: u64,
     pub snapshot_bytes: u64,
@@ -83,9 +82,6 @@ impl Replica {
                 .filter(|voter| is_leader && is_healthy(voter))
                 .count(),
             learners: list_nodes(membership.non_write_voter_ids().collect()),
-            applied_index: raft
-                .as_ref()
-                .and_then(|raft| Some(raft.metrics().borrow_watched().last_applied?.index)),
             log_bytes,
             snapshot_bytes,
             is_recovering: raft.is_none() || self.floor.lock().is_some(),

@@ -6,11 +6,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::future::try_join_all;
+use shinglefs_client::{Client, ClientConfig};
 use shinglefs_cluster::{ClusterClient, create_cluster};
 use shinglefs_environment::Environment;
 use shinglefs_node::admin::ListDataDrives;
 use shinglefs_protocol::cluster::{ClusterStatus, FindLeader, GetClusterStatus};
-use shinglefs_protocol::{Address, GroupId, NodeId, Role};
+use shinglefs_protocol::file::SetAttributes;
+use shinglefs_protocol::{Address, GroupId, InodeId, NodeId, Role};
 use shinglefs_rpc::{CertificateSerial, Credentials, RpcClient, TlsNetwork};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -162,7 +164,22 @@ impl Connector {
             creation.shards,
         )
         .await;
-        result.context("cannot create the cluster")
+        result.context("cannot create the cluster")?;
+        self.assign_root_directory().await
+    }
+
+    /// Gives the root directory to the calling user, who could otherwise not write to a mount.
+    async fn assign_root_directory(&self) -> Result<()> {
+        let cluster = self.connect(NODE_START_TIMEOUT).await?;
+        let client = Client::new(cluster, ClientConfig::default());
+        let changes = SetAttributes {
+            inode: InodeId::ROOT,
+            uid: Some(rustix::process::geteuid().as_raw()),
+            gid: Some(rustix::process::getegid().as_raw()),
+            ..SetAttributes::default()
+        };
+        client.set_attributes(changes).await?;
+        Ok(client.close().await?)
     }
 }
 

@@ -16,11 +16,8 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use shinglefs_client::{Client, ClientConfig};
-use shinglefs_protocol::InodeId;
-use shinglefs_protocol::file::SetAttributes;
 
-use crate::admin::{Connector, NODE_START_TIMEOUT, load_admin_config};
+use crate::admin::load_admin_config;
 use crate::config::{ClusterDefinition, ConfigFile, NodeConfig, create_directory, save_config};
 use crate::init::{ADMIN_CONFIG_NAME, OUTPUT_NAMES, get_node_config_path, write_cluster_files};
 use crate::mount_point::check_fuse_device;
@@ -175,22 +172,6 @@ async fn initialize_directory(
     write_cluster_files(definition, directory).map(drop)
 }
 
-/// Gives the root directory to the calling user, who could otherwise not write to the mounts.
-async fn assign_root_directory(connector: &Connector) -> Result<()> {
-    let client = Client::new(
-        connector.connect(NODE_START_TIMEOUT).await?,
-        ClientConfig::default(),
-    );
-    let changes = SetAttributes {
-        inode: InodeId::ROOT,
-        uid: Some(rustix::process::geteuid().as_raw()),
-        gid: Some(rustix::process::getegid().as_raw()),
-        ..SetAttributes::default()
-    };
-    client.set_attributes(changes).await?;
-    Ok(client.close().await?)
-}
-
 async fn start_cluster(
     directory: &Path,
     processes: &mut LocalProcesses,
@@ -201,9 +182,6 @@ async fn start_cluster(
     if is_new {
         processes
             .supervise_operation(connector.create_cluster(&creation))
-            .await?;
-        processes
-            .supervise_operation(assign_root_directory(&connector))
             .await?;
         fs::remove_file(directory.join(INCOMPLETE_MARKER_NAME))?;
         File::open(directory)?.sync_all()?;

@@ -40,7 +40,14 @@ pub fn oversized_requests_fail_with_documented_errno(workspace: &Workspace) -> R
     assert_eq!(set_xattr("user.a", max_value_bytes + 1), Err(Errno::TOOBIG));
     set_xattr("user.a", max_value_bytes)?;
     assert_eq!(set_xattr("user.b", 0), Err(Errno::TOOBIG));
-    assert_eq!(set_xattr("security.a", 0), Err(Errno::OPNOTSUPP));
+    // The kernel itself refuses this namespace to other users than root.
+    let is_root = rustix::process::geteuid().is_root();
+    let expected = if is_root {
+        Errno::OPNOTSUPP
+    } else {
+        Errno::PERM
+    };
+    assert_eq!(set_xattr("security.a", 0), Err(expected));
     Ok(())
 }
 

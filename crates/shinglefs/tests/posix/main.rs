@@ -18,6 +18,9 @@ use fixture::{Fixture, Workspace};
 
 type TestFunction = fn(&Workspace) -> anyhow::Result<()>;
 
+/// These act as other users, so only root can run them.
+const ROOT_TESTS: [&str; 1] = ["namespace::permissions_apply_on_other_mount"];
+
 macro_rules! list_tests {
     ($($module:ident: [$($name:ident),+ $(,)?]),+ $(,)?) => {
         [$($((concat!(stringify!($module), "::", stringify!($name)), $module::$name as TestFunction)),+),+]
@@ -77,6 +80,7 @@ fn main() -> ExitCode {
                 .and_then(|workspace| run_test(&workspace))
                 .map_err(|error| format!("{error:?}").into())
         })
+        .with_ignored_flag(ROOT_TESTS.contains(&name) && !rustix::process::geteuid().is_root())
     });
     let arguments = Arguments {
         test_threads: Some(1),

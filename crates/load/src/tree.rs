@@ -49,7 +49,7 @@ pub fn create_new_inode(parent: InodeId, name: String, uid: u32) -> NewInode {
     NewInode {
         parent,
         name: name.into(),
-        mode: 0o644,
+        mode: 0o666,
         uid,
         gid: 0,
     }

@@ -106,7 +106,8 @@ impl Client {
         self.state.sessions.mutate(request).await
     }
 
-    pub(crate) async fn flush_inode(&self, inode: InodeId) -> Result<()> {
+    /// Commits the buffered writes of `inode`, if it is open.
+    pub async fn flush_inode(&self, inode: InodeId) -> Result<()> {
         match self.find_open_inode(inode) {
             Some(inode) => inode.flush().await,
             None => Ok(()),

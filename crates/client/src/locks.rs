@@ -218,11 +218,6 @@ impl File {
         self.query_conflict(lock, LockWait::None).await
     }
 
-    /// Whether any handle of the inode on this mount holds or has requested a lock.
-    pub fn has_locks(&self) -> bool {
-        !self.inode.locks.held.lock().holders.is_empty()
-    }
-
     /// Whether the owner of `lock` holds a lock of that type on the inode.
     pub fn is_lock_holder(&self, lock: &FileLock) -> bool {
         let held = self.inode.locks.held.lock();
@@ -232,6 +227,11 @@ impl File {
 
     /// Releases all `fcntl` locks of `owner` on the inode, as closing any descriptor must.
     pub async fn release_owner_locks(&self, owner: u64) -> Result<()> {
+        let locks = &self.inode.locks;
+        // The requests of other owners can be slow.
+        if !locks.held.lock().holders.contains_key(&(false, owner)) {
+            return Ok(());
+        }
         let _order = self.inode.locks.request_order.lock().await;
         self.inode.unlock_owner((false, owner)).await
     }

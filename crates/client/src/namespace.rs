@@ -217,13 +217,23 @@ impl Client {
     /// Commits the buffered writes of the moved file or tree first, so the new name never shows an
     /// incomplete file (P2).
     pub async fn rename_entry(&self, request: RenameEntry) -> Result<()> {
+        self.rename_entry_with(request, |_, _| true).await
+    }
+
+    /// Does the same for a caller that knows paths. A moved tree consists of the files for which
+    /// `may_contain(directory, file)` holds.
+    pub async fn rename_entry_with(
+        &self,
+        request: RenameEntry,
+        may_contain: impl Fn(InodeId, InodeId) -> bool,
+    ) -> Result<()> {
         check_name(&request.source_name)?;
         check_name(&request.target_name)?;
         let source = (request.source_parent, &request.source_name);
         let target = (request.target_parent, &request.target_name);
-        self.flush_entry(source).await?;
+        self.flush_entry(source, &may_contain).await?;
         if request.mode == RenameMode::Exchange {
-            self.flush_entry(target).await?;
+            self.flush_entry(target, &may_contain).await?;
         }
         let cache = &self.state.directory_cache;
         let other_parent = (target.0 != source.0).then_some(target.0);
@@ -233,7 +243,11 @@ impl Client {
     }
 
     /// Resolves the name only if some file of this mount has buffered writes or has lost some.
-    async fn flush_entry(&self, (parent, name): (InodeId, &Bytes)) -> Result<()> {
+    async fn flush_entry(
+        &self,
+        (parent, name): (InodeId, &Bytes),
+        may_contain: &impl Fn(InodeId, InodeId) -> bool,
+    ) -> Result<()> {
         let mut inodes = self.list_writable_inodes();
         inodes.retain(|inode| !inode.is_flushed());
         if inodes.is_empty() {
@@ -247,9 +261,9 @@ impl Client {
         };
         let response = self.call_in_session(parent.shard(), create_request).await?;
         if response.target.kind == FileKind::Directory {
-            // A mount does not know the paths of its open files, so it commits them all. An error
-            // may belong to an unrelated file, and reaches that file's writer because it is sticky.
-            let _ = self.flush_all().await;
+            inodes.retain(|inode| may_contain(response.target.inode, inode.id));
+            // An error may belong to an unrelated file, and reaches its writer because it is sticky.
+            futures::future::join_all(inodes.iter().map(|inode| inode.buffer.flush())).await;
             return Ok(());
         }
         match inodes

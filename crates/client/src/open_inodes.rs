@@ -99,6 +99,18 @@ impl Client {
             .contains_key(&id)
     }
 
+    /// Lists the inodes for which [`Client::is_writable`] holds.
+    pub fn list_writable_inode_ids(&self) -> Vec<InodeId> {
+        Vec::from_iter(
+            self.state
+                .open_inodes
+                .lock()
+                .writable_inodes
+                .keys()
+                .copied(),
+        )
+    }
+
     pub(crate) fn find_open_inode(&self, id: InodeId) -> Option<Arc<OpenInode>> {
         self.state.open_inodes.lock().inodes.get(&id)?.upgrade()
     }

@@ -15,6 +15,8 @@ use tokio::time::Instant;
 /// The largest read or write request. Also `st_blksize`, by which libraries size their buffers.
 pub const MAX_REQUEST_BYTES: u32 = 1 << 20;
 
+pub const MIN_PAGE_BYTES: usize = 4096;
+
 /// An errno value that `?` can produce from a client error.
 #[derive(Clone, Copy, Debug)]
 pub struct RequestError(pub Errno);

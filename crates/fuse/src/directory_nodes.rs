@@ -33,6 +33,11 @@ pub struct DirectoryNodes {
     alias_count: u64,
 }
 
+fn allocate_alias(alias_count: &mut u64) -> INodeNo {
+    *alias_count += 1;
+    INodeNo(ALIAS_BIT | *alias_count)
+}
+
 impl DirectoryNodes {
     pub fn get_inode(&self, id: INodeNo) -> InodeId {
         self.nodes.get(&id).map_or(InodeId(id.0), |node| node.inode)
@@ -53,8 +58,7 @@ impl DirectoryNodes {
         let id = known_id.copied().unwrap_or_else(|| {
             let mut id = INodeNo(inode.0);
             if ids.contains(&id) {
-                self.alias_count += 1;
-                id = INodeNo(ALIAS_BIT | self.alias_count);
+                id = allocate_alias(&mut self.alias_count);
             }
             ids.push(id);
             id
@@ -67,6 +71,38 @@ impl DirectoryNodes {
         node.lookup_count += 1;
         self.move_node(id, location);
         id
+    }
+
+    /// Counts one lookup under a new node id. The alias of a file serves only one `rename`.
+    pub fn add_alias(&mut self, location: Location, inode: InodeId, is_directory: bool) -> INodeNo {
+        let id = allocate_alias(&mut self.alias_count);
+        self.nodes.insert(
+            id,
+            Node {
+                inode,
+                location: location.clone(),
+                lookup_count: 1,
+            },
+        );
+        if is_directory {
+            self.ids_by_inode.entry(inode).or_default().push(id);
+            self.move_node(id, location);
+        }
+        id
+    }
+
+    /// Whether `directory` is `ancestor` or below it, if the kernel has exactly one path to it.
+    pub fn is_within(&self, mut directory: InodeId, ancestor: InodeId) -> Option<bool> {
+        for _ in 0..=self.nodes.len() {
+            if directory == ancestor || directory == InodeId::ROOT {
+                return Some(directory == ancestor);
+            }
+            let [id] = self.ids_by_inode.get(&directory)?[..] else {
+                return None;
+            };
+            directory = self.get_inode(self.nodes[&id].location.0);
+        }
+        None
     }
 
     /// Returns the directory that the kernel holds at `location`.

@@ -16,18 +16,24 @@ use fuser::{
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use shinglefs_client::{Client, Directory};
+use shinglefs_protocol::InodeId;
 use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
 use crate::caller::wait_until_killed;
-use crate::convert::RequestResult;
+use crate::convert::{RequestError, RequestResult};
 use crate::directory_nodes::DirectoryNodes;
 use crate::files::OpenFile;
 use crate::kernel_files::KernelFiles;
 use crate::lazy_task::spawn_lazily;
+use crate::lease_expiry::MAX_CONCURRENT_EXPIRY_COUNT;
 use crate::page_cache::SizeLocks;
+use crate::recent_lookups::RecentLookups;
 use crate::stale_retries::StaleRetry;
+use crate::system_calls::SystemCalls;
 use crate::write_copies::WriteCopies;
+use crate::writes::MAX_ATOMIC_APPEND_BYTES;
 
 pub struct MountState {
     pub client: Client,
@@ -42,6 +48,13 @@ pub struct MountState {
     /// Blocking lock requests, which any signal interrupts.
     pub lock_waits: Mutex<FxHashMap<RequestId, CancellationToken>>,
     pub write_copies: Arc<WriteCopies>,
+    /// Bytes of appends that are copied from their callers and not buffered yet.
+    pub append_budget: Semaphore,
+    pub system_calls: SystemCalls,
+    pub recent_lookups: RecentLookups,
+    pub expiry_permits: Semaphore,
+    /// Files that have lost stores to a mapping, since their last `fsync` or truncation to 0.
+    pub lost_stores: Mutex<FxHashMap<InodeId, RequestError>>,
     /// By thread id.
     pub stale_retries: Mutex<FxHashMap<u32, StaleRetry>>,
 }
@@ -91,6 +104,11 @@ impl MountState {
             size_locks: SizeLocks::default(),
             lock_waits: Mutex::default(),
             write_copies: Arc::default(),
+            append_budget: Semaphore::new(MAX_ATOMIC_APPEND_BYTES),
+            system_calls: SystemCalls::default(),
+            recent_lookups: RecentLookups::default(),
+            expiry_permits: Semaphore::new(MAX_CONCURRENT_EXPIRY_COUNT),
+            lost_stores: Mutex::default(),
             stale_retries: Mutex::default(),
         }
     }

@@ -1,25 +1,20 @@
-//! Requests that give the kernel a directory node or move one.
+//! Requests that look up, create or remove an entry, and `GETATTR`.
 
 use std::ffi::OsStr;
-use std::os::unix::ffi::OsStrExt;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use fuser::{FileAttr, INodeNo, ReplyAttr, ReplyEntry};
+use fuser::{FileAttr, INodeNo, ReplyAttr, ReplyEmpty, ReplyEntry, Request};
 use shinglefs_client::{Entry, LeasedAttributes, NewInode};
-use shinglefs_protocol::file::{
-    Attributes, DIRECTORY_LEASE_DURATION, FileKind, RenameEntry, RenameMode,
-};
-use shinglefs_protocol::{Error, FileError, InodeId};
+use shinglefs_protocol::file::{Attributes, FileKind, RemoveEntry};
+use shinglefs_protocol::{FileError, InodeId};
 
-use crate::convert::{RequestResult, to_file_attr, to_ttl};
+use crate::convert::{to_bytes, to_file_attr, to_ttl};
 use crate::directory_nodes::Location;
 use crate::dispatch::MountState;
+use crate::lease_expiry::LeasedReply;
 use crate::page_cache::Caller;
-use crate::replies::{GENERATION, send_attributes};
-
-/// Half of the margin by which the client shortens each lease.
-const MAX_REPLY_DELAY: Duration = Duration::from_millis(25);
+use crate::replies::{GENERATION, send_attributes, send_empty, send_new_entry};
 
 impl MountState {
     pub fn get_inode(&self, node: INodeNo) -> InodeId {
@@ -40,18 +35,46 @@ impl MountState {
             if is_location_cleared {
                 state.directory_nodes.write().clear_location(&location);
             }
+            let attributes = result.as_ref().ok().map(|entry| entry.target.attributes);
+            let is_alias = match attributes {
+                Some(attributes) => {
+                    state
+                        .is_rename_overtaken(thread_id, &location, &attributes)
+                        .await
+                }
+                None => false,
+            };
+            if !is_alias {
+                let inode = attributes.map(|attributes| attributes.inode);
+                (state.recent_lookups).record_lookup(thread_id, location.clone(), inode);
+            }
             let mut entry = result?;
             entry.target.attributes = state
                 .prepare_size_report(caller, entry.target.attributes)
                 .await?;
-            Ok((state, location, entry))
+            Ok((state, location, entry, is_alias))
         };
         self.dispatch(
             thread_id,
             reply,
             operation,
-            |reply, (state, location, entry)| state.send_entry(reply, location, entry),
+            move |reply, (state, location, entry, is_alias)| match is_alias {
+                true => state.send_alias(reply, location, entry.target.attributes),
+                false => state.send_entry(thread_id, reply, location, entry),
+            },
         );
+    }
+
+    /// Whether another mount may have moved the inode between the two lookups of a `rename`. If
+    /// they return one node, the kernel reports success without a request.
+    async fn is_rename_overtaken(
+        &self, thread_id: u32, location: &Location, attributes: &Attributes,
+    ) -> bool {
+        (attributes.kind == FileKind::Directory || attributes.link_count == 1)
+            && self
+                .recent_lookups
+                .has_moved(thread_id, location, attributes.inode)
+            && (self.system_calls.read_call(thread_id).await).is_some_and(|call| call.is_rename())
     }
 
     pub fn create_directory(
@@ -69,113 +92,111 @@ impl MountState {
                     target: attributes.into(),
                     lease_expiry: None,
                 };
-                state.send_entry(reply, location, entry);
+                state.send_entry(thread_id, reply, location, entry);
             },
         );
     }
 
-    pub async fn rename_entry(
-        &self, rename: RenameEntry, (source_parent, target_parent): (INodeNo, INodeNo),
-    ) -> Result<(), Error> {
-        let source = (source_parent, rename.source_name.clone());
-        let target = (target_parent, rename.target_name.clone());
-        let is_exchange = rename.mode == RenameMode::Exchange;
-        let moves = {
-            let nodes = self.directory_nodes.read();
-            let exchanged = nodes.find_inode(&target).filter(|_| is_exchange);
-            [(nodes.find_inode(&source), &target), (exchanged, &source)]
+    pub fn create_node(
+        self: &Arc<Self>, thread_id: u32, new_inode: NewInode, kind: FileKind, device_number: u32,
+        reply: ReplyEntry,
+    ) {
+        let operation = move |state: Arc<Self>| async move {
+            let parent = new_inode.parent;
+            let attributes = state
+                .client
+                .create_node(new_inode, kind, device_number)
+                .await?;
+            state.kernel_files.add_lookup(parent, &attributes);
+            Ok(attributes)
         };
-        self.client.rename_entry(rename).await?;
-        for (directory, location) in moves {
-            if let Some(directory) = directory {
-                self.lease_moved_entry(directory, location).await;
-            }
-        }
-        self.directory_nodes
-            .write()
-            .record_rename(source, target, is_exchange);
-        Ok(())
+        self.dispatch(thread_id, reply, operation, send_new_entry);
     }
 
-    /// The kernel moves a dentry with the rest of its TTL, which only the old name's lease covered.
-    /// So the new name is leased before the reply, or else that TTL must pass.
-    async fn lease_moved_entry(&self, directory: InodeId, (parent, name): &Location) {
-        let result = self
-            .client
-            .look_up(self.get_inode(*parent), name.clone())
-            .await;
-        if !result.is_ok_and(|entry| {
-            entry.lease_expiry.is_some() && entry.target.attributes.inode == directory
-        }) {
-            tokio::time::sleep(DIRECTORY_LEASE_DURATION).await;
-        }
+    pub fn remove_entry(
+        self: &Arc<Self>, request: &Request, parent: INodeNo, name: &OsStr, is_directory: bool,
+        reply: ReplyEmpty,
+    ) {
+        let removal = RemoveEntry {
+            parent: self.get_inode(parent),
+            name: to_bytes(name),
+            is_directory,
+        };
+        let operation =
+            |state: Arc<Self>| async move { Ok(state.client.remove_entry(removal).await?) };
+        self.dispatch(request.pid(), reply, operation, send_empty);
     }
 
-    pub async fn get_cacheable_attributes(
-        &self, caller: Caller, inode: InodeId,
-    ) -> RequestResult<LeasedAttributes> {
-        let mut record = self.client.get_attributes(inode).await?;
-        record
-            .lease_expiry
-            .take_if(|_| self.directory_nodes.read().has_alias(inode));
-        record.attributes = self.prepare_size_report(caller, record.attributes).await?;
-        Ok(record)
+    pub fn get_attributes(self: &Arc<Self>, thread_id: u32, node: INodeNo, reply: ReplyAttr) {
+        let (inode, caller) = (self.get_inode(node), Caller::new(thread_id));
+        let operation = move |state: Arc<Self>| async move {
+            let mut record = state.client.get_attributes(inode).await?;
+            record
+                .lease_expiry
+                .take_if(|_| state.directory_nodes.read().has_alias(inode));
+            record.attributes = state.prepare_size_report(caller, record.attributes).await?;
+            Ok((state, record))
+        };
+        let respond = move |reply, (state, record): (Arc<Self>, LeasedAttributes)| {
+            let (start_time, ttl) = (Instant::now(), to_ttl(record.lease_expiry));
+            send_attributes(reply, record);
+            state.watch_leased_reply(LeasedReply {
+                thread_id,
+                start_time,
+                ttl,
+                node,
+                location: None,
+            });
+        };
+        self.dispatch(thread_id, reply, operation, respond);
+    }
+
+    /// Replies with a new node id, which the next lookup of `location` replaces.
+    fn send_alias(&self, reply: ReplyEntry, location: Location, attributes: Attributes) {
+        let is_directory = attributes.kind == FileKind::Directory;
+        let ino =
+            (self.directory_nodes.write()).add_alias(location, attributes.inode, is_directory);
+        let file_attr = FileAttr {
+            ino,
+            ..to_file_attr(&attributes)
+        };
+        reply.entry(&Duration::ZERO, &file_attr, GENERATION);
     }
 
     /// fuser sends the node id as the inode number too. The attributes of an alias expire at once,
     /// so `stat` gets the true number from a `GETATTR`.
-    fn send_entry(self: &Arc<Self>, reply: ReplyEntry, location: Location, entry: Entry) {
+    fn send_entry(
+        self: &Arc<Self>, thread_id: u32, reply: ReplyEntry, location: Location, entry: Entry,
+    ) {
         let start_time = Instant::now();
         let attributes = entry.target.attributes;
         let mut ttls = [entry.target.lease_expiry, entry.lease_expiry].map(to_ttl);
-        let mut ino = INodeNo(attributes.inode.0);
+        let (mut ino, parent) = (INodeNo(attributes.inode.0), self.get_inode(location.0));
         if attributes.kind == FileKind::Directory {
             let mut nodes = self.directory_nodes.write();
-            let parent = nodes.get_inode(location.0);
             ino = nodes.add_lookup(location.clone(), attributes.inode);
             if nodes.has_alias(parent) || nodes.has_alias(attributes.inode) {
                 ttls = [Duration::ZERO; 2];
             }
         }
-        self.kernel_files.add_lookup(&attributes);
+        self.kernel_files.add_lookup(parent, &attributes);
         let file_attr = FileAttr {
             ino,
             ..to_file_attr(&attributes)
         };
         reply.entry_with_ttls(&ttls[0], &ttls[1], &file_attr, GENERATION);
-        if ttls != [Duration::ZERO; 2] {
-            self.expire_late_reply(start_time, ino, Some(location));
-        }
-    }
-
-    pub fn send_leased_attributes(
-        self: &Arc<Self>, reply: ReplyAttr, node: INodeNo, record: LeasedAttributes,
-    ) {
-        let start_time = Instant::now();
-        send_attributes(reply, record);
-        if record.lease_expiry.is_some() {
-            self.expire_late_reply(start_time, node, None);
-        }
-    }
-
-    /// The kernel counts a TTL from the reply's arrival. So if this process was paused after it
-    /// computed the TTL at `start_time`, the kernel's copy would outlive the lease.
-    fn expire_late_reply(
-        self: &Arc<Self>, start_time: Instant, node: INodeNo, location: Option<Location>,
-    ) {
-        if start_time.elapsed() <= MAX_REPLY_DELAY {
-            return;
-        }
-        let state = self.clone();
-        // It fails if the kernel has forgotten the node, or is older than Linux 6.2.
-        self.runtime.spawn(async move {
-            let expiry = state.notify_kernel(move |notifier| {
-                notifier.inval_inode(node, -1, 0)?;
-                location.map_or(Ok(()), |(parent, name)| {
-                    notifier.expire_entry(parent, OsStr::from_bytes(&name))
-                })
-            });
-            expiry.await.ok()
+        // The earlier lease ends both copies.
+        let ttl = ttls
+            .into_iter()
+            .filter(|ttl| !ttl.is_zero())
+            .min()
+            .unwrap_or_default();
+        self.watch_leased_reply(LeasedReply {
+            thread_id,
+            start_time,
+            ttl,
+            node: ino,
+            location: Some(location),
         });
     }
 }

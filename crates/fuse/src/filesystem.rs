@@ -1,51 +1,30 @@
-//! Translates each FUSE request into a client call.
+//! Translates each FUSE request into a call of the module that serves it.
 
 use std::ffi::OsStr;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use fuser::{
-    Errno, FallocateFlags, FileHandle, FileType, Filesystem, FopenFlags, INodeNo, InitFlags,
-    KernelConfig, LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate,
-    ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyLock, ReplyLseek, ReplyOpen,
-    ReplyStatfs, ReplyWrite, ReplyXattr, Request, RequestId, SecurityContext, SetAttr, Whence,
-    WriteFlags, XattrFlags,
+    Errno, FallocateFlags, FileHandle, FileType, Filesystem, FopenFlags, INodeNo, KernelConfig,
+    LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData,
+    ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs,
+    ReplyWrite, ReplyXattr, Request, RequestId, SecurityContext, SetAttr, Whence, WriteFlags,
+    XattrFlags,
 };
 use shinglefs_client::{Access, SeekTarget};
 use shinglefs_protocol::InodeId;
-use shinglefs_protocol::file::{
-    CreateLink, FileLock, RemoveEntry, RenameEntry, RenameMode, SetXattr, XattrPrecondition,
-};
+use shinglefs_protocol::file::{CreateLink, RenameMode};
 
-use crate::convert::{
-    MAX_REQUEST_BYTES, to_bytes, to_file_kind, to_lock_mode, to_lock_type, to_new_inode,
-};
+use crate::capabilities::request_capabilities;
+use crate::convert::{to_bytes, to_file_kind, to_new_inode};
 use crate::dispatch::MountState;
-use crate::metadata::{is_xattr_supported, join_xattr_names, send_entries, send_xattr};
+use crate::locks::{create_flock, create_range_lock, send_conflict};
 use crate::page_cache::{Caller, PinnedAttributes};
 use crate::replies::{
     send_attributes, send_created_file, send_empty, send_new_entry, send_statistics,
 };
-
-const MAX_BACKGROUND_REQUEST_COUNT: u16 = 1024;
-/// The size of the shortest entry in a `READDIR` reply.
-const MIN_DIRECTORY_ENTRY_BYTES: usize = 32;
-/// `OFFSET_MAX`, which stands for the end of the file in a lock range.
-const MAX_LOCK_OFFSET: u64 = i64::MAX as u64;
-
-/// Without these, locks would be local to the host and truncating opens would lose atomicity.
-const REQUIRED_CAPABILITIES: InitFlags = InitFlags::FUSE_POSIX_LOCKS
-    .union(InitFlags::FUSE_FLOCK_LOCKS)
-    .union(InitFlags::FUSE_ATOMIC_O_TRUNC)
-    .union(InitFlags::FUSE_PARALLEL_DIROPS)
-    .union(InitFlags::FUSE_CACHE_SYMLINKS)
-    .union(InitFlags::FUSE_HANDLE_KILLPRIV_V2);
-/// Shared mappings of writable files need Linux 6.6, and `syncfs` needs FUSE 7.47.
-const OPTIONAL_CAPABILITIES: InitFlags =
-    InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP.union(InitFlags::FUSE_HAS_SYNCFS);
 
 pub struct FuseFilesystem(pub Arc<MountState>);
 
@@ -71,67 +50,9 @@ macro_rules! dispatch {
     };
 }
 
-fn create_range_lock(
-    owner: LockOwner, first_offset: u64, last_offset: u64, lock_type: LockType, pid: u32,
-) -> FileLock {
-    FileLock {
-        is_flock: false,
-        owner: owner.0,
-        pid,
-        mode: to_lock_mode(lock_type),
-        first_offset,
-        last_offset,
-    }
-}
-
-impl FuseFilesystem {
-    fn remove_entry(
-        &self, request: &Request, parent: INodeNo, name: &OsStr, is_directory: bool,
-        reply: ReplyEmpty,
-    ) {
-        let removal = RemoveEntry {
-            parent: self.0.get_inode(parent),
-            name: to_bytes(name),
-            is_directory,
-        };
-        dispatch!(
-            self,
-            request,
-            reply,
-            |state| state.client.remove_entry(removal).await,
-            send_empty
-        );
-    }
-
-    fn change_xattr(&self, request: &Request, change: SetXattr, reply: ReplyEmpty) {
-        if !is_xattr_supported(&change.name) {
-            return reply.error(Errno::EOPNOTSUPP);
-        }
-        dispatch!(
-            self,
-            request,
-            reply,
-            |state| state.client.set_xattr(change).await,
-            send_empty
-        );
-    }
-}
-
 impl Filesystem for FuseFilesystem {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
-        let capabilities = REQUIRED_CAPABILITIES | OPTIONAL_CAPABILITIES & config.capabilities();
-        config.add_capabilities(capabilities).map_err(|missing| {
-            io::Error::other(format!(
-                "the kernel lacks the FUSE capabilities {missing:?}"
-            ))
-        })?;
-        config
-            .set_max_write(MAX_REQUEST_BYTES)
-            .expect("max_write is within fuser's limits");
-        config
-            .set_max_background(MAX_BACKGROUND_REQUEST_COUNT)
-            .expect("max_background is positive");
-        Ok(())
+        request_capabilities(config)
     }
 
     /// A lock wait registers itself before its handler returns, and fuser repeats an interrupt
@@ -159,15 +80,7 @@ impl Filesystem for FuseFilesystem {
     }
 
     fn getattr(&self, request: &Request, node: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        let inode = self.0.get_inode(node);
-        let (mount_state, caller) = (self.0.clone(), Caller::new(request.pid()));
-        dispatch!(
-            self,
-            request,
-            reply,
-            |state| state.get_cacheable_attributes(caller, inode).await,
-            move |reply, record| mount_state.send_leased_attributes(reply, node, record)
-        );
+        self.0.get_attributes(request.pid(), node, reply);
     }
 
     fn setattr(
@@ -201,21 +114,10 @@ impl Filesystem for FuseFilesystem {
         &self, request: &Request, parent: INodeNo, name: &OsStr, file_type: FileType, mode: Mode,
         _: Mode, device_number: u32, owner: Owner, _: &[SecurityContext<'_>], reply: ReplyEntry,
     ) {
-        let (new_inode, kind) = (
-            to_new_inode(self.0.get_inode(parent), name, mode, owner),
-            to_file_kind(file_type),
-        );
-        dispatch!(
-            self,
-            request,
-            reply,
-            |state| state
-                .client
-                .create_node(new_inode, kind, device_number)
-                .await
-                .inspect(|attributes| state.kernel_files.add_lookup(attributes)),
-            send_new_entry
-        );
+        let new_inode = to_new_inode(self.0.get_inode(parent), name, mode, owner);
+        let kind = to_file_kind(file_type);
+        self.0
+            .create_node(request.pid(), new_inode, kind, device_number, reply);
     }
 
     fn mkdir(
@@ -228,11 +130,11 @@ impl Filesystem for FuseFilesystem {
     }
 
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        self.remove_entry(request, parent, name, false, reply);
+        self.0.remove_entry(request, parent, name, false, reply);
     }
 
     fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        self.remove_entry(request, parent, name, true, reply);
+        self.0.remove_entry(request, parent, name, true, reply);
     }
 
     fn symlink(
@@ -266,20 +168,13 @@ impl Filesystem for FuseFilesystem {
             _ if flags.is_empty() => RenameMode::Replace,
             _ => return reply.error(Errno::EINVAL),
         };
-        let rename = RenameEntry {
-            source_parent: self.0.get_inode(source_parent),
-            source_name: to_bytes(source_name),
-            target_parent: self.0.get_inode(target_parent),
-            target_name: to_bytes(target_name),
-            mode,
-        };
+        let source = (source_parent, to_bytes(source_name));
+        let target = (target_parent, to_bytes(target_name));
         dispatch!(
             self,
             request,
             reply,
-            |state| state
-                .rename_entry(rename, (source_parent, target_parent))
-                .await,
+            |state| state.rename_entry(source, target, mode).await,
             send_empty
         );
     }
@@ -297,11 +192,7 @@ impl Filesystem for FuseFilesystem {
             self,
             request,
             reply,
-            |state| {
-                let attributes = state.client.create_link(link).await?;
-                let pinned = state.pin_size_report(caller, attributes).await;
-                pinned.inspect(|pinned| state.kernel_files.add_lookup(&pinned.attributes))
-            },
+            |state| state.create_link(caller, link).await,
             send_new_entry
         );
     }
@@ -361,10 +252,16 @@ impl Filesystem for FuseFilesystem {
 
     fn read(
         &self, request: &Request, _: INodeNo, handle: FileHandle, offset: u64, length_bytes: u32,
-        _: OpenFlags, _: Option<LockOwner>, reply: ReplyData,
+        _: OpenFlags, owner: Option<LockOwner>, reply: ReplyData,
     ) {
-        self.0
-            .read_file(request.pid(), handle, offset, length_bytes, reply);
+        self.0.read_file(
+            request.pid(),
+            handle,
+            offset,
+            length_bytes,
+            owner.is_some(),
+            reply,
+        );
     }
 
     fn write(
@@ -403,12 +300,13 @@ impl Filesystem for FuseFilesystem {
     }
 
     fn fsync(&self, request: &Request, _: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
+        let state = self.0.clone();
         dispatch!(
             self,
             request,
             handle,
             reply,
-            |open| open.file.flush().await,
+            |open| state.sync_file(&open).await,
             send_empty
         );
     }
@@ -424,29 +322,15 @@ impl Filesystem for FuseFilesystem {
     }
 
     fn opendir(&self, _: &Request, inode: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        let handle = self.0.next_directory_handle.fetch_add(1, Ordering::Relaxed);
-        let directory = Arc::new(self.0.client.open_directory(self.0.get_inode(inode)));
-        self.0.directories.lock().insert(handle, directory);
-        reply.opened(FileHandle(handle), FopenFlags::empty());
+        reply.opened(self.0.open_directory(inode), FopenFlags::empty());
     }
 
     fn readdir(
         &self, request: &Request, inode: INodeNo, handle: FileHandle, after_cookie: u64,
         reply: ReplyDirectory,
     ) {
-        let Some(directory) = self.0.directories.lock().get(&handle.0).cloned() else {
-            return reply.error(Errno::EBADF);
-        };
-        let max_count = reply.remaining_capacity() / MIN_DIRECTORY_ENTRY_BYTES;
-        let inode = self.0.get_inode(inode);
-        let respond = move |reply, listing| send_entries(reply, inode, after_cookie, listing);
-        dispatch!(
-            self,
-            request,
-            reply,
-            |_state| directory.list_entries(after_cookie, max_count).await,
-            respond
-        );
+        self.0
+            .read_directory(request.pid(), inode, handle, after_cookie, reply);
     }
 
     fn releasedir(
@@ -472,67 +356,26 @@ impl Filesystem for FuseFilesystem {
         &self, request: &Request, inode: INodeNo, name: &OsStr, value: &[u8], flags: XattrFlags,
         _: u32, _: bool, reply: ReplyEmpty,
     ) {
-        let precondition = match flags {
-            XattrFlags::XATTR_CREATE => XattrPrecondition::Absent,
-            XattrFlags::XATTR_REPLACE => XattrPrecondition::Present,
-            _ if flags.is_empty() => XattrPrecondition::None,
-            _ => return reply.error(Errno::EINVAL),
-        };
-        let change = SetXattr {
-            inode: self.0.get_inode(inode),
-            name: to_bytes(name),
-            value: Some(Bytes::copy_from_slice(value)),
-            precondition,
-        };
-        self.change_xattr(request, change, reply);
+        self.0
+            .change_xattr(request, inode, name, Some(value), flags, reply);
     }
 
     fn removexattr(&self, request: &Request, inode: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        let change = SetXattr {
-            inode: self.0.get_inode(inode),
-            name: to_bytes(name),
-            value: None,
-            precondition: XattrPrecondition::Present,
-        };
-        self.change_xattr(request, change, reply);
+        let flags = XattrFlags::XATTR_REPLACE;
+        self.0
+            .change_xattr(request, inode, name, None, flags, reply);
     }
 
     fn getxattr(
         &self, request: &Request, inode: INodeNo, name: &OsStr, capacity_bytes: u32,
         reply: ReplyXattr,
     ) {
-        let name = to_bytes(name);
-        if !is_xattr_supported(&name) {
-            return reply.error(Errno::EOPNOTSUPP);
-        }
-        let respond = move |reply: ReplyXattr, xattrs: Vec<(Bytes, Bytes)>| match xattrs
-            .iter()
-            .find(|xattr| xattr.0 == name)
-        {
-            Some((_, value)) => send_xattr(reply, value, capacity_bytes),
-            None => reply.error(Errno::ENODATA),
-        };
-        dispatch!(
-            self,
-            request,
-            reply,
-            |state| state.client.get_xattrs(state.get_inode(inode)).await,
-            respond
-        );
+        self.0
+            .get_xattr(request, inode, name, capacity_bytes, reply);
     }
 
     fn listxattr(&self, request: &Request, inode: INodeNo, capacity_bytes: u32, reply: ReplyXattr) {
-        let is_root = request.uid() == Some(0);
-        let respond = move |reply, xattrs: Vec<(Bytes, Bytes)>| {
-            send_xattr(reply, &join_xattr_names(&xattrs, is_root), capacity_bytes);
-        };
-        dispatch!(
-            self,
-            request,
-            reply,
-            |state| state.client.get_xattrs(state.get_inode(inode)).await,
-            respond
-        );
+        self.0.list_xattrs(request, inode, capacity_bytes, reply);
     }
 
     fn getlk(
@@ -540,22 +383,13 @@ impl Filesystem for FuseFilesystem {
         first_offset: u64, last_offset: u64, lock_type: LockType, reply: ReplyLock,
     ) {
         let lock = create_range_lock(owner, first_offset, last_offset, lock_type, 0);
-        let respond = |reply: ReplyLock, conflict: Option<FileLock>| match conflict {
-            Some(lock) => reply.locked(
-                lock.first_offset,
-                lock.last_offset.min(MAX_LOCK_OFFSET),
-                to_lock_type(lock.mode),
-                lock.pid,
-            ),
-            None => reply.locked(0, 0, LockType::Unlock, 0),
-        };
         dispatch!(
             self,
             request,
             handle,
             reply,
             |open| open.file.find_lock_conflict(lock).await,
-            respond
+            send_conflict
         );
     }
 
@@ -572,12 +406,7 @@ impl Filesystem for FuseFilesystem {
         &self, request: &Request, _: INodeNo, handle: FileHandle, _: LockOwner,
         lock_type: LockType, pid: u32, is_blocking: bool, reply: ReplyEmpty,
     ) {
-        // The kernel derives its owner from an address, which a new file can reuse before the
-        // release of the old one has been processed. Handles are never reused.
-        let lock = FileLock {
-            is_flock: true,
-            ..create_range_lock(LockOwner(handle.0), 0, MAX_LOCK_OFFSET, lock_type, pid)
-        };
+        let lock = create_flock(handle, lock_type, pid);
         self.0.set_lock(request, handle, lock, is_blocking, reply);
     }
 

@@ -1,9 +1,11 @@
 //! What the kernel may have cached of each regular file that it holds. It does no I/O.
 //!
-//! Invariants, while a file has a handle that reads through the page cache:
+//! Invariants, while a file has a handle:
 //! - No cached page has zero padding below `size_bytes`. The kernel's size is at least that, once
 //!   `extending_thread_id` has run.
-//! - Every thread that may hold a padded page, or is about to apply a size, is in `thread_ids`.
+//! - Every thread that is about to apply a size, or has read to the end of the cache, is in
+//!   `thread_ids`.
+//! - A thread can hold a padded page only if `padding_count` is positive.
 
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
@@ -21,14 +23,21 @@ const MIN_PRUNED_THREAD_COUNT: usize = 64;
 
 pub struct KernelFile {
     lookup_count: u64,
+    /// `None` once the file has been seen in two directories.
+    pub parent: Option<InodeId>,
+    handle_count: u32,
     cached_handle_count: u32,
     size_bytes: u64,
     /// The data version at which `size_bytes` was last reported.
     size_version: u64,
     /// When a write or truncation on this mount last changed `size_bytes`.
     resize_time: Option<Instant>,
-    /// The events since the last grace period that let a thread take a padded page or apply a size.
-    pub exposure_count: u64,
+    /// The events since the last grace period that let a thread take a padded page.
+    pub padding_count: u64,
+    /// Whether a padded page or a stored byte has entered the cache since the file had no handle.
+    pub has_cached_tail: bool,
+    /// Whether a reply since the last grace period had a size that the kernel applies unchecked.
+    pub has_pinned_size: bool,
     pub thread_ids: Vec<u32>,
     /// A writer that may not have raised the kernel's size to `size_bytes` yet.
     pub extending_thread_id: Option<u32>,
@@ -42,13 +51,27 @@ impl KernelFile {
         self.size_bytes
     }
 
-    pub fn has_cached_handle(&self) -> bool {
-        self.cached_handle_count > 0
+    pub fn has_handle(&self) -> bool {
+        self.handle_count > 0
+    }
+
+    /// Whether the mount must invalidate the pages that a write changes or extends.
+    pub fn is_invalidation_due(&self) -> bool {
+        self.cached_handle_count > 0 || self.has_cached_tail
+    }
+
+    pub fn add_padded_page(&mut self) {
+        self.padding_count += 1;
+        self.has_cached_tail = true;
+    }
+
+    pub fn add_parent(&mut self, parent: InodeId) {
+        self.parent.take_if(|known_parent| *known_parent != parent);
     }
 
     /// Whether the mount must raise the kernel's size to `size_bytes` itself.
     pub fn is_raise_due(&self, size_bytes: u64) -> bool {
-        self.has_cached_handle() && size_bytes > self.size_bytes
+        self.has_handle() && size_bytes > self.size_bytes
     }
 
     pub fn add_thread(&mut self, thread_id: u32) {
@@ -71,6 +94,7 @@ impl KernelFile {
             || self.resize_time.is_some_and(|time| time >= request_time);
         if attributes.size_bytes < self.size_bytes && !is_outdated {
             self.set_reported_size(attributes);
+            self.pad_truncated_page();
         }
         attributes.size_bytes.max(self.size_bytes)
     }
@@ -81,7 +105,18 @@ impl KernelFile {
     }
 
     /// Records the size that the kernel sets after a truncation on this mount.
-    pub fn set_local_size(&mut self, size_bytes: u64) {
+    pub fn truncate_local_size(&mut self, size_bytes: u64) {
+        self.set_local_size(size_bytes);
+        self.pad_truncated_page();
+    }
+
+    fn pad_truncated_page(&mut self) {
+        if self.may_have_pages && self.size_bytes > 0 {
+            self.add_padded_page();
+        }
+    }
+
+    fn set_local_size(&mut self, size_bytes: u64) {
         self.size_bytes = size_bytes;
         self.resize_time = Some(Instant::now());
     }
@@ -97,10 +132,11 @@ impl KernelFile {
 #[derive(Clone, Default)]
 pub struct KernelFiles(Arc<Mutex<FxHashMap<InodeId, KernelFile>>>);
 
-/// Counts one handle that reads through the page cache, until it is dropped.
-pub struct CachedHandle {
+/// Counts one handle, until it is dropped.
+pub struct CountedHandle {
     files: KernelFiles,
     inode: InodeId,
+    is_cached: bool,
 }
 
 impl KernelFiles {
@@ -112,25 +148,30 @@ impl KernelFiles {
     }
 
     /// Counts a reply that gives the kernel a reference to the inode.
-    pub fn add_lookup(&self, attributes: &Attributes) {
+    pub fn add_lookup(&self, parent: InodeId, attributes: &Attributes) {
         if attributes.kind != FileKind::Regular {
             return;
         }
         let mut files = self.0.lock();
         let file = files.entry(attributes.inode).or_insert(KernelFile {
             lookup_count: 0,
+            parent: Some(parent),
+            handle_count: 0,
             cached_handle_count: 0,
             size_bytes: attributes.size_bytes,
             size_version: attributes.data_version,
             resize_time: None,
-            exposure_count: 0,
+            padding_count: 0,
+            has_cached_tail: false,
+            has_pinned_size: false,
             thread_ids: Vec::new(),
             extending_thread_id: None,
             may_have_pages: false,
             page_version: None,
         });
         file.lookup_count += 1;
-        if !file.has_cached_handle() {
+        file.add_parent(parent);
+        if !file.has_handle() {
             file.size_bytes = file.size_bytes.min(attributes.size_bytes);
         }
     }
@@ -145,28 +186,54 @@ impl KernelFiles {
         }
     }
 
-    /// Calls `is_permitted` while no other thread can observe the count.
-    pub fn add_cached_handle(
-        &self, inode: InodeId, is_permitted: impl FnOnce() -> bool,
-    ) -> Option<CachedHandle> {
-        let mut files = self.0.lock();
-        let file = files.get_mut(&inode).filter(|_| is_permitted())?;
-        file.cached_handle_count += 1;
-        // The kernel may have kept the last page from an earlier handle.
-        file.exposure_count += 1;
-        Some(CachedHandle {
+    /// Calls `may_cache` while no other thread can observe the counts.
+    pub fn add_handle(&self, inode: InodeId, may_cache: impl FnOnce() -> bool) -> CountedHandle {
+        let is_cached = self.access_file(inode, |file| {
+            if !file.has_handle() {
+                (file.padding_count, file.has_cached_tail) = (0, false);
+            }
+            let is_cached = may_cache();
+            file.handle_count += 1;
+            file.cached_handle_count += u32::from(is_cached);
+            is_cached
+        });
+        CountedHandle {
             files: self.clone(),
             inode,
-        })
+            is_cached: is_cached == Some(true),
+        }
     }
 }
 
-impl Drop for CachedHandle {
+impl CountedHandle {
+    /// Whether the handle reads through the page cache.
+    pub fn is_cached(&self) -> bool {
+        self.is_cached
+    }
+
+    /// Returns whether the open may keep the cached pages, of which the last can be padded. The only
+    /// handle of a file drops them if it bypasses them, so that its writes need no grace period.
+    pub fn try_keep_pages(&self) -> bool {
+        let is_kept = self.files.access_file(self.inode, |file| {
+            let is_kept = self.is_cached || file.handle_count > 1;
+            if is_kept && file.may_have_pages {
+                file.add_padded_page();
+            }
+            is_kept
+        });
+        is_kept == Some(true)
+    }
+}
+
+impl Drop for CountedHandle {
     fn drop(&mut self) {
         self.files.access_file(self.inode, |file| {
             // The kernel can forget the inode before this handle's release has finished.
-            file.cached_handle_count = file.cached_handle_count.saturating_sub(1);
-            if !file.has_cached_handle() {
+            file.handle_count = file.handle_count.saturating_sub(1);
+            file.cached_handle_count = file
+                .cached_handle_count
+                .saturating_sub(self.is_cached.into());
+            if !file.has_handle() {
                 file.thread_ids = Vec::new();
             }
         });
@@ -202,7 +269,7 @@ mod tests {
     #[test]
     fn size_is_lowered_only_by_current_report() {
         let files = KernelFiles::default();
-        files.add_lookup(&create_attributes(100, 5));
+        files.add_lookup(InodeId::ROOT, &create_attributes(100, 5));
         let observe_size = |size_bytes, data_version, request_time| {
             let attributes = create_attributes(size_bytes, data_version);
             files.access_file(INODE, |file| file.observe_size(&attributes, request_time))
@@ -217,10 +284,10 @@ mod tests {
     #[test]
     fn file_is_held_until_last_lookup_is_forgotten() {
         let files = KernelFiles::default();
-        files.add_lookup(&create_attributes(100, 1));
-        files.add_lookup(&create_attributes(200, 2));
+        files.add_lookup(InodeId::ROOT, &create_attributes(100, 1));
+        files.add_lookup(InodeId::ROOT, &create_attributes(200, 2));
         files.forget_lookups(INODE, 1);
-        let _handle = files.add_cached_handle(INODE, || true);
+        let _handle = files.add_handle(INODE, || true);
         let is_raise_due = || files.access_file(INODE, |file| file.is_raise_due(200));
         assert_eq!(is_raise_due(), Some(true));
         files.forget_lookups(INODE, 1);
@@ -230,7 +297,7 @@ mod tests {
     #[test]
     fn exited_threads_are_pruned() {
         let files = KernelFiles::default();
-        files.add_lookup(&create_attributes(0, 0));
+        files.add_lookup(InodeId::ROOT, &create_attributes(0, 0));
         let thread_ids = files.access_file(INODE, |file| {
             file.add_thread(std::process::id());
             // Above `PID_MAX_LIMIT`.

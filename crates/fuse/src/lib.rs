@@ -4,6 +4,7 @@
 //! their lease, and file data only while the data version is unchanged.
 
 mod caller;
+mod capabilities;
 mod convert;
 mod directory_nodes;
 mod dispatch;
@@ -12,11 +13,18 @@ mod files;
 mod filesystem;
 mod kernel_files;
 mod lazy_task;
+mod lease_expiry;
+mod locks;
 mod metadata;
 mod page_cache;
+mod recent_lookups;
+mod renames;
 mod replies;
 mod stale_retries;
+mod system_calls;
 mod write_copies;
+mod writes;
+mod xattrs;
 
 use std::io;
 use std::path::Path;

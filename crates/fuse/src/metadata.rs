@@ -1,10 +1,11 @@
-//! Requests on attributes, extended attributes and directory listings.
+//! Requests on attributes and directory listings.
 
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
-use bytes::Bytes;
-use fuser::{Errno, FileType, INodeNo, ReplyDirectory, ReplyXattr, SetAttr, TimeOrNow};
+use fuser::{Errno, FileHandle, FileType, INodeNo, ReplyDirectory, SetAttr, TimeOrNow};
 use shinglefs_protocol::InodeId;
 use shinglefs_protocol::file::{DirectoryEntry, SetAttributes};
 
@@ -12,33 +13,11 @@ use crate::convert::{RequestResult, to_file_type};
 use crate::dispatch::MountState;
 use crate::page_cache::{Caller, PinnedAttributes};
 
-/// ACLs and security labels are not stored, so the kernel's queries for them need no RPC.
-pub fn is_xattr_supported(name: &[u8]) -> bool {
-    name.starts_with(b"user.") || name.starts_with(b"trusted.")
-}
-
-/// A `capacity_bytes` of 0 asks for the size of `value`.
-pub fn send_xattr(reply: ReplyXattr, value: &[u8], capacity_bytes: u32) {
-    if capacity_bytes == 0 {
-        reply.size(value.len() as u32);
-    } else if value.len() > capacity_bytes as usize {
-        reply.error(Errno::ERANGE);
-    } else {
-        reply.data(value);
-    }
-}
-
-/// Returns the NUL-terminated names that the caller may see.
-pub fn join_xattr_names(xattrs: &[(Bytes, Bytes)], is_root: bool) -> Vec<u8> {
-    let names = xattrs.iter().map(|(name, _)| name);
-    names
-        .filter(|name| is_root || !name.starts_with(b"trusted."))
-        .flat_map(|name| name.iter().copied().chain([0]))
-        .collect()
-}
+/// The size of the shortest entry in a `READDIR` reply.
+const MIN_DIRECTORY_ENTRY_BYTES: usize = 32;
 
 /// `.` and `..` have the cookies 1 and 2, which no stored entry has.
-pub fn send_entries(
+fn send_entries(
     mut reply: ReplyDirectory, directory: InodeId, after_cookie: u64,
     (parent, entries): (InodeId, Vec<DirectoryEntry>),
 ) {
@@ -88,19 +67,37 @@ impl MountState {
             return self.pin_size_report(caller, attributes).await;
         }
         // For the same reason a change of size cannot wait for the size lock.
-        (self.kernel_files).access_file(inode, |file| file.set_local_size(attributes.size_bytes));
+        self.record_truncation(inode, attributes.size_bytes);
         Ok(attributes.into())
     }
-}
 
-#[cfg(test)]
-mod tests {
-    use super::*;
+    pub fn record_truncation(&self, inode: InodeId, size_bytes: u64) {
+        (self.kernel_files).access_file(inode, |file| file.truncate_local_size(size_bytes));
+        if size_bytes == 0 {
+            self.lost_stores.lock().remove(&inode);
+        }
+    }
 
-    #[test]
-    fn trusted_names_are_listed_only_for_root() {
-        let xattrs = ["trusted.a", "user.b"].map(|name| (Bytes::from(name), Bytes::new()));
-        assert_eq!(join_xattr_names(&xattrs, true), b"trusted.a\0user.b\0");
-        assert_eq!(join_xattr_names(&xattrs, false), b"user.b\0");
+    pub fn open_directory(&self, node: INodeNo) -> FileHandle {
+        let handle = self.next_directory_handle.fetch_add(1, Ordering::Relaxed);
+        let directory = Arc::new(self.client.open_directory(self.get_inode(node)));
+        self.directories.lock().insert(handle, directory);
+        FileHandle(handle)
+    }
+
+    pub fn read_directory(
+        self: &Arc<Self>, thread_id: u32, node: INodeNo, handle: FileHandle, after_cookie: u64,
+        reply: ReplyDirectory,
+    ) {
+        let Some(directory) = self.directories.lock().get(&handle.0).cloned() else {
+            return reply.error(Errno::EBADF);
+        };
+        let max_count = reply.remaining_capacity() / MIN_DIRECTORY_ENTRY_BYTES;
+        let inode = self.get_inode(node);
+        let operation =
+            |_| async move { Ok(directory.list_entries(after_cookie, max_count).await?) };
+        self.dispatch(thread_id, reply, operation, move |reply, listing| {
+            send_entries(reply, inode, after_cookie, listing)
+        });
     }
 }

@@ -1,4 +1,4 @@
-//! Raises the kernel's size of a file that is read through the page cache, and invalidates pages.
+//! Raises the kernel's size of an open file, and invalidates pages.
 //!
 //! The kernel cannot do the first safely. It pads the last cached page with zeros, and a read takes
 //! its page before it loads the size, so a larger size turns the padding into data. It also ignores
@@ -8,6 +8,9 @@
 //! 1. invalidates the pages, after which no read can take a padded one,
 //! 2. waits for a grace period, after which no read that took one has yet to load the size,
 //! 3. stores the new last byte, which raises the size unconditionally.
+//!
+//! `splice` takes a cached page without any request, so the grace period covers every thread whose
+//! process has a descriptor of the file.
 
 use std::hash::BuildHasher;
 use std::ops::Range;
@@ -21,9 +24,10 @@ use shinglefs_protocol::InodeId;
 use shinglefs_protocol::file::Attributes;
 use tokio::sync::{Mutex, OwnedMutexGuard};
 
-use crate::caller::wait_for_grace_period;
-use crate::convert::RequestResult;
+use crate::caller::{list_descriptor_holders, wait_for_grace_period};
+use crate::convert::{MIN_PAGE_BYTES, RequestResult};
 use crate::dispatch::MountState;
+use crate::kernel_files::KernelFile;
 
 const SIZE_LOCK_COUNT: usize = 1024;
 
@@ -87,7 +91,22 @@ impl MountState {
         Ok(attributes)
     }
 
-    /// Does the same for `SETATTR`, `LINK` and `CREATE`. The kernel applies their size even if it is
+    /// Raises the kernel's size if `attributes`, which lack the buffered writes, have a larger one.
+    pub async fn raise_size_if_due(
+        &self, caller: Caller, attributes: Attributes,
+    ) -> RequestResult<()> {
+        let is_raise_due = |file: &mut KernelFile| file.is_raise_due(attributes.size_bytes);
+        if self
+            .kernel_files
+            .access_file(attributes.inode, is_raise_due)
+            == Some(true)
+        {
+            self.prepare_size_report(caller, attributes).await?;
+        }
+        Ok(())
+    }
+
+    /// Does what [`Self::prepare_size_report`] does for `SETATTR`, `LINK` and `CREATE`. The kernel applies their size even if it is
     /// out of date, so a later raise waits for the reply, and for the caller to apply it.
     pub async fn pin_size_report(
         &self, caller: Caller, mut attributes: Attributes,
@@ -96,7 +115,7 @@ impl MountState {
         self.raise_size(caller, &mut attributes).await?;
         self.kernel_files.access_file(attributes.inode, |file| {
             file.add_thread(caller.thread_id);
-            file.exposure_count += 1;
+            file.has_pinned_size = true;
         });
         Ok(PinnedAttributes {
             attributes,
@@ -105,15 +124,15 @@ impl MountState {
     }
 
     /// Records that a write raises the kernel's size to `end_offset`. Returns `false`, and does
-    /// nothing, if the file has a handle that reads through the page cache.
+    /// nothing, if the mount must invalidate pages first.
     pub fn try_extend_size(&self, inode: InodeId, end_offset: u64) -> bool {
-        let has_cached_handle = self.kernel_files.access_file(inode, |file| {
-            if !file.has_cached_handle() {
+        let is_invalidation_due = self.kernel_files.access_file(inode, |file| {
+            if !file.is_invalidation_due() {
                 file.extend_local_size(end_offset);
             }
-            file.has_cached_handle()
+            file.is_invalidation_due()
         });
-        has_cached_handle != Some(true)
+        is_invalidation_due != Some(true)
     }
 
     /// Call it once reads return the new bytes of `range`, and keep the result until the reply to
@@ -126,7 +145,8 @@ impl MountState {
         }
         let guard = self.size_locks.lock_inode(inode).await;
         let old_size_bytes = self.kernel_files.access_file(inode, |file| {
-            (file.is_raise_due(range.end) && file.exposure_count > 0).then(|| file.size_bytes())
+            (file.is_raise_due(range.end) && (file.padding_count > 0 || file.has_pinned_size))
+                .then(|| file.size_bytes())
         });
         if let Some(old_size_bytes) = old_size_bytes.flatten() {
             self.retire_pages(inode, old_size_bytes).await?;
@@ -147,7 +167,8 @@ impl MountState {
     /// Corrects an outdated size in `attributes`, and returns whether the kernel may have a smaller one.
     fn observe_size(&self, caller: Caller, attributes: &mut Attributes) -> bool {
         let is_behind = self.kernel_files.access_file(attributes.inode, |file| {
-            if file.has_cached_handle() {
+            // The mount may lack the permission to list the descriptors of this thread.
+            if file.is_invalidation_due() {
                 file.add_thread(caller.thread_id);
             }
             attributes.size_bytes = file.observe_size(attributes, caller.request_time);
@@ -171,7 +192,12 @@ impl MountState {
         let last_offset = attributes.size_bytes - 1;
         let file = self.client.open_file(inode, Access::ReadOnly).await?;
         self.retire_pages(inode, 0).await?;
-        files.access_file(inode, |file| file.may_have_pages = true);
+        // Only a stored byte at the start of a page makes that page valid, and padded.
+        let is_page_created = last_offset.is_multiple_of(MIN_PAGE_BYTES as u64);
+        files.access_file(inode, |file| {
+            file.has_cached_tail = true;
+            file.may_have_pages |= is_page_created;
+        });
         match file.read(last_offset, 1).await.map(|data| data.concat()) {
             // The file has been truncated since.
             Ok(byte) if byte.is_empty() => return Ok(()),
@@ -187,23 +213,29 @@ impl MountState {
             if file.is_raise_due(attributes.size_bytes) {
                 file.set_reported_size(attributes);
             }
-            // The stored byte can start a padded page.
-            file.exposure_count += 1;
+            file.padding_count += u64::from(is_page_created);
         });
         Ok(())
     }
 
-    /// Invalidates the pages from `offset`, and waits until no thread can use their padding.
+    /// Invalidates the pages from `offset`, and waits until no thread can use their padding or apply
+    /// an older size.
     async fn retire_pages(&self, inode: InodeId, offset: u64) -> RequestResult<()> {
         let files = &self.kernel_files;
-        let exposure_count = files.access_file(inode, |file| file.exposure_count);
+        let padding_count = files
+            .access_file(inode, |file| file.padding_count)
+            .unwrap_or(0);
         self.invalidate_pages(inode, offset).await?;
         let thread_ids = files.access_file(inode, |file| file.thread_ids.clone());
-        wait_for_grace_period(thread_ids.unwrap_or_default()).await;
+        let mut thread_ids = thread_ids.unwrap_or_default();
+        if padding_count > 0 {
+            thread_ids.extend(list_descriptor_holders(inode.0).await);
+        }
+        wait_for_grace_period(thread_ids).await;
         files.access_file(inode, |file| {
-            file.exposure_count = file
-                .exposure_count
-                .saturating_sub(exposure_count.unwrap_or(0));
+            file.padding_count = file.padding_count.saturating_sub(padding_count);
+            // The caller holds the size lock, so no size has been pinned since.
+            file.has_pinned_size = false;
         });
         Ok(())
     }

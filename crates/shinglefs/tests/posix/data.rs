@@ -7,18 +7,14 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
-use memmap2::{Mmap, MmapMut, MmapOptions};
+use memmap2::{Mmap, MmapOptions};
 use rustix::fs::{FallocateFlags, Mode, OFlags, SeekFrom, fallocate, seek};
 use rustix::io::Errno;
 
 use crate::fixture::{
-    MOUNT_COUNT, Workspace, assert_same_bytes, generate_bytes, read_all, run_threads, wait_until,
+    MOUNT_COUNT, Workspace, assert_same_bytes, generate_bytes, map_shared, read_all, run_threads,
+    wait_until,
 };
-
-fn map_shared(file: &File) -> Result<MmapMut> {
-    // SAFETY: no test changes a file while it holds a reference into its mapping.
-    Ok(unsafe { MmapMut::map_mut(file) }?)
-}
 
 pub fn open_sees_overwrite_after_close_on_other_mount(workspace: &Workspace) -> Result<()> {
     for seed in 0..30 {
@@ -193,44 +189,6 @@ pub fn cached_reader_sees_each_write_of_its_mount(workspace: &Workspace) -> Resu
         is_finished.store(true, Ordering::SeqCst);
         result
     })?;
-    Ok(())
-}
-
-pub fn concurrent_appends_lose_and_split_no_record(workspace: &Workspace) -> Result<()> {
-    const WRITER_COUNT: usize = 2 * MOUNT_COUNT;
-    const RECORD_COUNT: usize = 150;
-    let create_record = |writer: usize, index: usize| {
-        let length_bytes = if index == 70 {
-            1020 << 10
-        } else {
-            1 + index * 97
-        };
-        let mut record = generate_bytes((writer * RECORD_COUNT + index) as u64, length_bytes);
-        record[0] = writer as u8;
-        record
-    };
-    run_threads(WRITER_COUNT, |writer| {
-        let path = workspace.get_path(writer % MOUNT_COUNT, "a/log");
-        let mut file = File::options().append(true).create(true).open(path)?;
-        for index in 0..RECORD_COUNT {
-            let record = create_record(writer, index);
-            assert_eq!(file.write(&record)?, record.len());
-            if index % 7 == writer {
-                file.sync_data()?;
-            }
-        }
-        Ok(())
-    })?;
-    let content = fs::read(workspace.get_path(1, "a/log"))?;
-    let (mut offset, mut record_counts) = (0, [0; WRITER_COUNT]);
-    while offset < content.len() {
-        let writer = usize::from(content[offset]);
-        let record = create_record(writer, record_counts[writer]);
-        assert_same_bytes(&content[offset..offset + record.len()], &record);
-        record_counts[writer] += 1;
-        offset += record.len();
-    }
-    assert_eq!(record_counts, [RECORD_COUNT; WRITER_COUNT]);
     Ok(())
 }
 

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use memmap2::MmapMut;
 use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rustix::io::Errno;
@@ -126,6 +127,11 @@ pub fn read_all(file: &File) -> io::Result<Vec<u8>> {
             length_bytes => content.extend(&buffer[..length_bytes]),
         }
     }
+}
+
+pub fn map_shared(file: &File) -> Result<MmapMut> {
+    // SAFETY: no test changes a file while it holds a reference into its mapping.
+    Ok(unsafe { MmapMut::map_mut(file) }?)
 }
 
 pub fn get_errno<T>(result: Result<T, impl Into<io::Error>>) -> Option<Errno> {

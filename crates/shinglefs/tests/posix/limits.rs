@@ -8,7 +8,9 @@ use anyhow::Result;
 use rustix::fs::{FallocateFlags, XattrFlags, fallocate, fsetxattr};
 use rustix::io::Errno;
 
-use crate::fixture::{Workspace, assert_same_bytes, generate_bytes, get_errno, wait_until};
+use crate::fixture::{
+    Workspace, assert_same_bytes, generate_bytes, get_errno, map_shared, wait_until,
+};
 
 pub fn oversized_requests_fail_with_documented_errno(workspace: &Workspace) -> Result<()> {
     const MAX_SIZE_BYTES: u64 = 1 << 50;
@@ -59,11 +61,26 @@ pub fn full_filesystem_reports_enospc_and_recovers(workspace: &Workspace) -> Res
         file.write_all(&content)?;
         file.sync_all()
     };
+    let [mapped_path, final_path] = ["b/mapped", "b/final"].map(|name| workspace.get_path(0, name));
+    let mapped = File::create_new(&mapped_path)?;
+    mapped.set_len(4 * content.len() as u64)?;
+    let mut mapping = map_shared(&mapped)?;
+    drop(mapped);
     let max_file_count = workspace.cluster.options().raw_capacity_bytes() / content.len() as u64;
     let failure =
         (0..max_file_count).find_map(|index| Some((index, get_errno(write_file(index))?)));
     let (file_count, errno) = failure.expect("the files exceed the capacity");
     assert_eq!(errno, Errno::NOSPC);
+    // No call is left that could report the loss of these stores.
+    mapping.fill(1);
+    drop(mapping);
+    // Lets the mount release the handle, which holds the error of a buffered write.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    assert_eq!(
+        get_errno(fs::rename(&mapped_path, final_path)),
+        Some(Errno::NOSPC)
+    );
+    fs::remove_file(mapped_path)?;
     for index in 0..file_count {
         assert_same_bytes(&fs::read(get_path(1, index))?, &content);
         fs::remove_file(get_path(1, index))?;

@@ -69,6 +69,17 @@ pub fn locks_conflict_across_mounts(workspace: &Workspace) -> Result<()> {
     Ok(())
 }
 
+pub fn closing_descriptor_that_predates_lock_releases_it(workspace: &Workspace) -> Result<()> {
+    let other = workspace.open_writable(1, "a/file")?;
+    let reader = File::open(workspace.get_path(0, "a/file"))?;
+    let holder = workspace.open_writable(0, "a/file")?;
+    fcntl_lock(&holder, FlockOperation::LockExclusive)?;
+    drop(reader);
+    let conflict = call_range_lock(&other, libc::F_GETLK, (0, 0))?;
+    assert_eq!(conflict.l_type, libc::F_UNLCK as libc::c_short);
+    Ok(())
+}
+
 pub fn lock_passes_data_to_next_holder(workspace: &Workspace) -> Result<()> {
     const INCREMENT_COUNT: usize = 30;
     for set_lock in LOCK_FUNCTIONS {

@@ -2,12 +2,15 @@
 //!
 //! The tests share the cluster and run one at a time, because some pause mounts or fill the drives.
 
+mod appends;
 mod data;
 mod fixture;
 mod limits;
 mod locks;
 mod model;
 mod namespace;
+mod renames;
+mod scheduling;
 
 use std::process::ExitCode;
 use std::sync::{Arc, OnceLock};
@@ -37,18 +40,33 @@ fn main() -> ExitCode {
             path_descriptor_sees_size_after_truncation_on_other_mount,
             open_sees_size_of_other_mount_during_local_writes,
             cached_reader_sees_each_write_of_its_mount,
-            concurrent_appends_lose_and_split_no_record,
             unaligned_writers_keep_each_others_bytes,
             late_flush_keeps_explicit_modification_time,
             synchronous_and_direct_writes_reach_other_mount,
             shared_mapping_is_written_back_and_private_mapping_is_not,
             holes_are_punched_and_found_on_other_mount,
         ],
+        appends: [
+            concurrent_appends_lose_and_split_no_record,
+            appends_of_several_requests_are_not_split,
+            flags_of_pwritev2_override_append_mode,
+            offset_after_append_under_lock_is_end_of_file,
+        ],
+        renames: [
+            rename_and_link_publish_buffered_writes,
+            directory_rename_publishes_buffered_writes,
+            directory_rename_leaves_other_files_buffered,
+            rename_and_link_publish_stores_to_mapping,
+            concurrent_renames_of_one_name_have_one_winner,
+        ],
+        scheduling: [
+            directory_lease_ends_although_its_thread_resumes_late,
+            seek_to_end_sees_growth_although_older_reply_is_applied_late,
+            growth_waits_for_preempted_thread_that_only_splices,
+        ],
         namespace: [
             open_never_fails_during_rename_over,
             open_never_fails_during_rename_over_on_stalling_mount,
-            rename_and_link_publish_buffered_writes,
-            directory_rename_publishes_buffered_writes,
             anonymous_file_is_usable_and_linkable,
             directory_moved_by_other_mount_can_be_moved_again,
             rename_flags_work_across_shards,
@@ -62,6 +80,7 @@ fn main() -> ExitCode {
         locks: [
             locks_conflict_across_mounts,
             lock_passes_data_to_next_holder,
+            closing_descriptor_that_predates_lock_releases_it,
             waiters_get_lock_in_arrival_order,
             locks_are_released_when_holder_is_killed,
             session_expiry_releases_locks_and_fails_buffered_writes,

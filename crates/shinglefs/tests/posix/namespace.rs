@@ -72,33 +72,6 @@ pub fn open_never_fails_during_rename_over_on_stalling_mount(workspace: &Workspa
     })
 }
 
-pub fn rename_and_link_publish_buffered_writes(workspace: &Workspace) -> Result<()> {
-    let get_path = |name| workspace.get_path(0, name);
-    let mut file = workspace.open_writable(0, "a/temporary")?;
-    file.set_len(6)?;
-    file.write_all(b"one")?;
-    fs::hard_link(get_path("a/temporary"), get_path("b/linked"))?;
-    assert_eq!(fs::read(workspace.get_path(1, "b/linked"))?, b"one\0\0\0");
-    file.write_all(b"two")?;
-    fs::rename(get_path("a/temporary"), get_path("b/renamed"))?;
-    assert_eq!(fs::read(workspace.get_path(1, "b/renamed"))?, b"onetwo");
-    assert_eq!(fs::metadata(workspace.get_path(2, "b/linked"))?.nlink(), 2);
-    Ok(())
-}
-
-pub fn directory_rename_publishes_buffered_writes(workspace: &Workspace) -> Result<()> {
-    fs::create_dir_all(workspace.get_path(0, "a/temporary/nested"))?;
-    let mut file = workspace.open_writable(0, "a/temporary/nested/file")?;
-    file.write_all(b"content")?;
-    fs::rename(
-        workspace.get_path(0, "a/temporary"),
-        workspace.get_path(0, "b/final"),
-    )?;
-    let path = workspace.get_path(1, "b/final/nested/file");
-    assert_eq!(fs::read(path)?, b"content");
-    Ok(())
-}
-
 pub fn anonymous_file_is_usable_and_linkable(workspace: &Workspace) -> Result<()> {
     let mut files = Vec::new();
     for _ in 0..2 {

@@ -1,0 +1,153 @@
+//! `RENAME` and `LINK`, which publish files under a new name.
+//!
+//! Invariant: a name is published only after this mount's writes and stores to the file, or to the
+//! files that it has opened below the directory, are committed. If any were lost, the request fails.
+
+use fuser::INodeNo;
+use shinglefs_protocol::file::{CreateLink, DIRECTORY_LEASE_DURATION, RenameEntry, RenameMode};
+use shinglefs_protocol::{Error, InodeId};
+
+use crate::convert::{RequestError, RequestResult};
+use crate::directory_nodes::Location;
+use crate::dispatch::MountState;
+use crate::page_cache::{Caller, PinnedAttributes};
+
+/// The most files whose lost stores are recorded.
+const MAX_LOST_FILE_COUNT: usize = 64 * 1024;
+
+impl MountState {
+    pub async fn create_link(
+        &self, caller: Caller, link: CreateLink,
+    ) -> RequestResult<PinnedAttributes> {
+        let parent = link.parent;
+        self.commit_file(link.inode).await?;
+        let attributes = self.client.create_link(link).await?;
+        let pinned = self.pin_size_report(caller, attributes).await?;
+        self.kernel_files.add_lookup(parent, &pinned.attributes);
+        Ok(pinned)
+    }
+
+    pub async fn rename_entry(
+        &self, source: Location, target: Location, mode: RenameMode,
+    ) -> RequestResult<()> {
+        let is_exchange = mode == RenameMode::Exchange;
+        let moves = [(&source, &target), (&target, &source)];
+        let mut directories = Vec::new();
+        for (origin, destination) in moves.into_iter().take(1 + usize::from(is_exchange)) {
+            let directory = self.directory_nodes.read().find_inode(origin);
+            match directory {
+                Some(directory) => {
+                    self.commit_tree(directory).await?;
+                    directories.push((directory, destination));
+                }
+                None => self.prepare_file_move(origin, destination.0).await?,
+            }
+        }
+        let rename = RenameEntry {
+            source_parent: self.get_inode(source.0),
+            source_name: source.1.clone(),
+            target_parent: self.get_inode(target.0),
+            target_name: target.1.clone(),
+            mode,
+        };
+        let may_contain = |directory, file| self.is_below(file, directory) != Some(false);
+        self.client.rename_entry_with(rename, may_contain).await?;
+        for (directory, location) in directories {
+            self.lease_moved_entry(directory, location).await;
+        }
+        self.recent_lookups.forget_locations([&source, &target]);
+        self.directory_nodes
+            .write()
+            .record_rename(source, target, is_exchange);
+        Ok(())
+    }
+
+    /// The kernel moves a dentry with the rest of its TTL, which only the old name's lease covered.
+    /// So the new name is leased before the reply, or else that TTL must pass.
+    async fn lease_moved_entry(&self, directory: InodeId, (parent, name): &Location) {
+        let result = self
+            .client
+            .look_up(self.get_inode(*parent), name.clone())
+            .await;
+        if !result.is_ok_and(|entry| {
+            entry.lease_expiry.is_some() && entry.target.attributes.inode == directory
+        }) {
+            tokio::time::sleep(DIRECTORY_LEASE_DURATION).await;
+        }
+    }
+
+    /// Records a failed write-back, which no call may be left to report, and returns its errno.
+    pub fn record_lost_stores(&self, inode: InodeId, error: Error) -> RequestError {
+        let (error, mut lost_stores) = (RequestError::from(error), self.lost_stores.lock());
+        if lost_stores.len() < MAX_LOST_FILE_COUNT {
+            lost_stores.insert(inode, error);
+        }
+        error
+    }
+
+    pub fn may_have_stores(&self, inode: InodeId) -> bool {
+        self.client.is_writable(inode)
+            && (self.kernel_files).access_file(inode, |file| file.may_have_pages) == Some(true)
+    }
+
+    /// Makes the kernel write back the stores to shared mappings, and commits all writes.
+    async fn commit_file(&self, inode: InodeId) -> RequestResult<()> {
+        if self.may_have_stores(inode) {
+            self.invalidate_pages(inode, 0).await?;
+        }
+        self.client.flush_inode(inode).await?;
+        self.lost_stores
+            .lock()
+            .get(&inode)
+            .copied()
+            .map_or(Ok(()), Err)
+    }
+
+    fn list_written_files(&self) -> Vec<InodeId> {
+        let mut inodes = self.client.list_writable_inode_ids();
+        inodes.extend(self.lost_stores.lock().keys());
+        inodes
+    }
+
+    /// The client commits the buffered writes. So the name is resolved here only if the file may
+    /// have stores, or may be written under its new parent.
+    async fn prepare_file_move(
+        &self, (parent, name): &Location, new_parent: INodeNo,
+    ) -> RequestResult<()> {
+        let is_affected = |inode| {
+            *parent != new_parent
+                || self.may_have_stores(inode)
+                || self.lost_stores.lock().contains_key(&inode)
+        };
+        if !self.list_written_files().into_iter().any(is_affected) {
+            return Ok(());
+        }
+        let entry = self.client.look_up(self.get_inode(*parent), name.clone());
+        let (inode, new_parent) = (
+            entry.await?.target.attributes.inode,
+            self.get_inode(new_parent),
+        );
+        (self.kernel_files).access_file(inode, |file| file.add_parent(new_parent));
+        self.commit_file(inode).await
+    }
+
+    /// The error of a file that may be elsewhere does not fail the rename.
+    async fn commit_tree(&self, directory: InodeId) -> RequestResult<()> {
+        let commit_if_below = async |inode| match self.is_below(inode, directory) {
+            Some(true) => self.commit_file(inode).await,
+            Some(false) => Ok(()),
+            None => self.commit_file(inode).await.or(Ok(())),
+        };
+        let commits = self.list_written_files().into_iter().map(commit_if_below);
+        futures::future::join_all(commits)
+            .await
+            .into_iter()
+            .collect()
+    }
+
+    /// Returns `None` if the kernel has held `file`, or a directory above it, under several parents.
+    fn is_below(&self, file: InodeId, directory: InodeId) -> Option<bool> {
+        let parent = self.kernel_files.access_file(file, |file| file.parent)??;
+        self.directory_nodes.read().is_within(parent, directory)
+    }
+}

@@ -1,0 +1,193 @@
+//! Reads the system call for which a request was sent, because FUSE omits some of its arguments.
+//!
+//! The caller sleeps in that call until the reply. The call is unknown if the thread is outside the
+//! mount's pid namespace, or if the mount may not trace it.
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::os::unix::fs::FileExt;
+use std::task::Poll;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rustix::io::ReadWriteFlags;
+
+use crate::convert::MIN_PAGE_BYTES;
+
+/// Open `/proc` files, which threads share by their id. An open costs more than a read.
+const SLOT_COUNT: usize = 64;
+/// A request can arrive before its thread has gone to sleep.
+const MAX_YIELD_COUNT: usize = 32;
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
+const RWF_NOAPPEND: u64 = 0x20;
+/// The kernel ends a `WRITE` after this many pages of the caller's memory.
+const MAX_REQUEST_PAGE_COUNT: usize = 256;
+const IO_VECTOR_BYTES: usize = size_of::<libc::iovec>();
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SystemCall {
+    thread_id: u32,
+    number: libc::c_long,
+    arguments: [u64; 6],
+}
+
+/// The address and length of a buffer in the caller's memory.
+pub type Buffer = (u64, usize);
+
+impl SystemCall {
+    fn parse(thread_id: u32, line: &str) -> Option<Self> {
+        let mut fields = line.split(' ');
+        let number = fields.next()?.parse().ok()?;
+        let mut arguments = [0; 6];
+        for argument in &mut arguments {
+            *argument = u64::from_str_radix(fields.next()?.strip_prefix("0x")?, 16).ok()?;
+        }
+        Some(Self {
+            thread_id,
+            number,
+            arguments,
+        })
+    }
+
+    pub fn is_rename(&self) -> bool {
+        #[cfg(target_arch = "x86_64")]
+        if self.number == libc::SYS_rename {
+            return true;
+        }
+        matches!(self.number, libc::SYS_renameat | libc::SYS_renameat2)
+    }
+
+    /// Returns whether the call appends, if its flags override the descriptor's `O_APPEND`.
+    pub fn get_append_override(&self) -> Option<bool> {
+        let (flags, append_flag) = (self.arguments[5], u64::from(ReadWriteFlags::APPEND.bits()));
+        (self.number == libc::SYS_pwritev2 && flags & (append_flag | RWF_NOAPPEND) != 0)
+            .then_some(flags & append_flag != 0)
+    }
+
+    fn is_vectored_write(&self) -> bool {
+        matches!(
+            self.number,
+            libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2
+        )
+    }
+
+    /// Whether a first `WRITE` of `request_bytes` may hold only a part of this call's bytes.
+    pub fn may_exceed_request(&self, request_bytes: usize) -> bool {
+        let count = self.arguments[2] as usize;
+        match self.number {
+            libc::SYS_write | libc::SYS_pwrite64 => count > request_bytes,
+            _ => {
+                self.is_vectored_write()
+                    && request_bytes / MIN_PAGE_BYTES + 2 * count >= MAX_REQUEST_PAGE_COUNT
+            }
+        }
+    }
+
+    /// Returns the buffers of a write. It blocks.
+    pub fn list_buffers(&self) -> io::Result<Vec<Buffer>> {
+        let (address, count) = (self.arguments[1], self.arguments[2] as usize);
+        if !self.is_vectored_write() {
+            return Ok(vec![(address, count)]);
+        }
+        let vectors = self.read_buffers(&[(address, count * IO_VECTOR_BYTES)])?;
+        let words = Vec::from_iter(
+            vectors
+                .as_chunks()
+                .0
+                .iter()
+                .copied()
+                .map(usize::from_ne_bytes),
+        );
+        Ok(Vec::from_iter(
+            words.chunks(2).map(|words| (words[0] as u64, words[1])),
+        ))
+    }
+
+    /// Returns the concatenated content of `buffers`. It blocks.
+    pub fn read_buffers(&self, buffers: &[Buffer]) -> io::Result<Vec<u8>> {
+        let memory = File::open(format!("/proc/{}/mem", self.thread_id))?;
+        let mut content = vec![0; buffers.iter().map(|buffer| buffer.1).sum()];
+        let mut offset = 0;
+        for &(address, length_bytes) in buffers {
+            memory.read_exact_at(&mut content[offset..offset + length_bytes], address)?;
+            offset += length_bytes;
+        }
+        Ok(content)
+    }
+
+    /// Returns the `RLIMIT_FSIZE` of the caller, at which the kernel shortens a write. It blocks.
+    pub fn read_file_size_limit(&self) -> io::Result<u64> {
+        let mut limits = String::new();
+        File::open(format!("/proc/{}/limits", self.thread_id))?.read_to_string(&mut limits)?;
+        let line = (limits.lines()).find_map(|line| line.strip_prefix("Max file size"));
+        let limit_bytes = line.and_then(|line| line.split_whitespace().next()?.parse().ok());
+        Ok(limit_bytes.unwrap_or(u64::MAX))
+    }
+}
+
+pub struct SystemCalls([Mutex<Option<(u32, File)>>; SLOT_COUNT]);
+
+impl Default for SystemCalls {
+    fn default() -> Self {
+        Self(std::array::from_fn(|_| Mutex::default()))
+    }
+}
+
+impl SystemCalls {
+    /// Returns the call of the thread `thread_id`, which waits for a reply, if it can be known.
+    pub async fn read_call(&self, thread_id: u32) -> Option<SystemCall> {
+        loop {
+            if let Poll::Ready(call) = self.poll_call(thread_id) {
+                return call;
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Does the same, but is pending if the thread waits for a CPU.
+    pub fn poll_call(&self, thread_id: u32) -> Poll<Option<SystemCall>> {
+        if thread_id == 0 {
+            return Poll::Ready(None);
+        }
+        let mut buffer = [0; 256];
+        for _ in 0..MAX_YIELD_COUNT {
+            let length_bytes = self.read_line(thread_id, &mut buffer).unwrap_or(0);
+            let line = str::from_utf8(&buffer[..length_bytes]).unwrap_or_default();
+            if line != "running\n" {
+                return Poll::Ready(SystemCall::parse(thread_id, line));
+            }
+            std::thread::yield_now();
+        }
+        Poll::Pending
+    }
+
+    fn read_line(&self, thread_id: u32, buffer: &mut [u8]) -> io::Result<usize> {
+        let mut slot = self.0[thread_id as usize % SLOT_COUNT].lock();
+        // The read fails if the file belongs to an earlier thread with this id.
+        if let Some((_, file)) = slot.as_ref().filter(|slot| slot.0 == thread_id)
+            && let Ok(length_bytes) = file.read_at(buffer, 0)
+        {
+            return Ok(length_bytes);
+        }
+        let file = File::open(format!("/proc/{thread_id}/syscall"))?;
+        slot.insert((thread_id, file)).1.read_at(buffer, 0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_flags_of_pwritev2_override_append_mode() {
+        let get_override = |number, flags: &str| {
+            let line = format!("{number} 0x3 0x7f00 0x1 0x0 0x0 {flags} 0x7ffc 0x7f28\n");
+            SystemCall::parse(1, &line).unwrap().get_append_override()
+        };
+        assert_eq!(get_override(libc::SYS_pwritev2, "0x12"), Some(true));
+        assert_eq!(get_override(libc::SYS_pwritev2, "0x20"), Some(false));
+        assert_eq!(get_override(libc::SYS_pwritev2, "0x2"), None);
+        assert_eq!(get_override(libc::SYS_write, "0x10"), None);
+        assert_eq!(SystemCall::parse(1, "-1 0x7ffc 0x7f28\n"), None);
+    }
+}

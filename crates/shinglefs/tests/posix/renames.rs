@@ -1,0 +1,145 @@
+//! What `rename` and `link` publish.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::MetadataExt;
+use std::sync::Barrier;
+
+use anyhow::Result;
+use rustix::io::Errno;
+
+use crate::fixture::{
+    MOUNT_COUNT, Workspace, generate_bytes, get_errno, map_shared, run_threads, wait_until,
+};
+
+pub fn rename_and_link_publish_buffered_writes(workspace: &Workspace) -> Result<()> {
+    let get_path = |name| workspace.get_path(0, name);
+    let mut file = workspace.open_writable(0, "a/temporary")?;
+    file.set_len(6)?;
+    file.write_all(b"one")?;
+    fs::hard_link(get_path("a/temporary"), get_path("b/linked"))?;
+    assert_eq!(fs::read(workspace.get_path(1, "b/linked"))?, b"one\0\0\0");
+    file.write_all(b"two")?;
+    fs::rename(get_path("a/temporary"), get_path("b/renamed"))?;
+    assert_eq!(fs::read(workspace.get_path(1, "b/renamed"))?, b"onetwo");
+    assert_eq!(fs::metadata(workspace.get_path(2, "b/linked"))?.nlink(), 2);
+    Ok(())
+}
+
+/// One file is created in the tree, and one file and one directory are moved into it while open.
+pub fn directory_rename_publishes_buffered_writes(workspace: &Workspace) -> Result<()> {
+    let rename =
+        |source, target| fs::rename(workspace.get_path(0, source), workspace.get_path(0, target));
+    fs::create_dir_all(workspace.get_path(0, "a/temporary/nested"))?;
+    fs::create_dir(workspace.get_path(0, "b/directory"))?;
+    let files = ["a/temporary/nested/file", "b/file", "b/directory/file"]
+        .map(|name| workspace.open_writable(0, name));
+    rename("b/file", "a/temporary/file")?;
+    rename("b/directory", "a/temporary/directory")?;
+    let files = files.into_iter().collect::<Result<Vec<_>, _>>()?;
+    for mut file in &files {
+        file.write_all(b"content")?;
+    }
+    rename("a/temporary", "b/final")?;
+    for name in ["nested/file", "file", "directory/file"] {
+        let path = workspace.get_path(1, "b/final").join(name);
+        assert_eq!(fs::read(path)?, b"content", "{name}");
+    }
+    Ok(())
+}
+
+/// A round fails if the write is committed in the background first.
+pub fn directory_rename_leaves_other_files_buffered(workspace: &Workspace) -> Result<()> {
+    let mut file = workspace.open_writable(0, "a/unrelated")?;
+    let [old_path, new_path] = ["b/old", "b/new"].map(|name| workspace.get_path(0, name));
+    let mut size_bytes = 0;
+    wait_until("a rename leaves the write uncommitted", || {
+        fs::create_dir(&old_path)?;
+        file.sync_data()?;
+        size_bytes += file.write(b"x")? as u64;
+        fs::rename(&old_path, &new_path)?;
+        Ok(fs::metadata(workspace.get_path(1, "a/unrelated"))?.len() < size_bytes)
+    })
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Step {
+    Store,
+    Unmap,
+    Close,
+}
+
+pub fn rename_and_link_publish_stores_to_mapping(workspace: &Workspace) -> Result<()> {
+    use Step::{Close, Store, Unmap};
+    let orders: [&[Step]; 6] = [
+        &[Store, Unmap, Close],
+        &[Store, Close, Unmap],
+        &[Close, Store, Unmap],
+        &[Store, Unmap],
+        &[Close, Store],
+        &[Store],
+    ];
+    let cases = orders
+        .iter()
+        .flat_map(|steps| [0, 1, 2].map(|method| (steps, method)));
+    for (seed, (steps, method)) in (0..).zip(cases) {
+        let content = generate_bytes(seed, 300_001);
+        let get_path = |mount, name| workspace.get_path(mount, format!("a/{seed}/{name}"));
+        for name in ["old", "new"] {
+            fs::create_dir_all(get_path(0, name))?;
+        }
+        let file = File::create_new(get_path(0, "old/file"))?;
+        file.set_len(content.len() as u64)?;
+        let (mut mapping, mut file) = (Some(map_shared(&file)?), Some(file));
+        for step in *steps {
+            match step {
+                Store => mapping
+                    .as_mut()
+                    .expect("it is mapped")
+                    .copy_from_slice(&content),
+                Unmap => drop(mapping.take()),
+                Close => drop(file.take()),
+            }
+        }
+        match method {
+            0 => fs::rename(get_path(0, "old/file"), get_path(0, "new/file"))?,
+            1 => fs::hard_link(get_path(0, "old/file"), get_path(0, "new/file"))?,
+            _ => fs::rename(get_path(0, "old"), get_path(0, "new"))?,
+        }
+        let is_complete = fs::read(get_path(1, "new/file"))? == content;
+        assert!(is_complete, "steps {steps:?}, method {method}");
+    }
+    Ok(())
+}
+
+/// A change of the file ends its leases for a while, so that a rename can pass another's lookup.
+pub fn concurrent_renames_of_one_name_have_one_winner(workspace: &Workspace) -> Result<()> {
+    const ROUND_COUNT: usize = 150;
+    let barrier = Barrier::new(MOUNT_COUNT);
+    let results = run_threads(MOUNT_COUNT, |mount| {
+        let run_round = |round| {
+            let get_path = |name| workspace.get_path(mount, format!("a/{name}{round}"));
+            if mount == 0 {
+                fs::write(get_path("source"), "x").expect("the source is created");
+            }
+            barrier.wait();
+            // Spreads the lookups over the duration of the winner's rename.
+            std::thread::sleep(std::time::Duration::from_micros(
+                (mount * round * 20) as u64,
+            ));
+            get_errno(fs::rename(get_path("source"), get_path("target")))
+        };
+        Ok(Vec::from_iter((0..ROUND_COUNT).map(run_round)))
+    })?;
+    for round in 0..ROUND_COUNT {
+        let count_results = |errno| {
+            results
+                .iter()
+                .filter(|errnos| errnos[round] == errno)
+                .count()
+        };
+        let actual = [None, Some(Errno::NOENT)].map(count_results);
+        assert_eq!(actual, [1, MOUNT_COUNT - 1], "round {round}");
+    }
+    Ok(())
+}

@@ -1,0 +1,170 @@
+//! Threads that wait for a CPU inside a system call. These tests need two CPUs, and the
+//! permission to use the real-time policy.
+
+use std::fs::{self, File};
+use std::io::{self, Read, Seek, SeekFrom};
+use std::os::unix::fs::FileExt;
+use std::sync::Barrier;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
+
+use crate::fixture::{Workspace, run_threads};
+
+/// Below the time after which the kernel gives other threads a share of the CPU.
+const STARVATION_DURATION: Duration = Duration::from_millis(600);
+
+fn pin_thread(cpu_index: usize) -> Result<()> {
+    let mut cpus = CpuSet::new();
+    cpus.set(cpu_index);
+    Ok(sched_setaffinity(None, &cpus)?)
+}
+
+fn avoid_cpu(cpu_index: usize) -> Result<()> {
+    let mut cpus = rustix::thread::sched_getaffinity(None)?;
+    cpus.unset(cpu_index);
+    Ok(sched_setaffinity(None, &cpus)?)
+}
+
+/// Calls `start`, and then keeps all other threads off the CPU `cpu_index` for a while. Returns
+/// when that ended.
+fn occupy_cpu(cpu_index: usize, start: impl FnOnce() -> Result<()>) -> Result<Instant> {
+    pin_thread(cpu_index)?;
+    // SAFETY: the parameter outlives the call.
+    let result = unsafe {
+        libc::sched_setscheduler(
+            0,
+            libc::SCHED_FIFO,
+            &libc::sched_param { sched_priority: 1 },
+        )
+    };
+    let error = io::Error::last_os_error();
+    start()?;
+    ensure!(result == 0, "cannot set SCHED_FIFO: {error}");
+    let end_time = Instant::now() + STARVATION_DURATION;
+    while Instant::now() < end_time {
+        std::hint::spin_loop();
+    }
+    Ok(end_time)
+}
+
+/// The mount is paused until the thread that looks the directory up has lost its CPU.
+pub fn directory_lease_ends_although_its_thread_resumes_late(workspace: &Workspace) -> Result<()> {
+    let (cpu_index, barrier) = (sched_getcpu(), Barrier::new(2));
+    fs::create_dir(workspace.get_path(1, "a/old"))?;
+    let parent = File::open(workspace.get_path(0, "a"))?;
+    let look_up = || rustix::fs::openat(&parent, "old", rustix::fs::OFlags::PATH, 0.into());
+    // Renews the parent's attributes, so that the lookup is the thread's first request.
+    std::thread::sleep(Duration::from_millis(1100));
+    parent.metadata()?;
+    workspace.cluster.pause_mount(0)?;
+    run_threads(2, |index| {
+        if index == 0 {
+            pin_thread(cpu_index)?;
+            barrier.wait();
+            return Ok(look_up().map(drop)?);
+        }
+        barrier.wait();
+        std::thread::sleep(Duration::from_millis(100));
+        occupy_cpu(cpu_index, || workspace.cluster.resume_mount(0)).map(drop)
+    })?;
+    let [old_path, new_path] = ["a/old", "a/new"].map(|name| workspace.get_path(1, name));
+    fs::rename(old_path, new_path)?;
+    assert_eq!(look_up().err(), Some(rustix::io::Errno::NOENT));
+    Ok(())
+}
+
+/// The kernel ignores the size in a reply if it has applied another since the request. Here a thread
+/// applies the old size while the mount is paused with the request of the `lseek`.
+pub fn seek_to_end_sees_growth_although_older_reply_is_applied_late(
+    workspace: &Workspace,
+) -> Result<()> {
+    let (cpu_index, barrier) = (sched_getcpu(), Barrier::new(2));
+    let (cluster, local) = (workspace.cluster, workspace.open_writable(0, "a/file")?);
+    let remote = workspace.open_writable(1, "a/file")?;
+    cluster.pause_mount(0)?;
+    run_threads(3, |index| match index {
+        0 => {
+            pin_thread(cpu_index)?;
+            Ok(local.metadata().map(drop)?)
+        }
+        1 => {
+            std::thread::sleep(Duration::from_millis(100));
+            occupy_cpu(cpu_index, || {
+                barrier.wait();
+                cluster.resume_mount(0)
+            })?;
+            std::thread::sleep(Duration::from_millis(100));
+            barrier.wait();
+            cluster.resume_mount(0)
+        }
+        _ => {
+            avoid_cpu(cpu_index)?;
+            barrier.wait();
+            std::thread::sleep(Duration::from_millis(100));
+            let result = remote.set_len(100);
+            let result = result.map_err(Into::into).and(cluster.pause_mount(0));
+            let offset = std::thread::scope(|scope| {
+                scope.spawn(|| barrier.wait());
+                (&local).seek(SeekFrom::End(0))
+            });
+            result?;
+            ensure!(offset? == 100, "lseek returned the old size");
+            Ok(())
+        }
+    })?;
+    Ok(())
+}
+
+/// A thread that splices cached pages sends no request, and could be preempted between taking the
+/// padded last page and loading the size. So the size must not rise while it waits for a CPU.
+pub fn growth_waits_for_preempted_thread_that_only_splices(workspace: &Workspace) -> Result<()> {
+    let (cpu_index, barrier) = (sched_getcpu(), Barrier::new(2));
+    let writer = workspace.open_writable(0, "a/log")?;
+    writer.write_all_at(b"one", 0)?;
+    writer.sync_data()?;
+    let reader = File::open(workspace.get_path(1, "a/log"))?;
+    reader.read_exact_at(&mut [0; 3], 0)?;
+    writer.write_all_at(b"two", 3)?;
+    writer.sync_data()?;
+    let is_finished = AtomicBool::new(false);
+    let times = run_threads(3, |index| match index {
+        0 => {
+            std::thread::sleep(Duration::from_millis(100));
+            occupy_cpu(cpu_index, || Ok(_ = barrier.wait()))
+        }
+        1 => {
+            avoid_cpu(cpu_index)?;
+            barrier.wait();
+            let (metadata, report_time) = (reader.metadata(), Instant::now());
+            is_finished.store(true, Ordering::SeqCst);
+            ensure!(metadata?.len() == 6, "fstat returned the old size");
+            Ok(report_time)
+        }
+        _ => {
+            pin_thread(cpu_index)?;
+            let ((mut output, input), mut buffer) = (io::pipe()?, [0; 6]);
+            loop {
+                let is_last_round = is_finished.load(Ordering::SeqCst);
+                let length_bytes = rustix::fs::sendfile(&input, &reader, Some(&mut 0), 4096)?;
+                let actual = &mut buffer[..length_bytes];
+                output.read_exact(actual)?;
+                ensure!(
+                    b"onetwo".starts_with(actual),
+                    "sendfile returned {actual:?}"
+                );
+                if is_last_round {
+                    ensure!(length_bytes == 6, "sendfile ended before the reported size");
+                    return Ok(Instant::now());
+                }
+            }
+        }
+    })?;
+    ensure!(
+        times[1] >= times[0],
+        "the size rose while the thread was preempted"
+    );
+    Ok(())
+}

@@ -9,6 +9,9 @@ use crate::{AllocationId, DriveId, LeaseEpoch, SegmentId, ZoneId, define_request
 /// The scheduler's accounting class of a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum IoClass {
+    /// Appends of a mount that streams large files, such as a checkpoint.
+    Bulk,
+    /// Other appends of mounts, and finishes and resets.
     Write,
     Read,
     /// Repair of a segment that has no redundancy left. It has no budget.

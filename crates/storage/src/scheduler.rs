@@ -1,17 +1,21 @@
 //! Chooses the I/O class that the drive serves next, by measured drive time.
 //!
-//! Two levels of start-time fair queuing: writes against all other classes, then those classes
-//! against each other. A short burst of writes goes before both levels. The drive idles only if
-//! nothing but repair is queued and repair is at its cap.
+//! Two levels of start-time fair queuing: each write class against all other classes together, then
+//! those classes against each other. A short burst of bulk writes goes before both levels. The
+//! drive idles only if nothing but repair is queued and repair is at its cap.
 
 use std::time::Duration;
 
 use shinglefs_protocol::drive::IoClass;
 use tokio::time::Instant;
 
-pub(crate) const CLASS_COUNT: usize = 6;
+pub(crate) const CLASS_COUNT: usize = 7;
+/// The leading classes, each of which is a group of its own.
+const WRITE_CLASS_COUNT: usize = 2;
+const OTHER_CLASS_COUNT: usize = CLASS_COUNT - WRITE_CLASS_COUNT;
 /// In the order of [`IoClass`], which breaks ties.
 const CLASSES: [IoClass; CLASS_COUNT] = [
+    IoClass::Bulk,
     IoClass::Write,
     IoClass::Read,
     IoClass::UrgentRepair,
@@ -19,10 +23,10 @@ const CLASSES: [IoClass; CLASS_COUNT] = [
     IoClass::Clean,
     IoClass::Scrub,
 ];
-/// Writes, and all other classes together.
-const GROUP_WEIGHTS: [f64; 2] = [3.0, 1.0];
-/// `CLASSES[1..]`. Repair takes 8% of the time from saturating readers.
-const CLASS_WEIGHTS: [f64; CLASS_COUNT - 1] = [64.0, 128.0, 5.5, 24.0, 1.0];
+/// The write classes, and all other classes together.
+const GROUP_WEIGHTS: [f64; WRITE_CLASS_COUNT + 1] = [3.0, 3.0, 1.0];
+/// The other classes. Repair takes 8% of the time from saturating readers.
+const CLASS_WEIGHTS: [f64; OTHER_CLASS_COUNT] = [64.0, 128.0, 5.5, 24.0, 1.0];
 /// A longer batch was a stall of the drive, which is not the fault of its class.
 const MAX_CHARGE: Duration = Duration::from_secs(1);
 /// Repair is paced at this fraction of its cap. The rest absorbs the batch that crosses the end
@@ -30,10 +34,10 @@ const MAX_CHARGE: Duration = Duration::from_secs(1);
 const REPAIR_PACING_FACTOR: f64 = 0.9;
 /// How far repair may fall behind its pace and still catch up.
 const MAX_REPAIR_CREDIT: Duration = Duration::from_millis(200);
-/// After a quiet period, writes take this much drive time before any other class is served. It
+/// After a quiet period, bulk writes take this much drive time before any other class is served. It
 /// covers a checkpoint, which then needs no seek, and keeps a read's wait under one second.
-const MAX_WRITE_BURST_TIME: Duration = Duration::from_millis(650);
-/// The write burst's allowance returns while writes take less than this share of the drive.
+const MAX_WRITE_BURST_TIME: Duration = Duration::from_millis(800);
+/// The burst's allowance returns while bulk writes take less than this share of the drive.
 const WRITE_BURST_RATE: f64 = 0.15;
 
 /// A token bucket of drive time.
@@ -103,8 +107,8 @@ pub(crate) enum Decision {
 }
 
 pub(crate) struct Scheduler {
-    groups: FairShare<2>,
-    classes: FairShare<{ CLASS_COUNT - 1 }>,
+    groups: FairShare<{ WRITE_CLASS_COUNT + 1 }>,
+    classes: FairShare<OTHER_CLASS_COUNT>,
     repair_budget: TimeBudget,
     write_burst_budget: TimeBudget,
 }
@@ -130,21 +134,24 @@ impl Scheduler {
     pub fn choose_class(&mut self, is_queued: impl Fn(IoClass) -> bool, now: Instant) -> Decision {
         let is_repair_allowed = self.repair_budget.is_available(now);
         let is_ready = |class| is_queued(class) && (class != IoClass::Repair || is_repair_allowed);
-        let groups = [&CLASSES[..1], &CLASSES[1..]];
-        if is_queued(IoClass::Write) && self.write_burst_budget.is_available(now) {
-            return Decision::Serve(IoClass::Write);
+        if is_queued(IoClass::Bulk) && self.write_burst_budget.is_available(now) {
+            return Decision::Serve(IoClass::Bulk);
         }
+        let (write_classes, other_classes) = CLASSES.split_at(WRITE_CLASS_COUNT);
         let group = self
             .groups
-            .choose_queue(|group| groups[group].iter().any(|&class| is_ready(class)));
+            .choose_queue(|group| match write_classes.get(group) {
+                Some(&class) => is_ready(class),
+                None => other_classes.iter().any(|&class| is_ready(class)),
+            });
         match group {
-            Some(0) => Decision::Serve(IoClass::Write),
-            Some(_) => {
+            Some(WRITE_CLASS_COUNT) => {
                 let index = self
                     .classes
-                    .choose_queue(|index| is_ready(groups[1][index]));
-                Decision::Serve(groups[1][index.expect("the group has a ready class")])
+                    .choose_queue(|index| is_ready(other_classes[index]));
+                Decision::Serve(other_classes[index.expect("the group has a ready class")])
             }
+            Some(group) => Decision::Serve(write_classes[group]),
             None => Decision::Idle(
                 is_queued(IoClass::Repair).then(|| self.repair_budget.get_ready_time()),
             ),
@@ -154,15 +161,15 @@ impl Scheduler {
     /// Accounts for a batch of the class that was chosen last.
     pub fn charge_class(&mut self, class: IoClass, start: Instant, drive_time: Duration) {
         let drive_time = drive_time.min(MAX_CHARGE);
-        if class == IoClass::Write {
-            self.groups.charge_queue(0, drive_time);
-            self.write_burst_budget.charge_time(start, drive_time);
-        } else {
-            self.groups.charge_queue(1, drive_time);
-            self.classes.charge_queue(class as usize - 1, drive_time);
+        let group = WRITE_CLASS_COUNT.min(class as usize);
+        self.groups.charge_queue(group, drive_time);
+        if let Some(index) = (class as usize).checked_sub(WRITE_CLASS_COUNT) {
+            self.classes.charge_queue(index, drive_time);
         }
-        if class == IoClass::Repair {
-            self.repair_budget.charge_time(start, drive_time);
+        match class {
+            IoClass::Bulk => self.write_burst_budget.charge_time(start, drive_time),
+            IoClass::Repair => self.repair_budget.charge_time(start, drive_time),
+            _ => {}
         }
     }
 }
@@ -197,32 +204,48 @@ mod tests {
     }
 
     #[test]
-    fn writes_get_three_quarters_and_no_class_starves() {
+    fn one_write_class_gets_three_quarters() {
+        for class in [IoClass::Bulk, IoClass::Write] {
+            let shares = measure_shares(&[(class, 27), (IoClass::Read, 12), (IoClass::Clean, 72)]);
+            assert!((shares[class as usize] - 0.75).abs() < 0.01, "{shares:?}");
+        }
+    }
+
+    #[test]
+    fn write_classes_get_equal_shares_and_no_class_starves() {
         let shares = measure_shares(&CLASSES.map(|class| (class, 12 + 15 * class as u64)));
-        assert!((shares[0] - 0.75).abs() < 0.01, "{shares:?}");
+        for share in &shares[..WRITE_CLASS_COUNT] {
+            assert!((share - 3.0 / 7.0).abs() < 0.01, "{shares:?}");
+        }
         assert!(shares.iter().all(|&share| share > 0.0), "{shares:?}");
     }
 
     #[test]
-    fn write_burst_goes_first_again_after_quiet_period() {
+    fn bulk_burst_goes_first_again_after_five_seconds_of_other_writes() {
         let mut now = Instant::now();
         let mut scheduler = Scheduler::new(0.3, now);
         let batch_time = Duration::from_millis(10);
         for _ in 0..2 {
             let start = now;
-            while scheduler.choose_class(|_| true, now) == Decision::Serve(IoClass::Write) {
-                scheduler.charge_class(IoClass::Write, now, batch_time);
+            while scheduler.choose_class(|_| true, now) == Decision::Serve(IoClass::Bulk) {
+                scheduler.charge_class(IoClass::Bulk, now, batch_time);
                 now += batch_time;
             }
             assert!((now - start).abs_diff(MAX_WRITE_BURST_TIME) <= 2 * batch_time);
-            now += Duration::from_secs(5);
+            for _ in 0..500 {
+                let decision = scheduler.choose_class(|class| class == IoClass::Write, now);
+                assert_eq!(decision, Decision::Serve(IoClass::Write));
+                scheduler.charge_class(IoClass::Write, now, batch_time);
+                now += batch_time;
+            }
         }
     }
 
     #[test]
     fn saturating_readers_keep_ninety_percent_beside_repair() {
         let shares = measure_shares(&[(IoClass::Read, 12), (IoClass::Repair, 100)]);
-        assert!(shares[1] > 0.9 && shares[3] > 0.07, "{shares:?}");
+        assert!(shares[IoClass::Read as usize] > 0.9, "{shares:?}");
+        assert!(shares[IoClass::Repair as usize] > 0.07, "{shares:?}");
     }
 
     #[test]

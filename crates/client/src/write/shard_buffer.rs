@@ -185,13 +185,17 @@ impl ShardBuffer {
     }
 
     async fn write_batch(self: Arc<Self>, batch: Batch) {
-        if matches!(batch.stream, Stream::Bulk(_)) && !batch.is_partial {
+        let class = match batch.stream {
+            Stream::Bulk(_) => IoClass::Bulk,
+            _ => IoClass::Write,
+        };
+        if class == IoClass::Bulk && !batch.is_partial {
             *self.context.burst_shard.lock() = Some(self.shard);
         }
         let result = self
             .context
             .writer
-            .write_pieces(self.shard, batch.stream, IoClass::Write, batch.pieces)
+            .write_pieces(self.shard, batch.stream, class, batch.pieces)
             .await;
         let mut result = result.map(Vec::into_iter);
         let mut state = self.state.lock();

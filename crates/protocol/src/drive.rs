@@ -47,6 +47,7 @@ pub struct BindZone {
     pub column: u8,
     pub epoch: LeaseEpoch,
     pub class: AllocationClass,
+    pub is_bulk: bool,
 }
 
 /// Appends the payload's blocks. The reply means that they, and all before them, are durable.
@@ -67,6 +68,7 @@ pub struct HandOverZone {
     pub location: ColumnLocation,
     pub epoch: LeaseEpoch,
     pub expected_block_count: u32,
+    pub is_bulk: bool,
 }
 
 /// Refuses further appends and releases the zone's open-zone slot. Idempotent.

@@ -29,3 +29,22 @@ pub const BLOCK_SIZE_BYTES: usize = 4096;
 pub const BLOCK_PAYLOAD_BYTES: usize = 4080;
 pub const MAX_DATA_COLUMN_COUNT: usize = 8;
 pub const PARITY_COLUMN_COUNT: usize = 2;
+
+/// Reads a tuning value from the file `$KNOBS`, for measurement only.
+pub fn knob(name: &str, default: u64) -> u64 {
+    use std::time::Instant;
+    static CACHE: std::sync::Mutex<Option<(Instant, String)>> = std::sync::Mutex::new(None);
+    let mut cache = CACHE.lock().unwrap();
+    if cache
+        .as_ref()
+        .is_none_or(|entry| entry.0.elapsed().as_secs() >= 1)
+    {
+        let text = std::env::var("KNOBS")
+            .ok()
+            .and_then(|path| std::fs::read_to_string(path).ok());
+        *cache = Some((Instant::now(), text.unwrap_or_default()));
+    }
+    let mut values = cache.as_ref().unwrap().1.split_whitespace();
+    let value = values.find_map(|pair| pair.strip_prefix(name)?.strip_prefix('=')?.parse().ok());
+    value.unwrap_or(default)
+}

@@ -85,11 +85,28 @@ impl StreamWriter {
             .iter()
             .filter_map(|segment| Some((segment.get_backlog()?, segment)))
             .collect();
-        let writable_count = backlogs.len();
+        let is_bulk = matches!(self.stream, Stream::Bulk(_));
+        let low_bytes = shinglefs_protocol::knob("AHEAD", 0) as usize
+            * self.context.parameters.max_stripe_payload_bytes()
+            * usize::from(
+                is_bulk
+                    && self.reservation_count.load(Relaxed)
+                        + backlogs.iter().map(|(backlog, _)| backlog).sum::<usize>()
+                        > 4,
+            );
+        let writable_count = backlogs
+            .iter()
+            .filter(|(_, segment)| segment.get_free_bytes() > low_bytes)
+            .count();
         // The cleaner fills its reserved segments in order, so that only the last one has a tail.
         let is_ordered = matches!(self.stream, Stream::Survivor(_));
         let best = backlogs
             .into_iter()
+            .take(if is_bulk {
+                self.context.config.bulk_segment_count
+            } else {
+                usize::MAX
+            })
             .min_by_key(|(backlog, _)| if is_ordered { 0 } else { *backlog })
             .map(|(backlog, segment)| (backlog, segment.clone()));
         if best.is_none() && state.no_space_time.is_some_and(|time| time > start_time) {
@@ -268,7 +285,12 @@ impl StreamWriter {
         }
         let session = sessions.get_session(self.shard).await?;
         let filled_segments = (self.state.lock().segments.iter())
-            .filter(|segment| segment.is_filled())
+            .filter(|segment| {
+                segment.is_filled()
+                    || (1..=shinglefs_protocol::knob("AHEAD", 0) as usize
+                        * parameters.max_stripe_payload_bytes())
+                        .contains(&segment.get_free_bytes())
+            })
             .map(|segment| segment.layout.id)
             .collect();
         let request = AcquireSegment {

@@ -175,12 +175,22 @@ impl DriveService {
             };
             let open_zone = OpenZone::new(location, request.epoch);
             state.open_zones.insert(zone, open_zone);
+            state.bulk_zones.remove(&zone);
+            if request.is_bulk {
+                state.bulk_zones.insert(zone);
+                state.append_deadline =
+                    Instant::now() + Duration::from_millis(shinglefs_protocol::knob("LEASE", 0));
+            }
             state.changed.send_replace(());
         }
         Ok(zone)
     }
 
     pub fn hand_over_zone(&self, request: HandOverZone) -> Result<()> {
+        if request.is_bulk {
+            self.lock_state(request.location.drive)?.append_deadline =
+                Instant::now() + Duration::from_millis(shinglefs_protocol::knob("LEASE", 0));
+        }
         self.lock_state(request.location.drive)?
             .get_open_zone(request.location, request.epoch)?
             .hand_over(request.epoch, request.expected_block_count)

@@ -107,6 +107,8 @@ pub(crate) struct Scheduler {
     classes: FairShare<{ CLASS_COUNT - 1 }>,
     repair_budget: TimeBudget,
     write_burst_budget: TimeBudget,
+    pub append_deadline: Instant,
+    idle_start: Option<Instant>,
 }
 
 impl Scheduler {
@@ -119,6 +121,8 @@ impl Scheduler {
                 fill_time: MAX_REPAIR_CREDIT,
                 full_time: now,
             },
+            append_deadline: now,
+            idle_start: None,
             write_burst_budget: TimeBudget {
                 rate: WRITE_BURST_RATE,
                 fill_time: MAX_WRITE_BURST_TIME.mul_f64(1.0 / WRITE_BURST_RATE - 1.0),
@@ -131,8 +135,20 @@ impl Scheduler {
         let is_repair_allowed = self.repair_budget.is_available(now);
         let is_ready = |class| is_queued(class) && (class != IoClass::Repair || is_repair_allowed);
         let groups = [&CLASSES[..1], &CLASSES[1..]];
-        if is_queued(IoClass::Write) && self.write_burst_budget.is_available(now) {
-            return Decision::Serve(IoClass::Write);
+        self.write_burst_budget.fill_time =
+            Duration::from_millis(shinglefs_protocol::knob("BURST", 650))
+                .mul_f64(1.0 / WRITE_BURST_RATE - 1.0);
+        if let Some(start) = self.idle_start.take() {
+            self.write_burst_budget.charge_time(start, now - start);
+        }
+        if self.write_burst_budget.is_available(now) {
+            if is_queued(IoClass::Write) {
+                return Decision::Serve(IoClass::Write);
+            }
+            if now < self.append_deadline {
+                self.idle_start = Some(now);
+                return Decision::Idle(Some(self.append_deadline));
+            }
         }
         let group = self
             .groups

@@ -58,6 +58,8 @@ pub(crate) struct DriveState {
     /// Indexed by [`IoClass`].
     pub queues: [VecDeque<Job>; CLASS_COUNT],
     pub load: LoadMeter,
+    pub append_deadline: Instant,
+    pub bulk_zones: std::collections::BTreeSet<ZoneId>,
     pub failure_reason: Option<String>,
     /// Signalled when the empty-zone count or the failure state changes.
     pub changed: watch::Sender<()>,
@@ -86,6 +88,8 @@ impl SharedDrive {
                 min_reserved_zone_count,
             ),
             open_zones: BTreeMap::new(),
+            append_deadline: Instant::now(),
+            bulk_zones: Default::default(),
             queues: Default::default(),
             load: LoadMeter::new(max_transfer_bytes / 4, Instant::now()),
             failure_reason: None,

@@ -85,7 +85,9 @@ impl Worker {
             }
             let start = Instant::now();
             let decision = {
-                let queues = &self.shared.state.lock().queues;
+                let state = self.shared.state.lock();
+                let queues = &state.queues;
+                self.scheduler.append_deadline = state.append_deadline;
                 let is_queued = |class| !queues[class as usize].is_empty();
                 self.scheduler.choose_class(is_queued, start)
             };
@@ -285,6 +287,10 @@ impl Worker {
         for (zone, generation, completion) in completions {
             match completion {
                 Completion::Appended { block_count } => {
+                    if state.bulk_zones.contains(&zone) {
+                        state.append_deadline = Instant::now()
+                            + Duration::from_millis(shinglefs_protocol::knob("ANT", 0));
+                    }
                     if let Some(open_zone) = state.open_zones.get(&zone) {
                         let progress = &open_zone.progress;
                         progress.send_modify(|progress| progress.durable_block_count = block_count);

@@ -158,6 +158,7 @@ impl ShardLeader {
                 column,
                 epoch,
                 class,
+                is_bulk: matches!(stream, Stream::Bulk(_)),
             })
             .collect();
         let locations = self.bind_zones(&binds, timeout).await;
@@ -283,11 +284,13 @@ impl ShardLeader {
         let mut attempt = Ok(Attempt::Conflict);
         if let Some(epoch) = get_next_epoch(segment.epoch, self.term) {
             let expected_block_count = segment.committed_block_count;
+            let is_bulk = matches!(segment.stream, Stream::Bulk(_));
             let hand_overs = segment.layout.columns.iter().map(|&location| async move {
                 let request = HandOverZone {
                     location,
                     epoch,
                     expected_block_count,
+                    is_bulk,
                 };
                 Some((
                     location.drive,

@@ -113,6 +113,7 @@ impl ShardLeader {
             let (allocation, _pending_guard) = self.issue_allocation();
             let class = AllocationClass::Repair;
             let bind = BindZone {
+                is_bulk: false,
                 drive,
                 allocation,
                 segment,

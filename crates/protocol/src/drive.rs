@@ -9,6 +9,7 @@ use crate::{AllocationId, DriveId, LeaseEpoch, SegmentId, ZoneId, define_request
 /// The scheduler's accounting class of a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum IoClass {
+    Bulk,
     Write,
     Read,
     /// Repair of a segment that has no redundancy left. It has no budget.

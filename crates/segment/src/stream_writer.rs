@@ -103,7 +103,7 @@ impl StreamWriter {
         let best = backlogs
             .into_iter()
             .take(if is_bulk {
-                self.context.config.bulk_segment_count
+                shinglefs_protocol::knob("SEGS", 2) as usize
             } else {
                 usize::MAX
             })
@@ -113,7 +113,7 @@ impl StreamWriter {
             return Some(Err(FileError::NoSpace.into()));
         }
         let max_segment_count = match self.stream {
-            Stream::Bulk(_) => self.context.config.bulk_segment_count,
+            Stream::Bulk(_) => shinglefs_protocol::knob("SEGS", 2) as usize,
             _ => 1,
         };
         // One segment serves a writer that it keeps up with; a backlog calls for all of them.

@@ -232,7 +232,7 @@ impl<'a> Write<'a> {
             tokio::pin!(append);
             let is_hedge_due = async {
                 late.await.is_ok()
-                    && self.class == IoClass::Write
+                    && matches!(self.class, IoClass::Bulk | IoClass::Write)
                     && self.context.hedge_budget.try_take_token()
             };
             tokio::select! {

@@ -9,9 +9,10 @@ use std::time::Duration;
 use shinglefs_protocol::drive::IoClass;
 use tokio::time::Instant;
 
-pub(crate) const CLASS_COUNT: usize = 6;
+pub(crate) const CLASS_COUNT: usize = 7;
 /// In the order of [`IoClass`], which breaks ties.
 const CLASSES: [IoClass; CLASS_COUNT] = [
+    IoClass::Bulk,
     IoClass::Write,
     IoClass::Read,
     IoClass::UrgentRepair,
@@ -22,7 +23,7 @@ const CLASSES: [IoClass; CLASS_COUNT] = [
 /// Writes, and all other classes together.
 const GROUP_WEIGHTS: [f64; 2] = [3.0, 1.0];
 /// `CLASSES[1..]`. Repair takes 8% of the time from saturating readers.
-const CLASS_WEIGHTS: [f64; CLASS_COUNT - 1] = [64.0, 128.0, 5.5, 24.0, 1.0];
+const CLASS_WEIGHTS: [f64; CLASS_COUNT - 2] = [64.0, 128.0, 5.5, 24.0, 1.0];
 /// A longer batch was a stall of the drive, which is not the fault of its class.
 const MAX_CHARGE: Duration = Duration::from_secs(1);
 /// Repair is paced at this fraction of its cap. The rest absorbs the batch that crosses the end
@@ -104,7 +105,9 @@ pub(crate) enum Decision {
 
 pub(crate) struct Scheduler {
     groups: FairShare<2>,
-    classes: FairShare<{ CLASS_COUNT - 1 }>,
+    writes: FairShare<2>,
+    bulk_budget: TimeBudget,
+    classes: FairShare<{ CLASS_COUNT - 2 }>,
     repair_budget: TimeBudget,
     write_burst_budget: TimeBudget,
     pub append_deadline: Instant,
@@ -116,6 +119,12 @@ impl Scheduler {
         Self {
             groups: FairShare::new(GROUP_WEIGHTS),
             classes: FairShare::new(CLASS_WEIGHTS),
+            writes: FairShare::new([1.0, 1.0]),
+            bulk_budget: TimeBudget {
+                rate: WRITE_BURST_RATE,
+                fill_time: Duration::ZERO,
+                full_time: now,
+            },
             repair_budget: TimeBudget {
                 rate: max_repair_share * REPAIR_PACING_FACTOR,
                 fill_time: MAX_REPAIR_CREDIT,
@@ -134,27 +143,49 @@ impl Scheduler {
     pub fn choose_class(&mut self, is_queued: impl Fn(IoClass) -> bool, now: Instant) -> Decision {
         let is_repair_allowed = self.repair_budget.is_available(now);
         let is_ready = |class| is_queued(class) && (class != IoClass::Repair || is_repair_allowed);
-        let groups = [&CLASSES[..1], &CLASSES[1..]];
-        self.write_burst_budget.fill_time =
-            Duration::from_millis(shinglefs_protocol::knob("BURST", 650))
-                .mul_f64(1.0 / WRITE_BURST_RATE - 1.0);
+        use shinglefs_protocol::knob;
+        let groups = [&CLASSES[..2], &CLASSES[2..]];
+        self.bulk_budget.fill_time =
+            Duration::from_millis(knob("BULK", 0)).mul_f64(1.0 / WRITE_BURST_RATE - 1.0);
         if let Some(start) = self.idle_start.take() {
+            self.bulk_budget.charge_time(start, now - start);
             self.write_burst_budget.charge_time(start, now - start);
         }
-        if self.write_burst_budget.is_available(now) {
-            if is_queued(IoClass::Write) {
-                return Decision::Serve(IoClass::Write);
+        if knob("BULK", 0) > 0 && self.bulk_budget.is_available(now) {
+            if is_queued(IoClass::Write)
+                && knob("PRIO", 1) == 0
+                && (is_queued(IoClass::Bulk) || now < self.append_deadline)
+            {
+                return Decision::Serve(
+                    CLASSES[self
+                        .writes
+                        .choose_queue(|index| is_queued(CLASSES[index]))
+                        .unwrap()],
+                );
+            }
+            if is_queued(IoClass::Bulk) {
+                return Decision::Serve(IoClass::Bulk);
             }
             if now < self.append_deadline {
                 self.idle_start = Some(now);
                 return Decision::Idle(Some(self.append_deadline));
             }
         }
+        if self.write_burst_budget.is_available(now)
+            && let Some(index) = self.writes.choose_queue(|index| is_queued(CLASSES[index]))
+        {
+            return Decision::Serve(CLASSES[index]);
+        }
         let group = self
             .groups
             .choose_queue(|group| groups[group].iter().any(|&class| is_ready(class)));
         match group {
-            Some(0) => Decision::Serve(IoClass::Write),
+            Some(0) => Decision::Serve(
+                CLASSES[self
+                    .writes
+                    .choose_queue(|index| is_queued(CLASSES[index]))
+                    .unwrap()],
+            ),
             Some(_) => {
                 let index = self
                     .classes
@@ -170,12 +201,16 @@ impl Scheduler {
     /// Accounts for a batch of the class that was chosen last.
     pub fn charge_class(&mut self, class: IoClass, start: Instant, drive_time: Duration) {
         let drive_time = drive_time.min(MAX_CHARGE);
-        if class == IoClass::Write {
+        if class == IoClass::Bulk {
+            self.bulk_budget.charge_time(start, drive_time);
+        }
+        if class <= IoClass::Write {
+            self.writes.charge_queue(class as usize, drive_time);
             self.groups.charge_queue(0, drive_time);
             self.write_burst_budget.charge_time(start, drive_time);
         } else {
             self.groups.charge_queue(1, drive_time);
-            self.classes.charge_queue(class as usize - 1, drive_time);
+            self.classes.charge_queue(class as usize - 2, drive_time);
         }
         if class == IoClass::Repair {
             self.repair_budget.charge_time(start, drive_time);

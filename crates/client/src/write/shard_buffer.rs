@@ -191,7 +191,16 @@ impl ShardBuffer {
         let result = self
             .context
             .writer
-            .write_pieces(self.shard, batch.stream, IoClass::Write, batch.pieces)
+            .write_pieces(
+                self.shard,
+                batch.stream,
+                if matches!(batch.stream, Stream::Bulk(_)) {
+                    IoClass::Bulk
+                } else {
+                    IoClass::Write
+                },
+                batch.pieces,
+            )
             .await;
         let mut result = result.map(Vec::into_iter);
         let mut state = self.state.lock();

@@ -3,7 +3,8 @@
 mod admin;
 mod bench;
 mod config;
-mod drive_commands;
+mod create;
+mod credential_updates;
 mod format;
 mod init;
 mod local;
@@ -14,7 +15,6 @@ mod mount_point;
 mod node;
 mod operations;
 mod process;
-mod space;
 mod status;
 
 use std::process::ExitCode;
@@ -22,7 +22,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
 
-use operations::{credentials, file_info, inventory, scrub, topology};
+use operations::{credentials, drives, file_info, fsck, inventory, scrub, space, topology};
 use process::{LogFormat, run_async};
 
 /// A shared POSIX filesystem for AI training on SMR drives
@@ -85,13 +85,13 @@ enum Command {
     /// Verify all stored blocks now, and repair the damaged ones
     Scrub(scrub::ScrubArguments),
     /// Check that the namespace, the extents and the zones agree
-    Fsck(admin::FsckArguments),
+    Fsck(fsck::FsckArguments),
     /// Show the state of every zone of a data drive
-    ZoneMap(drive_commands::ZoneMapArguments),
+    ZoneMap(drives::ZoneMapArguments),
     /// Switch the timing model of all emulated drives
-    DriveModel(drive_commands::DriveModelArguments),
+    DriveModel(drives::DriveModelArguments),
     /// Inject a fault into an emulated drive
-    DriveFault(drive_commands::DriveFaultArguments),
+    DriveFault(drives::DriveFaultArguments),
     /// Run a benchmark
     #[command(subcommand)]
     Bench(Box<bench::BenchCommand>),
@@ -112,7 +112,7 @@ fn run_command(command: Command) -> Result<()> {
         Command::Init(arguments) => init::run_init(arguments),
         Command::Format(arguments) => run_async(format::run_format(arguments)),
         Command::Node(arguments) => node::run_node(arguments),
-        Command::Create(arguments) => run_async(admin::run_create(arguments)),
+        Command::Create(arguments) => run_async(create::run_create(arguments)),
         Command::Mount(arguments) => mount::run_mount(arguments),
         Command::Status(arguments) => run_async(status::run_status(arguments)),
         Command::Space(arguments) => run_async(space::run_space(arguments)),
@@ -126,10 +126,10 @@ fn run_command(command: Command) -> Result<()> {
         Command::SetShards(arguments) => run_async(topology::run_set_shards(arguments)),
         Command::Credentials(command) => run_async(credentials::run_credentials(command)),
         Command::Scrub(arguments) => run_async(scrub::run_scrub(arguments)),
-        Command::Fsck(arguments) => run_async(admin::run_fsck(arguments)),
-        Command::ZoneMap(arguments) => run_async(drive_commands::run_zone_map(arguments)),
-        Command::DriveModel(arguments) => run_async(drive_commands::run_drive_model(arguments)),
-        Command::DriveFault(arguments) => run_async(drive_commands::run_drive_fault(arguments)),
+        Command::Fsck(arguments) => run_async(fsck::run_fsck(arguments)),
+        Command::ZoneMap(arguments) => run_async(drives::run_zone_map(arguments)),
+        Command::DriveModel(arguments) => run_async(drives::run_drive_model(arguments)),
+        Command::DriveFault(arguments) => run_async(drives::run_drive_fault(arguments)),
         Command::Bench(command) => bench::run_bench(*command),
         Command::FaultTest(command) => shinglefs_faults::run_fault_test(command),
         Command::Completions { shell } => {

@@ -13,8 +13,9 @@ use shinglefs_protocol::Role;
 use tokio::runtime::Handle;
 use tokio::time::timeout;
 
-use crate::admin::{Connector, follow_renewals, follow_revocations};
+use crate::admin::Connector;
 use crate::config::{Budgets, ConfigFile, MountConfig, Period};
+use crate::credential_updates::{follow_renewals, follow_revocations};
 use crate::mount_point::{check_fuse_device, detach_mount, is_mounted};
 use crate::process::{count_cores, limit_free_memory, run_on_workers, watch_termination};
 

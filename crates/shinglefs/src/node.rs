@@ -14,8 +14,8 @@ use shinglefs_storage::ReadCache;
 use shinglefs_zone::{DriveKind, open_device};
 use tokio::task::spawn_blocking;
 
-use crate::admin::{follow_renewals, follow_revocations};
 use crate::config::{Budgets, ConfigFile, NodeConfig};
+use crate::credential_updates::{follow_renewals, follow_revocations};
 use crate::monitoring::serve_http;
 use crate::process::{count_cores, run_on_workers, watch_termination};
 

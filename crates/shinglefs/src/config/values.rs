@@ -202,9 +202,13 @@ pub fn parse_hex_id(text: &str) -> Result<u64> {
         .with_context(|| format!("expected 16 hexadecimal digits, got {text:?}"))
 }
 
+pub fn format_hex_id(id: u64) -> String {
+    format!("{id:016x}")
+}
+
 impl fmt::Display for HexClusterId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{:016x}", self.0.0)
+        formatter.write_str(&format_hex_id(self.0.0))
     }
 }
 

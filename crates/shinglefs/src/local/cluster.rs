@@ -13,8 +13,9 @@ use tokio::time::{sleep, timeout};
 
 use super::daemon::Daemon;
 use super::settings::LocalFlags;
-use crate::admin::{CALL_TIMEOUT, Connector, NODE_START_TIMEOUT};
+use crate::admin::{CALL_TIMEOUT, Connector};
 use crate::config::{ConfigFile, NodeConfig, create_directory};
+use crate::create::{NODE_START_TIMEOUT, wait_for_node};
 use crate::format::create_emulated_drive;
 use crate::init::{MOUNT_CONFIG_NAME, get_node_config_path};
 use crate::mount_point::{detach_mount, is_mounted};
@@ -169,7 +170,7 @@ pub async fn wait_for_recovery(connector: &Connector, nodes: &[(NodeId, Address)
     try_join_all(
         nodes
             .iter()
-            .map(|(_, address)| connector.wait_for_node(address)),
+            .map(|(_, address)| wait_for_node(connector, address)),
     )
     .await?;
     let has_recovered = |status: &ClusterStatus| {

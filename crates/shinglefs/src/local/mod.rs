@@ -19,6 +19,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 
 use crate::admin::load_admin_config;
 use crate::config::{ClusterDefinition, ConfigFile, NodeConfig, create_directory, save_config};
+use crate::create::create_cluster;
 use crate::init::{ADMIN_CONFIG_NAME, OUTPUT_NAMES, get_node_config_path, write_cluster_files};
 use crate::mount_point::check_fuse_device;
 use crate::process::{print_line, watch_termination};
@@ -181,7 +182,7 @@ async fn start_cluster(
     let started_nodes = processes.start_nodes().await?;
     if is_new {
         processes
-            .supervise_operation(connector.create_cluster(&creation))
+            .supervise_operation(create_cluster(&connector, &creation))
             .await?;
         fs::remove_file(directory.join(INCOMPLETE_MARKER_NAME))?;
         File::open(directory)?.sync_all()?;

@@ -21,6 +21,8 @@ use shinglefs_protocol::drive::DriveReport;
 use shinglefs_protocol::worker::ScrubStatus;
 use shinglefs_replication::GroupStatus;
 
+use crate::config::format_hex_id;
+
 /// What a node knows at the time of a scrape.
 #[derive(Debug)]
 pub struct Snapshot {
@@ -134,7 +136,7 @@ impl Collector for Snapshot {
             (
                 vec![
                     create_node_label(self.node),
-                    ("drive", format!("{:016x}", report.drive.0)),
+                    ("drive", format_hex_id(report.drive.0)),
                 ],
                 report,
             )

@@ -33,7 +33,8 @@ use tokio::net::TcpListener;
 use tokio::sync::{Mutex, Semaphore};
 use tokio::time::{Instant, timeout};
 
-use crate::drive_commands::call_node;
+use crate::admin::call_node;
+use crate::config::format_hex_id;
 use crate::status::json::{encode_failure, encode_status};
 
 const CLUSTER_TIMEOUT: Duration = Duration::from_secs(4);
@@ -166,7 +167,7 @@ async fn serve_zone_maps(State(server): State<Arc<Server>>, Path(node): Path<u32
     let drives = zone_maps.into_iter().map(|(description, zones)| {
         json!({
             "path": description.name,
-            "drive": description.drive.as_ref().ok().map(|drive| format!("{:016x}", drive.0)),
+            "drive": description.drive.as_ref().ok().map(|drive| format_hex_id(drive.0)),
             "error": description.drive.err(),
             "zones": zones,
         })

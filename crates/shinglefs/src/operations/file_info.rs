@@ -12,6 +12,7 @@ use shinglefs_protocol::segment::{GetSegment, Segment, SegmentState};
 
 use super::{format_table, query_shard};
 use crate::admin::AdminArguments;
+use crate::config::format_hex_id;
 use crate::process::print_line;
 use crate::status::format_variant;
 
@@ -98,7 +99,7 @@ fn format_segment(segment: &Segment, map: &ClusterMap) -> String {
             },
             map.find_drive_node(location.drive)
                 .map_or("-".to_owned(), |(node, _)| node.0.to_string()),
-            format!("{:016x}", location.drive.0),
+            format_hex_id(location.drive.0),
             location.zone.0.to_string(),
             if segment.is_column_damaged(column) {
                 "damaged".to_owned()

@@ -9,8 +9,8 @@ use shinglefs_protocol::NodeId;
 use shinglefs_protocol::cluster::NodeLiveness;
 
 use super::{fetch_status, format_table};
-use crate::admin::AdminArguments;
-use crate::drive_commands::call_node;
+use crate::admin::{AdminArguments, call_node};
+use crate::config::format_hex_id;
 use crate::process::print_line;
 use crate::status::format_variant;
 
@@ -119,7 +119,7 @@ pub async fn run_list_drives(arguments: ListDrivesArguments) -> Result<()> {
             });
             rows.push([
                 node.0.to_string(),
-                format!("{:016x}", drive.0),
+                format_hex_id(drive.0),
                 if info.is_failed {
                     "failed".to_owned()
                 } else {

@@ -4,20 +4,23 @@
 //! leaves the change in effect, and running it again resumes the wait.
 
 pub mod credentials;
+pub mod drives;
 pub mod file_info;
+pub mod fsck;
 pub mod inventory;
 pub mod scrub;
+pub mod space;
 pub mod topology;
 
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use shinglefs_cluster::ClusterClient;
-use shinglefs_protocol::Error;
 use shinglefs_protocol::cluster::{
-    AdminAction, ChangeCluster, ChangeEffect, ClusterStatus, GetClusterStatus,
+    AdminAction, ChangeCluster, ChangeEffect, ClusterStatus, GetClusterStatus, NodeLiveness,
 };
 use shinglefs_protocol::session::ShardRequest;
+use shinglefs_protocol::{Error, NodeId};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::config::Period;
@@ -27,6 +30,24 @@ use crate::process::print_line;
 const LEADER_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum Switch {
+    On,
+    Off,
+}
+
+/// Warns about the nodes that it leaves out.
+fn list_up_nodes(cluster: &ClusterClient) -> Vec<NodeId> {
+    let mut nodes = Vec::new();
+    for (&node, info) in &cluster.get_map().nodes {
+        match info.liveness {
+            NodeLiveness::Up => nodes.push(node),
+            _ => eprintln!("warning: skipped {node}, which is down"),
+        }
+    }
+    nodes
+}
 
 async fn wait_for_leader<T>(
     group: impl std::fmt::Display,

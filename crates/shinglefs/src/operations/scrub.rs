@@ -7,9 +7,8 @@ use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::NodeId;
 use shinglefs_protocol::worker::{GetScrubStatus, ScrubStatus, StartScrub};
 
-use super::wait_for_completion;
-use crate::admin::AdminArguments;
-use crate::drive_commands::{call_node, list_up_nodes};
+use super::{list_up_nodes, wait_for_completion};
+use crate::admin::{AdminArguments, call_node};
 use crate::process::print_line;
 
 #[derive(clap::Args)]

@@ -10,10 +10,9 @@ use shinglefs_protocol::cluster::{
 use shinglefs_protocol::maintenance::ListSegments;
 use shinglefs_protocol::{DriveId, NodeId};
 
-use super::{change_cluster, fetch_status, query_shard, wait_for_completion};
-use crate::admin::AdminArguments;
+use super::{Switch, change_cluster, fetch_status, query_shard, wait_for_completion};
+use crate::admin::{AdminArguments, call_node};
 use crate::config::{Period, parse_hex_id};
-use crate::drive_commands::{Switch, call_node};
 use crate::process::print_line;
 use crate::status::get_pending_repair_bytes;
 

@@ -10,7 +10,7 @@ use super::text::list_actions;
 use super::{
     format_variant, get_pending_repair_bytes, get_repair_bytes_written, sum_readable_drives,
 };
-use crate::config::HexClusterId;
+use crate::config::{HexClusterId, format_hex_id};
 
 /// The counters of a cluster that does not answer are unknown, so they are null and not zero.
 pub fn encode_failure(error: &anyhow::Error) -> Value {
@@ -44,7 +44,7 @@ pub fn encode_status(status: &ClusterStatus) -> Value {
     let drives = map.drives.iter().map(|(&drive, info)| {
         let report = status.drives.iter().find(|report| report.drive == drive);
         let fields = json!({
-            "drive": format!("{:016x}", drive.0),
+            "drive": format_hex_id(drive.0),
             "node": info.node,
             "health": format_variant(map.get_drive_health(drive)),
             "is_failed": info.is_failed,

@@ -4,49 +4,19 @@ use std::num::NonZeroU16;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::future::try_join_all;
-use shinglefs_cluster::ClusterClient;
 use shinglefs_node::admin::{
     DriveSelector, GetZoneMap, ListDataDrives, SetDriveFault, SetDriveTiming,
 };
-use shinglefs_protocol::cluster::NodeLiveness;
-use shinglefs_protocol::{NodeId, Request, ZoneId};
+use shinglefs_protocol::{NodeId, ZoneId};
 use shinglefs_zone::Fault;
 
-use crate::admin::{AdminArguments, CALL_TIMEOUT};
+use super::{Switch, list_up_nodes};
+use crate::admin::{AdminArguments, call_node};
 use crate::process::print_line;
 
 const ZONES_PER_LINE: usize = 64;
 const FAULT_SYNTAX: &str = "dead, clear, slow:FACTOR, stall:MILLISECONDS, dead-zone:ZONE, \
     read-only-zone:ZONE, unreadable:ZONE:BLOCK, bit-flip:ZONE:BLOCK:BIT or misdirect:ZONE:BLOCK";
-
-/// Warns about the nodes that it leaves out.
-pub fn list_up_nodes(cluster: &ClusterClient) -> Vec<NodeId> {
-    let mut nodes = Vec::new();
-    for (&node, info) in &cluster.get_map().nodes {
-        match info.liveness {
-            NodeLiveness::Up => nodes.push(node),
-            _ => eprintln!("warning: skipped {node}, which is down"),
-        }
-    }
-    nodes
-}
-
-pub async fn call_node<R: Request>(
-    cluster: &ClusterClient,
-    node: NodeId,
-    request: &R,
-) -> Result<R::Response> {
-    let map = cluster.get_map();
-    let info = map
-        .nodes
-        .get(&node)
-        .with_context(|| format!("the cluster has no {node}"))?;
-    let result = cluster
-        .rpc()
-        .call(&info.address, request, CALL_TIMEOUT)
-        .await;
-    result.with_context(|| node.to_string())
-}
 
 #[derive(clap::Args)]
 pub struct ZoneMapArguments {
@@ -94,12 +64,6 @@ pub async fn run_zone_map(arguments: ZoneMapArguments) -> Result<()> {
         ))?;
     }
     Ok(())
-}
-
-#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
-pub enum Switch {
-    On,
-    Off,
 }
 
 #[derive(clap::Args)]

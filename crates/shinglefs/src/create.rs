@@ -1,0 +1,96 @@
+//! `create`: creates the filesystem on running, blank nodes.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
+use shinglefs_client::{Client, ClientConfig};
+use shinglefs_node::admin::ListDataDrives;
+use shinglefs_protocol::file::SetAttributes;
+use shinglefs_protocol::{Address, InodeId, NodeId};
+use tokio::time::{Instant, sleep};
+
+use crate::admin::{AdminArguments, CALL_TIMEOUT, Connector, load_admin_config};
+use crate::config::Creation;
+use crate::process::print_line;
+
+pub const NODE_START_TIMEOUT: Duration = Duration::from_secs(120);
+const RETRY_DELAY: Duration = Duration::from_millis(30);
+
+pub async fn run_create(arguments: AdminArguments) -> Result<()> {
+    let (connector, creation) = load_admin_config(&arguments.config)?;
+    if let Some(description) = connector.describe_unreachable_nodes().await {
+        print_line(format!(
+            "Waiting up to {NODE_START_TIMEOUT:?}: {description}"
+        ))?;
+    }
+    create_cluster(&connector, &creation).await?;
+    let (cluster, node_count) = (connector.access.id.0, creation.node_ids.len());
+    print_line(format!(
+        "Created {cluster} with {node_count} nodes and {} shards.",
+        creation.shards
+    ))
+}
+
+/// Waits until the node at `address` has started, and prints the drives that it cannot use.
+pub async fn wait_for_node(connector: &Connector, address: &Address) -> Result<()> {
+    let deadline = Instant::now() + NODE_START_TIMEOUT;
+    let drives = loop {
+        match connector
+            .rpc
+            .call(address, &ListDataDrives, CALL_TIMEOUT)
+            .await
+        {
+            Err(error) if error.is_transient() && Instant::now() < deadline => {
+                sleep(RETRY_DELAY).await
+            }
+            result => {
+                break result.with_context(|| format!("the node at {address} has not started"))?;
+            }
+        }
+    };
+    for description in drives {
+        if let Err(reason) = description.drive {
+            eprintln!(
+                "warning: the node at {address} runs without {}: {reason}",
+                description.name
+            );
+        }
+    }
+    Ok(())
+}
+
+pub async fn create_cluster(connector: &Connector, creation: &Creation) -> Result<()> {
+    let (ids, seeds) = (&creation.node_ids, connector.access.list_seeds());
+    ensure!(
+        ids.len() == seeds.len(),
+        "creation.node_ids has {} entries, but cluster.seeds has {}",
+        ids.len(),
+        seeds.len()
+    );
+    try_join_all(seeds.iter().map(|seed| wait_for_node(connector, seed))).await?;
+    let nodes: Vec<_> = ids.iter().copied().map(NodeId).zip(seeds).collect();
+    let result = shinglefs_cluster::create_cluster(
+        &connector.rpc,
+        connector.access.get_parameters(),
+        &nodes,
+        creation.shards,
+    )
+    .await;
+    result.context("cannot create the cluster")?;
+    assign_root_directory(connector).await
+}
+
+/// Gives the root directory to the calling user, who could otherwise not write to a mount.
+async fn assign_root_directory(connector: &Connector) -> Result<()> {
+    let cluster = connector.connect(NODE_START_TIMEOUT).await?;
+    let client = Client::new(cluster, ClientConfig::default());
+    let changes = SetAttributes {
+        inode: InodeId::ROOT,
+        uid: Some(rustix::process::geteuid().as_raw()),
+        gid: Some(rustix::process::getegid().as_raw()),
+        ..SetAttributes::default()
+    };
+    client.set_attributes(changes).await?;
+    Ok(client.close().await?)
+}

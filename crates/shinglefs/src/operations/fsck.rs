@@ -1,0 +1,50 @@
+//! `fsck`: checks the filesystem and prints the report.
+
+use anyhow::{Context, Result, ensure};
+
+use crate::admin::AdminArguments;
+use crate::process::print_line;
+
+#[derive(clap::Args)]
+pub struct FsckArguments {
+    #[command(flatten)]
+    admin: AdminArguments,
+    /// Print the report as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub async fn run_fsck(arguments: FsckArguments) -> Result<()> {
+    let cluster = arguments.admin.connect().await?;
+    let report = shinglefs_maintenance::check_filesystem(&cluster).await;
+    let report = report.context("cannot complete the check")?;
+    if arguments.json {
+        print_line(serde_json::to_string_pretty(&report)?)?;
+    } else {
+        for error in &report.errors {
+            print_line(format!("inconsistent: {}", error.escape_debug()))?;
+        }
+        for path in &report.lost_paths {
+            print_line(format!("unreadable: {}", path.escape_debug()))?;
+        }
+        print_line(format!(
+            "{}: {} inodes, {} in {} segments, {} of them degraded",
+            if report.is_clean() {
+                "clean"
+            } else {
+                "damaged"
+            },
+            report.inode_count,
+            bytesize::ByteSize(report.live_bytes),
+            report.segment_count,
+            report.degraded_segment_count
+        ))?;
+    }
+    ensure!(
+        report.is_clean(),
+        "found {} inconsistencies and {} unreadable files",
+        report.errors.len(),
+        report.lost_paths.len()
+    );
+    Ok(())
+}

@@ -1,7 +1,7 @@
 //! Reads the system call for which a request was sent, because FUSE omits some of its arguments.
 //!
 //! The caller sleeps in that call until the reply. The call is unknown if the thread is outside the
-//! mount's pid namespace, or if the mount may not trace it.
+//! mount's pid namespace, if it is a worker of `io_uring`, or if the mount may not trace it.
 
 use std::fs::File;
 use std::io::{self, Read};
@@ -22,6 +22,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(1);
 const RWF_NOAPPEND: u64 = 0x20;
 /// The kernel ends a `WRITE` after this many pages of the caller's memory.
 const MAX_REQUEST_PAGE_COUNT: usize = 256;
+/// The kernel transfers less than this in one call.
+const MAX_CALL_BYTES: usize = 1 << 31;
 const IO_VECTOR_BYTES: usize = size_of::<libc::iovec>();
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,7 +44,10 @@ impl SystemCall {
         for argument in &mut arguments {
             *argument = u64::from_str_radix(fields.next()?.strip_prefix("0x")?, 16).ok()?;
         }
-        Some(Self {
+        // A worker of `io_uring` shows the call during which its creator started it. It never runs
+        // user code, so its program counter is 0.
+        let program_counter = fields.nth(1)?.trim_end();
+        (program_counter != "0x0").then_some(Self {
             thread_id,
             number,
             arguments,
@@ -98,9 +103,9 @@ impl SystemCall {
                 .copied()
                 .map(usize::from_ne_bytes),
         );
-        Ok(Vec::from_iter(
-            words.chunks(2).map(|words| (words[0] as u64, words[1])),
-        ))
+        // Another thread may have changed the vectors since the kernel checked their sum.
+        let to_buffer = |words: &[usize]| (words[0] as u64, words[1].min(MAX_CALL_BYTES));
+        Ok(Vec::from_iter(words.chunks(2).map(to_buffer)))
     }
 
     /// Returns the concatenated content of `buffers`. It blocks.
@@ -189,5 +194,30 @@ mod tests {
         assert_eq!(get_override(libc::SYS_pwritev2, "0x2"), None);
         assert_eq!(get_override(libc::SYS_write, "0x10"), None);
         assert_eq!(SystemCall::parse(1, "-1 0x7ffc 0x7f28\n"), None);
+    }
+
+    #[test]
+    fn call_of_io_uring_worker_is_unknown() {
+        let line = "1 0x4 0x564553a3b080 0x2000 0x7f28bdaa44f0 0x0 0x0 0x0 0x0\n";
+        assert_eq!(SystemCall::parse(1, line), None);
+    }
+
+    #[test]
+    fn sum_of_vector_lengths_does_not_overflow() {
+        let vectors = [[4096, usize::MAX], [4096, 2 << 20]];
+        let call = SystemCall {
+            thread_id: std::process::id(),
+            number: libc::SYS_writev,
+            arguments: [
+                3,
+                std::hint::black_box(&vectors).as_ptr() as u64,
+                2,
+                0,
+                0,
+                0,
+            ],
+        };
+        let expected = [(4096, MAX_CALL_BYTES), (4096, 2 << 20)];
+        assert_eq!(call.list_buffers().unwrap(), expected);
     }
 }

@@ -151,7 +151,9 @@ impl MountState {
             {
                 _permit = Some(self.append_budget.acquire_many(total_bytes as u32).await);
                 // At an unreadable address, the kernel ends the call after the preceding requests.
-                if let Some(content) = run_blocking(move || call.read_buffers(&buffers)).await {
+                let content = run_blocking(move || call.read_buffers(&buffers)).await;
+                // The content differs if the kernel writes bytes of its own during the call.
+                if let Some(content) = content.filter(|content| content.starts_with(&data)) {
                     (data, append.is_buffered) = (content.into(), true);
                 }
             }

@@ -183,11 +183,11 @@ impl Injector {
         let index = self
             .generator
             .random_range(self.cluster.options.node_count..self.cluster.get_admin_index());
-        let is_quiet = self
-            .quiet_times_ms
+        let is_exempt = self
+            .exemption_end_times_ms
             .get(&index)
             .is_some_and(|time_ms| *time_ms > self.get_time_ms());
-        if is_quiet || self.return_times_ms.contains_key(&index) {
+        if is_exempt || self.return_times_ms.contains_key(&index) {
             return;
         }
         // Most faults hit a client whose stripe has reached only some of its columns.

@@ -33,8 +33,8 @@ pub struct Injector {
     snapshots: BTreeMap<usize, Vec<(Arc<SimulatedDrive>, DriveSnapshot)>>,
     /// When each crashed, paused or partitioned host returns.
     return_times_ms: BTreeMap<usize, u64>,
-    /// The time before which a client that has just returned is left alone.
-    quiet_times_ms: BTreeMap<usize, u64>,
+    /// The time before which a client that has just returned gets no fault.
+    exemption_end_times_ms: BTreeMap<usize, u64>,
     /// Node and drive indexes.
     dead_drives: BTreeSet<(usize, usize)>,
     /// Nodes whose metadata drive has damage that only a restart finds.
@@ -52,7 +52,7 @@ impl Injector {
             victims: Vec::new(),
             snapshots: BTreeMap::new(),
             return_times_ms: BTreeMap::new(),
-            quiet_times_ms: BTreeMap::new(),
+            exemption_end_times_ms: BTreeMap::new(),
             dead_drives: BTreeSet::new(),
             damaged_nodes: BTreeSet::new(),
             admin_tasks: Vec::new(),
@@ -223,7 +223,8 @@ impl Injector {
     fn restore_host(&mut self, index: usize) {
         tracing::info!(host = self.cluster.hosts[index].name, "a host returns");
         self.return_times_ms.remove(&index);
-        self.quiet_times_ms.insert(index, self.get_time_ms() + 4000);
+        self.exemption_end_times_ms
+            .insert(index, self.get_time_ms() + 4000);
         self.cluster
             .network
             .heal_host(&self.cluster.hosts[index].name);

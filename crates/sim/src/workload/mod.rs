@@ -160,7 +160,7 @@ impl Model {
         client.close().await.expect("no file is open");
     }
 
-    /// On a quiet, healthy cluster: compares every file and name with the model.
+    /// On an idle, healthy cluster: compares every file and name with the model.
     pub async fn verify_contents(self: Arc<Self>, client: Client, host_index: usize) -> Result<()> {
         let mut application = Application::new(client.clone(), host_index, self.clone());
         for slot in &self.slots {

@@ -46,3 +46,51 @@ The first three were fixed later (`growing-files.md`, `small-operations.md`). `d
 - A full leader handing over to a voter with room was built and removed. When all drives fill together,
   leadership moved to a voter that had not failed its snapshot yet, and counting a failed snapshot as
   a full drive marked four working voters unhealthy. [openraft-review.md](openraft-review.md) has the later fix.
+
+## Second review: the whole tree
+
+### Coverage
+
+A second reviewer read the non-test code of every crate. Of the changes made during the review, the
+bulk class, the lock queue and the FUSE adapter's use of `/proc` were read as diffs, and the others
+were not read. Tests and examples were only searched: for names, repeated blocks and missing assertions.
+
+- No dependency is unused or points up the layers. The write checks of the emulator and the Linux back
+  end exist once, in `zone/src/dispatch.rs`.
+- Every test asserts, directly or through a helper.
+- 300 simulator seeds passed in a dev build, which checks for integer overflow.
+
+### Defects fixed
+
+| Defect | Fix | Test | Without the fix |
+|---|---|---|---|
+| An append through `io_uring` could store the buffer of an unrelated `write`. A worker's `/proc/TID/syscall` shows the call during which it was created | A thread whose program counter is 0 has no known call, and the caller's memory must start with the request's bytes | `call_of_io_uring_worker_is_unknown` | Eight appends of 10 bytes gave a file of 8,192 bytes in 1 of 3 runs on a mount; with the fix, in 0 of 33 |
+| A thread that changed its I/O vectors during an append could overflow their sum and abort the mount | Each length is bounded | `sum_of_vector_lengths_does_not_overflow` | Not run |
+| Each retry of a stripe nested a future. A mount that reached a shard's leader but no drives used 4.4 KB more stack every 5 s (dev build) | Retries iterate | `retries_do_not_grow_the_stack` | Overflows the stack |
+| Failing a file's writes reset its count of stalled writes, which then underflowed | The count is kept | `failure_keeps_the_count_of_stalled_writes` | Fails |
+| A leader kept the orphan time of a linked `O_TMPFILE` until its term ended, and a later `unlink` got no grace period | The time is forgotten once the file is linked | `linked_anonymous_file_is_forgotten_and_gets_a_new_grace_period` | Fails |
+
+### Structure
+
+About 60 functions and types got standard names. The column limit, the zone reserve, the whole-file
+lock, the timeout of a call to a group and the handling of breakpoints now have one definition each.
+`procfs` replaced five parsers. `admin.rs` of the binary was split by command.
+
+### Left
+
+| Finding | Why it remains |
+|---|---|
+| A hedged write nests a future too | The hedge budget limits how often; no overflow was seen |
+| A mount does not merge an owner's adjacent lock ranges, so n of them cost O(n²) | Not measured |
+| The status server limits requests, but not idle connections | It listens on loopback by default |
+| A FUSE `CREATE` that fails after it has counted its lookup keeps one table entry until the unmount | It needs an I/O error at that step |
+| `Sessions::get_session` returns a `Result` that is never an error | No effect on behavior |
+| `FileError::NotSupported` is never constructed | It is part of the stored format |
+| The simulator's audit repeats loops of the product | It is meant to be an independent check |
+
+### Failures
+
+- A textual rename shadowed a variable, which only a type error revealed.
+- The first experiment with failing appends retried nothing, because the client could not reach the
+  shard's leader either. The test now looks the leader up.
+- The first review read the segment writer and missed the recursion.

@@ -130,6 +130,35 @@ two segments. When one drive is late, the commits wait for it, the other segment
 - Wrong guess: smaller batches would free the buffer sooner. They add flushes, and more points at which a read gets in.
 - Larger batches need more buffer than a mount's 1 GiB allows.
 
+## A class for bulk appends
+
+The explanation above was mostly wrong. With idling, some segments still took 140 ms for every two cells from their first stripe on, while the
+others took 85 ms. Those shared a drive with the churn. Its appends were in the same class, so they came between the burst's, with two seeks each, and
+had used up the drive's allowance before the burst began. Churn keeps a tenth or more of the drives busy, so most checkpoints had such a segment.
+
+Bulk appends now have their own class, which alone has the allowance and goes before other writes. The variants took turns from one checkpoint to the next
+on a running cluster, with a load average of 70 to 240 (`model-small`, 30% full, 7 checkpoints each, 7 or 8 s apart). Commits `32d804d` and `1e30502` have them.
+
+| Variant | Mean | Range | Decision |
+|---|---|---|---|
+| Before | 0.99, 1.08 s | 0.91-1.26 s | |
+| An allowance of 900 ms | 1.02 s | 0.92-1.19 s | |
+| Idle up to 60 ms for the next bulk append | 0.90 s | 0.76-1.07 s | |
+| That, and idle up to 120 ms after a bulk lease | 0.87, 0.97 s | 0.75-1.10 s | |
+| Lease the next segment four stripes before the end | 1.06 s | 0.91-1.15 s | |
+| Own allowance and both kinds of idling, but small writes take turns with the burst | 0.95 s | 0.85-1.25 s | |
+| **Own class, first for 800 ms** | **0.76, 0.77 s** | 0.74-0.80 s | Kept |
+| The same for 650 ms | 0.79 s | 0.75-0.95 s | Too short for a segment that takes more than half |
+| Own class, and idling after appends; after leases too | 0.76 s; 0.80 s | 0.74-0.78 s; 0.73-1.02 s | No gain |
+| Own class, and leasing ahead | 0.84 s | 0.75-1.35 s | No gain. Old and new segments share drives for longer |
+| Own class, and three segments; with idling | 0.70 s; 0.66 s | 0.58-0.88 s; 0.55-0.96 s | The worst is what counts |
+
+On `model-full` on one machine (10% full, load average 800 to 1,100), the means of 7 were 1.62 s before, 1.31 s with the class, 1.34 and 1.30 s with idling, and 1.54 s
+with three segments, which do not fit on its drives. That machine's CPUs were saturated: the slowest rank's `create` took 0.4 to 0.7 s, and a lease 0.1 to 0.3 s.
+
+The cost: a small `fsync` whose segment shares a drive with a burst waits for up to 800 ms, or is hedged. In the second after a checkpoint the readers were
+behind by about 0.1 s instead of 0.05 s. Small writes lost their own priority over reads, and have a share of 75% as before that priority.
+
 ## Three failures in a row on 64 zones
 
 With the metadata leader paused in every second checkpoint and 14 s between checkpoints, the three faulted ones took 2.7, 2.5 and **19.2 s**.

@@ -22,6 +22,8 @@ use crate::{DriveConfig, ZoneState};
 /// A batch starts no further mutation after this time, so a read never waits long for one batch.
 const MAX_BATCH_TIME: Duration = Duration::from_millis(80);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// The hang timeout elapses in this many steps, so a pause of the process uses up only one.
+const HANG_STEP_COUNT: u32 = 15;
 /// Reads are merged across a gap of up to this fraction of the largest transfer: 1 MiB, which
 /// takes less than half the time of a seek.
 const MERGED_GAP_DIVISOR: u64 = 16;
@@ -129,12 +131,14 @@ impl Worker {
         command: impl Future<Output = Result<T, ZoneError>>,
     ) -> Result<T, ZoneError> {
         // A dropped command could still execute, but before any command of the recovery.
-        timeout(self.hang_timeout, command)
-            .await
-            .unwrap_or_else(|_| {
-                let reason = format!("a command took longer than {:?}", self.hang_timeout);
-                Err(ZoneError::DriveFailed { reason })
-            })
+        let mut command = std::pin::pin!(command);
+        for _ in 0..HANG_STEP_COUNT {
+            if let Ok(result) = timeout(self.hang_timeout / HANG_STEP_COUNT, &mut command).await {
+                return result;
+            }
+        }
+        let reason = format!("a command took longer than {:?}", self.hang_timeout);
+        Err(ZoneError::DriveFailed { reason })
     }
 
     /// Returns whether `command` succeeded. If not, the drive has failed.

@@ -167,6 +167,24 @@ async fn hung_drive_fails_queued_requests_until_it_answers() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn pause_of_process_during_command_does_not_fail_drive() {
+    let fixture = Fixture::start().await;
+    let location = fixture.write_column(1, 2).await;
+    let duration_ms = 76_000;
+    fixture
+        .device
+        .inject_fault(Fault::Stall { duration_ms })
+        .unwrap();
+    let pause = async {
+        sleep(Duration::from_millis(100)).await;
+        tokio::time::advance(Duration::from_secs(75)).await;
+    };
+    let (result, ()) = tokio::join!(fixture.append_blocks(location, 2, 1), pause);
+    assert_eq!(result, Ok(()));
+    assert!(!fixture.drive.get_report().is_failed);
+}
+
+#[tokio::test(start_paused = true)]
 async fn zone_with_header_of_unknown_version_is_reported_and_never_reset() {
     let fixture = Fixture::start().await;
     let zone = ZoneId(7);

@@ -164,7 +164,10 @@ impl FileState {
 
     pub(super) fn end_stall(&mut self) {
         self.stalled_write_count -= 1;
-        self.queued_since = self.queued_since.map(|_| Instant::now());
+        // The delay of a waiting flush counts from `queued_since`, and must not start again.
+        if !self.has_queued_flush() {
+            self.queued_since = self.queued_since.map(|_| Instant::now());
+        }
     }
 
     /// Returns how long bytes have been queued while the application could have added more. During
@@ -462,6 +465,18 @@ mod tests {
         assert_eq!(file.get_queue_time(Instant::now()), Some(Duration::ZERO));
         file.end_stall();
         assert_eq!(file.get_queue_time(Instant::now() + second), Some(second));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn stall_does_not_extend_the_delay_of_a_waiting_flush() {
+        let (mut file, budget) = (FileState::default(), Arc::new(Semaphore::new(100)));
+        write_bytes(&mut file, &budget, WritePosition::At(0), b"a");
+        let queue_time = Instant::now();
+        file.begin_flush();
+        file.begin_stall();
+        tokio::time::advance(Duration::from_millis(400)).await;
+        file.end_stall();
+        assert_eq!(file.queued_since, Some(queue_time));
     }
 
     #[test]

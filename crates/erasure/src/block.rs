@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, BLOCK_SIZE_BYTES, FORMAT_VERSION, SegmentId};
+use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, BLOCK_SIZE_BYTES, Error, FORMAT_VERSION, SegmentId};
 use twox_hash::XxHash3_64;
 
 pub(crate) type Block = [u8; BLOCK_SIZE_BYTES];
@@ -75,6 +75,26 @@ pub fn verify_block(address: BlockAddress, data_column_count: u8, block: &[u8]) 
             && block[CRC_OFFSET..] == compute_crc(address, block)
             && (address.column >= data_column_count || verify_hash(address, block))
     })
+}
+
+/// Fails if one of `blocks`, which start at `first`, has another format version and a valid outer
+/// CRC. Such a block is not corrupt, and must be neither interpreted nor rebuilt.
+pub fn check_block_versions(first: BlockAddress, blocks: &[u8]) -> Result<(), Error> {
+    for (index, block) in (0..).zip(blocks.as_chunks::<BLOCK_SIZE_BYTES>().0) {
+        let version = u16::from_le_bytes([block[CODED_BYTES], block[CODED_BYTES + 1]]);
+        let address = BlockAddress {
+            block: first.block.wrapping_add(index),
+            ..first
+        };
+        if version != FORMAT_VERSION && block[CRC_OFFSET..] == compute_crc(address, block) {
+            let reason = format!(
+                "{} column {} block {}: the format version is {version}, expected {FORMAT_VERSION}",
+                address.segment, address.column, address.block
+            );
+            return Err(Error::InvalidRequest { reason });
+        }
+    }
+    Ok(())
 }
 
 /// Verifies the block that holds the start of `payload`, and removes that block's part from the

@@ -12,6 +12,9 @@ mod code;
 mod encode;
 mod reconstruct;
 
-pub use block::{BlockAddress, CorruptBlock, convert_to_payload, extract_payload, verify_block};
+pub use block::{
+    BlockAddress, CorruptBlock, check_block_versions, convert_to_payload, extract_payload,
+    verify_block,
+};
 pub use encode::encode_stripe;
 pub use reconstruct::reconstruct_column;

@@ -7,6 +7,7 @@
 
 mod decode_policy;
 mod drive_caller;
+mod drive_outages;
 mod hedge_budget;
 mod open_segment;
 mod reader;

@@ -10,7 +10,9 @@ use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use shinglefs_cluster::ClusterClient;
-use shinglefs_erasure::{BlockAddress, convert_to_payload, reconstruct_column, verify_block};
+use shinglefs_erasure::{
+    BlockAddress, check_block_versions, convert_to_payload, reconstruct_column, verify_block,
+};
 use shinglefs_protocol::cluster::DriveHealth;
 use shinglefs_protocol::drive::{IoClass, MAX_READ_SLACK, ReadBlocks};
 use shinglefs_protocol::segment::{Extent, GetSegment, SegmentLayout};
@@ -19,6 +21,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::decode_policy::{DecodePolicy, HEDGE_DELAY};
 use crate::drive_caller::DriveCaller;
+use crate::drive_outages::DriveOutages;
 
 /// One in this many reads still goes to a slow drive, so that its recovery is measured.
 const SLOW_DRIVE_PROBE_DIVISOR: u64 = 16;
@@ -31,6 +34,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 pub struct SegmentReader {
     drives: Arc<DriveCaller>,
     policy: Arc<DecodePolicy>,
+    outages: Arc<DriveOutages>,
 }
 
 /// Consecutive blocks of one column.
@@ -45,8 +49,8 @@ struct ColumnRange {
 
 struct DecodeFailure {
     error: Error,
-    /// A column did not answer, and its drive is not known to be lost.
-    is_retryable: bool,
+    /// The drives that did not answer, and are not known to be lost.
+    silent_drives: Vec<DriveId>,
     /// A drive could not read some block, so shorter ranges may be readable.
     has_media_error: bool,
 }
@@ -56,6 +60,7 @@ impl SegmentReader {
         Self {
             drives: Arc::new(DriveCaller::new(cluster)),
             policy: Arc::new(DecodePolicy::new()),
+            outages: Arc::default(),
         }
     }
 
@@ -190,11 +195,14 @@ impl SegmentReader {
                 .call_shard(&GetSegment { segment: layout.id })
                 .await?
                 .layout;
+            let is_retryable =
+                (failure.silent_drives.iter()).any(|&drive| !self.outages.has_timed_out(drive));
             if current != *layout {
                 layout = Cow::Owned(current);
-            } else if failure.is_retryable && waited < UNAVAILABLE_TIMEOUT {
+            } else if is_retryable && waited < UNAVAILABLE_TIMEOUT {
                 sleep(RETRY_INTERVAL).await;
             } else {
+                self.outages.record_timeout(&failure.silent_drives);
                 tracing::error!(error = %failure.error, "read failed");
                 return Err(failure.error);
             }
@@ -238,7 +246,7 @@ impl SegmentReader {
             tokio::select! {
                 biased;
                 result = self.fetch_blocks(layout, range.column, range) => {
-                    if let Some(bytes) = result.ok().and_then(verify) {
+                    if let Some(bytes) = result?.ok().and_then(verify) {
                         return Ok(bytes);
                     }
                 }
@@ -250,7 +258,8 @@ impl SegmentReader {
 
     fn try_bypass_drive(&self, layout: &SegmentLayout, range: &ColumnRange) -> bool {
         let drive = layout.columns[usize::from(range.column)].drive;
-        let sources = (layout.columns.iter().map(|location| location.drive))
+        let sources = layout
+            .list_drives()
             .filter(|&source| self.is_usable_source(source));
         range.class == IoClass::Read
             && (self.policy).try_take_bypass_token(drive, sources, layout.data_column_count())
@@ -273,8 +282,9 @@ impl SegmentReader {
     /// Whether the drive of `column` is slow, and k other columns are on available, fast drives.
     fn is_slow_and_decodable(&self, layout: &SegmentLayout, column: u8) -> bool {
         let drives = &self.drives;
-        let sources =
-            (layout.columns.iter()).filter(|location| self.is_usable_source(location.drive));
+        let sources = layout
+            .list_drives()
+            .filter(|&drive| self.is_usable_source(drive));
         drives.is_slow(layout.columns[usize::from(column)].drive)
             && sources.count() >= layout.data_column_count().into()
     }
@@ -337,7 +347,7 @@ impl SegmentReader {
             .take(data_column_count.into())
             .map(fetch)
             .collect();
-        let (mut is_retryable, mut has_media_error) = (false, false);
+        let (mut silent_drives, mut has_media_error) = (Vec::new(), false);
         loop {
             let next = tokio::select! {
                 biased;
@@ -348,7 +358,8 @@ impl SegmentReader {
                 }
             };
             match next {
-                Some((column, Ok(blocks))) => {
+                Some((_, Err(failure))) => return Err(failure),
+                Some((column, Ok(Ok(blocks)))) => {
                     columns[usize::from(column)] = Some(blocks);
                     if columns.iter().flatten().count() < data_column_count.into() {
                         continue;
@@ -357,16 +368,18 @@ impl SegmentReader {
                         return Ok(blocks);
                     }
                 }
-                Some((column, Err(error))) => {
+                Some((column, Ok(Err(error)))) => {
                     let drive = layout.columns[usize::from(column)].drive;
                     let health = self.drives.cluster.get_map().get_drive_health(drive);
-                    is_retryable |= error.is_transient() && health != DriveHealth::Lost;
+                    if error.is_transient() && health != DriveHealth::Lost {
+                        silent_drives.push(drive);
+                    }
                     has_media_error |= matches!(error, Error::ZoneFailed { .. });
                 }
                 None => {
                     return reconstruct(&columns).map_err(|error| DecodeFailure {
                         error,
-                        is_retryable,
+                        silent_drives,
                         has_media_error,
                     });
                 }
@@ -396,13 +409,20 @@ impl SegmentReader {
         columns
     }
 
+    /// The inner error is an erasure. The outer one ends the read.
     async fn fetch_blocks(
         &self,
         layout: &SegmentLayout,
         column: u8,
         range: &ColumnRange,
-    ) -> Result<Bytes> {
+    ) -> Result<Result<Bytes>, DecodeFailure> {
         let location = layout.columns[usize::from(column)];
+        let drive = location.drive;
+        let get_health = || self.drives.cluster.get_map().get_drive_health(drive);
+        if self.outages.has_timed_out(drive) && !get_health().is_readable() {
+            let reason = format!("{drive} has been silent for {UNAVAILABLE_TIMEOUT:?}");
+            return Ok(Err(Error::Unavailable { reason }));
+        }
         let request = ReadBlocks {
             location,
             first_block: range.blocks.start,
@@ -410,16 +430,24 @@ impl SegmentReader {
             class: range.class,
             slack: range.slack,
         };
-        let _timer = self
-            .policy
-            .latencies
-            .start_timer(location.drive, range.slack);
-        let blocks = self
-            .drives
-            .call(location.drive, &request, Vec::new())
-            .await?;
-        self.policy.record_reply(location.drive);
-        Ok(blocks)
+        let _timer = self.policy.latencies.start_timer(drive, range.slack);
+        let result = self.drives.call(drive, &request, Vec::new()).await;
+        let Ok(blocks) = &result else {
+            return Ok(result);
+        };
+        self.policy.record_reply(drive);
+        self.outages.record_reply(drive);
+        let first = BlockAddress {
+            segment: layout.id,
+            column,
+            block: range.blocks.start,
+        };
+        check_block_versions(first, blocks).map_err(|error| DecodeFailure {
+            error,
+            silent_drives: Vec::new(),
+            has_media_error: false,
+        })?;
+        Ok(result)
     }
 }
 

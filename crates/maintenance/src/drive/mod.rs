@@ -10,7 +10,7 @@ pub mod scrub;
 use std::ops::Range;
 
 use shinglefs_cluster::ClusterClient;
-use shinglefs_erasure::{BlockAddress, verify_block};
+use shinglefs_erasure::{BlockAddress, check_block_versions, verify_block};
 use shinglefs_protocol::drive::{IoClass, ReadBlocks};
 use shinglefs_protocol::maintenance::ReportDamagedColumn;
 use shinglefs_protocol::worker::ColumnReference;
@@ -33,7 +33,7 @@ fn create_header(reference: ColumnReference) -> ZoneHeader {
     }
 }
 
-/// Returns whether all of `blocks` are present and valid.
+/// Returns whether all of `blocks` are present and valid. An unknown format version is an error.
 async fn verify_blocks(
     drive: &DriveService,
     reference: ColumnReference,
@@ -53,23 +53,18 @@ async fn verify_blocks(
         class: IoClass::Scrub,
         slack: std::time::Duration::ZERO,
     };
-    match drive.read_blocks(request).await {
-        Ok(data) => Ok(blocks
-            .zip(data.chunks(BLOCK_SIZE_BYTES))
-            .all(|(block, bytes)| {
-                verify_block(
-                    BlockAddress {
-                        segment,
-                        column,
-                        block,
-                    },
-                    data_column_count,
-                    bytes,
-                )
-            })),
-        Err(Error::ZoneFailed { .. } | Error::AllocationMismatch { .. }) => Ok(false),
-        Err(error) => Err(error),
-    }
+    let data = match drive.read_blocks(request).await {
+        Err(Error::ZoneFailed { .. } | Error::AllocationMismatch { .. }) => return Ok(false),
+        result => result?,
+    };
+    let get_address = |block| BlockAddress {
+        segment,
+        column,
+        block,
+    };
+    check_block_versions(get_address(blocks.start), &data)?;
+    Ok((blocks.zip(data.chunks(BLOCK_SIZE_BYTES)))
+        .all(|(block, bytes)| verify_block(get_address(block), data_column_count, bytes)))
 }
 
 /// Returns whether the zone's header and its last committed block are valid.

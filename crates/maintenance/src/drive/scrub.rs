@@ -6,7 +6,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use parking_lot::Mutex;
 use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::worker::ScrubStatus;
-use shinglefs_protocol::{BLOCK_SIZE_BYTES, Result, ZoneId};
+use shinglefs_protocol::{BLOCK_SIZE_BYTES, Error, Result, ZoneId};
 use shinglefs_storage::DriveService;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -98,7 +98,15 @@ impl Scrubber {
 
     async fn scrub_zone(&self, zone: ZoneId) {
         while let Err(error) = self.verify_zone(zone).await {
-            tracing::debug!(drive = %self.drive.id(), %zone, %error, "cannot scrub the zone");
+            let drive = self.drive.id();
+            if matches!(
+                error,
+                Error::InvalidRequest { .. } | Error::ZoneFailed { .. }
+            ) {
+                tracing::error!(%drive, %zone, %error, "scrub refuses the zone");
+                return;
+            }
+            tracing::debug!(%drive, %zone, %error, "cannot scrub the zone");
             if !error.is_transient() {
                 return;
             }

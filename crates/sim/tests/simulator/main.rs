@@ -1,5 +1,6 @@
 mod cleaner;
 mod hand_over_model;
+mod read_errors;
 mod scenarios;
 mod seeds;
 mod step_crashes;

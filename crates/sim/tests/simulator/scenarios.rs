@@ -34,7 +34,7 @@ pub fn write_files(cluster: &mut Cluster, lengths: &[usize]) {
 }
 
 /// Reads on a client that did not write the file. Panics on wrong bytes.
-fn verify_file(cluster: &mut Cluster, length_bytes: usize) -> Result<(), Error> {
+pub fn verify_file(cluster: &mut Cluster, length_bytes: usize) -> Result<(), Error> {
     let content = cluster.run_on_client(1, async move |client| {
         read_file(&client, &get_path(length_bytes)).await
     })?;
@@ -73,7 +73,7 @@ pub fn list_live_segments(cluster: &mut Cluster) -> Vec<Segment> {
 }
 
 /// Returns the node of each column of the segment with the most live bytes.
-fn list_column_nodes(cluster: &mut Cluster) -> Vec<usize> {
+pub fn list_column_nodes(cluster: &mut Cluster) -> Vec<usize> {
     let segment = list_live_segments(cluster)
         .into_iter()
         .max_by_key(|segment| segment.live_bytes)
@@ -87,7 +87,7 @@ fn list_column_nodes(cluster: &mut Cluster) -> Vec<usize> {
         .collect()
 }
 
-fn measure_duration(cluster: &mut Cluster, run: impl FnOnce(&mut Cluster)) -> Duration {
+pub fn measure_duration(cluster: &mut Cluster, run: impl FnOnce(&mut Cluster)) -> Duration {
     let start_time_ms = cluster.observer.get_time_ms();
     run(cluster);
     Duration::from_millis(cluster.observer.get_time_ms() - start_time_ms)

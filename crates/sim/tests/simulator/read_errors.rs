@@ -1,0 +1,115 @@
+//! Reads that must fail, and how soon.
+
+use std::time::Duration;
+
+use shinglefs_protocol::Error;
+use shinglefs_protocol::segment::Segment;
+use shinglefs_protocol::worker::{GetScrubStatus, StartScrub};
+use shinglefs_sim::audit::Auditor;
+use shinglefs_sim::{Cluster, ClusterOptions};
+use shinglefs_zone::Fault;
+
+use crate::scenarios::{
+    list_column_nodes, list_live_segments, measure_duration, verify_file, verify_files, write_files,
+};
+
+const FILE_BYTES: usize = 100_000;
+
+fn start_cluster_with_file(seed: u64) -> Cluster {
+    let options = ClusterOptions {
+        read_cache_bytes: Some(0),
+        ..ClusterOptions::default()
+    };
+    let mut cluster = Cluster::start(seed, options);
+    write_files(&mut cluster, &[FILE_BYTES]);
+    cluster
+}
+
+#[test]
+fn repeated_reads_wait_only_once_for_three_silent_nodes() {
+    let mut cluster = start_cluster_with_file(1);
+    let nodes = list_column_nodes(&mut cluster);
+    for _ in 0..2 {
+        nodes[..3]
+            .iter()
+            .for_each(|&node| cluster.set_paused(node, true));
+        // The kernel repeats a failed readahead.
+        let duration = measure_duration(&mut cluster, |cluster| {
+            for _ in 0..3 {
+                let result = verify_file(cluster, FILE_BYTES);
+                assert!(
+                    matches!(result, Err(Error::Undecodable { .. })),
+                    "{result:?}"
+                );
+            }
+        });
+        assert!((15..22).contains(&duration.as_secs()), "{duration:?}");
+        nodes[..3]
+            .iter()
+            .for_each(|&node| cluster.set_paused(node, false));
+        cluster.run_on_admin(Auditor::wait_until_repaired);
+        verify_files(&mut cluster, &[FILE_BYTES]);
+    }
+}
+
+/// Changes the first block of `column` to format version 3, with a valid outer CRC.
+fn change_block_version(cluster: &Cluster, segment: &Segment, column: usize) {
+    let mut difference = [0; 4092];
+    let zero_crc = crc_fast::crc32_iscsi(&difference);
+    difference[4088] = 2;
+    let crc_difference = crc_fast::crc32_iscsi(&difference) ^ zero_crc;
+    let crc_bits = (0..32).filter(|bit| crc_difference >> bit & 1 == 1);
+    let location = segment.layout.columns[column];
+    let node = cluster.get_auditor().get_node_index(location);
+    for bit in crc_bits.map(|bit| 4092 * 8 + bit).chain([4088 * 8 + 1]) {
+        // Block 0 of the zone is its header.
+        let (zone, block) = (location.zone, 1);
+        cluster.hosts[node].drives[1].inject_fault(Fault::BitFlip { zone, block, bit });
+    }
+}
+
+fn assert_version_is_refused(cluster: &mut Cluster) {
+    let message = verify_file(cluster, FILE_BYTES).unwrap_err().to_string();
+    assert!(
+        message.ends_with("block 0: the format version is 3, expected 1"),
+        "{message}"
+    );
+}
+
+#[test]
+fn block_of_unknown_version_is_refused_and_not_repaired() {
+    let mut cluster = start_cluster_with_file(2);
+    let segment = list_live_segments(&mut cluster).remove(0);
+    change_block_version(&cluster, &segment, 0);
+    assert_version_is_refused(&mut cluster);
+    let drive = segment.layout.columns[0].drive;
+    let status = cluster.run_on_admin(async move |auditor| {
+        let (map, rpc) = (auditor.cluster.get_map(), auditor.cluster.rpc());
+        let address = &map.find_drive_node(drive).unwrap().1.address;
+        let duration = Duration::from_secs(5);
+        rpc.call(address, &StartScrub, duration).await.unwrap();
+        tokio::time::sleep(duration).await;
+        rpc.call(address, &GetScrubStatus, duration).await.unwrap()
+    });
+    assert_eq!(
+        (status.pending_drive_count, status.damaged_column_count),
+        (0, 0)
+    );
+    assert_eq!(
+        cluster.observer.get_event_count("scrub refuses the zone"),
+        1
+    );
+    assert_eq!(list_live_segments(&mut cluster)[0].layout, segment.layout);
+}
+
+#[test]
+fn block_of_unknown_version_is_no_source_of_a_decode() {
+    let mut cluster = start_cluster_with_file(3);
+    let segment = list_live_segments(&mut cluster).remove(0);
+    change_block_version(&cluster, &segment, 8);
+    verify_files(&mut cluster, &[FILE_BYTES]);
+    for node in &list_column_nodes(&mut cluster)[..2] {
+        cluster.cut_power(*node);
+    }
+    assert_version_is_refused(&mut cluster);
+}

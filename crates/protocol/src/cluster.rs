@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -9,7 +10,7 @@ use crate::drive::DriveReport;
 use crate::segment::Stream;
 use crate::{
     Address, BLOCK_PAYLOAD_BYTES, BLOCK_SIZE_BYTES, ClusterId, DriveId, GroupId,
-    MAX_DATA_COLUMN_COUNT, NodeId, SegmentId, ShardId, define_requests,
+    MAX_DATA_COLUMN_COUNT, NodeId, SegmentId, SessionId, ShardId, define_requests,
 };
 
 /// Fixed when the cluster is created.
@@ -233,6 +234,9 @@ impl ClusterUsage {
     }
 }
 
+/// A writer whose [`PlaceSegment::wait_duration`] reaches this is overdue, and is no longer paced.
+pub const MAX_PACING_DELAY: Duration = Duration::from_secs(1);
+
 /// Asks the map leader, which sees the active writers of all shards, where a writer should go.
 ///
 /// Fails with `Error::NoWritableSegment` or `FileError::NoSpace` as `AcquireSegment` does.
@@ -244,6 +248,10 @@ pub struct PlaceSegment {
     pub pooled_segments: Vec<(SegmentId, Vec<DriveId>)>,
     /// The drives of each of [`crate::segment::AcquireSegment::filled_segments`].
     pub filled_segments: Vec<Vec<DriveId>>,
+    /// With `stream`, it identifies the writer across retries.
+    pub session: SessionId,
+    /// See [`crate::segment::AcquireSegment::wait_duration`].
+    pub wait_duration: Duration,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

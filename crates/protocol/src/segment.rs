@@ -1,6 +1,7 @@
 //! Segments, extents, and the requests that lease segments and commit data to them.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -165,8 +166,12 @@ pub struct AcquireSegment {
     /// Nodes that the caller found slow or unreachable. They get no column, if any placement
     /// without them exists.
     pub avoided_nodes: Vec<NodeId>,
-    /// The caller's segments that take no further stripe, so that their drives are about to be idle.
+    /// The caller's bulk segments that take no further stripe, so that their drives are about to be
+    /// idle.
     pub filled_segments: Vec<SegmentId>,
+    /// How long a stripe has waited for a segment. The count starts later for a caller that has
+    /// just written much, which thus yields to the others.
+    pub wait_duration: Duration,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

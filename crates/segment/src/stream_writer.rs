@@ -19,6 +19,8 @@ const MAX_BACKLOG: usize = 4;
 /// every refusal costs the shard a log entry.
 const ACQUIRE_RETRY_STEP: Duration = Duration::from_millis(25);
 const MAX_ACQUIRE_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// A stream other than bulk that fills its segments faster than this may be paced to this rate.
+const FAIR_SEGMENT_TIME: Duration = Duration::from_secs(10);
 
 pub(crate) struct StreamWriter {
     context: Arc<WriterContext>,
@@ -40,6 +42,28 @@ struct State {
     no_space_time: Option<Instant>,
     /// Refused acquisitions since the last successful one.
     refusal_count: u32,
+    /// When the oldest reservation began, while no segment takes its stripe.
+    wait_start_time: Option<Instant>,
+    /// When the stripes so far would have been written at one segment per [`FAIR_SEGMENT_TIME`].
+    fair_finish_time: Option<Instant>,
+}
+
+impl State {
+    fn record_stripe(&mut self, cell_block_count: u32, column_block_count: u32) {
+        let now = Instant::now();
+        let finish_time = self.fair_finish_time.map_or(now, |time| time.max(now))
+            + FAIR_SEGMENT_TIME * cell_block_count / column_block_count;
+        self.fair_finish_time = Some(finish_time.min(now + FAIR_SEGMENT_TIME));
+    }
+
+    /// See [`AcquireSegment::wait_duration`].
+    fn get_wait_duration(&self) -> Duration {
+        self.wait_start_time.map_or(Duration::ZERO, |start_time| {
+            (self.fair_finish_time)
+                .map_or(start_time, |time| time.max(start_time))
+                .elapsed()
+        })
+    }
 }
 
 impl StreamWriter {
@@ -92,6 +116,7 @@ impl StreamWriter {
             .into_iter()
             .min_by_key(|(backlog, _)| if is_ordered { 0 } else { *backlog })
             .map(|(backlog, segment)| (backlog, segment.clone()));
+        state.wait_start_time = best.is_none().then_some(start_time);
         if best.is_none() && state.no_space_time.is_some_and(|time| time > start_time) {
             return Some(Err(FileError::NoSpace.into()));
         }
@@ -112,11 +137,16 @@ impl StreamWriter {
         let (_, segment) = best.filter(|(backlog, _)| *backlog < MAX_BACKLOG)?;
         let stripe =
             segment.reserve_stripe(length_bytes, self.context.parameters.max_cell_block_count());
-        if stripe.is_none() {
+        let Some(stripe) = stripe else {
             // The segment stopped being writable after the selection, so select again.
             self.changed.notify_waiters();
+            return None;
+        };
+        if !matches!(self.stream, Stream::Bulk(_)) {
+            let column_block_count = self.context.parameters.column_block_count();
+            state.record_stripe(stripe.address.cell_block_count, column_block_count);
         }
-        stripe.map(Ok)
+        Some(Ok(stripe))
     }
 
     /// See [`crate::SegmentWriter::reserve_space`].
@@ -267,8 +297,9 @@ impl StreamWriter {
             }
         }
         let session = sessions.get_session(self.shard).await?;
+        // A burst stays on its drives. Other writers move on, or their files would pile up there.
         let filled_segments = (self.state.lock().segments.iter())
-            .filter(|segment| segment.is_filled())
+            .filter(|segment| matches!(self.stream, Stream::Bulk(_)) && segment.is_filled())
             .map(|segment| segment.layout.id)
             .collect();
         let request = AcquireSegment {
@@ -276,6 +307,7 @@ impl StreamWriter {
             stream: self.stream,
             avoided_nodes,
             filled_segments,
+            wait_duration: self.state.lock().get_wait_duration(),
         };
         let acquired = sessions.mutate_in(session, request).await?;
         tracing::trace!(stream = ?self.stream, ?acquired, "leased a segment");
@@ -285,5 +317,22 @@ impl StreamWriter {
             parameters.column_block_count(),
             self.changed.clone(),
         )))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn wait_counts_from_the_time_that_the_written_stripes_take_at_the_fair_rate() {
+        for (stripe_count, expected_seconds) in [(0, 30), (5, 25), (10, 20), (500, 20)] {
+            let mut state = State::default();
+            (0..stripe_count).for_each(|_| state.record_stripe(3, 30));
+            state.wait_start_time = Some(Instant::now());
+            assert_eq!(state.get_wait_duration(), Duration::ZERO);
+            sleep(Duration::from_secs(30)).await;
+            assert_eq!(state.get_wait_duration().as_secs(), expected_seconds);
+        }
     }
 }

@@ -14,6 +14,13 @@ use super::{Placer, create_wait_error};
 impl Placer {
     pub fn place_column(&mut self, request: &PlaceColumn, now: Instant) -> Result<DriveId> {
         self.expire_grants(now);
+        let is_urgent = (request.sibling_drives.iter())
+            .any(|&drive| !self.map.get_drive_health(drive).is_readable());
+        if !is_urgent && self.queue.is_writer_turn() && self.exhaustion_start_time.is_none() {
+            return Err(create_wait_error(
+                "the next empty zones are kept for a waiting writer".to_owned(),
+            ));
+        }
         let sibling_nodes: Vec<NodeId> = (request.sibling_drives.iter())
             .filter_map(|drive| Some(self.map.drives.get(drive)?.node))
             .collect();
@@ -59,6 +66,7 @@ impl Placer {
             )));
         };
         self.drives[candidate.drive_index].column_count += 1.0;
+        self.queue.record_column();
         Ok(self.grant_zones(&[candidate.drive_index], WriterKind::Light, now)[0])
     }
 }

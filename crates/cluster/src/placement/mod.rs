@@ -4,11 +4,13 @@
 //! - The drives of a segment are on distinct nodes that are up and active.
 //! - A foreground segment is narrower than full width only by the number of nodes that are down,
 //!   in maintenance or avoided. A shortage of empty zones makes the writer wait.
+//! - Pacing delays a request for a bounded time, and scarce segments go to the longest wait.
 //! - All state is soft. A wrong choice costs a refused bind and a retry, never data.
 
 mod candidates;
 mod column;
 mod grants;
+mod queue;
 mod segment;
 mod slow_drives;
 mod space;
@@ -26,6 +28,7 @@ use tokio::time::Instant;
 
 use candidates::{DriveState, WritableNode};
 use grants::Grant;
+use queue::WriterQueue;
 use space::BurstHistory;
 pub use space::compute_full_width;
 
@@ -46,6 +49,7 @@ pub struct Placer {
     absent_node_count: usize,
     full_width: usize,
     grants: Vec<Grant>,
+    queue: WriterQueue,
     bursts: BurstHistory,
     usage: Arc<ClusterUsage>,
     usage_time: Instant,
@@ -53,6 +57,8 @@ pub struct Placer {
     /// When a segment was last known to be writable.
     progress_time: Instant,
     last_foreground_grant_time: Instant,
+    /// The same without bulk streams.
+    last_light_grant_time: Instant,
 }
 
 impl Placer {
@@ -66,12 +72,14 @@ impl Placer {
             absent_node_count: 0,
             full_width: MAX_COLUMN_COUNT,
             grants: Vec::new(),
+            queue: WriterQueue::default(),
             bursts: BurstHistory::new(now),
             usage: Arc::default(),
             usage_time: now,
             exhaustion_start_time: None,
             progress_time: now,
             last_foreground_grant_time: now,
+            last_light_grant_time: now,
         }
     }
 

@@ -7,11 +7,12 @@ use rand::seq::SliceRandom;
 use shinglefs_protocol::cluster::{DriveHealth, NodeMode, PlaceSegment, Placement};
 use shinglefs_protocol::drive::AllocationClass;
 use shinglefs_protocol::segment::Stream;
-use shinglefs_protocol::{DriveId, FileError, PARITY_COLUMN_COUNT, Result, SegmentId};
+use shinglefs_protocol::{DriveId, Error, FileError, PARITY_COLUMN_COUNT, Result, SegmentId};
 use tokio::time::Instant;
 
 use super::candidates::{compute_rack_limit, rank_candidates, select_drives};
 use super::grants::WriterKind;
+use super::queue::is_overdue;
 use super::usage::EXHAUSTION_TIMEOUT;
 use super::{MIN_COLUMN_COUNT, Placer, create_wait_error};
 
@@ -30,11 +31,20 @@ const MAX_POOLED_BURST_COUNT: u64 = 3;
 impl Placer {
     pub fn place_segment(&mut self, request: &PlaceSegment, now: Instant) -> Result<Placement> {
         self.expire_grants(now);
-        let is_bulk = matches!(request.stream, Stream::Bulk(_));
-        // A burst stays on its drives. Other writers move on, or their files would pile up there.
-        for drives in request.filled_segments.iter().filter(|_| is_bulk) {
+        for drives in &request.filled_segments {
             self.end_grants(drives);
         }
+        let result = self.choose_placement(request, now);
+        if request.stream.allocation_class() == AllocationClass::Foreground {
+            match result {
+                Err(Error::NoWritableSegment { .. }) => self.queue.record_refusal(request, now),
+                _ => self.queue.remove_writer(request),
+            }
+        }
+        result
+    }
+
+    fn choose_placement(&mut self, request: &PlaceSegment, now: Instant) -> Result<Placement> {
         if self.nodes.len() < MIN_COLUMN_COUNT {
             return Err(create_wait_error(format!(
                 "{} nodes are writable, but {MIN_COLUMN_COUNT} are required",
@@ -46,17 +56,18 @@ impl Placer {
             return Err(FileError::NoSpace.into());
         }
         let kind = WriterKind::from_stream(request.stream);
+        let is_bulk = kind == WriterKind::Bulk;
         let load_weight = self.compute_load_weight() * if is_bulk { 1.0 } else { 0.5 };
-        let pooled = self.choose_pooled_segment(request, load_weight, now);
+        let pooled = self.choose_pooled_segment(request, kind, load_weight, now);
         let may_open_segment = is_bulk
             && (request.pooled_segments.len() as u64)
                 < MAX_POOLED_BURST_COUNT * self.count_disjoint_segments()
             && self.has_capacity_for_open_segment();
         let mut indexes = match pooled {
-            None => self.choose_new_drives(request, load_weight, now)?,
+            None => self.choose_new_drives(request, kind, load_weight, now)?,
             Some((segment, drives, pooled_cost)) => {
                 let new_drives = (may_open_segment && pooled_cost > POOLED_COST_TOLERANCE)
-                    .then(|| self.choose_new_drives(request, load_weight, now));
+                    .then(|| self.choose_new_drives(request, kind, load_weight, now));
                 let is_better = |&index: &usize| {
                     let drive = &self.drives[index];
                     // An open-zone budget that is half used is worth more than an idle drive.
@@ -77,6 +88,9 @@ impl Placer {
         if is_foreground {
             self.bursts.record_segment(is_bulk);
             self.last_foreground_grant_time = now;
+            if !is_bulk {
+                self.last_light_grant_time = now;
+            }
         }
         Ok(Placement::New(self.grant_zones(&indexes, kind, now)))
     }
@@ -99,12 +113,12 @@ impl Placer {
     fn choose_pooled_segment<'a>(
         &mut self,
         request: &'a PlaceSegment,
+        kind: WriterKind,
         load_weight: f32,
         now: Instant,
     ) -> Option<(SegmentId, &'a [DriveId], f32)> {
         // Other writers, the cleaner above all, return a segment at once. Skipping it would open
         // a new segment for each of them; a conflict only costs the shard a retry.
-        let kind = WriterKind::from_stream(request.stream);
         let is_bulk = kind == WriterKind::Bulk;
         let mut best: Option<(SegmentId, &[DriveId], f32)> = None;
         // The newest bulk segments were placed beside each other, so they share no drive.
@@ -144,20 +158,21 @@ impl Placer {
     fn choose_new_drives(
         &mut self,
         request: &PlaceSegment,
+        kind: WriterKind,
         load_weight: f32,
         now: Instant,
     ) -> Result<Vec<usize>> {
         let class = request.stream.allocation_class();
         // Keeping the pool's bulk segments disjoint lets the next burst use all of them at once.
         let pooled_drives: BTreeSet<DriveId> = (request.pooled_segments.iter())
-            .filter(|_| matches!(request.stream, Stream::Bulk(_)))
+            .filter(|_| kind == WriterKind::Bulk)
             .flat_map(|(_, drives)| drives.iter().copied())
             .collect();
         let mut candidates = rank_candidates(
             &self.nodes,
             &self.drives,
             class,
-            WriterKind::from_stream(request.stream),
+            kind,
             load_weight,
             &mut self.generator,
             |_, index| {
@@ -179,7 +194,10 @@ impl Placer {
             return Err(self.create_shortage_error(class, candidates.len(), min_width, now));
         }
         if class == AllocationClass::Foreground {
-            self.check_pace(request.stream, now)?;
+            self.check_queue_position(request, now)?;
+            if !is_overdue(request) {
+                self.check_pace(kind, now)?;
+            }
         }
         // Drop the avoided nodes, the costliest first, while a segment remains possible.
         for index in (0..candidates.len()).rev() {

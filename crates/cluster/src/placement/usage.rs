@@ -3,12 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use shinglefs_protocol::cluster::{ClusterMap, ClusterUsage, ShardReport};
+use shinglefs_protocol::cluster::{ClusterMap, ClusterUsage, PlaceSegment, ShardReport};
 use shinglefs_protocol::drive::AllocationClass;
-use shinglefs_protocol::segment::Stream;
 use shinglefs_protocol::{Error, FileError, MAX_COLUMN_COUNT, MAX_DATA_COLUMN_COUNT, Result};
 use tokio::time::Instant;
 
+use super::grants::WriterKind;
 use super::space::{Capacity, count_segments};
 use super::{MIN_COLUMN_COUNT, Placer, create_wait_error};
 
@@ -59,6 +59,7 @@ impl Placer {
         now: Instant,
     ) -> Arc<ClusterUsage> {
         self.mark_slow_drives();
+        self.queue.expire_entries(now);
         let decay = 0.5f32.powf((now - self.usage_time).div_duration_f32(COLUMN_COUNT_HALF_LIFE));
         for drive in &mut self.drives {
             drive.column_count *= decay;
@@ -145,13 +146,24 @@ impl Placer {
         )
     }
 
+    /// Keeps one writable segment for each writer that has waited longer than `request`.
+    pub(super) fn check_queue_position(&self, request: &PlaceSegment, now: Instant) -> Result<()> {
+        let earlier_count = self.queue.count_earlier_writers(request, now);
+        if earlier_count == 0 || earlier_count < self.count_writable_segments() {
+            return Ok(());
+        }
+        Err(create_wait_error(format!(
+            "the writable segments are kept for {earlier_count} writers that have waited longer"
+        )))
+    }
+
     /// Spaces foreground grants further apart as the writable segments fall below a threshold.
     /// The threshold of bulk streams is lower, because the cleaner keeps that space for bursts.
-    pub(super) fn check_pace(&self, stream: Stream, now: Instant) -> Result<()> {
-        let is_bulk = matches!(stream, Stream::Bulk(_));
+    pub(super) fn check_pace(&self, kind: WriterKind, now: Instant) -> Result<()> {
+        let is_bulk = kind == WriterKind::Bulk;
         if !is_bulk
             && self.is_burst_space_held()
-            && now < self.last_foreground_grant_time + HELD_GRANT_INTERVAL
+            && now < self.last_light_grant_time + HELD_GRANT_INTERVAL
         {
             return Err(create_wait_error(
                 "the writable segments are held for a burst".to_owned(),

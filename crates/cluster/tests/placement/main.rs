@@ -1,6 +1,7 @@
 //! Tests of the placement algorithm against modelled drives.
 
 mod model;
+mod waiting;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -9,7 +10,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use shinglefs_protocol::cluster::{NodeLiveness, NodeMode, PlaceColumn, PlaceSegment, Placement};
 use shinglefs_protocol::segment::{Lifetime, Stream};
-use shinglefs_protocol::{DriveId, Error, FileError, NodeId, Result, SegmentId};
+use shinglefs_protocol::{DriveId, Error, FileError, NodeId, Result, SegmentId, SessionId};
 
 use model::{BULK, Model};
 
@@ -35,6 +36,8 @@ fn offer_pooled_segment(model: &mut Model, stream: Stream, drives: &[usize]) -> 
         stream,
         avoided_nodes: Vec::new(),
         filled_segments: Vec::new(),
+        session: SessionId(0),
+        wait_duration: Duration::ZERO,
         pooled_segments: vec![(SegmentId(9), drives)],
     };
     model.placer.place_segment(&request, model.now).unwrap()
@@ -113,6 +116,8 @@ fn burst_stays_disjoint_while_pooled_segments_fill_and_are_replaced() {
                 .map(|id| (SegmentId(id), to_ids(model.allocate_segment(BULK).unwrap())))
                 .collect(),
             filled_segments: Vec::new(),
+            session: SessionId(0),
+            wait_duration: Duration::ZERO,
         };
         model.advance_time(20 * SECOND);
         let mut used_drives = BTreeSet::new();

@@ -12,7 +12,7 @@ use shinglefs_protocol::cluster::{
 };
 use shinglefs_protocol::drive::DriveReport;
 use shinglefs_protocol::segment::{Lifetime, Stream};
-use shinglefs_protocol::{ClusterId, DriveId, NodeId, Result};
+use shinglefs_protocol::{ClusterId, DriveId, NodeId, Result, SessionId};
 use tokio::time::Instant;
 
 pub const BULK: Stream = Stream::Bulk(Lifetime::Short);
@@ -114,8 +114,14 @@ impl Model {
             avoided_nodes,
             pooled_segments: Vec::new(),
             filled_segments: Vec::new(),
+            session: SessionId(0),
+            wait_duration: Duration::ZERO,
         };
-        let Placement::New(drives) = self.placer.place_segment(&request, self.now)? else {
+        self.place_request(&request)
+    }
+
+    pub fn place_request(&mut self, request: &PlaceSegment) -> Result<Vec<usize>> {
+        let Placement::New(drives) = self.placer.place_segment(request, self.now)? else {
             panic!("no pooled segment was offered");
         };
         let indexes: Vec<usize> = drives.iter().map(|drive| drive.0 as usize).collect();

@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use shinglefs_protocol::cluster::{NodeLiveness, PlaceSegment, Placement};
 use shinglefs_protocol::segment::{Lifetime, Stream};
-use shinglefs_protocol::{Error, FileError, GroupId, NodeId, ShardId};
+use shinglefs_protocol::{Error, FileError, GroupId, NodeId, SessionId, ShardId};
 use tokio::time::{Instant, sleep};
 
 use crate::fixture::*;
@@ -11,6 +11,8 @@ const BULK_REQUEST: PlaceSegment = PlaceSegment {
     stream: Stream::Bulk(Lifetime::Short),
     avoided_nodes: Vec::new(),
     filled_segments: Vec::new(),
+    session: SessionId(0),
+    wait_duration: Duration::ZERO,
     pooled_segments: Vec::new(),
 };
 

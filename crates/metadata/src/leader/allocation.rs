@@ -4,13 +4,16 @@
 //! - An allocation id is pending from before its first bind until its commit is applied (I8).
 //! - A pooled segment is handed over by one request at a time, and is sealed if that fails, because
 //!   some of its columns may have the new epoch (I6).
+//! - Streams share a segment only if a writer is overdue and placement has refused it.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use shinglefs_protocol::cluster::{PlaceSegment, Placement};
-use shinglefs_protocol::drive::{BindZone, ColumnLocation, HandOverZone, ResetZone};
+use shinglefs_protocol::cluster::{MAX_PACING_DELAY, PlaceSegment, Placement};
+use shinglefs_protocol::drive::{
+    AllocationClass, BindZone, ColumnLocation, HandOverZone, ResetZone,
+};
 use shinglefs_protocol::segment::{
     AcquireSegment, SegmentLayout, SegmentLease, SegmentState, Stream,
 };
@@ -87,6 +90,7 @@ impl ShardLeader {
             stream,
             mut avoided_nodes,
             filled_segments,
+            wait_duration,
             ..
         } = request;
         let filled_segments: Vec<_> = self.group.read(|state| {
@@ -99,16 +103,30 @@ impl ShardLeader {
         });
         let mut failed_attempt_count = 0;
         let mut reason = format!("other writers took all {MAX_PLACEMENT_COUNT} placed segments");
+        let mut is_last_resort = false;
         for _ in 0..MAX_PLACEMENT_COUNT {
-            let pooled_segments = self.list_pooled_segments(stream);
+            let pooled_segments = self.list_pooled_segments(stream, is_last_resort);
             let placement = PlaceSegment {
                 stream,
                 avoided_nodes: avoided_nodes.clone(),
                 pooled_segments,
                 filled_segments: filled_segments.clone(),
+                session: id.session,
+                wait_duration,
             };
             let timeout = self.config.bind_timeout * (1 << failed_attempt_count);
-            let attempt = match self.cluster.place_segment(placement).await? {
+            let placement = match self.cluster.place_segment(placement).await {
+                Err(Error::NoWritableSegment { .. })
+                    if !is_last_resort
+                        && wait_duration >= MAX_PACING_DELAY
+                        && stream.allocation_class() == AllocationClass::Foreground =>
+                {
+                    is_last_resort = true;
+                    continue;
+                }
+                result => result?,
+            };
+            let attempt = match placement {
                 Placement::Pooled(segment) => self.resume_segment(id, segment, timeout).await?,
                 Placement::New(drives) => self.create_segment(id, stream, drives, timeout).await?,
             };

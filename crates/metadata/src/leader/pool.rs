@@ -65,12 +65,18 @@ impl ShardLeader {
         }
     }
 
-    pub(super) fn list_pooled_segments(&self, stream: Stream) -> Vec<(SegmentId, Vec<DriveId>)> {
+    /// `is_last_resort` adds the full-width segments of the mounts' other streams.
+    pub(super) fn list_pooled_segments(
+        &self,
+        stream: Stream,
+        is_last_resort: bool,
+    ) -> Vec<(SegmentId, Vec<DriveId>)> {
         let is_reusable = self.create_reuse_filter();
         // The cleaner's reserve may consist of the tail of another generation's segment.
         let is_reserve_low = self.cluster.get_usage().is_reserve_low;
         let is_suitable = |other: Stream| match (stream, other) {
             (Stream::Survivor(_), Stream::Survivor(_)) if is_reserve_low => true,
+            (_, Stream::Packed(_) | Stream::Bulk(_)) if is_last_resort => true,
             _ => other == stream,
         };
         let soft = self.soft_state.lock();

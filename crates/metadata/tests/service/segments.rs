@@ -25,6 +25,7 @@ fn build_acquire(shard: ShardId) -> AcquireSegment {
         stream: Stream::Staging,
         avoided_nodes: Vec::new(),
         filled_segments: Vec::new(),
+        wait_duration: Duration::ZERO,
     }
 }
 

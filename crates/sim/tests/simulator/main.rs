@@ -1,6 +1,7 @@
 mod cleaner;
 mod hand_over_model;
 mod read_errors;
+mod scarce_segments;
 mod scenarios;
 mod seeds;
 mod step_crashes;

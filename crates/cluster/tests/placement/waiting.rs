@@ -1,0 +1,134 @@
+//! The order and the delay of writers while segments are scarce.
+
+use std::time::Duration;
+
+use shinglefs_protocol::cluster::{MAX_PACING_DELAY, NodeLiveness, PlaceColumn, PlaceSegment};
+use shinglefs_protocol::segment::Stream;
+use shinglefs_protocol::{DriveId, NodeId, Result, SessionId};
+
+use crate::model::{BULK, Model};
+use crate::{PACKED, SECOND, TICK, is_waiting, set_available_zones};
+
+impl Model {
+    /// Allocates a new segment for writer `session`, whose stripe has waited for `wait_duration`.
+    fn allocate_after_wait(
+        &mut self,
+        session: u64,
+        stream: Stream,
+        wait_duration: Duration,
+    ) -> Result<Vec<usize>> {
+        self.place_request(&PlaceSegment {
+            stream,
+            avoided_nodes: Vec::new(),
+            pooled_segments: Vec::new(),
+            filled_segments: Vec::new(),
+            session: SessionId(session),
+            wait_duration,
+        })
+    }
+}
+
+/// Returns a cluster with garbage, and `zone_count` available zones on each drive.
+fn create_aged_model(node_count: u32, drives_per_node: u32, zone_count: u32) -> Model {
+    let mut model = Model::new(node_count, drives_per_node, 1000, 1);
+    model.shard.maintenance.reclaimable_zone_count = 5000;
+    model.shard.maintenance.best_victim_score = 1.0;
+    let drive_count = model.reports.len();
+    set_available_zones(&mut model, 0..drive_count, zone_count);
+    model
+}
+
+/// Returns a cluster that has 20 writable segments, and holds 30 for a burst.
+fn create_holding_model() -> Model {
+    let mut model = create_aged_model(10, 30, 0);
+    for report in model.reports.iter_mut().step_by(30) {
+        report.empty_zone_count += 20;
+    }
+    model.advance_time(2 * SECOND);
+    model
+}
+
+#[test]
+fn burst_space_is_held_from_other_streams_only_until_they_are_overdue() {
+    let mut model = create_holding_model();
+    assert!(model.allocate_segment(PACKED).is_ok());
+    model.advance_time(5 * TICK);
+    assert!(is_waiting(model.allocate_after_wait(1, PACKED, 5 * TICK)));
+    assert!(model.allocate_segment(BULK).is_ok());
+    for session in 1..10 {
+        assert!(
+            model
+                .allocate_after_wait(session, PACKED, MAX_PACING_DELAY)
+                .is_ok()
+        );
+    }
+}
+
+#[test]
+fn bulk_grants_do_not_postpone_the_grants_from_held_space() {
+    let mut model = create_holding_model();
+    for _ in 0..3 {
+        model.allocate_segment(BULK).unwrap();
+        model.advance_time(SECOND);
+        assert!(model.allocate_segment(PACKED).is_ok());
+        model.advance_time(SECOND);
+    }
+}
+
+#[test]
+fn freed_segment_goes_to_the_longest_wait() {
+    let mut model = create_aged_model(10, 1, 0);
+    let mut writers = vec![
+        (1, BULK, 0),
+        (2, PACKED, 2),
+        (3, Stream::Staging, 1),
+        (4, BULK, 9),
+        (5, PACKED, 12),
+    ];
+    let (start_time, mut sessions) = (model.now, Vec::new());
+    while !writers.is_empty() {
+        writers.retain(|&(session, stream, wait_seconds)| {
+            let wait_duration = wait_seconds * SECOND + (model.now - start_time);
+            let result = model.allocate_after_wait(session, stream, wait_duration);
+            sessions.extend(result.is_ok().then_some(session));
+            result.is_err()
+        });
+        set_available_zones(&mut model, 0..10, 1);
+    }
+    assert_eq!(sessions, [5, 4, 3, 2, 1]);
+}
+
+#[test]
+fn segment_is_not_kept_for_a_writer_that_stops_retrying() {
+    let mut model = create_aged_model(10, 1, 0);
+    assert!(is_waiting(model.allocate_after_wait(1, PACKED, 5 * SECOND)));
+    set_available_zones(&mut model, 0..10, 1);
+    assert!(is_waiting(model.allocate_segment(BULK)));
+    model.advance_time(2 * SECOND);
+    assert!(model.allocate_segment(BULK).is_ok());
+}
+
+#[test]
+fn repair_alternates_with_overdue_writers_unless_it_is_urgent() {
+    let mut model = create_aged_model(12, 1, 0);
+    let request = PlaceColumn {
+        sibling_drives: vec![DriveId(0)],
+        excluded_drives: Vec::new(),
+    };
+    let count_columns = |model: &mut Model| {
+        (0..25)
+            .filter(|_| model.placer.place_column(&request, model.now).is_ok())
+            .count()
+    };
+    for session in [1, 2] {
+        assert!(is_waiting(
+            model.allocate_after_wait(session, PACKED, SECOND)
+        ));
+    }
+    assert_eq!(count_columns(&mut model), 10);
+    set_available_zones(&mut model, 0..12, 1);
+    model.allocate_after_wait(1, PACKED, 2 * SECOND).unwrap();
+    assert_eq!(count_columns(&mut model), 10);
+    model.change_map(|map| map.nodes.get_mut(&NodeId(0)).unwrap().liveness = NodeLiveness::Down);
+    assert_eq!(count_columns(&mut model), 25);
+}

@@ -1,0 +1,79 @@
+//! Writers that need a segment while the cleaner frees fewer than are in demand.
+
+use std::time::Duration;
+
+use shinglefs_client::Client;
+use shinglefs_protocol::InodeId;
+use shinglefs_sim::files::{create_path, generate_content, remove_path, write_file};
+use shinglefs_sim::{Cluster, ClusterOptions};
+use shinglefs_zone::DeviceGeometry;
+use tokio::time::{Instant, sleep};
+
+use crate::scenarios::write_files;
+
+const NODE_COUNT: usize = 14;
+
+fn start_cluster(seed: u64) -> Cluster {
+    let options = ClusterOptions {
+        node_count: NODE_COUNT,
+        client_count: 6,
+        shard_count: 1,
+        data_geometry: DeviceGeometry {
+            zone_count: 24,
+            zone_size_bytes: 128 << 10,
+            max_open_zone_count: 128,
+        },
+        max_drive_latency_ms: 20,
+        ..ClusterOptions::default()
+    };
+    Cluster::start(seed, options)
+}
+
+/// Keeps the latest `slot_count` files of `length_bytes`, and writes the next without a pause.
+async fn replace_files(client: Client, name: usize, length_bytes: usize, slot_count: usize) {
+    let content = generate_content(0, length_bytes);
+    for index in 0.. {
+        // Slots have different periods, so that no segment becomes empty by itself.
+        let slot = (index + 1usize).trailing_zeros() as usize % slot_count;
+        let path = create_path(InodeId::ROOT, format!("bulk-{name}-{slot}"));
+        let _ = remove_path(&client, &path, false).await;
+        write_file(&client, &path, &content).await.unwrap();
+    }
+}
+
+/// Returns the longest time that one of eight small files took to become durable.
+async fn measure_small_writes(client: Client, name: usize) -> Duration {
+    let mut max_duration = Duration::ZERO;
+    for index in 0..8 {
+        let path = create_path(InodeId::ROOT, format!("small-{name}-{index}"));
+        let content = generate_content(0, [500, 7000][index % 2]);
+        let start_time = Instant::now();
+        write_file(&client, &path, &content).await.unwrap();
+        max_duration = max_duration.max(start_time.elapsed());
+        sleep(Duration::from_millis(1200)).await;
+    }
+    max_duration
+}
+
+#[test]
+fn small_flush_is_not_starved_by_bulk_writers_after_two_nodes_fail() {
+    let mut cluster = start_cluster(1);
+    write_files(&mut cluster, &[18_000_000]);
+    let clients =
+        Vec::from_iter((0..6).map(|index| cluster.run_on_client(index, async |client| client)));
+    for (index, client) in clients.iter().cloned().enumerate().take(2) {
+        cluster.spawn_task(NODE_COUNT + index, replace_files(client, index, 400_000, 4));
+    }
+    cluster.cut_power(12);
+    cluster.cut_power(13);
+    cluster.run_for(Duration::from_secs(8));
+    let tasks: Vec<_> = (clients.into_iter().enumerate().skip(2))
+        .map(|(index, client)| {
+            cluster.spawn_task(NODE_COUNT + index, measure_small_writes(client, index))
+        })
+        .collect();
+    for task in tasks {
+        let duration = cluster.wait_for_task("the small writes", task);
+        assert!(duration < Duration::from_secs(5), "{duration:?}");
+    }
+}

@@ -21,8 +21,13 @@ use fixture::{Fixture, Workspace};
 
 type TestFunction = fn(&Workspace) -> anyhow::Result<()>;
 
-/// These act as other users, so only root can run them.
-const ROOT_TESTS: [&str; 1] = ["namespace::permissions_apply_on_other_mount"];
+/// These act as other users or use the real-time scheduling policy, so only root can run them.
+const ROOT_TESTS: [&str; 4] = [
+    "namespace::permissions_apply_on_other_mount",
+    "scheduling::directory_lease_ends_although_its_thread_resumes_late",
+    "scheduling::seek_to_end_sees_growth_although_older_reply_is_applied_late",
+    "scheduling::growth_waits_for_preempted_thread_that_only_splices",
+];
 
 macro_rules! list_tests {
     ($($module:ident: [$($name:ident),+ $(,)?]),+ $(,)?) => {

@@ -92,13 +92,14 @@ pub fn seek_to_end_sees_growth_although_older_reply_is_applied_late(
         }
         1 => {
             std::thread::sleep(Duration::from_millis(100));
-            occupy_cpu(cpu_index, || {
+            let result = occupy_cpu(cpu_index, || {
                 barrier.wait();
                 cluster.resume_mount(0)
-            })?;
+            });
             std::thread::sleep(Duration::from_millis(100));
             barrier.wait();
-            cluster.resume_mount(0)
+            // Also after an error, because the other threads would wait forever.
+            result.and(cluster.resume_mount(0))
         }
         _ => {
             avoid_cpu(cpu_index)?;

@@ -92,7 +92,7 @@ One result of the final read-back was changed in a copy of each record. For the 
 - **`ESTALE`** was not in [semantics.md](../docs/semantics.md). It is now.
 - **`EIO` came late.** With three silent nodes, reading a whole file failed after up to 74 s, although one attempt is retried for only 15 s.
 - **A pause looked like a failed drive.** After its 75 s pause, one node reported a drive as failed, because a command had taken more than 15 s.
-- **A wait for `flock` took 69 s**, among six contenders. Locks have no fairness.
+- **A wait for `flock` took 69 s**, among six contenders. Locks had no fairness; `lock-fairness.md` has the fix.
 - **The cause of the unplanned loss is unknown**, and that node's last eight minutes of log went with it. Nodes used about 12% of their memory, so exhaustion is unlikely.
 - **A smaller cluster did worse.** A rehearsal of commit bda26d6 on one loaded machine had 20 drives of 168 zones and 8 shards. With two nodes destroyed, 18 writes got `ENOSPC` at 95%
   of the remaining capacity. Its unpaced ageing had a write amplification of 15, against 4 on the 40 drives.

@@ -41,9 +41,9 @@ With a TTL of zero, `stat` and `open` send a GETATTR right after their LOOKUP.
 The third was built first. A test then showed the stale `fstat` in its first rounds, and a lease on the
 file replaced it (`small-operations.md`). `growing-files.md` covers the size of a cached file.
 
-Read-only opens set `FOPEN_NOFLUSH`, which saves a round trip per close. The kernel releases `fcntl`
-locks only through FLUSH, so such a handle releases them at the asynchronous RELEASE, as `flock`
-always does. A non-blocking lock request waits 50 ms to cover that gap.
+Read-only opens first set `FOPEN_NOFLUSH`, which saves a round trip per close, but the kernel releases
+`fcntl` locks only through FLUSH (`fuse-gaps.md`). A `flock` lock is released at the asynchronous RELEASE. A
+non-blocking lock request waits 50 ms to cover that gap.
 
 ## Prefetching
 

@@ -34,10 +34,30 @@ store then raises the size whatever `attr_version` is, and also makes the kernel
 Replies to `SETATTR`, `LINK` and `CREATE` carry no version, and an old size in one would make the kernel zero
 the tail of a cached page. They are sent under the same lock, and their thread joins the wait.
 
-The argument has two limits. `filemap_splice_read` sends no `GETATTR`, so a thread that splices a
-descriptor which it has never opened, read or examined is unknown to the mount; the manual asks for an
-`fstat` in that thread. And a thread outside the mount's pid namespace cannot be observed, so its
-opens bypass the page cache.
+A thread outside the mount's pid namespace cannot be observed, so its opens bypass the page cache.
+
+## Threads that only splice
+
+`filemap_splice_read` has the same two steps and sends no `GETATTR`, so a thread that hits the cache is unknown
+to the mount. With such a thread held off its CPU, the size rose at once. The zeros themselves were not seen.
+
+| Option | Result |
+|---|---|
+| Read the state of every thread of the host | 152 ms for 5,244 threads at a load average of 347, and any starved thread stalls the file |
+| The threads of known processes and their descendants | Not built. Misses orphans and descriptors that were passed over a socket |
+| Skip processes whose CPU clock has not moved | Not built. The clock of a running thread lags by a tick |
+| Wait for the threads of every process that has the file open (chosen) | A read that follows a remote write took 18.8 ms instead of 1.7 (median of 30; 547 processes, 11,170 descriptors, load average 108) |
+
+The scan runs only if a padded page may have been cached while the file was open. A writer pays it too, once
+after each read of the last page on its own mount. `/proc` can block on a process in `execve`, whose `close` can wait for
+that writer, so a slow read is abandoned once the lock-free `status` file shows the process asleep.
+
+## The size of a file that is open only for writing
+
+`SEEK_END` holds the inode's lock, so the old guess that a write overlaps it was wrong, and 200 rounds against a
+writer and four `fstat` loops passed without a fix. The cause is an older reply that a delayed thread applies during the
+request. A test that forces this order failed. Now the mount raises the size of every open file by a store, also when a lock
+is granted, which makes the offset after an append exact under a lock. It costs a one-byte read for each growth by another mount that a call observes.
 
 ## Failures
 
@@ -53,5 +73,4 @@ opens bypass the page cache.
 | Finding | Action |
 |---|---|
 | With `FUSE_HANDLE_KILLPRIV_V2`, `FALLOCATE` has no flag that asks to clear setuid bits | The mount clears them unless the caller is root |
-| `RWF_APPEND` is not passed in `WRITE`, a direct write ends a request after 256 pages, and `SEEK_END` uses a size that an overlapping write can keep old | Stated in the manual |
-| A TTL is converted to jiffies by the calling thread, after it resumes. An expiry sent by the mount can precede that too | Only a TTL of zero is exact, at two round trips for each path component. The manual states the bound |
+| `RWF_APPEND` is not passed in `WRITE`, a direct write ends a request after 256 pages, and a TTL starts when the calling thread resumes | See `fuse-gaps.md` |

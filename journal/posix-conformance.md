@@ -54,8 +54,8 @@ Linux 6.16. So the mount leases the new name before it replies, for one more RPC
   after `ESTALE`, so two stalls could fail an open. A longer grace only moves the limit and delays
   the release of space. Now the lookups of a thread that got `ESTALE` hold their file open. The test
   pauses a mount six times; it was not run against the old code.
-- **Directory rename** commits all buffered writes of the mount, which does not know the paths of its
-  open files. Orbax publishes a checkpoint this way, with no `fsync`.
+- **Directory rename** commits buffered writes: Orbax publishes a checkpoint this way, with no `fsync`.
+  `fuse-gaps.md` limits it to the files below the directory.
 - **`utimensat` after stores to a mapping** writes the pages back first. Otherwise their write-back
   would replace the time.
 - **`O_TMPFILE`** creates an orphan with a mode bit that permits its first link.

@@ -1,5 +1,8 @@
 //! Opening, reading and closing files, and the coherence of the kernel's page cache.
 //!
+//! Every close sends a `FLUSH`, because only that request names the owner of the `fcntl` locks that
+//! the close releases.
+//!
 //! Handles that can write bypass the page cache, and the mount invalidates the pages that they
 //! overwrite. Changes by other mounts invalidate it at open and after a lock is taken.
 //!

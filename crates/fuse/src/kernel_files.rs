@@ -34,7 +34,7 @@ pub struct KernelFile {
     resize_time: Option<Instant>,
     /// The events since the last grace period that let a thread take a padded page.
     pub padding_count: u64,
-    /// Whether a padded page or a stored byte has entered the cache since the file had no handle.
+    /// Whether a padded page or a stored byte may have become readable since the file had no handle.
     pub has_cached_tail: bool,
     /// Whether a reply since the last grace period had a size that the kernel applies unchecked.
     pub has_pinned_size: bool,

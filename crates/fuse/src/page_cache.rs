@@ -214,6 +214,7 @@ impl MountState {
                 file.set_reported_size(attributes);
             }
             file.padding_count += u64::from(is_page_created);
+            file.has_cached_tail = file.may_have_pages;
         });
         Ok(())
     }

@@ -4,15 +4,12 @@
 //! sends none for a fatal signal that follows a handled one, and sends none for the flush of an
 //! exiting process.
 
-use std::ffi::CStr;
 use std::path::Path;
 use std::time::Duration;
 
 use futures::StreamExt;
 use procfs::FromRead;
 use procfs::process::{Stat, StatFlags};
-use rustix::fs::{AtFlags, Dir, StatxFlags, statx};
-use tokio::task::spawn_blocking;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const GRACE_POLL_INTERVAL: Duration = Duration::from_millis(1);
@@ -73,44 +70,11 @@ pub async fn wait_for_grace_period(thread_ids: Vec<u32>) {
     (waits.for_each_concurrent(MAX_CONCURRENT_THREAD_COUNT, wait_for_thread)).await;
 }
 
-/// Lists the threads of all processes that have a descriptor with `inode_number`, on any filesystem.
-/// It reads every descriptor table of the host.
-pub async fn list_descriptor_holders(inode_number: u64) -> Vec<u32> {
-    let list_threads = |process_id| async move {
-        let inspect_process =
-            spawn_blocking(move || match has_descriptor(process_id, inode_number) {
-                Ok(true) => list_ids(&format!("/proc/{process_id}/task")),
-                _ => Vec::new(),
-            });
-        let thread_ids = run_unless_asleep(process_id, inspect_process).await;
-        thread_ids.and_then(Result::ok).unwrap_or_default()
-    };
-    let process_ids = spawn_blocking(|| list_ids("/proc")).await;
-    let lists = futures::stream::iter(process_ids.unwrap_or_default()).map(list_threads);
-    (lists.buffer_unordered(MAX_CONCURRENT_THREAD_COUNT).concat()).await
-}
-
-fn list_ids(directory: &str) -> Vec<u32> {
-    let entries = std::fs::read_dir(directory).into_iter().flatten();
-    Vec::from_iter(entries.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok()))
-}
-
-fn has_descriptor(process_id: u32, inode_number: u64) -> std::io::Result<bool> {
-    let directory = std::fs::File::open(format!("/proc/{process_id}/fd"))?;
-    // With this flag, no filesystem sends a request.
-    let get_status =
-        |name: &CStr| statx(&directory, name, AtFlags::STATX_DONT_SYNC, StatxFlags::INO);
-    let mut entries = Dir::read_from(&directory)?.map_while(Result::ok);
-    Ok(entries.any(|entry| {
-        get_status(entry.file_name()).is_ok_and(|status| status.stx_ino == inode_number)
-    }))
-}
-
 /// Returns `None` if `read` is slow and the thread is its process's only one and is asleep.
 ///
 /// Most `/proc` files wait for a lock that `execve` holds while it closes descriptors, and that
 /// close can wait for the request that reads the file. `status` needs no lock.
-async fn run_unless_asleep<T>(thread_id: u32, read: impl Future<Output = T>) -> Option<T> {
+pub async fn run_unless_asleep<T>(thread_id: u32, read: impl Future<Output = T>) -> Option<T> {
     let wait_until_asleep = async {
         loop {
             tokio::time::sleep(POLL_INTERVAL).await;
@@ -178,22 +142,6 @@ mod tests {
             child.wait().unwrap();
         }
         assert!(tick_count >= GRACE_CPU_TICK_COUNT);
-    }
-
-    #[tokio::test]
-    async fn holders_include_child_that_inherited_descriptor() {
-        let (reader, _writer) = std::io::pipe().unwrap();
-        let inode_number = rustix::fs::fstat(&reader).unwrap().st_ino;
-        let mut holder = Command::new("sleep")
-            .arg("60")
-            .stdin(reader)
-            .spawn()
-            .unwrap();
-        let thread_ids = list_descriptor_holders(inode_number).await;
-        let other_thread_ids = list_descriptor_holders(u64::MAX).await;
-        holder.kill().unwrap();
-        holder.wait().unwrap();
-        assert!(thread_ids.contains(&holder.id()) && other_thread_ids.is_empty());
     }
 
     #[tokio::test]

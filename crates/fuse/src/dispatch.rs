@@ -23,6 +23,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::caller::wait_until_killed;
 use crate::convert::{RequestError, RequestResult};
+use crate::descriptor_holders::DescriptorHolders;
 use crate::directory_nodes::DirectoryNodes;
 use crate::files::OpenFile;
 use crate::kernel_files::KernelFiles;
@@ -45,6 +46,7 @@ pub struct MountState {
     pub directory_nodes: RwLock<DirectoryNodes>,
     pub kernel_files: KernelFiles,
     pub size_locks: SizeLocks,
+    pub descriptor_holders: DescriptorHolders,
     /// Blocking lock requests, which any signal interrupts.
     pub lock_waits: Mutex<FxHashMap<RequestId, CancellationToken>>,
     pub write_copies: Arc<WriteCopies>,
@@ -102,6 +104,7 @@ impl MountState {
             directory_nodes: RwLock::default(),
             kernel_files: KernelFiles::default(),
             size_locks: SizeLocks::default(),
+            descriptor_holders: DescriptorHolders::default(),
             lock_waits: Mutex::default(),
             write_copies: Arc::default(),
             append_budget: Semaphore::new(MAX_ATOMIC_APPEND_BYTES),

@@ -6,6 +6,7 @@
 mod caller;
 mod capabilities;
 mod convert;
+mod descriptor_holders;
 mod directory_nodes;
 mod dispatch;
 mod entries;

@@ -24,7 +24,7 @@ use shinglefs_protocol::InodeId;
 use shinglefs_protocol::file::Attributes;
 use tokio::sync::{Mutex, OwnedMutexGuard};
 
-use crate::caller::{list_descriptor_holders, wait_for_grace_period};
+use crate::caller::wait_for_grace_period;
 use crate::convert::{MIN_PAGE_BYTES, RequestResult};
 use crate::dispatch::MountState;
 use crate::kernel_files::KernelFile;
@@ -230,7 +230,7 @@ impl MountState {
         let thread_ids = files.access_file(inode, |file| file.thread_ids.clone());
         let mut thread_ids = thread_ids.unwrap_or_default();
         if padding_count > 0 {
-            thread_ids.extend(list_descriptor_holders(inode.0).await);
+            thread_ids.extend(self.descriptor_holders.list_threads(inode.0).await);
         }
         wait_for_grace_period(thread_ids).await;
         files.access_file(inode, |file| {

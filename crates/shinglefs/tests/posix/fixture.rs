@@ -38,6 +38,8 @@ impl Fixture {
             mount_count: MOUNT_COUNT,
             ..ClusterOptions::default()
         };
+        // Lets the mounts read this process's system calls. It fails if Yama is absent.
+        let _ = rustix::process::set_ptracer(rustix::process::PTracer::Any);
         let directory = tempfile::tempdir()?.keep();
         fs::set_permissions(&directory, fs::Permissions::from_mode(0o755))?;
         let binary = Path::new(env!("CARGO_BIN_EXE_shinglefs"));

@@ -52,6 +52,11 @@ The scan runs only if a padded page may have been cached while the file was open
 after each read of the last page on its own mount. `/proc` can block on a process in `execve`, whose `close` can wait for
 that writer, so a slow read is abandoned once the lock-free `status` file shows the process asleep.
 
+`splice` reads the page cache through direct handles too, so the scan applies to every handle. A patch changes that, and the
+guess that Linux 7.3 has it was wrong: `sendfile` on a direct handle still ended at the old size. fsx maps the last page and then
+extends the file. With one scan for each file, it did not finish 40,000 operations in 400 s at load averages of up to 1,100. With
+one scan shared by all waiting files, 20,000 took 91 s against 62 s without scans (development builds, side by side, load average about 200).
+
 ## The size of a file that is open only for writing
 
 `SEEK_END` holds the inode's lock, so the old guess that a write overlaps it was wrong, and 200 rounds against a

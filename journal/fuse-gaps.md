@@ -48,6 +48,10 @@ the opener's locks at `RELEASE` instead was rejected: it arrives late and after 
 The read waits in `wait_task_inactive`. Kernels with delayed dequeue but without the change "Tweak wait_task_inactive() to
 force dequeue sched_delayed tasks" may make it slower; none was measured.
 
+The first version trusted that file, and so corrupted data: a worker of `io_uring` shows the call during which it was started, and
+an 80-byte append stored 8,192 bytes of an unrelated buffer. A review found it. Such a worker's program counter is 0, which now makes its
+call unknown, and the copied bytes must begin with those of the request.
+
 For a large append, collecting the requests in the mount was rejected: a call can end early, and every read, `fsync` and
 lock would have to release the collected part. The limit of 64 MiB bounds the copy.
 

@@ -17,6 +17,7 @@ use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use shinglefs_client::{Client, Directory};
 use shinglefs_protocol::InodeId;
+use shinglefs_rpc::run_chained;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
@@ -27,7 +28,6 @@ use crate::descriptor_holders::DescriptorHolders;
 use crate::directory_nodes::DirectoryNodes;
 use crate::files::OpenFile;
 use crate::kernel_files::KernelFiles;
-use crate::lazy_task::spawn_lazily;
 use crate::lease_expiry::MAX_CONCURRENT_EXPIRY_COUNT;
 use crate::page_cache::SizeLocks;
 use crate::recent_lookups::RecentLookups;
@@ -134,7 +134,7 @@ impl MountState {
             }
         };
         let (future, state) = (operation(self.clone()), self.clone());
-        spawn_lazily(&self.runtime, async move {
+        run_chained(async move {
             let result = tokio::select! {
                 biased;
                 result = future => result,

@@ -20,11 +20,11 @@ use rustix::fs::OFlags;
 use shinglefs_client::{Access, File, NewInode};
 use shinglefs_protocol::file::{Attributes, FileKind, SetAttributes};
 use shinglefs_protocol::{Error, FileError, InodeId};
+use shinglefs_rpc::run_chained;
 
 use crate::convert::RequestResult;
 use crate::dispatch::{ErrorReply, MountState};
 use crate::kernel_files::CountedHandle;
-use crate::lazy_task::spawn_lazily;
 use crate::page_cache::{Caller, PinnedAttributes};
 use crate::writes::SplitAppend;
 
@@ -280,7 +280,8 @@ impl MountState {
         if let Some(open) = open {
             let inode = open.file.get_cached_attributes().inode;
             let state = self.clone();
-            spawn_lazily(&self.runtime, async move {
+            let _context = self.runtime.enter();
+            run_chained(async move {
                 if let Err(error) = open.file.close().await {
                     tracing::warn!(%error, "the last close of {inode} failed");
                     if state.may_have_stores(inode) {

@@ -13,7 +13,6 @@ mod entries;
 mod files;
 mod filesystem;
 mod kernel_files;
-mod lazy_task;
 mod lease_expiry;
 mod locks;
 mod metadata;

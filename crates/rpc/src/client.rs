@@ -26,12 +26,12 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 use tokio_util::io::InspectReader;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::frame::{
     Batch, Frame, FrameKind, FrameReader, create_protocol_error, exchange_versions,
 };
-use crate::shared_task::SharedTask;
-use crate::{Connection, Network};
+use crate::{ChainedTask, Connection, Network, spawn_chained};
 
 /// Covers connecting, authentication and the version exchange.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -97,13 +97,7 @@ impl RpcClient {
     ) -> Reply {
         let channel = self.get_channel(address, traffic_class);
         let (_guard, receiver) = channel.calls.start_call(frame, is_point_read)?;
-        // Waking a task is cheap from another task, but takes a thread switch from other threads.
-        let is_sent = traffic_class == TrafficClass::Control
-            && tokio::task::try_id().is_none()
-            && channel.task.try_poll();
-        if !is_sent {
-            channel.calls.send_loop.wake();
-        }
+        channel.calls.send_loop.wake();
         match tokio::time::timeout(timeout, receiver).await {
             Ok(reply) => reply.expect("a registered call's sender is dropped only after use"),
             Err(_) => Err(Error::Timeout {
@@ -123,11 +117,15 @@ impl RpcClient {
             return channel.clone();
         }
         let calls = Arc::new(CallTable::default());
-        let task = SharedTask::spawn(run_channel(
-            self.network.clone(),
-            address.clone(),
-            calls.clone(),
-        ));
+        let connection = run_channel(self.network.clone(), address.clone(), calls.clone());
+        let task = match traffic_class {
+            TrafficClass::Control => spawn_chained(connection),
+            // Large frames are encrypted on several threads at once.
+            TrafficClass::Bulk => {
+                let task = AbortOnDropHandle::new(tokio::spawn(connection));
+                spawn_chained(async { drop(task.await) })
+            }
+        };
         let channel = Arc::new(Channel { calls, task });
         channels.insert(key, channel.clone());
         channel
@@ -140,7 +138,7 @@ type Reply = Result<(Bytes, Bytes)>;
 /// One connection. It closes when neither the pool nor a call refers to it.
 struct Channel {
     calls: Arc<CallTable>,
-    task: SharedTask,
+    task: ChainedTask<()>,
 }
 
 #[derive(Default)]

@@ -5,6 +5,7 @@
 //! A call is sent at most once; retries are the caller's decision.
 
 mod admission;
+mod chain;
 mod client;
 mod credentials;
 mod frame;
@@ -12,9 +13,9 @@ mod memory;
 mod network;
 mod router;
 mod server;
-mod shared_task;
 mod tls;
 
+pub use chain::{ChainedTask, run_chained, spawn_chained};
 pub use client::RpcClient;
 pub use credentials::{Authority, CertificateInfo, Credentials, CredentialsError};
 pub use frame::{MAX_BODY_BYTES, MAX_PAYLOAD_BYTES};

@@ -42,6 +42,9 @@ impl Client {
         if let Some(file) = self.find_leased_inode(inode) {
             return Ok(self.observe_attributes(file.attributes, None).into());
         }
+        if let Some(attributes) = self.find_created_attributes(inode) {
+            return Ok(attributes.into());
+        }
         let pending = self.sample_pending_writes(inode).await;
         let lease_request = cache.begin_request();
         let response = self

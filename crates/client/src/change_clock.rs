@@ -51,8 +51,12 @@ impl ChangeClock {
 
     /// Whether no change of `key` was in progress at any time since `clock_time`.
     pub fn is_unchanged(&self, key: &impl Hash, clock_time: LogicalTime) -> bool {
-        let slot = self.slots[get_slot_index(key)];
-        slot.active_count == 0 && slot.end_time <= clock_time.0
+        self.slots[get_slot_index(key)].active_count == 0 && !self.has_change_ended(key, clock_time)
+    }
+
+    /// Whether a change of `key` has ended since `clock_time`.
+    pub fn has_change_ended(&self, key: &impl Hash, clock_time: LogicalTime) -> bool {
+        self.slots[get_slot_index(key)].end_time > clock_time.0
     }
 }
 

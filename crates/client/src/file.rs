@@ -6,11 +6,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use bytes::Bytes;
 use futures::FutureExt;
 use shinglefs_protocol::file::{
-    Attributes, ChangeRange, ExtentPage, FileKind, MAX_FILE_SIZE_BYTES,
+    Attributes, ChangeRange, CreatedFile, ExtentPage, FileKind, MAX_FILE_SIZE_BYTES,
 };
 use shinglefs_protocol::{FileError, InodeId, Result};
 use shinglefs_session::OpenHandle;
 
+use crate::file_leases::LeasedFile;
 use crate::open_inodes::OpenInode;
 use crate::{Client, NewInode, WritePosition};
 
@@ -63,16 +64,29 @@ impl Client {
     /// An empty name creates a file with no link, to which [`Client::create_link`] can add one.
     pub async fn create_file(&self, new_inode: NewInode, access: Access) -> Result<File> {
         let request = new_inode.into_request(FileKind::Regular)?;
-        let (handle, created) = self.state.sessions.create_file(request).await?;
+        let location = (request.parent, request.name.clone());
+        let lease_request = self.state.directory_cache.begin_request();
+        let write_clock_time = self.state.open_inodes.lock().write_clock.get_time();
+        let (handle, CreatedFile { entry, is_leased }) =
+            self.state.sessions.create_file(request).await?;
         let page = ExtentPage {
-            attributes: self.record_created_entry(&created),
-            lifetime: created.lifetime,
+            attributes: self.record_created_entry(&entry),
+            lifetime: entry.lifetime,
             extents: Vec::new(),
             layouts: Vec::new(),
             end_offset: u64::MAX,
         };
         let file = self.create_handle(handle, &page, access);
         file.inode.extent_cache.lock().insert_page(0, page, 0);
+        if is_leased {
+            file.inode.creation_lease.get_or_init(|| LeasedFile {
+                location,
+                attributes: entry.attributes,
+                content: None,
+                request: lease_request,
+                write_clock_time,
+            });
+        }
         Ok(file)
     }
 
@@ -158,6 +172,10 @@ impl File {
             is_hole_punched,
             is_size_extended,
         };
+        let _guard = client
+            .state
+            .directory_cache
+            .begin_mutation(&[], Some(request.inode));
         client.observe_attributes(self.inode.mutate_data(request).await?, None);
         Ok(())
     }

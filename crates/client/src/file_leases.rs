@@ -1,4 +1,5 @@
 //! The results of recent lookups that are leased, which answer lookups, attribute queries and opens.
+//! The lease of a created file is in its `OpenInode`, and answers only attribute queries.
 //!
 //! Invariants:
 //! - A lease is counted from before its request was sent, so it ends here before it ends on the
@@ -115,6 +116,25 @@ impl Client {
         self.find_valid_lease(|tables| tables.by_inode.get(&inode))
     }
 
+    /// Returns the leased attributes of a file that this mount has created and not yet written.
+    pub(crate) fn find_created_attributes(&self, id: InodeId) -> Option<Attributes> {
+        let inode = self.find_open_inode(id)?;
+        let file = inode.creation_lease.get()?;
+        // Writes are in this buffer, or have left it, or belonged to an earlier `OpenInode`.
+        let is_valid = inode.buffer.get_pending().is_none()
+            && inode.buffer.get_commit_count() == 0
+            && !(self.state.open_inodes.lock().write_clock)
+                .has_change_ended(&id, file.write_clock_time)
+            && self.is_lease_valid(file);
+        is_valid.then_some(file.attributes)
+    }
+
+    fn is_lease_valid(&self, file: &LeasedFile) -> bool {
+        let cache = &self.state.directory_cache;
+        !file.is_expired(Instant::now())
+            && cache.is_unchanged(file.request, &file.location, file.attributes.inode)
+    }
+
     fn find_valid_lease(
         &self,
         find: impl FnOnce(&Tables) -> Option<&Arc<LeasedFile>>,
@@ -122,10 +142,7 @@ impl Client {
         let state = &self.state;
         let file = find(&state.file_leases.shared.tables.lock())?.clone();
         let inode = file.attributes.inode;
-        let is_valid = !file.is_expired(Instant::now())
-            && state
-                .directory_cache
-                .is_unchanged(file.request, &file.location, inode)
+        let is_valid = self.is_lease_valid(&file)
             && state
                 .open_inodes
                 .lock()

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -17,6 +17,7 @@ use shinglefs_session::OpenHandle;
 use tokio::time::Instant;
 
 use crate::change_clock::ChangeClock;
+use crate::file_leases::LeasedFile;
 use crate::locks::LockState;
 use crate::read::{ConsumerPace, ExtentCache, Readahead};
 use crate::write::FileBuffer;
@@ -33,6 +34,8 @@ pub(crate) struct OpenInode {
     pub readahead: Mutex<Readahead>,
     pub consumer_pace: Mutex<ConsumerPace>,
     pub locks: LockState,
+    /// Set if this mount created the file and was granted a lease.
+    pub creation_lease: OnceLock<LeasedFile>,
     is_writable: AtomicBool,
     /// Keeps the inode alive on its shard after its last link is removed.
     _handle: OpenHandle,
@@ -76,6 +79,7 @@ impl Client {
                 readahead: Mutex::default(),
                 consumer_pace: Mutex::default(),
                 locks: LockState::default(),
+                creation_lease: OnceLock::new(),
                 is_writable: AtomicBool::new(false),
                 _handle: handle,
             }),

@@ -11,7 +11,7 @@ use shinglefs_protocol::file::{
 };
 use shinglefs_protocol::segment::ReleaseSegment;
 use shinglefs_protocol::session::{Mutation, RequestId, SessionRequest, ShardRequest};
-use shinglefs_protocol::{Error, GroupId, Result, ShardId, codec};
+use shinglefs_protocol::{Error, GroupId, Result, ShardId};
 use shinglefs_replication::{Group, GroupSet, ReplicaHost};
 use shinglefs_rpc::Router;
 use tokio::sync::SetOnce;
@@ -108,8 +108,7 @@ impl MetadataService {
             router,
             move |leader, request: SessionRequest<M>| async move {
                 let execution = handle(leader.clone(), request.id, request.mutation);
-                let result = leader.execute_mutation(request.id, execution).await?;
-                codec::decode(&result.response.map_err(|error| *error)?)
+                leader.execute_mutation(request.id, execution).await
             },
         );
     }
@@ -141,6 +140,7 @@ impl MetadataService {
         self.add_route(router, ShardLeader::get_xattrs);
         self.add_route(router, ShardLeader::find_lock_conflict);
         self.add_operation::<CreateInode>(router, Operation::Create);
+        self.add_route(router, ShardLeader::create_leased_file);
         self.add_operation::<CreateLink>(router, Operation::Link);
         self.add_operation::<RemoveEntry>(router, Operation::Remove);
         self.add_operation::<RenameEntry>(router, Operation::Rename);

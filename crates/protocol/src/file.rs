@@ -216,6 +216,17 @@ pub struct CreatedEntry {
     pub parent_attributes: Attributes,
 }
 
+/// Creates a file, and asks for a lease on it as a lookup does.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CreateLeasedFile(pub CreateInode);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CreatedFile {
+    pub entry: CreatedEntry,
+    /// Whether `entry.attributes` are leased for [`FILE_LEASE_DURATION`].
+    pub is_leased: bool,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CreateLink {
     pub parent: InodeId,
@@ -396,6 +407,7 @@ define_queries! {
 }
 
 define_mutations! {
+    429: CreateLeasedFile => CreatedFile, Client, |request| request.0.parent.shard();
     430: CreateInode => CreatedEntry, Client, |request| request.parent.shard();
     431: CreateLink => CreatedEntry, Client, |request| request.parent.shard();
     432: RemoveEntry => Attributes, Client, |request| request.parent.shard();

@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use shinglefs_cluster::ClusterClient;
-use shinglefs_protocol::file::{CreateInode, CreatedEntry, ExtentPage, OpenFile};
+use shinglefs_protocol::file::{CreateInode, CreateLeasedFile, CreatedFile, ExtentPage, OpenFile};
 use shinglefs_protocol::session::{CloseSession, Mutation, SessionRequest, WORKER_MOUNT_ID};
 use shinglefs_protocol::{Error, InodeId, Result, SessionId, ShardId};
 use tokio::task::JoinSet;
@@ -124,14 +124,11 @@ impl Sessions {
         self.get_link(shard).handles.reserve_handle()
     }
 
-    pub async fn create_file(
-        &self,
-        mut request: CreateInode,
-    ) -> Result<(OpenHandle, CreatedEntry)> {
+    pub async fn create_file(&self, mut request: CreateInode) -> Result<(OpenHandle, CreatedFile)> {
         let pending = self.reserve_handle(request.parent.shard());
         request.handle_sequence = Some(pending.sequence());
-        let entry = self.mutate(request).await?;
-        Ok((pending.into_open_handle(entry.attributes.inode), entry))
+        let file = self.mutate(CreateLeasedFile(request)).await?;
+        Ok((pending.into_open_handle(file.entry.attributes.inode), file))
     }
 
     /// Ends every session, which releases its locks and seals the segments that it still leases.

@@ -1,6 +1,6 @@
 //! Short leases on the name and the attributes of a file that has one link.
 //!
-//! They let a mount answer the rest of a system call from its lookup; see
+//! They let a mount answer the rest of a system call from its lookup or create; see
 //! `journal/small-operations.md`.
 //!
 //! Invariants:
@@ -10,12 +10,17 @@
 //!   depend on the state to which it is applied.
 
 use std::hash::BuildHasher;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::{FxBuildHasher, FxHashMap};
-use shinglefs_protocol::InodeId;
-use shinglefs_protocol::file::{FILE_LEASE_DURATION, FileKind, FileLease, LookUp, LookUpResponse};
+use shinglefs_protocol::file::{
+    Attributes, CreateLeasedFile, CreatedEntry, CreatedFile, FILE_LEASE_DURATION, FileKind,
+    FileLease, LookUp, LookUpResponse,
+};
+use shinglefs_protocol::session::SessionRequest;
+use shinglefs_protocol::{InodeId, Result, SessionId};
 use tokio::time::Instant;
 
 use super::leases::Lease;
@@ -174,6 +179,21 @@ impl Drop for FileLeaseBlock<'_> {
     }
 }
 
+/// Returns whether it leased the entry and its file, whose `attributes` are those in `state`.
+fn try_lease_file(
+    soft: &mut SoftState,
+    state: &ShardState,
+    session: SessionId,
+    (parent, name): (InodeId, &Bytes),
+    attributes: &Attributes,
+) -> bool {
+    let keys = [get_entry_key(parent, name), get_inode_key(attributes.inode)];
+    attributes.link_count == 1
+        && !state.is_blocked(ReadScope::Entry(parent, name), u64::MAX)
+        && (state.get_mount_id(session))
+            .is_ok_and(|mount_id| soft.file_leases.grant_lease(keys, mount_id))
+}
+
 /// Leases the file that `response` describes, which the caller has just read from `state`.
 pub(super) fn grant_file_lease(
     soft: &mut SoftState,
@@ -182,16 +202,8 @@ pub(super) fn grant_file_lease(
     response: &LookUpResponse,
 ) -> Option<FileLease> {
     let attributes = response.attributes?;
-    let mount_id = state.get_mount_id(request.session).ok()?;
-    let inode = attributes.inode;
-    let keys = [
-        get_entry_key(request.parent, &request.name),
-        get_inode_key(inode),
-    ];
-    if attributes.link_count != 1
-        || state.is_blocked(ReadScope::Entry(request.parent, &request.name), u64::MAX)
-        || !soft.file_leases.grant_lease(keys, mount_id)
-    {
+    let (inode, location) = (attributes.inode, (request.parent, &request.name));
+    if !try_lease_file(soft, state, request.session, location, &attributes) {
         return None;
     }
     let is_small =
@@ -204,6 +216,28 @@ pub(super) fn grant_file_lease(
 }
 
 impl ShardLeader {
+    /// The lease answers the attribute query that the kernel sends after every create.
+    pub(crate) async fn create_leased_file(
+        self: Arc<Self>,
+        SessionRequest { id, mutation }: SessionRequest<CreateLeasedFile>,
+    ) -> Result<CreatedFile> {
+        let (parent, name) = (mutation.0.parent, mutation.0.name.clone());
+        let execution = (self.clone()).change_namespace(id, Operation::Create(mutation.0));
+        let entry: CreatedEntry = self.execute_mutation(id, execution).await?;
+        let (attributes, inode) = (entry.attributes, entry.attributes.inode);
+        // The mount counts the lease from before this commit, and so from before any later term.
+        let is_leased = self.read_settled(|soft, state| {
+            Ok(state.get_attributes(inode)? == attributes
+                && (state.find_entry(parent, &name)?).is_some_and(|target| target.inode == inode)
+                && !state.is_blocked(ReadScope::Inode(inode), u64::MAX)
+                && try_lease_file(soft, state, id.session, (parent, &name), &attributes))
+        });
+        Ok(CreatedFile {
+            entry,
+            is_leased: is_leased == Ok(true),
+        })
+    }
+
     /// Waits until `action` may be proposed. Keep the result until `action` is applied.
     pub(super) async fn wait_for_file_leases(&self, action: &Action) -> Option<FileLeaseBlock<'_>> {
         let (keys, mount_id) = match action {

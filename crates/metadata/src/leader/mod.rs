@@ -28,6 +28,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use imbl::OrdMap;
 use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
 use shinglefs_cluster::ClusterClient;
 use shinglefs_environment::Environment;
 use shinglefs_protocol::cluster::ShardReport;
@@ -37,7 +38,7 @@ use shinglefs_protocol::segment::Segment;
 use shinglefs_protocol::session::WORKER_MOUNT_ID;
 use shinglefs_protocol::session::{RequestId, ShardRequest};
 use shinglefs_protocol::{
-    AllocationId, DriveId, Error, GroupId, InodeId, Result, SegmentId, SessionId, ShardId,
+    AllocationId, DriveId, Error, GroupId, InodeId, Result, SegmentId, SessionId, ShardId, codec,
 };
 use shinglefs_replication::Group;
 use tokio::sync::{Notify, Semaphore};
@@ -348,11 +349,11 @@ impl ShardLeader {
 
     /// Runs `execution`, the handler of mutation `id`. A duplicate waits for the request in progress
     /// and takes its result, so a client's resends add no log entries to an overloaded shard.
-    pub(crate) async fn execute_mutation(
+    pub(crate) async fn execute_mutation<T: DeserializeOwned>(
         &self,
         id: RequestId,
         execution: impl Future<Output = Result<RequestResult>>,
-    ) -> Result<RequestResult> {
+    ) -> Result<T> {
         let guard = self.request_mutex.lock((id.session, id.sequence)).await;
         let result = if guard.was_contended
             && let Ok(Some(result)) = self.group.read(|state| state.find_result(id))
@@ -365,7 +366,7 @@ impl ShardLeader {
             let handles = &mut self.soft_state.lock().handles;
             handles.add_handle(id.session, sequence, inode);
         }
-        Ok(result)
+        codec::decode(&result.response.map_err(|error| *error)?)
     }
 
     /// Records a permanent `error` as the result of `id`. A transient one is returned unrecorded.

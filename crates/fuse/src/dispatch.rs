@@ -1,8 +1,8 @@
 //! The state of a mount, and the execution of its requests.
 //!
 //! Invariants:
-//! - A FUSE thread never waits. It polls a request once, which answers whatever is cached, and
-//!   otherwise hands the request to the runtime.
+//! - A FUSE thread never waits. It polls a request once, which answers whatever is cached or sends
+//!   its RPC, and otherwise leaves the request to the runtime.
 //! - A request is abandoned with `EINTR` only if its caller is being killed, so no caller that
 //!   lives on sees `EINTR` for a mutation that may take effect.
 

@@ -12,9 +12,10 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use shinglefs_environment::Environment;
 use shinglefs_protocol::{Address, Error, GroupId, NodeId, Request, Result};
-use shinglefs_rpc::{ChainedTask, Router, RpcClient, spawn_chained};
+use shinglefs_rpc::{Router, RpcClient};
 use shinglefs_zone::ZonedDevice;
 use tokio::sync::{Semaphore, watch};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::config::ReplicationConfig;
 use crate::group::{GroupRegistry, GroupSet, GroupStatus};
@@ -60,7 +61,7 @@ impl HostContext {
     }
 }
 
-type SupervisedReplica = (Arc<Replica>, ChainedTask<()>);
+type SupervisedReplica = (Arc<Replica>, AbortOnDropHandle<()>);
 type Service = (fn(GroupId) -> bool, Arc<dyn GroupRegistry>);
 
 /// Dropping the host stops its replicas and all I/O on its drive.
@@ -70,7 +71,7 @@ pub struct ReplicaHost {
     services: watch::Sender<Vec<Service>>,
     /// Serializes the creation and deletion of replicas.
     life_cycle_lock: tokio::sync::Mutex<()>,
-    _writer: ChainedTask<()>,
+    _writer: AbortOnDropHandle<()>,
 }
 
 impl ReplicaHost {
@@ -163,12 +164,14 @@ impl ReplicaHost {
 
     fn start_replica(self: &Arc<Self>, group: GroupId, id: ReplicaId, is_restarted: bool) {
         let replica = Replica::new(self.context.clone(), group, id, is_restarted);
-        let task = spawn_chained(supervise_replica(
+        let task = tokio::spawn(supervise_replica(
             Arc::downgrade(self),
             replica.clone(),
             self.services.subscribe(),
         ));
-        self.replicas.write().insert(group, (replica, task));
+        self.replicas
+            .write()
+            .insert(group, (replica, AbortOnDropHandle::new(task)));
     }
 
     fn find_replica(&self, group: GroupId) -> Option<Arc<Replica>> {

@@ -15,7 +15,6 @@ mod network;
 mod recovery;
 mod replacement;
 mod replica;
-mod runtime;
 mod snapshots;
 mod state_machine;
 mod store;

@@ -7,7 +7,6 @@ use openraft::LogIdOptionExt;
 use openraft::async_runtime::WatchReceiver;
 use shinglefs_protocol::{Error, FileError, Result};
 use tokio::time::{Instant, sleep};
-use tokio_util::task::AbortOnDropHandle;
 
 use crate::messages::SnapshotStep;
 use crate::network::SNAPSHOT_STEP_TIMEOUT;
@@ -99,10 +98,7 @@ impl Replica {
                     }
                 }
             }
-            // Encoding takes too much CPU time for a chained task.
-            let adapter = adapter.clone();
-            let task = tokio::spawn(async move { adapter.write_snapshot().await });
-            let result = (AbortOnDropHandle::new(task).await).map_err(convert_raft_error)?;
+            let result = adapter.write_snapshot().await;
             self.is_out_of_space.store(
                 matches!(result, Err(StoreError::Full { .. })),
                 Ordering::Relaxed,

@@ -8,7 +8,7 @@ use openraft::Instant as _;
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::VoteRequest;
 use shinglefs_protocol::Result;
-use shinglefs_rpc::spawn_chained;
+use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval};
 
 use crate::group::GroupRegistry;
@@ -100,11 +100,19 @@ async fn run_raft(
     *replica.running.write() = Some((raft.clone(), adapter.clone()));
     registry.add_group(replica.clone(), raft.clone(), adapter.clone());
 
-    // Every commit wakes it, which should not poll the futures below.
-    let compaction = spawn_chained({
+    // Encoding a snapshot takes CPU time, so it has a task of its own.
+    let mut compaction = JoinSet::new();
+    compaction.spawn({
         let (replica, raft, adapter) = (replica.clone(), raft.clone(), adapter.clone());
         async move { replica.compact_log(&raft, &adapter).await }
     });
+    let wait_for_compaction = async {
+        compaction
+            .join_next()
+            .await
+            .expect("a task was spawned")
+            .map_err(convert_raft_error)?
+    };
     let enable_elections = async {
         recovery.wait_for_catch_up().await?;
         raft.runtime_config().elect(true);
@@ -116,7 +124,7 @@ async fn run_raft(
         enable_elections,
         replace_voters(replica, raft),
         replica.transfer_leadership_when_full(),
-        compaction
+        wait_for_compaction
     )?;
     Ok(())
 }

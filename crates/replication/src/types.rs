@@ -8,14 +8,13 @@ use std::fmt;
 
 use bytes::Bytes;
 use openraft::EntryPayload;
-use openraft::impls::{OneshotResponder, leader_id_std};
+use openraft::impls::{OneshotResponder, TokioRuntime, leader_id_std};
 use openraft::type_config::alias;
 use openraft_rt::deterministic_rng::DeterministicRng;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use shinglefs_protocol::{Address, NodeId};
 
-use crate::runtime::ChainedRuntime;
 use crate::state_machine::RaftAdapter;
 
 /// Number of voters in a group, if the cluster has that many nodes.
@@ -56,7 +55,7 @@ pub(crate) struct ErasedResponse {
 }
 
 /// Draws election timeouts from a task-local seed.
-pub(crate) type SeededRuntime = DeterministicRng<ChainedRuntime>;
+pub(crate) type SeededRuntime = DeterministicRng<TokioRuntime>;
 
 openraft::declare_raft_types!(
     pub(crate) RaftTypes:

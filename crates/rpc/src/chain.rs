@@ -1,9 +1,9 @@
 //! Tasks that run on the thread that wakes them.
 //!
-//! A small request passes through many tasks that each compute for microseconds. tokio wakes another
-//! worker thread whenever two of them are runnable, which takes longer than running both. So a
-//! *chained* task that another chained task wakes is polled next by the same thread. Any other
-//! wake-up starts a new chain in a tokio task. See `journal/task-chains.md`.
+//! A FUSE request and its connection each compute for microseconds, which is less than tokio needs
+//! to wake a worker thread. So a *chained* task that another chained task wakes is polled next by
+//! the same thread. Any other wake-up starts a new chain in a tokio task. Servers and Raft groups
+//! were slower as chains; see `journal/latency-floors.md`.
 //!
 //! Invariants:
 //! - A waker never polls a task, so a task may be woken while a lock is held.

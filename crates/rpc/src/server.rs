@@ -12,9 +12,8 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
-use shinglefs_protocol::{Address, Error, Result, Role, TrafficClass};
+use futures::FutureExt;
+use shinglefs_protocol::{Address, Error, Result, Role};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -25,7 +24,7 @@ use crate::admission::{ConnectionBudgets, Reservation, ServerBudgets};
 use crate::frame::{
     Batch, Frame, FrameKind, FrameReader, Header, create_protocol_error, exchange_versions,
 };
-use crate::{ChainedTask, Handshake, Listener, Router, spawn_chained};
+use crate::{Handshake, Listener, Router};
 
 const MAX_CONNECTION_COUNT: usize = 16_384;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -69,32 +68,6 @@ struct Service {
     budgets: ServerBudgets,
 }
 
-/// The running handlers of one connection. Dropping it cancels them.
-#[derive(Default)]
-struct Handlers {
-    control: FuturesUnordered<ChainedTask<()>>,
-    /// These process their payloads in parallel.
-    bulk: JoinSet<()>,
-}
-
-impl Handlers {
-    fn spawn_handler(
-        &mut self,
-        traffic_class: TrafficClass,
-        handler: impl Future<Output = ()> + Send + 'static,
-    ) {
-        match traffic_class {
-            TrafficClass::Control => self.control.push(spawn_chained(handler)),
-            TrafficClass::Bulk => drop(self.bulk.spawn(handler)),
-        }
-    }
-
-    fn remove_finished(&mut self) {
-        while self.control.next().now_or_never().flatten().is_some() {}
-        while self.bulk.try_join_next().is_some() {}
-    }
-}
-
 /// A response and the reservation that is released once it is sent.
 type QueuedResponse = (Frame, Option<Reservation>);
 
@@ -105,7 +78,7 @@ async fn accept_connections(mut listener: Box<dyn Listener>, service: Arc<Servic
         while connections.try_join_next().is_some() {}
         match accepted {
             Ok(handshake) if connections.len() < MAX_CONNECTION_COUNT => {
-                connections.spawn(spawn_chained(serve_connection(handshake, service.clone())));
+                connections.spawn(serve_connection(handshake, service.clone()));
             }
             Ok(_) => tracing::warn!(MAX_CONNECTION_COUNT, "refused a connection above the limit"),
             Err(error) => {
@@ -117,7 +90,7 @@ async fn accept_connections(mut listener: Box<dyn Listener>, service: Arc<Servic
 }
 
 async fn serve_connection(handshake: Handshake, service: Arc<Service>) {
-    let mut handlers = Handlers::default();
+    let mut handlers = JoinSet::new();
     let Err(error) = run_connection(handshake, &service, &mut handlers).await;
     match error.kind() {
         io::ErrorKind::InvalidData | io::ErrorKind::PermissionDenied => {
@@ -125,14 +98,13 @@ async fn serve_connection(handshake: Handshake, service: Arc<Service>) {
         }
         _ => tracing::debug!(%error, "incoming connection ended"),
     }
-    while handlers.control.next().await.is_some() {}
-    while handlers.bulk.join_next().await.is_some() {}
+    while handlers.join_next().await.is_some() {}
 }
 
 async fn run_connection(
     handshake: Handshake,
     service: &Service,
-    handlers: &mut Handlers,
+    handlers: &mut JoinSet<()>,
 ) -> io::Result<Infallible> {
     let establish = async {
         let mut connection = handshake.await?;
@@ -165,7 +137,7 @@ struct Dispatcher<'a> {
     role: Role,
     budgets: ConnectionBudgets<'a>,
     responses: mpsc::Sender<QueuedResponse>,
-    handlers: &'a mut Handlers,
+    handlers: &'a mut JoinSet<()>,
 }
 
 impl Dispatcher<'_> {
@@ -178,7 +150,7 @@ impl Dispatcher<'_> {
                     "expected a request, got {header:?}"
                 )));
             }
-            self.handlers.remove_finished();
+            while self.handlers.try_join_next().is_some() {}
             let dispatch = self.dispatch_request(&mut reader, header);
             if let Err(refusal) = timeout(FRAME_TIMEOUT, dispatch).await?? {
                 queue_response(&self.responses, &header, Err(refusal)).await;
@@ -213,13 +185,13 @@ impl Dispatcher<'_> {
                 queue_response(&responses, &header, admitted.map(|held| (frame, held))).await;
             };
             if !route.is_point_read {
-                self.handlers.spawn_handler(route.traffic_class, respond);
+                self.handlers.spawn(respond);
                 return;
             }
             // Without a task per request, the responses to one batch leave in one write.
             let mut respond = Box::pin(respond);
             if respond.as_mut().now_or_never().is_none() {
-                self.handlers.spawn_handler(route.traffic_class, respond);
+                self.handlers.spawn(respond);
             }
         }))
     }

@@ -25,9 +25,9 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use shinglefs_protocol::{Error, FORMAT_VERSION, GroupId, ZoneId};
-use shinglefs_rpc::{ChainedTask, spawn_chained};
 use shinglefs_zone::{ZoneError, ZonedDevice};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio_util::task::AbortOnDropHandle;
 
 pub use raft_log::RaftLog;
 pub use record::ReplicaLog;
@@ -169,7 +169,7 @@ impl Store {
     /// Replays the log, and starts the task that writes it. A drive that fails yields a stopped store.
     pub async fn open(
         device: Arc<dyn ZonedDevice>,
-    ) -> Result<(Arc<Self>, ChainedTask<()>), StoreError> {
+    ) -> Result<(Arc<Self>, AbortOnDropHandle<()>), StoreError> {
         let shinglefs_zone::DeviceGeometry {
             zone_count,
             zone_size_bytes,
@@ -202,8 +202,8 @@ impl Store {
             ) => return Err(error),
             result => result.inspect_err(|error| store.stop(error.clone())).ok(),
         };
-        let task = spawn_chained(store.clone().run_writer(writer));
-        Ok((store, task))
+        let task = tokio::spawn(store.clone().run_writer(writer));
+        Ok((store, AbortOnDropHandle::new(task)))
     }
 
     async fn run_writer(self: Arc<Self>, writer: Option<writer::LogWriter>) {

@@ -20,7 +20,7 @@ const GEOMETRY: DeviceGeometry = DeviceGeometry {
 const BUSY_REPLICA: ReplicaId = 1;
 const IDLE_REPLICA: ReplicaId = 2;
 
-type OpenStore = (Arc<Store>, ChainedTask<()>);
+type OpenStore = (Arc<Store>, AbortOnDropHandle<()>);
 
 fn create_drive(seed: u64) -> Emulator {
     Emulator::create_in_memory(GEOMETRY, None, Environment::from_seed(seed))
@@ -328,10 +328,10 @@ async fn restart_purges_entries_of_a_later_term_below_an_installed_snapshot() {
 
 struct SuiteBuilder;
 
-impl StoreBuilder<RaftTypes, RaftLog, RaftAdapter, ChainedTask<()>> for SuiteBuilder {
+impl StoreBuilder<RaftTypes, RaftLog, RaftAdapter, AbortOnDropHandle<()>> for SuiteBuilder {
     async fn build(
         &self,
-    ) -> Result<(ChainedTask<()>, RaftLog, RaftAdapter), StorageError<RaftTypes>> {
+    ) -> Result<(AbortOnDropHandle<()>, RaftLog, RaftAdapter), StorageError<RaftTypes>> {
         let (store, writer) = open_store(&create_drive(0)).await;
         store
             .create_replica(GroupId::ClusterMap, BUSY_REPLICA)

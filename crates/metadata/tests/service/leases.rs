@@ -6,7 +6,7 @@ use shinglefs_protocol::file::{
 use shinglefs_protocol::{InodeId, ShardId};
 use tokio::time::{Instant, sleep};
 
-use crate::fixture::{Mount, TestCluster, convert_name};
+use crate::fixture::{Mount, TestCluster, build_create, convert_name};
 
 const ROOT: InodeId = InodeId::ROOT;
 
@@ -176,4 +176,24 @@ async fn file_is_not_leased_after_change_by_other_mount_or_with_two_links() {
     mount.sessions.mutate(request).await.unwrap();
     sleep(DIRECTORY_LEASE_DURATION).await;
     assert!(!try_lease_file(&mount, "file").await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn created_file_is_leased_unless_other_mount_changed_its_name() {
+    let cluster = TestCluster::start(6).await;
+    let (mount, other) = (
+        cluster.create_mount("mount").await,
+        cluster.create_mount("other").await,
+    );
+    other.sessions.get_session(ROOT.shard()).await.unwrap();
+    let create_file = async || {
+        let request = build_create(ROOT, "file", None);
+        mount.sessions.create_file(request).await.unwrap().1
+    };
+    sleep(DIRECTORY_LEASE_DURATION).await;
+    let start = Instant::now();
+    assert!(create_file().await.is_leased);
+    other.remove_entry(ROOT, "file", false).await.unwrap();
+    assert!(start.elapsed() >= FILE_LEASE_DURATION);
+    assert!(!create_file().await.is_leased);
 }

@@ -26,7 +26,11 @@ class Mutation(NamedTuple):
 
 MUTATIONS = {
     # A data drive acknowledges appends without a flush.
-    "data-flush": Mutation("crates/storage/src/worker.rs", "!self.flush_drive().await", "false"),
+    "data-flush": Mutation(
+        "crates/storage/src/worker.rs",
+        "!self.check_command(self.device.flush()).await",
+        "false",
+    ),
     # A shard accepts a commit to a segment whose lease the writer has lost.
     "lease-fence": Mutation(
         "crates/metadata/src/state/segments.rs",
@@ -42,14 +46,14 @@ MUTATIONS = {
     # A shard accepts the cleaner's copy of bytes that have been overwritten since.
     "relocation-check": Mutation(
         "crates/metadata/src/state/files.rs",
-        "source.clip(range.clone())? == overlap",
+        "source.clip_to_range(range.clone())? == overlap",
         "true",
     ),
     # A read returns blocks without checking their writer's hash.
     "read-hash": Mutation(
         "crates/erasure/src/block.rs",
-        ".filter(|block| verify_hash(address, block))",
-        "",
+        "!block.is_some_and(|block| verify_hash(address, block))",
+        "block.is_none()",
     ),
 }
 
@@ -71,6 +75,14 @@ def run_test(directory: Path, build: str, command: list[str]) -> bool:
     return result.returncode == 0
 
 
+def check_mutations() -> None:
+    """Exits unless every mutation applies to the source. `.ci/run` calls this."""
+    for name, (path, original, _) in MUTATIONS.items():
+        count = (SOURCE_DIRECTORY / path).read_text().count(original)
+        if count != 1:
+            sys.exit(f"{name}: {path} has {original!r} {count} times, expected 1")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--build", required=True, help="the shell command that builds the test")
@@ -83,15 +95,11 @@ def main() -> None:
     parser.add_argument("command", nargs="+", metavar="COMMAND")
     arguments = parser.parse_args()
     names: list[str] = arguments.mutation or list(MUTATIONS)
+    check_mutations()
     missed_names = []
     with tempfile.TemporaryDirectory(prefix="shinglefs-mutations-") as temporary:
         directory = Path(temporary)
         copy_source(directory)
-        for name in names:
-            path, original, _ = MUTATIONS[name]
-            count = (directory / path).read_text().count(original)
-            if count != 1:
-                sys.exit(f"{name}: {path} has {original!r} {count} times, expected 1")
         if not run_test(directory, arguments.build, arguments.command):
             sys.exit("the command fails without a mutation")
         for name in names:

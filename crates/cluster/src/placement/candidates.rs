@@ -118,6 +118,8 @@ pub(super) struct Candidate {
     pub node: NodeId,
     pub rack_index: Option<usize>,
     pub drive_index: usize,
+    /// The zones of the node that the allocation class may take.
+    pub node_zone_count: u64,
     pub cost: f32,
 }
 
@@ -167,6 +169,7 @@ pub(super) fn rank_candidates(
                 node: node.id,
                 rack_index: node.rack_index,
                 drive_index,
+                node_zone_count,
                 cost,
             })
         });

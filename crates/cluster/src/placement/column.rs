@@ -16,11 +16,8 @@ impl Placer {
         self.expire_grants(now);
         let is_urgent = (request.sibling_drives.iter())
             .any(|&drive| !self.map.get_drive_health(drive).is_readable());
-        if !is_urgent && self.queue.is_writer_turn() && self.exhaustion_start_time.is_none() {
-            return Err(create_wait_error(
-                "the next empty zones are kept for a waiting writer".to_owned(),
-            ));
-        }
+        let is_writer_turn =
+            !is_urgent && self.queue.is_writer_turn() && self.exhaustion_start_time.is_none();
         let sibling_nodes: Vec<NodeId> = (request.sibling_drives.iter())
             .filter_map(|drive| Some(self.map.drives.get(drive)?.node))
             .collect();
@@ -32,6 +29,10 @@ impl Placer {
         let drives = &self.drives;
         let node_costs: BTreeMap<NodeId, f32> = (self.nodes.iter())
             .filter(|node| !sibling_nodes.contains(&node.id))
+            .filter(|node| {
+                !is_writer_turn
+                    || node.count_available_zones(drives, AllocationClass::Foreground) > 1
+            })
             .map(|node| {
                 let column_counts = node
                     .drive_indexes

@@ -3,7 +3,8 @@
 //! Invariants:
 //! - The drives of a segment are on distinct nodes that are up and active.
 //! - A foreground segment is narrower than full width only by the number of nodes that are down,
-//!   in maintenance or avoided. A shortage of empty zones makes the writer wait.
+//!   in maintenance or avoided. A shortage of empty zones makes the writer wait, and
+//!   then costs at most two more columns.
 //! - Pacing delays a request for a bounded time, and scarce segments go to the longest wait.
 //! - All state is soft. A wrong choice costs a refused bind and a retry, never data.
 

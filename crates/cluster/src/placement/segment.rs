@@ -27,6 +27,8 @@ const POOLED_DRIVE_COST: f32 = 0.6;
 const MIN_BULK_LEASE_TIME: Duration = Duration::from_secs(1);
 /// A pool of this many times the disjoint segments gets no new one, even if its segments overlap.
 const MAX_POOLED_BURST_COUNT: u64 = 3;
+/// A writer that has waited this long accepts a segment with up to two columns fewer.
+const NARROWING_DELAY: Duration = Duration::from_secs(3);
 
 impl Placer {
     pub fn place_segment(&mut self, request: &PlaceSegment, now: Instant) -> Result<Placement> {
@@ -187,6 +189,7 @@ impl Placer {
             Stream::Survivor(_) if self.is_cleaner_stalled(now) => MIN_COLUMN_COUNT,
             Stream::Survivor(_) => reduced_width,
             // The last empty zones may be on too few nodes for a full-width segment.
+            _ if request.wait_duration >= NARROWING_DELAY => reduced_width,
             _ if self.is_exhausted_for(EXHAUSTION_TIMEOUT, now) => reduced_width,
             Stream::Packed(_) | Stream::Bulk(_) => self.compute_min_width(),
         };
@@ -194,7 +197,13 @@ impl Placer {
             return Err(self.create_shortage_error(class, candidates.len(), min_width, now));
         }
         if class == AllocationClass::Foreground {
-            self.check_queue_position(request, now)?;
+            let kept_count = self.count_kept_zones(request, now);
+            candidates.retain(|candidate| candidate.node_zone_count > kept_count);
+            if candidates.len() < min_width {
+                return Err(create_wait_error(format!(
+                    "{kept_count} zones of each node are kept for writers that have waited longer"
+                )));
+            }
             if !is_overdue(request) {
                 self.check_pace(kind, now)?;
             }

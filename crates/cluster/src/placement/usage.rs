@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use shinglefs_protocol::cluster::{ClusterMap, ClusterUsage, PlaceSegment, ShardReport};
 use shinglefs_protocol::drive::AllocationClass;
+use shinglefs_protocol::segment::Stream;
 use shinglefs_protocol::{Error, FileError, MAX_COLUMN_COUNT, MAX_DATA_COLUMN_COUNT, Result};
 use tokio::time::Instant;
 
@@ -27,6 +28,7 @@ const EARLY_EXHAUSTION_TIMEOUT: Duration = Duration::from_secs(60);
 const CLEANER_STALL_TIMEOUT: Duration = Duration::from_secs(45);
 /// Below this, a copy that opens two destinations could take the last of the cleaner's reserve.
 const LOW_RESERVE_SEGMENT_COUNT: u64 = 3;
+const MAX_ZONE_COUNT_KEPT_FROM_STAGING: u64 = 2;
 
 impl Placer {
     /// Takes over the summary of an earlier map leader, and with it the size of recent bursts.
@@ -146,15 +148,15 @@ impl Placer {
         )
     }
 
-    /// Keeps one writable segment for each writer that has waited longer than `request`.
-    pub(super) fn check_queue_position(&self, request: &PlaceSegment, now: Instant) -> Result<()> {
+    /// Returns the zones of each node that `request` must leave to writers that have waited longer.
+    pub(super) fn count_kept_zones(&self, request: &PlaceSegment, now: Instant) -> u64 {
         let earlier_count = self.queue.count_earlier_writers(request, now);
-        if earlier_count == 0 || earlier_count < self.count_writable_segments() {
-            return Ok(());
+        match request.stream {
+            _ if earlier_count == 0 || earlier_count < self.count_writable_segments() => 0,
+            // The earlier writers may be waiting for zones on other nodes.
+            Stream::Staging => earlier_count.min(MAX_ZONE_COUNT_KEPT_FROM_STAGING),
+            _ => earlier_count,
         }
-        Err(create_wait_error(format!(
-            "the writable segments are kept for {earlier_count} writers that have waited longer"
-        )))
     }
 
     /// Spaces foreground grants further apart as the writable segments fall below a threshold.

@@ -132,3 +132,42 @@ fn repair_alternates_with_overdue_writers_unless_it_is_urgent() {
     model.change_map(|map| map.nodes.get_mut(&NodeId(0)).unwrap().liveness = NodeLiveness::Down);
     assert_eq!(count_columns(&mut model), 25);
 }
+
+#[test]
+fn zones_on_nine_nodes_serve_a_writer_after_three_seconds() {
+    let mut model = create_aged_model(18, 1, 0);
+    set_available_zones(&mut model, 0..9, 40);
+    assert!(is_waiting(model.allocate_after_wait(1, PACKED, 2 * SECOND)));
+    for (session, stream) in [(2, BULK), (1, PACKED)] {
+        let drives = model.allocate_after_wait(session, stream, 3 * SECOND);
+        assert_eq!(drives.unwrap().len(), 9);
+    }
+}
+
+#[test]
+fn staging_and_repair_take_only_the_zones_that_earlier_writers_cannot_use() {
+    let mut model = create_aged_model(12, 1, 0);
+    set_available_zones(&mut model, 0..3, 30);
+    set_available_zones(&mut model, 3..6, 1);
+    for session in 1..50 {
+        assert!(is_waiting(model.allocate_after_wait(
+            session,
+            PACKED,
+            20 * SECOND
+        )));
+    }
+    for _ in 0..5 {
+        let drives = model
+            .allocate_after_wait(50, Stream::Staging, SECOND)
+            .unwrap();
+        assert!(drives.iter().all(|&drive| drive < 3), "{drives:?}");
+    }
+    let request = PlaceColumn {
+        sibling_drives: vec![DriveId(11)],
+        excluded_drives: Vec::new(),
+    };
+    for index in 0..40 {
+        let drive = model.placer.place_column(&request, model.now).unwrap();
+        assert!(index < 10 || drive.0 < 3, "column {index} is on {drive}");
+    }
+}

@@ -89,6 +89,7 @@ One result of the final read-back was changed in a copy of each record. For the 
 - **Long stalls within the tolerance.** With two nodes destroyed, an `fsync` on one client took 54 s, and one replacement of a file took 80 s, although
   700 to 930 zones were empty. `rename`, `link` and `open` on the same mount waited as long. With two nodes partitioned for 12 s, an `fsync` took 32 s. The cause was not
   determined. The pacing of segment grants is a guess, as is that the other calls waited behind a directory rename, which commits all of a mount's files.
+  [write-stalls.md](write-stalls.md) has the later diagnosis of this and of the late `EIO` and the failed drive below.
 - **`ESTALE`** was not in [semantics.md](../docs/semantics.md). It is now.
 - **`EIO` came late.** With three silent nodes, reading a whole file failed after up to 74 s, although one attempt is retried for only 15 s.
 - **A pause looked like a failed drive.** After its 75 s pause, one node reported a drive as failed, because a command had taken more than 15 s.

@@ -1,0 +1,82 @@
+# Stalls of writers that wait for a segment
+
+## Problem
+
+In the [independent check](final-check.md), an `fsync` took 54 s on a cluster that was 85% full and had lost two nodes, although over 700 zones
+were empty. That run did not log the reasons of refusals, so the causes below come from two reproductions.
+
+Both have 20 nodes with two drives of 256 zones, 8 shards and 10 mounts, and are 82 to 85% full. Each mount replaces one file of 500 bytes and three
+files of mixed sizes about once a second. Four mounts also write half a segment every 4 s. Two nodes are killed, and are declared lost 60 s later.
+One is a simulation with zones of 132 KiB. The other is a local cluster with zones of 1 MiB, on a machine with a load average of 100 to 800.
+All figures are single runs, and the local cluster's state carried over between them.
+
+## Causes
+
+A failure seals most open segments, so about a hundred writers need a new one at once. The cleaner frees about one a second.
+
+| Cause | Evidence | Fix |
+|---|---|---|
+| While space was held for a burst, other streams got one segment 2 s after *any* grant. Bulk grants restarted that interval | Small files took 20 s on a healthy cluster, and bulk files 3 s | The interval ignores bulk grants, and an overdue writer is not paced |
+| A freed segment went to the first request. A new writer retries after 25 ms, and a long-waiting one after 500 ms | With nothing writable, bulk files took at most 2 s and small files up to 71 s | A queue in the placer, by the length of the wait |
+| Each stream of each shard needed its own segment | 115 open segments held the tails of most free space | An overdue writer continues another stream's pooled segment |
+| Repair may take zones that writers may not, so it took every freed zone | From the code; not measured singly | Repair that is not urgent leaves a segment after every ten columns |
+| The empty zones were on nine nodes. Writers needed ten, unless the cleaner had reported no victim for 5 s | 394 empty zones and no writable segment: nine nodes had 33 to 47 each, and nine had at most three | After 3 s a writer accepts 7+2 or 6+2 |
+
+The last cause explains how so many zones can be empty during a stall. It appeared after the two nodes had returned empty and were lost again. Probably
+new segments had favored one set of nodes, so that their rebuilt columns all went to the others. Rebalancing starts only at a difference of 15%.
+
+A writer that fills segments quickly must not take the space that is held for a checkpoint. So its wait counts only from the time at which its stripes
+would have been written at one segment per 10 s. Waiting costs such a writer no throughput, because the cleaner limits it anyway.
+
+## Attempts
+
+The longest replacement, in seconds, of a small / mixed / bulk file. The simulation:
+
+| Variant | Two nodes partitioned for 10 s | The first 60 s with two nodes down |
+|---|---|---|
+| Before | 14.4 / 10.8 / 4.1 | 54.3 / 52.6 / 1.4, and one still waiting after 57.8 |
+| Queue; staging bypasses it | 4.3 / 8.9 / 7.6 | 3.5 / 4.6 / 3.9 |
+| Queue and shared segments; staging has no precedence | 3.1 / 3.1 / 2.3 | 3.0 / 2.9 / 2.9 |
+| **The same; staging counts 5 s more** | 1.4 / 2.2 / 0.7 | 5.6 / 10.2 / 6.3 |
+
+The last two rows differ by no more than their states did. On the local cluster, staging's precedence keeps small files at about half the wait of the others:
+
+| Variant | Two nodes down | Then lost and rebuilt |
+|---|---|---|
+| Before | 32.6 / 51.6 / 1.4 | 21.1 / 20.5 / 3.2 |
+| Queue, shared segments and staging's precedence | 6.2 / 10.6 / 8.3 | 52.2 / 70.6 / 78.9 |
+| **And narrower segments after 3 s** | 2.0 / 3.3 / 2.0 | 4.0 / 6.1 / 6.4 |
+
+- **Failed: unlimited precedence for staging.** It takes three zones as soon as they exist, so ten nodes never have one each. Mixed files waited over 130 s.
+  The simulation was out of space by then, so this is not the only reason.
+- **Failed: a strict queue.** A writer that needed a tenth node blocked staging writers, who needed three. Now a later writer may take the zones of a
+  node beyond one for each earlier writer, and staging those beyond two.
+- Bulk writers now wait their turn, so their worst case rose from 3 s to 6 s.
+
+## What remains
+
+**Once the nodes are lost, the simulation stalls for over a minute with every variant**, also with the wait fixed at zero, which disables the queue. Its segments
+are then 96% live, and zones of 32 blocks need 6% of garbage for a yield. The cluster is out of space, but occasional victims postpone `ENOSPC`. The first
+simulation of the old code, on twice the zones, did not reach this state, and we did not find out why.
+
+**`model-small` with 64 zones cannot absorb a leader's pause every 28 s.** Each seals half of the open segments, and the cleaner frees one in about 4 s.
+Seven checkpoints, 14 s apart, with a pause in every second one:
+
+| Code | Checkpoints, in seconds |
+|---|---|
+| Before | 1.1, 2.9, 1.2, 3.5, 1.2, 3.5, 2.6 |
+| Before, repeated and then stopped | 1.0, 2.9, 2.8, 87.2, 2.3 |
+| Queue | 0.8, 2.4, 1.0, 5.4, 12.9, 15.6, 8.2 |
+| **Queue and narrower segments** | 0.8, 17.7, 10.3, 2.8, 12.7, 23.5, 13.1 |
+| That, and bulk and staging count 10 s more; not kept | 0.8, 2.4, 2.3, 5.3, 21.8, 61.1, 15.0 |
+
+In the three runs that were polled, nothing was writable for most of the time. The new code has more slow checkpoints, probably because churn now gets
+its share of the freed segments. Without faults, six checkpoints right after ageing took 0.89 to 1.04 s with the queue, and churn kept its pace.
+
+A small flush can still wait 500 ms while the cleaner runs. That is a trade for write amplification; see [small-flush.md](small-flush.md).
+
+## Two other delays of that check
+
+- **`EIO` after 74 s.** A prefetch, the direct read after it, and the kernel's repetitions of both each retried for 15 s. A reader now remembers the drives for
+  which a read has timed out, until they reply or 10 s pass without a failed read. In the simulator, three successive reads fail within 22 s in all.
+- **A pause failed a drive.** One timer of 15 s expired during the pause, before the command's completion was seen. The timeout now elapses in 15 steps, of which a pause uses one.

@@ -58,7 +58,7 @@ async fn measure_small_writes(client: Client, name: usize) -> Duration {
 #[test]
 fn small_flush_is_not_starved_by_bulk_writers_after_two_nodes_fail() {
     let mut cluster = start_cluster(1);
-    write_files(&mut cluster, &[18_000_000]);
+    write_files(&mut cluster, &[14_000_000]);
     let clients =
         Vec::from_iter((0..6).map(|index| cluster.run_on_client(index, async |client| client)));
     for (index, client) in clients.iter().cloned().enumerate().take(2) {

@@ -46,3 +46,32 @@ that followed found one omission: after a node returns with blank drives, its ol
 The first run of `tests/kernel/run` with a cluster failed in `create`, on a 3 s timeout: the host had
 a load of about 270 on 32 cores, and the guest's clock follows the wall clock. With a larger share of
 the CPU and no change to the product, the run passes in 76 s. It needs a host that is not overloaded.
+
+## Input that was silently misread
+
+Each command was given wrong paths, units, duplicates and missing permissions. These inputs were accepted with another meaning, and are now errors:
+
+| Input | Was taken as |
+|---|---|
+| `grace_period = "10M"` | Ten months, so a lost node was not rebuilt |
+| `zone_size = "256M"`, as `lsblk` prints it | 256,000,000 bytes, which happens to be a multiple of 4 KiB |
+| `scrub_period = 30`, `--validity 365`, `shard_memory = 6` | Seconds; bytes |
+| A truncated serial in `credentials revoke` | Another serial; the command reported success |
+| A mistyped `/dev` path, with an `[emulator]` table | A drive file to create, in memory (by reading the code) |
+| One drive under two paths | Two drives, of which `format` erased the first |
+
+Reading `M` as minutes and `256M` as binary was rejected: each would be a guess, and the second would contradict `20TB`.
+
+## A blank machine, and a user other than root
+
+`scripts/demo` and `scripts/test` ran in a minimal Debian 12 root, the tests on two cores of a loaded host. The download of rustup could not be
+tested there, so Rust 1.95 was copied in. As root, all 510 tests of commit 6f245ac passed in 27 minutes. As another user, several failed at first:
+
+| Cause | Change |
+|---|---|
+| `create` left the root directory to root | It assigns it to its caller, as `local up` did |
+| The load generator's files were writable only by root | Mode 0666 |
+| A test expected root's errno, and one switches user ids | The first expects the user's errno; the second is skipped without root |
+| `fusermount3` needs `/etc/mtab`, which a root that never booted lacks | None; the link was created |
+
+Then commit 5005f3e passed 516 tests as that user, in 23 minutes.

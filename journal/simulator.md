@@ -105,6 +105,9 @@ One full run of `tests/mutations/run.py`, with seeds 0 to 199 in four jobs, took
 | `retry-fence` | 1 | A repeated request failed with `ENOENT` |
 | `read-hash` | 15 | P5: a file had wrong bytes |
 
+Refactoring later changed the text that three mutations replace, and nothing noticed, so `.ci/run` now checks that each applies. After their update,
+seeds 0 to 59 of a development build caught `data-flush` (seed 2), `read-hash` (seed 2) and `relocation-check` (seed 7).
+
 ## Mistakes in the tests
 
 - A scenario flipped the same bit in three columns and expected an error, but the read succeeded with

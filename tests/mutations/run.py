@@ -53,7 +53,7 @@ MUTATIONS = {
     "read-hash": Mutation(
         "crates/erasure/src/block.rs",
         "!block.is_some_and(|block| verify_hash(address, block))",
-        "block.is_none()",
+        "!block.is_some_and(|_: &Block| true)",
     ),
 }
 

@@ -68,6 +68,7 @@ impl Placer {
         };
         self.drives[candidate.drive_index].column_count += 1.0;
         self.queue.record_column();
+        self.light_share.record_grant(WriterKind::Bulk, 1);
         Ok(self.grant_zones(&[candidate.drive_index], WriterKind::Light, now)[0])
     }
 }

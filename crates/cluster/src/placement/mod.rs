@@ -5,12 +5,13 @@
 //! - A foreground segment is narrower than full width only by the number of nodes that are down,
 //!   in maintenance or avoided. A shortage of empty zones makes the writer wait, and
 //!   then costs at most two more columns.
-//! - Pacing delays a request for a bounded time, and scarce segments go to the longest wait.
+//! - Scarce segments go to the longest wait, and the space that is held for a burst starves no writer.
 //! - All state is soft. A wrong choice costs a refused bind and a retry, never data.
 
 mod candidates;
 mod column;
 mod grants;
+mod light_share;
 mod queue;
 mod segment;
 mod slow_drives;
@@ -29,6 +30,7 @@ use tokio::time::Instant;
 
 use candidates::{DriveState, WritableNode};
 use grants::Grant;
+use light_share::LightShare;
 use queue::WriterQueue;
 use space::BurstHistory;
 pub use space::compute_full_width;
@@ -51,6 +53,7 @@ pub struct Placer {
     full_width: usize,
     grants: Vec<Grant>,
     queue: WriterQueue,
+    light_share: LightShare,
     bursts: BurstHistory,
     usage: Arc<ClusterUsage>,
     usage_time: Instant,
@@ -74,6 +77,7 @@ impl Placer {
             full_width: MAX_COLUMN_COUNT,
             grants: Vec::new(),
             queue: WriterQueue::default(),
+            light_share: LightShare::default(),
             bursts: BurstHistory::new(now),
             usage: Arc::default(),
             usage_time: now,

@@ -1,7 +1,8 @@
 //! Orders the writers that wait for a new segment, so that none of them starves.
 //!
 //! Writers poll. A request is *overdue* once it has waited for [`MAX_PACING_DELAY`]. It is then
-//! exempt from pacing, and one writable segment is kept for it from all later requests.
+//! exempt from pacing, except for the space of a burst, and one writable segment is kept for it from
+//! all later requests.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -12,7 +12,6 @@ use tokio::time::Instant;
 
 use super::candidates::{compute_rack_limit, rank_candidates, select_drives};
 use super::grants::WriterKind;
-use super::queue::is_overdue;
 use super::usage::EXHAUSTION_TIMEOUT;
 use super::{MIN_COLUMN_COUNT, Placer, create_wait_error};
 
@@ -89,6 +88,7 @@ impl Placer {
         self.assign_columns(&mut indexes);
         if is_foreground {
             self.bursts.record_segment(is_bulk);
+            self.light_share.record_grant(kind, indexes.len());
             self.last_foreground_grant_time = now;
             if !is_bulk {
                 self.last_light_grant_time = now;
@@ -204,9 +204,7 @@ impl Placer {
                     "{kept_count} zones of each node are kept for writers that have waited longer"
                 )));
             }
-            if !is_overdue(request) {
-                self.check_pace(kind, now)?;
-            }
+            self.check_pace(request, now)?;
         }
         // Drop the avoided nodes, the costliest first, while a segment remains possible.
         for index in (0..candidates.len()).rev() {

@@ -10,13 +10,15 @@ use shinglefs_protocol::{Error, FileError, MAX_COLUMN_COUNT, MAX_DATA_COLUMN_COU
 use tokio::time::Instant;
 
 use super::grants::WriterKind;
+use super::queue::is_overdue;
 use super::space::{Capacity, count_segments};
 use super::{MIN_COLUMN_COUNT, Placer, create_wait_error};
 
 const COLUMN_COUNT_HALF_LIFE: Duration = Duration::from_secs(10);
 /// Pacing would spread the remaining writable segments over this time.
 const PACING_HORIZON: Duration = Duration::from_millis(500);
-/// Other streams get one segment in this time from the space that is held for a burst.
+/// Other streams get one segment in this time from the space that is held for a burst. Overdue
+/// ones also get their [`super::light_share::LightShare`].
 const HELD_GRANT_INTERVAL: Duration = Duration::from_secs(2);
 /// Writers get `NoSpace` after nothing has been writable or reclaimable for this long.
 pub(super) const EXHAUSTION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -84,6 +86,10 @@ impl Placer {
             self.bursts
                 .get_largest_burst()
                 .max(self.count_disjoint_segments()),
+        );
+        (self.light_share).record_level(
+            self.usage.writable_segment_count,
+            usage.writable_segment_count,
         );
         if !is_complete || usage.writable_segment_count > 0 {
             self.progress_time = now;
@@ -159,17 +165,32 @@ impl Placer {
         }
     }
 
+    /// Whether a light writer may take a segment from the space that is held for a burst.
+    fn is_held_grant_due(&self, request: &PlaceSegment, now: Instant) -> bool {
+        let is_interval_over = now >= self.last_light_grant_time + HELD_GRANT_INTERVAL;
+        if !is_overdue(request) {
+            return is_interval_over;
+        }
+        let segment_count = self
+            .light_share
+            .count_segments()
+            .max(is_interval_over.into());
+        // Zones that make no full-width segment are of no use to a burst.
+        self.queue.count_earlier_writers(request, now) < segment_count
+            || self.count_writable_segments() == 0
+    }
+
     /// Spaces foreground grants further apart as the writable segments fall below a threshold.
     /// The threshold of bulk streams is lower, because the cleaner keeps that space for bursts.
-    pub(super) fn check_pace(&self, kind: WriterKind, now: Instant) -> Result<()> {
-        let is_bulk = kind == WriterKind::Bulk;
-        if !is_bulk
-            && self.is_burst_space_held()
-            && now < self.last_light_grant_time + HELD_GRANT_INTERVAL
-        {
+    pub(super) fn check_pace(&self, request: &PlaceSegment, now: Instant) -> Result<()> {
+        let is_bulk = WriterKind::from_stream(request.stream) == WriterKind::Bulk;
+        if !is_bulk && self.is_burst_space_held() && !self.is_held_grant_due(request, now) {
             return Err(create_wait_error(
                 "the writable segments are held for a burst".to_owned(),
             ));
+        }
+        if is_overdue(request) {
+            return Ok(());
         }
         let divisor = if is_bulk { 8 } else { 2 };
         let threshold = self.usage.target_writable_segment_count / divisor;

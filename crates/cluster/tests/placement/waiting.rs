@@ -48,20 +48,53 @@ fn create_holding_model() -> Model {
     model
 }
 
+/// Frees one segment in each of 200 ticks, while 20 overdue writers ask for one and, if
+/// `has_bulk_writer`, a bulk writer takes what exceeds 20. Returns the overdue writers' segments.
+fn count_overdue_grants(model: &mut Model, has_bulk_writer: bool) -> usize {
+    let mut grant_count = 0;
+    for _ in 0..200 {
+        for report in model.reports.iter_mut().step_by(30) {
+            report.empty_zone_count += 1;
+        }
+        model.advance_time(TICK);
+        grant_count += (1..=20)
+            .filter(|&session| {
+                (model.allocate_after_wait(session, PACKED, MAX_PACING_DELAY)).is_ok()
+            })
+            .count();
+        if has_bulk_writer && count_writable_segments(model) > 20 {
+            model.allocate_after_wait(0, BULK, 60 * SECOND).unwrap();
+        }
+    }
+    grant_count
+}
+
+fn count_writable_segments(model: &mut Model) -> u64 {
+    model.advance_time(Duration::ZERO).writable_segment_count
+}
+
 #[test]
-fn burst_space_is_held_from_other_streams_only_until_they_are_overdue() {
+fn burst_space_is_held_from_other_streams() {
     let mut model = create_holding_model();
     assert!(model.allocate_segment(PACKED).is_ok());
     model.advance_time(5 * TICK);
     assert!(is_waiting(model.allocate_after_wait(1, PACKED, 5 * TICK)));
     assert!(model.allocate_segment(BULK).is_ok());
-    for session in 1..10 {
-        assert!(
-            model
-                .allocate_after_wait(session, PACKED, MAX_PACING_DELAY)
-                .is_ok()
-        );
-    }
+}
+
+#[test]
+fn overdue_writers_leave_the_space_of_a_burst() {
+    let mut model = create_holding_model();
+    let grant_count = count_overdue_grants(&mut model, false);
+    assert!(grant_count >= 190, "{grant_count}");
+    assert!(count_writable_segments(&mut model) >= 25);
+}
+
+#[test]
+fn overdue_writers_share_freed_segments_with_a_bulk_writer() {
+    let grant_count = count_overdue_grants(&mut create_holding_model(), true);
+    // The fall to 20 writable segments left a debt of 16.
+    assert!((83..=100).contains(&grant_count), "{grant_count}");
 }
 
 #[test]

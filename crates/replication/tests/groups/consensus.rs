@@ -30,7 +30,7 @@ async fn propose_returns_response_and_replicates_to_five_voters() {
     let follower = cluster.processes[&1].groups.get(GROUP).unwrap();
     let expected = Error::NotLeader {
         group: GROUP,
-        leader: Some("node0:1".into()),
+        leader: Some("storage0:1".into()),
     };
     assert_eq!(
         follower.propose((0, create_value(0, 8))).await,
@@ -153,11 +153,11 @@ async fn create_group_is_idempotent_and_rejects_bad_nodes() {
     cluster.write_keys(GROUP, 0..10).await;
     cluster.create_group(GROUP).await.unwrap();
     cluster.verify_leader(GROUP).await;
-    let node = (NodeId(0), "node0:1".into());
+    let node = (NodeId(0), "storage0:1".into());
     for nodes in [
         vec![],
         vec![node.clone(), node],
-        vec![(NodeId(1), "node0:1".into())],
+        vec![(NodeId(1), "storage0:1".into())],
     ] {
         let result = create_replicas(&cluster.admin, OTHER_GROUP, &nodes).await;
         assert!(

@@ -74,11 +74,11 @@ pub struct Cluster {
 }
 
 pub fn get_name(node: usize) -> String {
-    format!("node{node}")
+    format!("storage{node}")
 }
 
 fn get_address(node: usize) -> Address {
-    format!("node{node}:1").into()
+    format!("storage{node}:1").into()
 }
 
 pub fn create_value(seed: u64, size_bytes: usize) -> Bytes {

@@ -250,8 +250,8 @@ mod tests {
         }
         assert!("16MB".parse::<ZoneSize>().is_err());
         assert!("0s".parse::<Period>().is_err());
-        assert!("node0".parse::<Endpoint>().is_err());
-        assert!("node0:65536".parse::<Endpoint>().is_err());
+        assert!("storage0".parse::<Endpoint>().is_err());
+        assert!("storage0:65536".parse::<Endpoint>().is_err());
     }
 
     #[test]

@@ -107,6 +107,6 @@ each page that the guest touches. Comparisons need memory that has been touched 
 - FUSE over io_uring, or receiving a write straight into the write buffer, would save one copy.
   `fuser` offers neither.
 - Running all tasks of a Raft group, with its connections, on one thread would remove most `futex`
-  calls of a commit. It is the next step for latency, but it would limit a shard to one core.
+  calls of a commit. It was tried later, and was slower ([latency-floors.md](latency-floors.md)).
 - Leases on file attributes and on absent names would remove the lookup before a mutation, and two
   of a small read's five RPCs. Every change would then have to recall them.

@@ -182,7 +182,10 @@ After the conversion it took 22 s.
 lookups stay below 30 ms. One such second had no snapshot end and is unexplained. `reset_released_zones` resets the previous snapshot's nine or ten zones
 without a pause. The model charges 4 ms for each, but the emulator also punches a hole of 256 MiB, which took 33 to 37 ms in a separate test on tmpfs. That adds up
 to the length of the stall. The cause is inferred from these times, not confirmed by a change. A pause between resets, so that commits
-run between them, has not been tried.
+run between them, was tried later with about 4 million files, where a snapshot has three zones, and two of five voters stopped. In one 75 s run each, the
+create p99 was 66 ms without the pause and 100 ms with it, and the worst second's p99 140 and 128 ms. More snapshots ran during the second, so the runs
+prove nothing either way, and the pause was not kept. A first version, which held the log's write lock during each reset and paused until
+three quarters of the zones were in use, failed two tests of full drives.
 
 Three voters are the harder case, because no commit can skip the slowest: at 1.6 million files the p99 was 102 ms with three and 75 ms with five. A run
 with five voters and 6.4 million files was lost when the machine ran out of memory again.

@@ -53,6 +53,21 @@ The last two rows differ by no more than their states did. On the local cluster,
   node beyond one for each earlier writer, and staging those beyond two.
 - Bulk writers now wait their turn, so their worst case rose from 3 s to 6 s.
 
+## Many overdue writers took the burst's space
+
+Wrong guess: writers that fill their segments slowly would take little of the held space. On 80 machines with commit `317bb03`, 500 overdue streams took it
+during ageing, and new bulk segments shared drives. The first eight checkpoints took 5.2, 5.3, 3.9, 2.6, 2.4, 3.0, 2.8 and 2.4 s. The 20 nodes of `model-small` had not shown this.
+
+While space is held, overdue writers of other streams than bulk now get half of what the cleaner frees, and can save up 16 segments. Both reproductions were
+repeated with that, the local one on a new cluster at a load average of 40 to 150:
+
+| Reproduction | Partitioned | Two nodes down | Then lost and rebuilt |
+|---|---|---|---|
+| Simulation | 1.5 / 2.5 / 1.3 | 2.7 / 2.7 / 1.9 | Not run |
+| Local cluster | Not run | 2.1 / 1.9 / 1.2 | 4.9 / 10.0 / 3.5 |
+
+A first local run held 0.1 GiB more, which did not fit on 18 nodes. It got `ENOSPC` at once when the nodes were declared lost.
+
 ## What remains
 
 **Once the nodes are lost, the simulation stalls for over a minute with every variant**, also with the wait fixed at zero, which disables the queue. Its segments
@@ -72,6 +87,7 @@ Seven checkpoints, 14 s apart, with a pause in every second one:
 
 In the three runs that were polled, nothing was writable for most of the time. The new code has more slow checkpoints, probably because churn now gets
 its share of the freed segments. Without faults, six checkpoints right after ageing took 0.89 to 1.04 s with the queue, and churn kept its pace.
+With narrower segments too, skewed churn on `capacity` had a write amplification of 2.01 in rounds 5 to 8, against 2.00 before. Both figures precede the limit of one half.
 
 A small flush can still wait 500 ms while the cleaner runs. That is a trade for write amplification; see [small-flush.md](small-flush.md).
 

@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering;
 
 use rand::Rng;
+use rand::seq::IndexedRandom;
 use rand::seq::SliceRandom;
 use shinglefs_protocol::cluster::{AdminAction, NodeMode};
 use shinglefs_protocol::{BLOCK_SIZE_BYTES, NodeId, ZoneId};
@@ -138,10 +139,9 @@ impl Injector {
                 events.retain(|event| observer.get_event_count(event) > 0);
                 let max_delay_ms = choose_value(&mut self.generator, &[0, 5, 20, 80]);
                 let delay_ms = self.generator.random_range(0..=max_delay_ms);
-                observer.set_crash_trigger(Some(CrashTrigger {
-                    event: choose_value(&mut self.generator, &events),
-                    delay_ms,
-                }));
+                // No step may have occurred yet.
+                let event = events.choose(&mut self.generator);
+                observer.set_crash_trigger(event.map(|&event| CrashTrigger { event, delay_ms }));
             }
             FaultKind::LeaderCrash => {
                 let leader = choose_value(&mut self.generator, leaders);

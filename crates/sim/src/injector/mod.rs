@@ -148,19 +148,23 @@ impl Injector {
         let node_count = self.generator.random_range(3..=5);
         let duration_ms = self.generator.random_range(5000..25_000);
         tracing::info!(node_count, "exceeding the fault tolerance");
+        let mut dead_drives = Vec::new();
         for node in self.choose_nodes(node_count) {
             if self.generator.random_bool(0.3) {
                 self.cluster.cut_power(node);
                 self.schedule_return(node, duration_ms);
             } else {
-                self.cluster.hosts[node].drives[1..]
-                    .iter()
-                    .for_each(|drive| drive.inject_fault(Fault::DeadDrive));
+                dead_drives.extend_from_slice(&self.cluster.hosts[node].drives[1..]);
             }
         }
+        for drive in &dead_drives {
+            drive.inject_fault(Fault::DeadDrive);
+        }
         self.run_for(duration_ms);
-        let drives = self.cluster.hosts.iter().flat_map(|host| &host.drives);
-        drives.for_each(|drive| drive.emulator.clear_faults());
+        // Only these drives are recovered. On another, a dead zone would return open, unknown to its node.
+        for drive in &dead_drives {
+            drive.emulator.clear_faults();
+        }
         self.end_faults();
     }
 

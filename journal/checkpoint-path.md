@@ -159,6 +159,19 @@ with three segments, which do not fit on its drives. That machine's CPUs were sa
 The cost: a small `fsync` whose segment shares a drive with a burst waits for up to 800 ms, or is hedged. In the second after a checkpoint the readers were
 behind by about 0.1 s instead of 0.05 s. Small writes lost their own priority over reads, and have a share of 75% as before that priority.
 
+Recorded runs of 20 checkpoints, as worst and median:
+
+| | Before (`6dfa8e1` or earlier) | With the class |
+|---|---|---|
+| `model-small`, 128 zones, aged | 1.27 s, 1.04 s; nearly empty 1.12 s, 0.94 s | 1.13 s for the first and 0.86 s for the others, 0.78 s |
+| With eight times the churn (6 checkpoints) | 1.50 s, 1.29 s | 0.81 s, 0.79 s |
+| `model-full` on 80 machines, aged | 1.54 s, 1.38 s | 1.51 s, 1.23 s |
+| `model-full` on one machine | 2.23 s, 1.44 s (`73b55bd`, before the placement fixes below); 2.43 s under heavier load | 1.38 s, 1.16 s |
+
+These did not alternate, and the builds differ in more than the class. On 80 machines the first six checkpoints took 0.94 to 1.15 s. Later ones were slower together with their
+creates (0.25 s, then up to 0.7 s), so the shard of the checkpoint's directory is the next limit; why it slowed down was not found. A run with the class but without a limit on overdue writers
+took 5.3 s at worst ([write-stalls.md](write-stalls.md#many-overdue-writers-took-the-bursts-space)).
+
 ## Three failures in a row on 64 zones
 
 With the metadata leader paused in every second checkpoint and 14 s between checkpoints, the three faulted ones took 2.7, 2.5 and **19.2 s**.

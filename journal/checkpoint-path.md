@@ -241,3 +241,8 @@ directory that follows a pause follows the burst. The tree then spread over 53 s
 Commit `d15d26e` ran alternately with the baseline on an idle machine. Its worst of five took 2.06, 1.19 and 1.62 s, against 6.74, 28.2 and 9.17 s, and the
 medians were 1.07 and 5.02 s. On `hdd`, commit `67ef1dd` took 1.37, 1.30 and 1.35 s at worst. Twenty checkpoints on 64 zones had a worst of 1.65 s, and gave
 the readers 85% in their worst 10 s.
+
+Commit `574cab6`, before the class for bulk appends, took 1.27, 1.27 and 1.08 s at worst, with a median of 0.98 s. Commit `dd14e08` took 0.86, 0.82 and 0.82 s, with a
+median of 0.79 s. Each alternated with the baseline on its own virtual machine, not with the other, and other changes lie between them.
+On `hdd`, `574cab6` missed the target of 0.98 s in one of three runs of five checkpoints: 1.04, 0.84 and 0.87 s. Around that run the vCPUs waited 4.2 s for the
+hypervisor, and about 1 s around the others. `dd14e08` met it in three runs of 20 on memory that had been touched before, with about the same median (0.82 s against 0.84 s).

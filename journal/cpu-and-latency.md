@@ -102,6 +102,31 @@ switching it off, does not speed up a restore. The stalls move to the next pass.
 The first run on a new virtual machine costs two to three times as much, because the host must back
 each page that the guest touches. Comparisons need memory that has been touched once.
 
+## Before and after the lease on create
+
+Commits `6f245ac` and `dd14e08` ran alternately on one idle Zen 3 machine, with drives on tmpfs. Between them lie the lease on a new file, task chains in the mount,
+and a FUSE flush on every read-only `close`, among others. Figures are the median (minimum-maximum) of three runs; every pair of ranges overlaps except that of `unlink`.
+
+| | `6f245ac` | `dd14e08` |
+|---|---|---|
+| checkpoint, GB/s | 3.93 (3.90-4.23) | 3.85 (3.77-4.33) |
+| restore, GB/s | 4.79 (4.59-5.12) | 4.82 (4.79-5.24) |
+| stream write, GB/s | 1.30 (1.23-1.32) | 1.31 (1.27-1.34) |
+| stream read, GB/s | 1.41 (1.40-1.48) | 1.48 (1.35-1.55) |
+| small write with `fsync`, files/s | 2,968 (2,856-3,096) | 3,023 (2,794-3,188) |
+| small write without, files/s | 2,770 (2,719-2,904) | 3,046 (2,304-3,100) |
+| small read, files/s | 8,885 (8,539-9,837) | 8,409 (8,011-9,404) |
+| create/s | 5,758 (5,256-6,502) | 6,909 (6,455-7,229) |
+| stat/s | 25,057 (23,226-25,661) | 26,665 (24,794-26,952) |
+| rename/s | 6,516 (6,460-6,678) | 6,322 (6,270-6,639) |
+| unlink/s | 7,774 (7,227-8,138) | 8,427 (8,322-8,473) |
+
+Creates were faster in each of the three pairs, and small reads slower in each, by 2% to 10%; the flush is the probable cause.
+
+On another virtual machine, commit `6dfa8e1` had saved 4.23 GB/s and restored 5.22 GB/s. Both commits above are 7% to 9% below that, so the difference does not come from
+the changes between them. Its small reads were 9,913/s on tmpfs, 1.1 times MooseFS's, and 9,643/s on the disk. `dd14e08` reaches 0.89 times MooseFS's, and 6,859/s on the disk.
+The disk figures were not taken alternately, and the cause of that drop is not known.
+
 ## Not built
 
 - FUSE over io_uring, or receiving a write straight into the write buffer, would save one copy.

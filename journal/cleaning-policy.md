@@ -263,3 +263,9 @@ fills must also come within 3 points of the first. The early ENOSPC on 64 zones 
 generation, eight later fills ended at 92.6 to 95.8%. Writers would have to take the tails of survivor segments, which can be the cleaner's reserve.
 
 The open-zone test with 256 mounts and 512 writers passed in 21 s, with 41,278 refused binds and at most 118 open zones.
+
+## After the writers' queue
+
+Commit `6dfa8e1` gave 2.00 for skewed churn in rounds 5 to 8, 1.97 in eight further rounds, and 3.80 for uniform churn. With the queue of
+[write-stalls.md](write-stalls.md), commit `dd14e08` gave 2.05 and 2.04 in rounds 5 to 8 of two runs, 2.00 in rounds 9 to 16, and 3.77. Rounds differ by 0.1, so the
+difference may be noise. If not, the likely cause is that overdue writers share segments and accept narrower ones.

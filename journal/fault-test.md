@@ -75,3 +75,4 @@ four runs, and passed three of three without the mutation.
 ## Repeat after the later fixes
 
 All 55 scenarios passed in one run on `67ef1dd` with the placement change of `2ed27a8`: 338,755 operations in 9 minutes, with seven jobs.
+All 58 passed in one run on `dd14e08`: 441,051 operations, with six jobs.

@@ -73,6 +73,9 @@ Each seed ran once. A binary was built from the named commit.
 | 5200 to 7999 | c218250, which fixes all below except bug 10 | None |
 | 8000 to 11599 | 2131b7a | 8872, 11435 |
 | 11600 to 12699 | 45ed59b, which fixes bug 10 | None |
+| 100000 to 109999 | 6dfa8e1 | None |
+| 200000 to 209999 | dd14e08 | 200303 and 202286, both [mistakes of the injector](final-check.md#what-went-wrong) |
+| 210000 to 219999 | f552376, which changes only the injector | None |
 
 Seeds 4839 and 11435 were attributed to a bug by the same cycle of requests in their traces. A failed seed takes another path after
 any change, so each fix of the system has a test. Those of bugs 9 and 10 failed without their fix, and
@@ -112,6 +115,8 @@ seeds 0 to 59 of a development build caught `data-flush` (seed 2), `read-hash` (
 
 - A scenario flipped the same bit in three columns and expected an error, but the read succeeded with
   the right bytes: two equal errors cancel in P, and the writer's hash confirmed the decode.
+- The injector ended the faults of all drives after exceeding the tolerance. A zone that had died while open came back open, unknown to its node,
+  and the drive then refused to open another. Now only the drives that it had failed return, and their nodes reload them.
 - A crashed client left its fill files behind, so repair had no space. Its successor now deletes them.
 - A misdirected write of a blank drive's label makes the node refuse that drive, which is correct and
   needs an operator. Labels are no longer damaged.

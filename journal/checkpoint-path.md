@@ -159,6 +159,9 @@ with three segments, which do not fit on its drives. That machine's CPUs were sa
 The cost: a small `fsync` whose segment shares a drive with a burst waits for up to 800 ms, or is hedged. In the second after a checkpoint the readers were
 behind by about 0.1 s instead of 0.05 s. Small writes lost their own priority over reads, and have a share of 75% as before that priority.
 
+Commits `6f245ac` and `dd14e08` also ran alternately on an otherwise idle machine (`model-small`, 20% full, five checkpoints 7 s apart, three runs each). The worst took
+1.00, 1.07 and 1.02 s before, and 0.82, 0.79 and 0.81 s after. The readers' p99 rose from 0.31-0.33 s to 0.35-0.41 s, and their worst window stayed at 99%.
+
 Recorded runs of 20 checkpoints, as worst and median:
 
 | | Before (`6dfa8e1` or earlier) | With the class |

@@ -201,7 +201,7 @@ impl File {
         if self.access == Access::ReadOnly {
             return Err(FileError::NotPermitted.into());
         }
-        if let WritePosition::At(offset) = position
+        if let Some(offset) = position.get_offset()
             && offset.saturating_add(length_bytes) > MAX_FILE_SIZE_BYTES
         {
             return Err(FileError::FileTooLarge.into());

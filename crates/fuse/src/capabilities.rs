@@ -25,6 +25,8 @@ pub fn request_capabilities(config: &mut KernelConfig) -> io::Result<()> {
             "the kernel lacks the FUSE capabilities {missing:?}"
         ))
     })?;
+    // The requests of one asynchronous append would arrive in any order, and after its call returns.
+    config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
     config
         .set_max_write(MAX_REQUEST_BYTES)
         .expect("max_write is within fuser's limits");

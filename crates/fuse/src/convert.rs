@@ -38,6 +38,10 @@ impl From<Error> for RequestError {
         Self(match error {
             FileError::NotFound => Errno::ENOENT,
             FileError::StaleInode => Errno::ESTALE,
+            FileError::WriteConflict => {
+                tracing::warn!(%error, "request failed with ESTALE");
+                Errno::ESTALE
+            }
             FileError::AlreadyExists => Errno::EEXIST,
             FileError::NotDirectory => Errno::ENOTDIR,
             FileError::IsDirectory => Errno::EISDIR,

@@ -39,7 +39,17 @@ fn allocate_alias(alias_count: &mut u64) -> INodeNo {
 }
 
 impl DirectoryNodes {
+    /// The alias of a file stands for no inode here. So a request that would open or change the file
+    /// through it gets `ESTALE`, and the kernel resolves the path again.
     pub fn get_inode(&self, id: INodeNo) -> InodeId {
+        let inode = self.resolve_alias(id);
+        match self.ids_by_inode.contains_key(&inode) {
+            true => inode,
+            false => InodeId(id.0),
+        }
+    }
+
+    pub fn resolve_alias(&self, id: INodeNo) -> InodeId {
         self.nodes.get(&id).map_or(InodeId(id.0), |node| node.inode)
     }
 
@@ -73,7 +83,7 @@ impl DirectoryNodes {
         id
     }
 
-    /// Counts one lookup under a new node id. The alias of a file serves only one `rename`.
+    /// Counts one lookup under a new node id. The alias of a file serves only one system call.
     pub fn add_alias(&mut self, location: Location, inode: InodeId, is_directory: bool) -> INodeNo {
         let id = allocate_alias(&mut self.alias_count);
         self.nodes.insert(

@@ -70,11 +70,14 @@ impl MountState {
     async fn is_rename_overtaken(
         &self, thread_id: u32, location: &Location, attributes: &Attributes,
     ) -> bool {
+        // The alias of a FIFO or a socket would be another channel for a call that is no `rename`.
+        let is_alias_usable = !matches!(attributes.kind, FileKind::Fifo | FileKind::Socket);
         (attributes.kind == FileKind::Directory || attributes.link_count == 1)
             && self
                 .recent_lookups
                 .has_moved(thread_id, location, attributes.inode)
-            && (self.system_calls.read_call(thread_id).await).is_some_and(|call| call.is_rename())
+            && (self.system_calls.read_call(thread_id).await)
+                .map_or(is_alias_usable, |call| call.is_rename())
     }
 
     pub fn create_directory(
@@ -128,7 +131,8 @@ impl MountState {
     }
 
     pub fn get_attributes(self: &Arc<Self>, thread_id: u32, node: INodeNo, reply: ReplyAttr) {
-        let (inode, caller) = (self.get_inode(node), Caller::new(thread_id));
+        let inode = self.directory_nodes.read().resolve_alias(node);
+        let caller = Caller::new(thread_id);
         let operation = move |state: Arc<Self>| async move {
             let mut record = state.client.get_attributes(inode).await?;
             record

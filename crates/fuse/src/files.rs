@@ -17,6 +17,7 @@ use bytes::Bytes;
 use fuser::{Errno, FileHandle, FopenFlags, OpenAccMode, OpenFlags, ReplyData, ReplyEmpty};
 use parking_lot::Mutex;
 use rustix::fs::OFlags;
+use scopeguard::ScopeGuard;
 use shinglefs_client::{Access, File, NewInode};
 use shinglefs_protocol::file::{Attributes, FileKind, SetAttributes};
 use shinglefs_protocol::{Error, FileError, InodeId};
@@ -26,11 +27,14 @@ use crate::convert::RequestResult;
 use crate::dispatch::{ErrorReply, MountState};
 use crate::kernel_files::CountedHandle;
 use crate::page_cache::{Caller, PinnedAttributes};
+use crate::size_history::SizeEpoch;
 use crate::writes::SplitAppend;
 
 pub struct OpenFile {
     pub file: File,
     pub split_append: Mutex<Option<SplitAppend>>,
+    /// The epoch of this handle's open or latest lock.
+    pub size_epoch: Mutex<SizeEpoch>,
     handle: CountedHandle,
     opened_version: u64,
     is_version_recorded: AtomicBool,
@@ -151,8 +155,12 @@ impl MountState {
             };
             let attributes = self.client.get_attributes(existing.inode).await?.attributes;
             self.kernel_files.add_lookup(new_inode.parent, &attributes);
+            // The kernel counts no lookup for a request that fails.
+            let forget_lookup = |inode| self.kernel_files.forget_lookups(inode, 1);
+            let lookup_guard = scopeguard::guard(attributes.inode, forget_lookup);
             let open = self.prepare_handle(caller, file, flags).await?;
             let pinned = self.pin_size_report(caller, attributes).await?;
+            ScopeGuard::into_inner(lookup_guard);
             return Ok((pinned, self.register_handle(open)));
         }
     }
@@ -172,6 +180,7 @@ impl MountState {
         Ok(OpenFile {
             file,
             split_append: Mutex::default(),
+            size_epoch: self.kernel_files.begin_size_epoch(attributes.inode).into(),
             handle,
             opened_version: attributes.data_version,
             is_version_recorded: AtomicBool::new(false),

@@ -84,7 +84,7 @@ impl Filesystem for FuseFilesystem {
     }
 
     fn setattr(
-        &self, request: &Request, inode: INodeNo, changes: SetAttr, _: Option<FileHandle>,
+        &self, request: &Request, inode: INodeNo, changes: SetAttr, handle: Option<FileHandle>,
         is_privilege_cleared: bool, reply: ReplyAttr,
     ) {
         let (inode, caller) = (self.0.get_inode(inode), Caller::new(request.pid()));
@@ -93,7 +93,7 @@ impl Filesystem for FuseFilesystem {
             request,
             reply,
             |state| state
-                .set_attributes(caller, inode, changes, is_privilege_cleared)
+                .set_attributes(caller, inode, changes, handle, is_privilege_cleared)
                 .await,
             |reply, pinned: PinnedAttributes| send_attributes(reply, pinned.attributes)
         );

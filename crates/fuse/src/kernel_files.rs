@@ -8,6 +8,7 @@
 //! - A thread can hold a padded page only if `padding_count` is positive.
 
 use std::collections::hash_map::Entry;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -17,6 +18,7 @@ use shinglefs_protocol::InodeId;
 use shinglefs_protocol::file::{Attributes, FileKind};
 
 use crate::caller::has_exited;
+use crate::size_history::{SizeEpoch, SizeHistory};
 
 /// From this count on, exited threads are removed before the list of a file's threads grows.
 const MIN_PRUNED_THREAD_COUNT: usize = 64;
@@ -28,6 +30,7 @@ pub struct KernelFile {
     handle_count: u32,
     cached_handle_count: u32,
     size_bytes: u64,
+    other_sizes: SizeHistory,
     /// The data version at which `size_bytes` was last reported.
     size_version: u64,
     /// When a write or truncation on this mount last changed `size_bytes`.
@@ -95,17 +98,23 @@ impl KernelFile {
         if attributes.size_bytes < self.size_bytes && !is_outdated {
             self.set_reported_size(attributes);
             self.pad_truncated_page();
+        } else if attributes.size_bytes > self.size_bytes {
+            (self.other_sizes).add_size(attributes.size_bytes, SizeEpoch::UNBOUNDED);
         }
         attributes.size_bytes.max(self.size_bytes)
     }
 
     pub fn set_reported_size(&mut self, attributes: &Attributes) {
+        (self.other_sizes).add_size(self.size_bytes, SizeEpoch::UNBOUNDED);
         self.size_bytes = attributes.size_bytes;
         self.size_version = attributes.data_version;
     }
 
     /// Records the size that the kernel sets after a truncation on this mount.
     pub fn truncate_local_size(&mut self, size_bytes: u64) {
+        // `O_TRUNC` does not take the inode's lock, so an append may have loaded the old size.
+        (self.other_sizes).add_size(self.size_bytes, SizeEpoch::UNBOUNDED);
+        self.other_sizes.remove_sizes_below(size_bytes);
         self.set_local_size(size_bytes);
         self.pad_truncated_page();
     }
@@ -123,9 +132,28 @@ impl KernelFile {
 
     /// Records that the kernel raises its size to `end_offset` after a write.
     pub fn extend_local_size(&mut self, end_offset: u64) {
+        self.other_sizes.remove_sizes_below(end_offset);
         if end_offset > self.size_bytes {
             self.set_local_size(end_offset);
         }
+    }
+
+    /// Returns the last epoch in which `offset` may have been the kernel's size. Call it once for
+    /// a request that holds the inode's lock.
+    pub fn match_size(&mut self, offset: u64) -> Option<SizeEpoch> {
+        let last_epoch = match offset == self.size_bytes {
+            true => Some(SizeEpoch::UNBOUNDED),
+            false => self.other_sizes.find_last_epoch(offset),
+        };
+        self.other_sizes.remove_sizes_below(self.size_bytes);
+        last_epoch
+    }
+
+    /// Does the same for the start of a `WRITE`. The next request of its call then matches too.
+    pub fn match_write(&mut self, range: Range<u64>) -> Option<SizeEpoch> {
+        let last_epoch = self.match_size(range.start)?;
+        self.other_sizes.add_size(range.end, last_epoch);
+        Some(last_epoch)
     }
 }
 
@@ -159,6 +187,7 @@ impl KernelFiles {
             handle_count: 0,
             cached_handle_count: 0,
             size_bytes: attributes.size_bytes,
+            other_sizes: SizeHistory::default(),
             size_version: attributes.data_version,
             resize_time: None,
             padding_count: 0,
@@ -171,6 +200,10 @@ impl KernelFiles {
         });
         file.lookup_count += 1;
         file.add_parent(parent);
+        if attributes.size_bytes != file.size_bytes {
+            let larger_bytes = attributes.size_bytes.max(file.size_bytes);
+            (file.other_sizes).add_size(larger_bytes, SizeEpoch::UNBOUNDED);
+        }
         if !file.has_handle() {
             file.size_bytes = file.size_bytes.min(attributes.size_bytes);
         }
@@ -184,6 +217,12 @@ impl KernelFiles {
                 entry.remove();
             }
         }
+    }
+
+    /// Call it after an open or a lock has raised the kernel's size.
+    pub fn begin_size_epoch(&self, inode: InodeId) -> SizeEpoch {
+        self.access_file(inode, |file| file.other_sizes.begin_epoch(file.size_bytes))
+            .unwrap_or_default()
     }
 
     /// Calls `may_cache` while no other thread can observe the counts.

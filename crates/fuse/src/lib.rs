@@ -20,6 +20,7 @@ mod page_cache;
 mod recent_lookups;
 mod renames;
 mod replies;
+mod size_history;
 mod stale_retries;
 mod system_calls;
 mod write_copies;

@@ -40,7 +40,8 @@ fn send_entries(
 
 impl MountState {
     pub async fn set_attributes(
-        &self, caller: Caller, inode: InodeId, changes: SetAttr, is_privilege_cleared: bool,
+        &self, caller: Caller, inode: InodeId, changes: SetAttr, handle: Option<FileHandle>,
+        is_privilege_cleared: bool,
     ) -> RequestResult<PinnedAttributes> {
         // A later write-back of mapped pages would replace the modification time. The kernel
         // suspends write-back during a change of size, so waiting for it then would deadlock.
@@ -52,7 +53,7 @@ impl MountState {
             TimeOrNow::SpecificTime(time) => time.into(),
             TimeOrNow::Now => now,
         };
-        let request = SetAttributes {
+        let mut request = SetAttributes {
             inode,
             mode: changes.mode.map(|mode| mode.bits()),
             is_privilege_cleared,
@@ -62,13 +63,40 @@ impl MountState {
             access_time: changes.atime.map(to_timestamp),
             modification_time: changes.mtime.map(to_timestamp),
         };
-        let attributes = self.client.set_attributes(request).await?;
-        if changes.size.is_none() {
-            return self.pin_size_report(caller, attributes).await;
+        if let Some((handle, size_bytes)) = handle.zip(changes.size)
+            && self
+                .may_be_rollback(caller.thread_id, inode, handle, size_bytes)
+                .await
+        {
+            (request.size_bytes, request.modification_time) = (None, Some(now));
+        }
+        let attributes = self.client.set_attributes(request.clone()).await?;
+        match changes.size {
+            None => return self.pin_size_report(caller, attributes).await,
+            Some(size_bytes)
+                if request.size_bytes.is_none() && size_bytes != attributes.size_bytes =>
+            {
+                return Err(Errno::ESTALE.into());
+            }
+            Some(_) => {}
         }
         // For the same reason a change of size cannot wait for the size lock.
         self.record_truncation(inode, attributes.size_bytes);
         Ok(attributes.into())
+    }
+
+    /// After an asynchronous write has failed, even without a request, the kernel truncates the file
+    /// to its own size, which would remove what other mounts have added. Only the caller's system
+    /// call distinguishes that from `ftruncate`.
+    async fn may_be_rollback(
+        &self, thread_id: u32, inode: InodeId, handle: FileHandle, size_bytes: u64,
+    ) -> bool {
+        let size_epoch = self.kernel_files.access_file(inode, |file| {
+            (file.match_size(size_bytes)).filter(|_| size_bytes <= file.size_bytes())
+        });
+        (self.find_file(handle))
+            .is_some_and(|open| size_epoch.flatten() >= Some(*open.size_epoch.lock()))
+            && self.system_calls.read_call(thread_id).await.is_none()
     }
 
     pub fn record_truncation(&self, inode: InodeId, size_bytes: u64) {

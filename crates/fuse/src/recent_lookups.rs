@@ -50,6 +50,10 @@ impl RecentLookups {
         (self.0.lock().get(&thread_id)).is_some_and(|lookup| lookup.reply_time > time)
     }
 
+    pub fn forget_thread(&self, thread_id: u32) {
+        self.0.lock().remove(&thread_id);
+    }
+
     /// Call it after a rename on this mount, which the kernel knows.
     pub fn forget_locations(&self, locations: [&Location; 2]) {
         (self.0.lock()).retain(|_, lookup| !locations.contains(&&lookup.location));

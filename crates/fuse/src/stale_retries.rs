@@ -22,6 +22,8 @@ pub struct StaleRetry {
 
 impl MountState {
     pub fn begin_stale_retry(self: &Arc<Self>, thread_id: u32) {
+        // The retry must not get an alias again.
+        self.recent_lookups.forget_thread(thread_id);
         let state = Arc::downgrade(self);
         let expiry = self.runtime.spawn(async move {
             tokio::time::sleep(SESSION_TIMEOUT).await;

@@ -1,7 +1,7 @@
 //! Reads the system call for which a request was sent, because FUSE omits some of its arguments.
 //!
 //! The caller sleeps in that call until the reply. The call is unknown if the thread is outside the
-//! mount's pid namespace, if it is a worker of `io_uring`, or if the mount may not trace it.
+//! mount's pid namespace, if it runs asynchronous I/O, or if the mount may not trace it.
 
 use std::fs::File;
 use std::io::{self, Read};
@@ -47,7 +47,9 @@ impl SystemCall {
         // A worker of `io_uring` shows the call during which its creator started it. It never runs
         // user code, so its program counter is 0.
         let program_counter = fields.nth(1)?.trim_end();
-        (program_counter != "0x0").then_some(Self {
+        let is_asynchronous = program_counter == "0x0"
+            || matches!(number, libc::SYS_io_submit | libc::SYS_io_uring_enter);
+        (!is_asynchronous).then_some(Self {
             thread_id,
             number,
             arguments,

@@ -3,6 +3,8 @@
 //! A `WRITE` has the descriptor's flags and at most 256 pages. So the mount takes the flags of the
 //! call, and the rest of a larger append, from the calling thread: an append must be one write to
 //! the buffer, or the appends of other mounts could be committed inside it.
+//!
+//! If the call is unknown, only the offset can tell: an append starts at the kernel's size.
 
 use std::io;
 use std::ops::Range;
@@ -21,6 +23,8 @@ use shinglefs_protocol::{Error, InodeId};
 use crate::convert::{RequestError, RequestResult};
 use crate::dispatch::MountState;
 use crate::files::{OpenFile, has_flag};
+use crate::kernel_files::KernelFile;
+use crate::size_history::SizeEpoch;
 use crate::system_calls::SystemCall;
 
 /// The bits of `O_SYNC`, which include the bit of `O_DSYNC`.
@@ -40,22 +44,42 @@ fn has_privilege_bits(attributes: &Attributes) -> bool {
     clear_privilege_bits(attributes.mode) != attributes.mode
 }
 
-fn is_append(flags: OpenFlags, call: Option<SystemCall>) -> bool {
-    let append_override = call.and_then(|call| call.get_append_override());
-    append_override.unwrap_or(has_flag(flags, OFlags::APPEND))
+/// What a `WRITE` says about its position.
+#[derive(Clone, Copy)]
+struct WriteTarget {
+    offset: u64,
+    is_append_mode: bool,
+    /// The last epoch in which `offset` may have been the kernel's size.
+    size_epoch: Option<SizeEpoch>,
 }
 
-/// Returns the position of a request, unless it may be a part of a larger append.
-fn find_position(
-    open: &OpenFile, flags: OpenFlags, call: Option<SystemCall>, offset: u64, length_bytes: usize,
-) -> Option<WritePosition> {
-    if open.split_append.lock().is_some() {
-        return None;
-    } else if !is_append(flags, call) {
-        return Some(WritePosition::At(offset));
+impl WriteTarget {
+    fn get_position(
+        self, open: &OpenFile, call: Option<SystemCall>,
+    ) -> Result<WritePosition, Errno> {
+        let append_override = call.and_then(|call| call.get_append_override());
+        let is_append = append_override.unwrap_or(self.is_append_mode);
+        match (call, is_append) {
+            // Only `RWF_NOAPPEND` explains the offset. Kernels without that flag return this errno.
+            (None, true) if self.size_epoch.is_none() => Err(Errno::EOPNOTSUPP),
+            (_, true) => Ok(WritePosition::Append),
+            // The call may have `RWF_APPEND`, and must then not replace bytes.
+            (None, false) if self.size_epoch >= Some(*open.size_epoch.lock()) => {
+                Ok(WritePosition::Exclusive(self.offset))
+            }
+            (_, false) => Ok(WritePosition::At(self.offset)),
+        }
     }
-    let may_be_split = call.is_some_and(|call| call.may_exceed_request(length_bytes));
-    (!may_be_split).then_some(WritePosition::Append)
+
+    /// Returns the position, unless the request is refused or may be a part of a larger append.
+    fn find_fast_position(
+        self, open: &OpenFile, call: Option<SystemCall>, length_bytes: usize,
+    ) -> Option<WritePosition> {
+        let position = self.get_position(open, call).ok()?;
+        let may_be_split = position == WritePosition::Append
+            && call.is_some_and(|call| call.may_exceed_request(length_bytes));
+        (!may_be_split && open.split_append.lock().is_none()).then_some(position)
+    }
 }
 
 async fn run_blocking<T: Send + 'static>(
@@ -82,10 +106,16 @@ impl MountState {
             && has_privilege_bits(&attributes);
         let (thread_id, length_bytes) = (request.pid(), data.len() as u32);
         let end_offset = offset + u64::from(length_bytes);
+        let match_write = |file: &mut KernelFile| file.match_write(offset..end_offset);
+        let target = WriteTarget {
+            offset,
+            is_append_mode: has_flag(flags, OFlags::APPEND),
+            size_epoch: (self.kernel_files.access_file(attributes.inode, match_write)).flatten(),
+        };
 
         let fast_position = match self.system_calls.poll_call(thread_id) {
             Poll::Ready(call) if !is_synchronous && !is_privilege_cleared => {
-                find_position(&open, flags, call, offset, data.len())
+                target.find_fast_position(&open, call, data.len())
             }
             _ => None,
         };
@@ -103,9 +133,7 @@ impl MountState {
                 state.remove_privilege_bits(attributes.inode).await?;
             }
             if let Some((data, _guard)) = unbuffered_data {
-                state
-                    .buffer_request(&open, thread_id, flags, offset, data)
-                    .await?;
+                state.buffer_request(&open, thread_id, target, data).await?;
             }
             if is_synchronous {
                 open.file.flush().await?;
@@ -121,20 +149,18 @@ impl MountState {
 
     /// The first request of an append buffers all bytes of its call, and the later ones nothing.
     async fn buffer_request(
-        &self, open: &OpenFile, thread_id: u32, flags: OpenFlags, offset: u64, mut data: Bytes,
+        &self, open: &OpenFile, thread_id: u32, target: WriteTarget, mut data: Bytes,
     ) -> RequestResult<()> {
         let call = self.system_calls.read_call(thread_id).await;
-        let end_offset = offset + data.len() as u64;
+        let (offset, end_offset) = (target.offset, target.offset + data.len() as u64);
         let mut append = open.split_append.lock().take().filter(|append| {
             append.remaining_range.start == offset && call.is_none_or(|call| call == append.call)
         });
         let is_buffered = append.as_ref().is_some_and(|append| append.is_buffered);
         let mut _permit = None;
-        if append.is_none() && !is_append(flags, call) {
-            return Ok(open
-                .file
-                .write_owned(WritePosition::At(offset), data)
-                .await?);
+        let position = target.get_position(open, call)?;
+        if append.is_none() && position != WritePosition::Append {
+            return Ok(open.file.write_owned(position, data).await?);
         } else if append.is_none()
             && let Some(call) = call.filter(|call| call.may_exceed_request(data.len()))
         {

@@ -137,6 +137,7 @@ impl Loader {
             inode,
             extents,
             is_append: false,
+            is_exclusive: false,
             modification_time: Default::default(),
         }];
         let request = CommitWrites {

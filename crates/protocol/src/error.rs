@@ -133,4 +133,8 @@ pub enum FileError {
     LockConflict,
     #[error("the offset is at or beyond the end of the file")]
     OffsetBeyondEnd,
+    #[error(
+        "a write that may be an append would replace bytes of another mount; use O_APPEND or a lock"
+    )]
+    WriteConflict,
 }

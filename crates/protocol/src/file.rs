@@ -304,6 +304,9 @@ pub struct FileUpdate {
     /// Whether each `file_offset` is relative to the file's size before this update.
     pub is_append: bool,
     pub modification_time: Timestamp,
+    /// Whether this update, and the commit's later ones of the inode, fail if an extent would replace data.
+    #[serde(default)]
+    pub is_exclusive: bool,
 }
 
 /// Applies updates in order. Returns each update's resulting attributes, or why it was dropped.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use shinglefs_protocol::file::{FileUpdate, Timestamp};
-use shinglefs_protocol::segment::{Lifetime, SegmentLease};
+use shinglefs_protocol::segment::{Extent, Lifetime, SegmentLease};
 use shinglefs_protocol::{Error, InodeId, Result, SegmentId, SessionId};
 use shinglefs_segment::WrittenPiece;
 use tokio::sync::{Notify, OwnedSemaphorePermit};
@@ -122,11 +122,9 @@ impl FileState {
     }
 
     fn record_write(&mut self, position: WritePosition, length_bytes: usize) {
-        match position {
-            WritePosition::At(offset) => {
-                self.end_offset = self.end_offset.max(offset + length_bytes as u64)
-            }
-            WritePosition::Append => self.appended_bytes += length_bytes as u64,
+        match position.get_offset() {
+            Some(offset) => self.end_offset = self.end_offset.max(offset + length_bytes as u64),
+            None => self.appended_bytes += length_bytes as u64,
         }
         self.queued_bytes += length_bytes;
         self.queued_since.get_or_insert_with(Instant::now);
@@ -198,10 +196,8 @@ impl FileState {
     }
 
     pub(super) fn read_pending(&self, range: Range<u64>) -> Option<Vec<(u64, Bytes)>> {
-        let find_overlap = |position, length_bytes: usize| {
-            let WritePosition::At(offset) = position else {
-                return None;
-            };
+        let find_overlap = |position: WritePosition, length_bytes: usize| {
+            let offset = position.get_offset()?;
             let (start, end) = (
                 offset.max(range.start),
                 (offset + length_bytes as u64).min(range.end),
@@ -294,26 +290,22 @@ impl FileState {
                 break;
             }
             let is_append = chunk.position == WritePosition::Append;
-            if updates
-                .last()
-                .is_none_or(|update| (update.inode, update.is_append) != (inode, is_append))
-            {
+            let is_exclusive = matches!(chunk.position, WritePosition::Exclusive(_));
+            if updates.last().is_none_or(|last| {
+                (last.inode, last.is_append, last.is_exclusive) != (inode, is_append, is_exclusive)
+            }) {
                 updates.push(FileUpdate {
                     inode,
                     extents: Vec::new(),
                     is_append,
                     modification_time: chunk.time,
+                    is_exclusive,
                 });
             }
             let update = updates.last_mut().expect("an update was pushed");
             update.modification_time = chunk.time;
-            let offset = match chunk.position {
-                WritePosition::At(offset) => offset,
-                WritePosition::Append => update
-                    .extents
-                    .last()
-                    .map_or(0, |extent| extent.end_offset()),
-            };
+            let append_offset = update.extents.last().map_or(0, Extent::end_offset);
+            let offset = chunk.position.get_offset().unwrap_or(append_offset);
             for extent in written.to_extents(offset) {
                 if let Some(last) = update.extents.last_mut()
                     && let Some(merged) = last.merge_adjacent(&extent)
@@ -390,7 +382,7 @@ pub(super) fn split_write(
     chunk_bytes: usize,
 ) -> impl Iterator<Item = (WritePosition, Bytes)> {
     let step_bytes = match position {
-        WritePosition::At(_) => chunk_bytes,
+        WritePosition::At(_) | WritePosition::Exclusive(_) => chunk_bytes,
         WritePosition::Append => usize::MAX,
     };
     (0..data.len()).step_by(step_bytes).map(move |start| {
@@ -402,6 +394,7 @@ pub(super) fn split_write(
 fn advance_position(position: WritePosition, length_bytes: usize) -> WritePosition {
     match position {
         WritePosition::At(offset) => WritePosition::At(offset + length_bytes as u64),
+        WritePosition::Exclusive(offset) => WritePosition::Exclusive(offset + length_bytes as u64),
         WritePosition::Append => WritePosition::Append,
     }
 }

@@ -34,8 +34,19 @@ const WRITE_OVERHEAD_BYTES: usize = 128;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum WritePosition {
     At(u64),
+    /// Like `At`, but the commit fails with `WriteConflict` if the range holds data.
+    Exclusive(u64),
     /// At the end of the file when the write commits.
     Append,
+}
+
+impl WritePosition {
+    pub(crate) fn get_offset(self) -> Option<u64> {
+        match self {
+            Self::At(offset) | Self::Exclusive(offset) => Some(offset),
+            Self::Append => None,
+        }
+    }
 }
 
 /// The effect of a file's uncommitted writes on its attributes.

@@ -1,5 +1,6 @@
 //! Changes to one inode: attributes, data and extended attributes.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -128,13 +129,30 @@ impl ShardState {
         }
         let extents = request.updates.iter().flat_map(|update| &update.extents);
         self.validate_extents(session, &request.leases, extents.clone())?;
-        let results = request
-            .updates
-            .iter()
-            .map(|update| self.apply_update(context, update));
+        let mut conflicting_inodes = BTreeSet::new();
+        let results = request.updates.iter().map(|update| {
+            if update.is_exclusive && self.is_overwrite(update) {
+                conflicting_inodes.insert(update.inode);
+            }
+            check_condition(
+                !conflicting_inodes.contains(&update.inode),
+                FileError::WriteConflict,
+            )?;
+            self.apply_update(context, update)
+        });
         let results = results.collect();
         self.commit_stripes(extents);
         Ok(results)
+    }
+
+    fn is_overwrite(&self, update: &FileUpdate) -> bool {
+        update.extents.iter().any(|extent| {
+            let range = extent.file_offset
+                ..extent
+                    .file_offset
+                    .saturating_add(extent.length_bytes.into());
+            self.list_extents(update.inode, range).next().is_some()
+        })
     }
 
     fn apply_update(

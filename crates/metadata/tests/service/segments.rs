@@ -75,6 +75,7 @@ async fn write_file(mount: &Mount, name: &str) -> AcquiredSegment {
             stripe_offset: 0,
         }],
         is_append: false,
+        is_exclusive: false,
         modification_time: Default::default(),
     };
     let request = CommitWrites {

@@ -11,6 +11,9 @@ use memmap2::MmapMut;
 use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rustix::io::Errno;
+use rustix::thread::{
+    CapabilitySet, capabilities, remove_capability_from_bounding_set, set_capabilities,
+};
 use shinglefs_bench::{ClusterOptions, LocalCluster};
 use shinglefs_protocol::InodeId;
 
@@ -29,6 +32,22 @@ pub struct Workspace<'a> {
     name: &'a str,
 }
 
+/// Makes root's mounts, too, depend on this process's consent to be traced.
+fn drop_tracing_capability() -> Result<()> {
+    let mut sets = capabilities(None)?;
+    if sets.permitted.contains(CapabilitySet::SYS_PTRACE) {
+        remove_capability_from_bounding_set(CapabilitySet::SYS_PTRACE)?;
+    }
+    for set in [
+        &mut sets.effective,
+        &mut sets.permitted,
+        &mut sets.inheritable,
+    ] {
+        set.remove(CapabilitySet::SYS_PTRACE);
+    }
+    Ok(set_capabilities(None, sets)?)
+}
+
 impl Fixture {
     pub fn start() -> Result<Self> {
         let options = ClusterOptions {
@@ -40,6 +59,7 @@ impl Fixture {
         };
         // Lets the mounts read this process's system calls. It fails if Yama is absent.
         let _ = rustix::process::set_ptracer(rustix::process::PTracer::Any);
+        drop_tracing_capability()?;
         let directory = tempfile::tempdir()?.keep();
         fs::set_permissions(&directory, fs::Permissions::from_mode(0o755))?;
         let binary = Path::new(env!("CARGO_BIN_EXE_shinglefs"));

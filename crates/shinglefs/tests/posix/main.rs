@@ -11,6 +11,7 @@ mod model;
 mod namespace;
 mod renames;
 mod scheduling;
+mod unknown_calls;
 
 use std::process::ExitCode;
 use std::sync::{Arc, OnceLock};
@@ -63,6 +64,18 @@ fn main() -> ExitCode {
             directory_rename_leaves_other_files_buffered,
             rename_and_link_publish_stores_to_mapping,
             concurrent_renames_of_one_name_have_one_winner,
+        ],
+        unknown_calls: [
+            append_at_outdated_size_fails_instead_of_overwriting,
+            disjoint_and_synchronized_writes_do_not_conflict,
+            positional_write_in_append_mode_is_refused,
+            large_asynchronous_append_keeps_its_order,
+            failed_asynchronous_write_keeps_bytes_of_other_mount,
+            untraced_calls_work_on_file_that_other_mount_moved,
+            untraced_renames_have_one_winner,
+            untraced_open_never_fails_during_rename_over,
+            untraced_appends_lose_and_split_no_record,
+            untraced_lock_passes_data_to_next_holder,
         ],
         scheduling: [
             directory_lease_ends_although_its_thread_resumes_late,

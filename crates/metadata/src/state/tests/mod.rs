@@ -228,6 +228,7 @@ impl TestShard {
             inode,
             extents: vec![extent],
             is_append,
+            is_exclusive: false,
             modification_time: self.time,
         };
         let request = CommitWrites {

@@ -1,0 +1,199 @@
+//! Calls whose arguments a mount cannot read: asynchronous writes, and all calls of a process that
+//! it may not trace.
+
+use std::fs::{self, File, Permissions};
+use std::io::{self, IoSlice};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
+use std::path::Path;
+
+use anyhow::Result;
+use rustix::io::{Errno, ReadWriteFlags, pwritev2};
+use rustix::process::{DumpableBehavior, set_dumpable_behavior};
+use shinglefs_protocol::file::MAX_FILE_SIZE_BYTES;
+
+use crate::fixture::{Workspace, assert_same_bytes, generate_bytes, get_errno};
+use crate::{appends, locks, namespace, renames};
+
+/// No mount of the fixture may trace this process until the result is dropped.
+fn forbid_tracing() -> impl Drop {
+    let set_behavior = |behavior| set_dumpable_behavior(behavior).expect("the value is valid");
+    set_behavior(DumpableBehavior::NotDumpable);
+    scopeguard::guard(DumpableBehavior::Dumpable, set_behavior)
+}
+
+fn write_untraced(file: &File, data: &[u8], offset: u64, flags: i32) -> io::Result<usize> {
+    let _guard = forbid_tracing();
+    let flags = ReadWriteFlags::from_bits_retain(flags as u32);
+    Ok(pwritev2(file, &[IoSlice::new(data)], offset, flags)?)
+}
+
+/// Writes through `io_submit`, and waits for the result.
+fn write_asynchronously(file: &File, data: &[u8], offset: u64, flags: i32) -> io::Result<usize> {
+    const IOCB_CMD_PWRITE: u16 = 1;
+    let (mut context, mut event) = (0_u64, [0_i64; 4]);
+    // SAFETY: an `iocb` consists of integers, `event` has the layout of an `io_event`, and all
+    // buffers outlive the context.
+    unsafe {
+        let mut request: libc::iocb = std::mem::zeroed();
+        (request.aio_lio_opcode, request.aio_rw_flags) = (IOCB_CMD_PWRITE, flags);
+        (request.aio_fildes, request.aio_offset) = (file.as_raw_fd() as u32, offset as i64);
+        (request.aio_buf, request.aio_nbytes) = (data.as_ptr() as u64, data.len() as u64);
+        let requests = [&raw mut request];
+        let results = [
+            libc::syscall(libc::SYS_io_setup, 1_u64, &raw mut context),
+            libc::syscall(libc::SYS_io_submit, context, 1_u64, requests.as_ptr()),
+            libc::syscall(
+                libc::SYS_io_getevents,
+                context,
+                1_u64,
+                1_u64,
+                &raw mut event,
+                0_u64,
+            ),
+            libc::syscall(libc::SYS_io_destroy, context),
+        ];
+        assert_eq!(results, [0, 1, 1, 0]);
+    }
+    usize::try_from(event[2]).map_err(|_| io::Error::from_raw_os_error(-event[2] as i32))
+}
+
+type WriteFunction = fn(&File, &[u8], u64, i32) -> io::Result<usize>;
+const WRITE_FUNCTIONS: [(&str, WriteFunction); 2] = [
+    ("a/asynchronous", write_asynchronously),
+    ("a/untraced", write_untraced),
+];
+
+/// Opens a new file on mount 0, and then writes `remote` at `offset` on mount 1.
+fn open_before_remote_write(workspace: &Workspace, path: &str, offset: u64) -> Result<File> {
+    let file = workspace.open_writable(0, path)?;
+    // Some kernels complete only direct writes asynchronously.
+    rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT)?;
+    (workspace.open_writable(1, path)?).write_all_at(b"remote", offset)?;
+    Ok(file)
+}
+
+pub fn append_at_outdated_size_fails_instead_of_overwriting(workspace: &Workspace) -> Result<()> {
+    for (path, write_data) in WRITE_FUNCTIONS {
+        let file = open_before_remote_write(workspace, path, 0)?;
+        write_data(&file, b"log", 0, libc::RWF_APPEND)?;
+        let result = (file.write_all_at(b"later", 100)).and_then(|()| file.sync_data());
+        assert_eq!(fs::read(workspace.get_path(2, path))?, b"remote");
+        assert_eq!(get_errno(result), Some(Errno::STALE));
+
+        // Only the third request of this append reaches the other mount's bytes.
+        let path = format!("{path}-large");
+        let file = open_before_remote_write(workspace, &path, 2 << 20)?;
+        let result = write_data(&file, &vec![1; 3 << 20], 0, libc::RWF_APPEND);
+        assert_eq!(get_errno(result.and(file.sync_data())), Some(Errno::STALE));
+        assert!(fs::read(workspace.get_path(2, path))?.ends_with(b"remote"));
+    }
+    Ok(())
+}
+
+pub fn disjoint_and_synchronized_writes_do_not_conflict(workspace: &Workspace) -> Result<()> {
+    for (path, write_data) in WRITE_FUNCTIONS {
+        let file = open_before_remote_write(workspace, path, 4)?;
+        for (data, offset) in [(b"ab", 0), (b"cd", 2), (b"AB", 0)] {
+            write_data(&file, data, offset, 0)?;
+        }
+        // The size was 4 until this open.
+        write_data(&workspace.open_writable(0, path)?, b"R", 4, 0)?;
+        (workspace.open_writable(1, path)?).write_all_at(b"xy", 10)?;
+        file.lock()?;
+        write_data(&file, b"X", 10, 0)?;
+        write_data(&file, b"z", 0, libc::RWF_APPEND)?;
+        file.unlock()?;
+        assert_eq!(fs::read(workspace.get_path(2, path))?, b"ABcdRemoteXyz");
+    }
+    Ok(())
+}
+
+pub fn positional_write_in_append_mode_is_refused(workspace: &Workspace) -> Result<()> {
+    for (path, write_data) in WRITE_FUNCTIONS {
+        let path = workspace.get_path(0, path);
+        let file = File::options().append(true).create(true).open(&path)?;
+        write_data(&file, b"abc", 1, 0)?;
+        let result = write_data(&file, b"X", 1, libc::RWF_NOAPPEND);
+        assert_eq!(fs::read(path)?, b"abc");
+        assert_eq!(get_errno(result), Some(Errno::OPNOTSUPP));
+    }
+    Ok(())
+}
+
+pub fn large_asynchronous_append_keeps_its_order(workspace: &Workspace) -> Result<()> {
+    let content = generate_bytes(1, 24 << 20);
+    let mut options = File::options();
+    options
+        .append(true)
+        .create(true)
+        .custom_flags(libc::O_DIRECT);
+    let file = options.open(workspace.get_path(0, "a/log"))?;
+    // The last request of each record is so short that it could overtake the others.
+    for record in content.chunks((2 << 20) + 1) {
+        assert_eq!(write_asynchronously(&file, record, 0, 0)?, record.len());
+    }
+    drop(file);
+    assert_same_bytes(&fs::read(workspace.get_path(1, "a/log"))?, &content);
+    Ok(fs::remove_file(workspace.get_path(0, "a/log"))?)
+}
+
+pub fn failed_asynchronous_write_keeps_bytes_of_other_mount(workspace: &Workspace) -> Result<()> {
+    let file = open_before_remote_write(workspace, "a/file", 0)?;
+    let result = write_asynchronously(&file, b"x", MAX_FILE_SIZE_BYTES, 0);
+    assert_eq!(get_errno(result), Some(Errno::FBIG));
+    assert_eq!(fs::read(workspace.get_path(2, "a/file"))?, b"remote");
+    file.set_len(0)?;
+    assert_eq!(fs::read(workspace.get_path(2, "a/file"))?, b"");
+
+    // A program's own truncation after a failed write succeeds.
+    for size_bytes in [3, 1] {
+        file.write_all_at(b"abc", 0)?;
+        assert!(write_untraced(&file, b"x", MAX_FILE_SIZE_BYTES, 0).is_err());
+        file.set_len(size_bytes)?;
+        assert_eq!(file.metadata()?.len(), size_bytes);
+    }
+    Ok(())
+}
+
+/// Each call looks the file up under its old name last, as the first half of a `rename` does.
+pub fn untraced_calls_work_on_file_that_other_mount_moved(workspace: &Workspace) -> Result<()> {
+    let _guard = forbid_tracing();
+    let calls: [fn(&Path) -> io::Result<()>; 6] = [
+        |path| fs::write(path, "content"),
+        |path| fs::read(path).map(|content| assert_eq!(content, b"content")),
+        |path| fs::set_permissions(path, Permissions::from_mode(0o600)),
+        |path| fs::metadata(path).map(|file| assert_eq!(file.permissions().mode(), 0o100_600)),
+        |path| {
+            let link_path = path.with_extension("link");
+            fs::hard_link(path, &link_path).and_then(|()| fs::remove_file(link_path))
+        },
+        |path| fs::remove_file(path),
+    ];
+    let get_path = |mount, index| workspace.get_path(mount, format!("a/{index}"));
+    fs::write(get_path(1, 0), "")?;
+    for (index, call) in calls.into_iter().enumerate() {
+        fs::metadata(get_path(0, index))?;
+        fs::rename(get_path(1, index), get_path(1, index + 1))?;
+        call(&get_path(0, index + 1))?;
+    }
+    assert_eq!(fs::read_dir(workspace.get_path(1, "a"))?.count(), 0);
+    Ok(())
+}
+
+/// Defines tests that run another test while no mount may trace this process.
+macro_rules! run_untraced {
+    ($($name:ident = $test:path;)+) => {$(
+        pub fn $name(workspace: &Workspace) -> Result<()> {
+            let _guard = forbid_tracing();
+            $test(workspace)
+        }
+    )+};
+}
+
+run_untraced! {
+    untraced_renames_have_one_winner = renames::concurrent_renames_of_one_name_have_one_winner;
+    untraced_open_never_fails_during_rename_over = namespace::open_never_fails_during_rename_over;
+    untraced_appends_lose_and_split_no_record = appends::concurrent_appends_lose_and_split_no_record;
+    untraced_lock_passes_data_to_next_holder = locks::lock_passes_data_to_next_holder;
+}

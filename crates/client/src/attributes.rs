@@ -89,7 +89,11 @@ impl Client {
             .find_open_inode(inode)
             .filter(|_| changes.size_bytes.is_some())
         {
-            Some(inode) => inode.mutate_data(changes).await?,
+            Some(inode) => {
+                let attributes = inode.mutate_data(changes).await?;
+                inode.buffer.record_version(attributes.data_version);
+                attributes
+            }
             None => self.state.sessions.mutate(changes).await?,
         };
         Ok(self.observe_attributes(attributes, pending))

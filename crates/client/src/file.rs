@@ -147,6 +147,16 @@ impl File {
         self.inode.flush().await
     }
 
+    /// Whether only this mount's writes changed the file between two data versions. It may flush.
+    pub async fn is_local_change(&self, old_version: u64, new_version: u64) -> bool {
+        let is_covered = || {
+            let versions = self.inode.buffer.get_local_versions();
+            versions.start <= old_version && new_version <= versions.end
+        };
+        // `new_version` can include a commit whose reply has not arrived.
+        new_version <= old_version || is_covered() || self.flush().await.is_ok() && is_covered()
+    }
+
     /// Punches a hole, extends the size, or both. No space is reserved, but a range that only
     /// allocates fails with `NoSpace` if it does not fit now.
     pub async fn change_range(

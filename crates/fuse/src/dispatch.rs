@@ -46,6 +46,8 @@ pub struct MountState {
     pub directory_nodes: RwLock<DirectoryNodes>,
     pub kernel_files: KernelFiles,
     pub size_locks: SizeLocks,
+    /// Held by a truncation, and by the last step of raising the kernel's size.
+    pub truncation_locks: SizeLocks,
     pub descriptor_holders: DescriptorHolders,
     /// Blocking lock requests, which any signal interrupts.
     pub lock_waits: Mutex<FxHashMap<RequestId, CancellationToken>>,
@@ -104,6 +106,7 @@ impl MountState {
             directory_nodes: RwLock::default(),
             kernel_files: KernelFiles::default(),
             size_locks: SizeLocks::default(),
+            truncation_locks: SizeLocks::default(),
             descriptor_holders: DescriptorHolders::default(),
             lock_waits: Mutex::default(),
             write_copies: Arc::default(),

@@ -106,8 +106,7 @@ impl MountState {
                 is_privilege_cleared: is_unprivileged,
                 ..SetAttributes::default()
             };
-            self.client.set_attributes(changes).await?;
-            self.record_truncation(inode, 0);
+            self.truncate_file(changes).await?;
         }
         Ok(file)
     }
@@ -177,6 +176,7 @@ impl MountState {
         // A cached handle must be able to read up to this size (P3). A writable one must not map the
         // last byte while a raise may still store it.
         self.raise_size_if_due(caller, attributes).await?;
+        self.advance_page_version(&file, attributes).await;
         Ok(OpenFile {
             file,
             split_append: Mutex::default(),
@@ -190,7 +190,8 @@ impl MountState {
     fn register_handle(&self, open: OpenFile) -> (FileHandle, FopenFlags) {
         let file = &open.file;
         let is_read_only = file.access() == Access::ReadOnly;
-        let is_cache_current = self.is_page_cache_current(&file.get_cached_attributes());
+        let is_cache_current =
+            self.is_page_cache_current(file.get_cached_attributes().inode, open.opened_version);
         let is_cache_kept = is_cache_current && open.handle.try_keep_pages();
         let mut fopen_flags = FopenFlags::empty();
         fopen_flags.set(FopenFlags::FOPEN_KEEP_CACHE, is_cache_kept);
@@ -206,11 +207,11 @@ impl MountState {
         (handle, fopen_flags)
     }
 
-    pub fn is_page_cache_current(&self, attributes: &Attributes) -> bool {
+    pub fn is_page_cache_current(&self, inode: InodeId, data_version: u64) -> bool {
         let page_version = self
             .kernel_files
-            .access_file(attributes.inode, |file| file.page_version);
-        page_version.flatten() == Some(attributes.data_version)
+            .access_file(inode, |file| file.page_version);
+        page_version.flatten() >= Some(data_version)
     }
 
     pub fn read_file(
@@ -244,17 +245,25 @@ impl MountState {
     async fn fill_pages(
         &self, caller: Caller, open: &OpenFile, offset: u64, length_bytes: u64,
     ) -> RequestResult<Vec<Bytes>> {
-        let inode = open.file.get_cached_attributes().inode;
+        let Attributes {
+            inode,
+            data_version,
+            ..
+        } = open.file.get_cached_attributes();
         self.kernel_files.access_file(inode, |file| {
-            file.may_have_pages = true;
             if offset + length_bytes > file.size_bytes() {
                 file.add_padded_page();
             }
             // The kernel drops older pages after the reply to the open, so only a later request
             // proves that it has done so.
-            if open.handle.is_cached() && !open.is_version_recorded.swap(true, Ordering::Relaxed) {
-                file.page_version = Some(open.opened_version);
+            if !open.is_version_recorded.swap(true, Ordering::Relaxed) {
+                file.page_version = Some(if file.may_have_pages {
+                    open.opened_version
+                } else {
+                    data_version
+                });
             }
+            (file.may_have_pages, file.has_cached_bytes) = (true, true);
         });
         // The kernel has just refreshed the size, and rounds its reads up to whole pages.
         let clamped_bytes = open.file.clamp_to_known_size(offset, length_bytes);

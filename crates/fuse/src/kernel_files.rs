@@ -33,12 +33,12 @@ pub struct KernelFile {
     other_sizes: SizeHistory,
     /// The data version at which `size_bytes` was last reported.
     size_version: u64,
-    /// When a write or truncation on this mount last changed `size_bytes`.
-    resize_time: Option<Instant>,
+    /// When a truncation, or a write at an explicit offset, on this mount last changed `size_bytes`.
+    pub resize_time: Option<Instant>,
     /// The events since the last grace period that let a thread take a padded page.
     pub padding_count: u64,
-    /// Whether a padded page or a stored byte may have become readable since the file had no handle.
-    pub has_cached_tail: bool,
+    /// Whether a page or a stored byte may have entered the cache since the file had no handle.
+    pub has_cached_bytes: bool,
     /// Whether a reply since the last grace period had a size that the kernel applies unchecked.
     pub has_pinned_size: bool,
     pub thread_ids: Vec<u32>,
@@ -47,6 +47,9 @@ pub struct KernelFile {
     pub may_have_pages: bool,
     /// A data version that none of the cached pages precede.
     pub page_version: Option<u64>,
+    /// The range of the write or hole punch in progress. A mapped file has only one at a time.
+    changing_range: Range<u64>,
+    has_write_backs: bool,
 }
 
 impl KernelFile {
@@ -60,12 +63,12 @@ impl KernelFile {
 
     /// Whether the mount must invalidate the pages that a write changes or extends.
     pub fn is_invalidation_due(&self) -> bool {
-        self.cached_handle_count > 0 || self.has_cached_tail
+        self.cached_handle_count > 0 || self.has_cached_bytes
     }
 
     pub fn add_padded_page(&mut self) {
         self.padding_count += 1;
-        self.has_cached_tail = true;
+        self.has_cached_bytes = true;
     }
 
     pub fn add_parent(&mut self, parent: InodeId) {
@@ -130,10 +133,13 @@ impl KernelFile {
         self.resize_time = Some(Instant::now());
     }
 
-    /// Records that the kernel raises its size to `end_offset` after a write.
-    pub fn extend_local_size(&mut self, end_offset: u64) {
+    /// Records that the kernel raises its size to `end_offset` after a write. After an append, the
+    /// file is smaller than that if another mount has truncated it.
+    pub fn extend_local_size(&mut self, end_offset: u64, is_append: bool) {
         self.other_sizes.remove_sizes_below(end_offset);
-        if end_offset > self.size_bytes {
+        if is_append {
+            self.size_bytes = self.size_bytes.max(end_offset);
+        } else if end_offset > self.size_bytes {
             self.set_local_size(end_offset);
         }
     }
@@ -167,6 +173,20 @@ pub struct CountedHandle {
     is_cached: bool,
 }
 
+/// Keeps write-back out of a range, until it is dropped.
+pub struct RangeChange {
+    files: KernelFiles,
+    inode: InodeId,
+    /// Whether an earlier write-back, which does not omit the range, may be in progress.
+    pub may_follow_write_back: bool,
+}
+
+impl Drop for RangeChange {
+    fn drop(&mut self) {
+        (self.files).access_file(self.inode, |file| file.changing_range = 0..0);
+    }
+}
+
 impl KernelFiles {
     /// Returns `None` unless the kernel holds `inode` as a regular file.
     pub fn access_file<T>(
@@ -191,12 +211,14 @@ impl KernelFiles {
             size_version: attributes.data_version,
             resize_time: None,
             padding_count: 0,
-            has_cached_tail: false,
+            has_cached_bytes: false,
             has_pinned_size: false,
             thread_ids: Vec::new(),
             extending_thread_id: None,
             may_have_pages: false,
             page_version: None,
+            changing_range: 0..0,
+            has_write_backs: false,
         });
         file.lookup_count += 1;
         file.add_parent(parent);
@@ -225,11 +247,33 @@ impl KernelFiles {
             .unwrap_or_default()
     }
 
+    pub fn begin_change(&self, inode: InodeId, range: Range<u64>) -> RangeChange {
+        let has_write_backs = self.access_file(inode, |file| {
+            file.changing_range = range;
+            file.has_write_backs
+        });
+        RangeChange {
+            files: self.clone(),
+            inode,
+            may_follow_write_back: has_write_backs == Some(true),
+        }
+    }
+
+    /// Returns the range that a write-back must omit.
+    pub fn begin_write_back(&self, inode: InodeId) -> Range<u64> {
+        let changing_range = self.access_file(inode, |file| {
+            file.has_write_backs = true;
+            file.changing_range.clone()
+        });
+        changing_range.unwrap_or_default()
+    }
+
     /// Calls `may_cache` while no other thread can observe the counts.
     pub fn add_handle(&self, inode: InodeId, may_cache: impl FnOnce() -> bool) -> CountedHandle {
         let is_cached = self.access_file(inode, |file| {
             if !file.has_handle() {
-                (file.padding_count, file.has_cached_tail) = (0, false);
+                (file.padding_count, file.has_cached_bytes) = (0, false);
+                file.has_write_backs = false;
             }
             let is_cached = may_cache();
             file.handle_count += 1;
@@ -316,7 +360,9 @@ mod tests {
         let early_time = Instant::now();
         assert_eq!(observe_size(90, 4, early_time), Some(100));
         assert_eq!(observe_size(80, 6, early_time), Some(80));
-        files.access_file(INODE, |file| file.extend_local_size(200));
+        files.access_file(INODE, |file| file.extend_local_size(120, true));
+        assert_eq!(observe_size(10, 7, early_time), Some(10));
+        files.access_file(INODE, |file| file.extend_local_size(200, false));
         assert_eq!(observe_size(150, 7, early_time), Some(200));
     }
 

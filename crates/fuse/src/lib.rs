@@ -23,6 +23,7 @@ mod replies;
 mod size_history;
 mod stale_retries;
 mod system_calls;
+mod write_back;
 mod write_copies;
 mod writes;
 mod xattrs;

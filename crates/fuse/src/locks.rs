@@ -61,6 +61,11 @@ impl MountState {
     ) {
         let (request_id, caller) = (request.request_id(), Caller::new(request.pid()));
         let operation = move |state: Arc<Self>, open: Arc<OpenFile>| async move {
+            if lock.mode != LockMode::Exclusive && open.file.is_lock_holder(&lock) {
+                state
+                    .collect_stores(open.file.get_cached_attributes().inode)
+                    .await?;
+            }
             if is_blocking {
                 let wait = LockWait::register(&state, request_id);
                 match open.file.set_lock(lock, wait.interrupt.cancelled()).await {
@@ -88,7 +93,7 @@ impl MountState {
     }
 
     async fn invalidate_stale_pages(&self, attributes: Attributes) -> RequestResult<()> {
-        if !self.is_page_cache_current(&attributes) {
+        if !self.is_page_cache_current(attributes.inode, attributes.data_version) {
             self.invalidate_pages(attributes.inode, 0).await?;
             self.kernel_files.access_file(attributes.inode, |file| {
                 file.page_version = Some(attributes.data_version);

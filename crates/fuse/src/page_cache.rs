@@ -41,7 +41,7 @@ impl Default for SizeLocks {
 }
 
 impl SizeLocks {
-    async fn lock_inode(&self, inode: InodeId) -> OwnedMutexGuard<()> {
+    pub async fn lock_inode(&self, inode: InodeId) -> OwnedMutexGuard<()> {
         let index = FxBuildHasher.hash_one(inode) as usize % SIZE_LOCK_COUNT;
         self.0[index].clone().lock_owned().await
     }
@@ -125,10 +125,10 @@ impl MountState {
 
     /// Records that a write raises the kernel's size to `end_offset`. Returns `false`, and does
     /// nothing, if the mount must invalidate pages first.
-    pub fn try_extend_size(&self, inode: InodeId, end_offset: u64) -> bool {
+    pub fn try_extend_size(&self, inode: InodeId, end_offset: u64, is_append: bool) -> bool {
         let is_invalidation_due = self.kernel_files.access_file(inode, |file| {
             if !file.is_invalidation_due() {
-                file.extend_local_size(end_offset);
+                file.extend_local_size(end_offset, is_append);
             }
             file.is_invalidation_due()
         });
@@ -138,9 +138,9 @@ impl MountState {
     /// Call it once reads return the new bytes of `range`, and keep the result until the reply to
     /// the `WRITE` or `FALLOCATE` is sent, after which the thread `thread_id` raises the size.
     pub async fn prepare_local_change(
-        &self, thread_id: u32, inode: InodeId, range: Range<u64>,
+        &self, thread_id: u32, inode: InodeId, range: Range<u64>, is_append: bool,
     ) -> RequestResult<Option<OwnedMutexGuard<()>>> {
-        if self.try_extend_size(inode, range.end) {
+        if self.try_extend_size(inode, range.end, is_append) {
             return Ok(None);
         }
         let guard = self.size_locks.lock_inode(inode).await;
@@ -159,7 +159,7 @@ impl MountState {
             if file.is_raise_due(range.end) {
                 file.extending_thread_id = Some(thread_id);
             }
-            file.extend_local_size(range.end);
+            file.extend_local_size(range.end, is_append);
         });
         Ok(Some(guard))
     }
@@ -194,11 +194,21 @@ impl MountState {
         self.retire_pages(inode, 0).await?;
         // Only a stored byte at the start of a page makes that page valid, and padded.
         let is_page_created = last_offset.is_multiple_of(MIN_PAGE_BYTES as u64);
-        files.access_file(inode, |file| {
-            file.has_cached_tail = true;
+        let resize_time = files.access_file(inode, |file| {
+            file.has_cached_bytes = true;
             file.may_have_pages |= is_page_created;
+            file.resize_time
         });
-        match file.read(last_offset, 1).await.map(|data| data.concat()) {
+        let last_byte = file.read(last_offset, 1).await.map(|data| data.concat());
+        // After a resize on this mount, a mapping may already hold a newer byte.
+        let _guard = self.truncation_locks.lock_inode(inode).await;
+        let is_still_due = |file: &mut KernelFile| {
+            file.resize_time == resize_time.flatten() && file.is_raise_due(attributes.size_bytes)
+        };
+        if files.access_file(inode, is_still_due) != Some(true) {
+            return Ok(());
+        }
+        match last_byte {
             // The file has been truncated since.
             Ok(byte) if byte.is_empty() => return Ok(()),
             Ok(byte) => {
@@ -214,7 +224,7 @@ impl MountState {
                 file.set_reported_size(attributes);
             }
             file.padding_count += u64::from(is_page_created);
-            file.has_cached_tail = file.may_have_pages;
+            file.has_cached_bytes = file.may_have_pages;
         });
         Ok(())
     }
@@ -254,7 +264,7 @@ impl MountState {
     }
 
     /// Does the same for the pages of a range. A `length_bytes` of 0 extends it to the end.
-    async fn invalidate_range(
+    pub async fn invalidate_range(
         &self, inode: InodeId, offset: u64, length_bytes: u64,
     ) -> RequestResult<()> {
         let node = INodeNo(inode.0);

@@ -4,16 +4,13 @@
 //! files that it has opened below the directory, are committed. If any were lost, the request fails.
 
 use fuser::INodeNo;
+use shinglefs_protocol::InodeId;
 use shinglefs_protocol::file::{CreateLink, DIRECTORY_LEASE_DURATION, RenameEntry, RenameMode};
-use shinglefs_protocol::{Error, InodeId};
 
-use crate::convert::{RequestError, RequestResult};
+use crate::convert::RequestResult;
 use crate::directory_nodes::Location;
 use crate::dispatch::MountState;
 use crate::page_cache::{Caller, PinnedAttributes};
-
-/// The most files whose lost stores are recorded.
-const MAX_LOST_FILE_COUNT: usize = 64 * 1024;
 
 impl MountState {
     pub async fn create_link(
@@ -76,25 +73,9 @@ impl MountState {
         }
     }
 
-    /// Records a failed write-back, which no call may be left to report, and returns its errno.
-    pub fn record_lost_stores(&self, inode: InodeId, error: Error) -> RequestError {
-        let (error, mut lost_stores) = (RequestError::from(error), self.lost_stores.lock());
-        if lost_stores.len() < MAX_LOST_FILE_COUNT {
-            lost_stores.insert(inode, error);
-        }
-        error
-    }
-
-    pub fn may_have_stores(&self, inode: InodeId) -> bool {
-        self.client.is_writable(inode)
-            && (self.kernel_files).access_file(inode, |file| file.may_have_pages) == Some(true)
-    }
-
     /// Makes the kernel write back the stores to shared mappings, and commits all writes.
     async fn commit_file(&self, inode: InodeId) -> RequestResult<()> {
-        if self.may_have_stores(inode) {
-            self.invalidate_pages(inode, 0).await?;
-        }
+        self.collect_stores(inode).await?;
         self.client.flush_inode(inode).await?;
         self.lost_stores
             .lock()

@@ -113,33 +113,45 @@ impl MountState {
             size_epoch: (self.kernel_files.access_file(attributes.inode, match_write)).flatten(),
         };
 
+        let inode = attributes.inode;
+        let change = self.kernel_files.begin_change(inode, offset..end_offset);
+        let must_wait = is_synchronous || is_privilege_cleared || change.may_follow_write_back;
         let fast_position = match self.system_calls.poll_call(thread_id) {
-            Poll::Ready(call) if !is_synchronous && !is_privilege_cleared => {
-                target.find_fast_position(&open, call, data.len())
-            }
+            Poll::Ready(call) if !must_wait => target.find_fast_position(&open, call, data.len()),
             _ => None,
         };
+        let mut is_append = fast_position == Some(WritePosition::Append);
         let unbuffered_data =
             match fast_position.and_then(|position| open.file.try_write(position, data)) {
-                Some(Ok(())) if self.try_extend_size(attributes.inode, end_offset) => {
+                Some(Ok(())) if self.try_extend_size(inode, end_offset, is_append) => {
+                    drop(change);
                     return reply.written(length_bytes);
                 }
                 Some(Ok(())) => None,
-                Some(Err(error)) => return reply.error(RequestError::from(error).0),
+                Some(Err(error)) => {
+                    drop(change);
+                    return reply.error(RequestError::from(error).0);
+                }
                 None => Some(self.write_copies.copy_data(data)),
             };
         let operation = move |state: Arc<Self>| async move {
+            let change = change;
+            if change.may_follow_write_back {
+                state
+                    .invalidate_range(inode, offset, length_bytes.into())
+                    .await?;
+            }
             if is_privilege_cleared {
-                state.remove_privilege_bits(attributes.inode).await?;
+                state.remove_privilege_bits(inode).await?;
             }
             if let Some((data, _guard)) = unbuffered_data {
-                state.buffer_request(&open, thread_id, target, data).await?;
+                is_append = state.buffer_request(&open, thread_id, target, data).await?;
             }
             if is_synchronous {
                 open.file.flush().await?;
             }
             state
-                .prepare_local_change(thread_id, attributes.inode, offset..end_offset)
+                .prepare_local_change(thread_id, inode, offset..end_offset, is_append)
                 .await
         };
         self.dispatch(thread_id, reply, operation, move |reply, _guard| {
@@ -148,9 +160,10 @@ impl MountState {
     }
 
     /// The first request of an append buffers all bytes of its call, and the later ones nothing.
+    /// Returns whether the call appends.
     async fn buffer_request(
         &self, open: &OpenFile, thread_id: u32, target: WriteTarget, mut data: Bytes,
-    ) -> RequestResult<()> {
+    ) -> RequestResult<bool> {
         let call = self.system_calls.read_call(thread_id).await;
         let (offset, end_offset) = (target.offset, target.offset + data.len() as u64);
         let mut append = open.split_append.lock().take().filter(|append| {
@@ -160,7 +173,8 @@ impl MountState {
         let mut _permit = None;
         let position = target.get_position(open, call)?;
         if append.is_none() && position != WritePosition::Append {
-            return Ok(open.file.write_owned(position, data).await?);
+            open.file.write_owned(position, data).await?;
+            return Ok(false);
         } else if append.is_none()
             && let Some(call) = call.filter(|call| call.may_exceed_request(data.len()))
         {
@@ -191,28 +205,7 @@ impl MountState {
             append.remaining_range.start = end_offset;
             *open.split_append.lock() = Some(append);
         }
-        Ok(())
-    }
-
-    /// The write-back of mapped pages has no caller, no flags of a descriptor, and no effect on the
-    /// kernel's size.
-    fn write_back_pages(
-        self: &Arc<Self>, open: Arc<OpenFile>, offset: u64, data: &[u8], reply: ReplyWrite,
-    ) {
-        let (position, length_bytes) = (WritePosition::At(offset), data.len() as u32);
-        let attempt = open.file.try_write(position, data);
-        let attempt = attempt.ok_or_else(|| self.write_copies.copy_data(data));
-        let operation = move |state: Arc<Self>| async move {
-            let result = match attempt {
-                Ok(result) => result,
-                Err((data, _guard)) => open.file.write_owned(position, data).await,
-            };
-            let inode = open.file.get_cached_attributes().inode;
-            result.map_err(|error| state.record_lost_stores(inode, error))
-        };
-        self.dispatch(0, reply, operation, move |reply, ()| {
-            reply.written(length_bytes)
-        });
+        Ok(true)
     }
 
     async fn remove_privilege_bits(&self, inode: InodeId) -> Result<(), Error> {
@@ -239,14 +232,25 @@ impl MountState {
             if !is_root && has_privilege_bits(&attributes) {
                 state.remove_privilege_bits(attributes.inode).await?;
             }
+            let (inode, range) = (attributes.inode, offset..offset + length_bytes);
+            let change =
+                is_hole_punched.then(|| state.kernel_files.begin_change(inode, range.clone()));
+            if change
+                .as_ref()
+                .is_some_and(|change| change.may_follow_write_back)
+            {
+                state.invalidate_range(inode, offset, length_bytes).await?;
+            }
             file.change_range(offset, length_bytes, is_hole_punched, is_size_extended)
                 .await?;
-            if !is_size_extended {
-                return Ok(None);
+            if is_size_extended {
+                return state
+                    .prepare_local_change(thread_id, inode, range, false)
+                    .await;
+            } else if is_hole_punched {
+                state.invalidate_range(inode, offset, length_bytes).await?;
             }
-            state
-                .prepare_local_change(thread_id, attributes.inode, offset..offset + length_bytes)
-                .await
+            Ok(None)
         };
         self.dispatch_file(thread_id, handle, reply, operation, |reply, _guard| {
             reply.ok()

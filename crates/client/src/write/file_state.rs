@@ -36,6 +36,8 @@ pub(super) struct FileState {
     pub(super) lifetime: Lifetime,
     pub(super) required_session: Option<SessionId>,
     pub(super) commit_count: u64,
+    /// Only this mount's changes lead from the start of these data versions to their end.
+    pub(super) local_versions: Range<u64>,
     pub(super) error: Option<Error>,
     /// Notified after each commit or failure.
     pub(super) progressed: Arc<Notify>,
@@ -327,6 +329,14 @@ impl FileState {
         self.chunks
             .iter()
             .map_while(|chunk| Some((chunk, chunk.written.as_ref()?)))
+    }
+
+    /// Records the data version that one change by this mount has produced.
+    pub(super) fn record_version(&mut self, version: u64) {
+        if version != self.local_versions.end + 1 {
+            self.local_versions.start = version.saturating_sub(1);
+        }
+        self.local_versions.end = version;
     }
 
     pub(super) fn finish_commit(&mut self) {

@@ -253,6 +253,15 @@ impl FileBuffer {
             .access_file(self.0.inode, |file| file.commit_count)
     }
 
+    /// Records the data version after a truncation by this mount.
+    pub fn record_version(&self, version: u64) {
+        (self.0.shard).access_file(self.0.inode, |file| file.record_version(version));
+    }
+
+    pub fn get_local_versions(&self) -> Range<u64> {
+        (self.0.shard).access_file(self.0.inode, |file| file.local_versions.clone())
+    }
+
     /// While a lock is held under `session`, fails the writes that another session would commit,
     /// because another mount may hold the lock by then.
     pub fn require_session(&self, session: Option<SessionId>) {

@@ -256,8 +256,11 @@ impl ShardBuffer {
         let mut state = self.state.lock();
         state.commit_count -= 1;
         for (inode, update_result) in updated_inodes.into_iter().zip(result.iter().flatten()) {
-            if let Err(error) = update_result {
-                state.get_file(inode).fail_writes((*error).into());
+            match update_result {
+                Ok(attributes) => state
+                    .get_file(inode)
+                    .record_version(attributes.data_version),
+                Err(error) => state.get_file(inode).fail_writes((*error).into()),
             }
         }
         for inode in inodes {

@@ -6,7 +6,9 @@ use std::io::{IoSlice, Seek, Write};
 use anyhow::Result;
 use rustix::io::{ReadWriteFlags, pwritev2};
 
-use crate::fixture::{MOUNT_COUNT, Workspace, assert_same_bytes, generate_bytes, run_threads};
+use crate::fixture::{
+    MOUNT_COUNT, Workspace, assert_same_bytes, generate_bytes, repeat_during, run_threads,
+};
 
 fn open_appending(workspace: &Workspace, mount: usize) -> Result<File> {
     let path = workspace.get_path(mount, "a/log");
@@ -116,4 +118,16 @@ pub fn offset_after_append_under_lock_is_end_of_file(workspace: &Workspace) -> R
         file.unlock()?;
     }
     Ok(())
+}
+
+pub fn stat_sees_truncation_by_other_mount_during_appends(workspace: &Workspace) -> Result<()> {
+    const OLD_SIZE_BYTES: u64 = 1 << 30;
+    let mut file = open_appending(workspace, 0)?;
+    file.set_len(OLD_SIZE_BYTES)?;
+    let append_byte = || Ok(file.write_all(b"x")?);
+    repeat_during(append_byte, || {
+        workspace.open_writable(1, "a/log")?.set_len(0)?;
+        assert!(fs::metadata(workspace.get_path(0, "a/log"))?.len() < OLD_SIZE_BYTES);
+        Ok(())
+    })
 }

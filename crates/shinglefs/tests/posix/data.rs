@@ -12,8 +12,8 @@ use rustix::fs::{FallocateFlags, Mode, OFlags, SeekFrom, fallocate, seek};
 use rustix::io::Errno;
 
 use crate::fixture::{
-    MOUNT_COUNT, Workspace, assert_same_bytes, generate_bytes, map_shared, read_all, run_threads,
-    wait_until,
+    MOUNT_COUNT, Workspace, assert_same_bytes, generate_bytes, map_shared, read_all, repeat_during,
+    run_threads, wait_until,
 };
 
 pub fn open_sees_overwrite_after_close_on_other_mount(workspace: &Workspace) -> Result<()> {
@@ -143,15 +143,9 @@ pub fn path_descriptor_sees_size_after_truncation_on_other_mount(
 pub fn open_sees_size_of_other_mount_during_local_writes(workspace: &Workspace) -> Result<()> {
     let local_writer = workspace.open_writable(0, "a/file")?;
     let remote_writer = workspace.open_writable(1, "a/file")?;
-    let is_finished = AtomicBool::new(false);
-    run_threads(2, |index| {
-        if index == 0 {
-            while !is_finished.load(Ordering::SeqCst) {
-                local_writer.write_all_at(b"x", 0)?;
-            }
-            return Ok(());
-        }
-        let result = (1..=50).try_for_each(|round| {
+    let write_byte = || Ok(local_writer.write_all_at(b"x", 0)?);
+    repeat_during(write_byte, || {
+        (1..=50).try_for_each(|round| {
             let offset = round * 100;
             remote_writer.write_all_at(b"y", offset)?;
             remote_writer.sync_data()?;
@@ -159,37 +153,25 @@ pub fn open_sees_size_of_other_mount_during_local_writes(workspace: &Workspace) 
             let length_bytes = reader.read_at(&mut [0], offset)?;
             ensure!(length_bytes == 1, "end of file at offset {offset}");
             Ok(())
-        });
-        is_finished.store(true, Ordering::SeqCst);
-        result
-    })?;
-    Ok(())
+        })
+    })
 }
 
 pub fn cached_reader_sees_each_write_of_its_mount(workspace: &Workspace) -> Result<()> {
     fs::write(workspace.get_path(1, "a/file"), [0; 8192])?;
     let reader = File::open(workspace.get_path(0, "a/file"))?;
     let writer = workspace.open_writable(0, "a/file")?;
-    let is_finished = AtomicBool::new(false);
-    run_threads(2, |index| {
+    // Loads the page again while a write is in progress.
+    let read_page = || Ok(reader.read_exact_at(&mut [0; 4], 0)?);
+    repeat_during(read_page, || {
         let mut actual = [0; 4];
-        if index == 0 {
-            // Loads the page again while a write is in progress.
-            while !is_finished.load(Ordering::SeqCst) {
-                reader.read_exact_at(&mut actual, 0)?;
-            }
-            return Ok(());
-        }
-        let result = (1..=500).map(u32::to_le_bytes).try_for_each(|expected| {
+        (1..=500).map(u32::to_le_bytes).try_for_each(|expected| {
             writer.write_all_at(&expected, 0)?;
             reader.read_exact_at(&mut actual, 0)?;
             ensure!(actual == expected, "read {actual:?}, expected {expected:?}");
             Ok(())
-        });
-        is_finished.store(true, Ordering::SeqCst);
-        result
-    })?;
-    Ok(())
+        })
+    })
 }
 
 pub fn unaligned_writers_keep_each_others_bytes(workspace: &Workspace) -> Result<()> {

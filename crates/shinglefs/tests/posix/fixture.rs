@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -131,6 +132,26 @@ pub fn run_threads<T: Send>(
         (threads.into_iter())
             .map(|thread| thread.join().expect("the thread does not panic"))
             .collect()
+    })
+}
+
+/// Calls `run_step` repeatedly in another thread, until `run_task` ends.
+pub fn repeat_during(
+    mut run_step: impl FnMut() -> Result<()> + Send,
+    run_task: impl FnOnce() -> Result<()>,
+) -> Result<()> {
+    let is_finished = AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        let thread = scope.spawn(|| {
+            while !is_finished.load(Ordering::Relaxed) {
+                run_step()?;
+            }
+            Ok(())
+        });
+        let guard = scopeguard::guard((), |()| is_finished.store(true, Ordering::Relaxed));
+        run_task()?;
+        drop(guard);
+        thread.join().expect("the thread does not panic")
     })
 }
 

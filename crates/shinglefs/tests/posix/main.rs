@@ -7,6 +7,7 @@ mod data;
 mod fixture;
 mod limits;
 mod locks;
+mod mappings;
 mod model;
 mod namespace;
 mod renames;
@@ -57,6 +58,13 @@ fn main() -> ExitCode {
             appends_of_several_requests_are_not_split,
             flags_of_pwritev2_override_append_mode,
             offset_after_append_under_lock_is_end_of_file,
+            stat_sees_truncation_by_other_mount_during_appends,
+        ],
+        mappings: [
+            write_back_keeps_concurrent_changes_of_its_page,
+            stat_during_growth_keeps_stores,
+            lock_passes_stores_to_next_holder,
+            open_keeps_pages_that_direct_read_fills,
         ],
         renames: [
             rename_and_link_publish_buffered_writes,

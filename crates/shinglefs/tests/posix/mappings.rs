@@ -1,0 +1,89 @@
+//! Stores to shared mappings beside other calls on the same file.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::time::Duration;
+
+use anyhow::Result;
+use rustix::fs::{FallocateFlags, fallocate};
+
+use crate::fixture::{Workspace, assert_same_bytes, generate_bytes, map_shared, repeat_during};
+
+pub fn write_back_keeps_concurrent_changes_of_its_page(workspace: &Workspace) -> Result<()> {
+    fs::write(workspace.get_path(0, "a/file"), [1; 4096])?;
+    let file = workspace.open_writable(0, "a/file")?;
+    let (mut mapping, mut expected) = (map_shared(&file)?, vec![1; 4096]);
+    let store_byte = || {
+        std::hint::black_box(&mut mapping)[0] = 1;
+        Ok(())
+    };
+    repeat_during(store_byte, || {
+        for (offset, byte) in (0..2000).zip(&mut expected).skip(1) {
+            *byte = (offset % 8 * 2) as u8;
+            let punch_flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+            match *byte {
+                0 => fallocate(&file, punch_flags, offset, 1)?,
+                byte => file.write_all_at(&[byte], offset)?,
+            }
+        }
+        Ok(())
+    })?;
+    file.sync_all()?;
+    assert_same_bytes(&fs::read(workspace.get_path(1, "a/file"))?, &expected);
+    Ok(())
+}
+
+pub fn stat_during_growth_keeps_stores(workspace: &Workspace) -> Result<()> {
+    const PAGE_COUNT: usize = 200;
+    let file = workspace.open_writable(0, "a/file")?;
+    let read_size = || Ok(file.metadata().map(drop)?);
+    repeat_during(read_size, || {
+        for index in 0..PAGE_COUNT {
+            file.set_len((index as u64 + 1) * 4096)?;
+            let mut mapping = map_shared(&file)?;
+            mapping[index * 4096..].fill(1);
+            std::thread::sleep(Duration::from_millis(10));
+            mapping.flush()?;
+        }
+        Ok(())
+    })?;
+    let content = fs::read(workspace.get_path(1, "a/file"))?;
+    assert_same_bytes(&content, &vec![1; PAGE_COUNT * 4096]);
+    Ok(())
+}
+
+pub fn lock_passes_stores_to_next_holder(workspace: &Workspace) -> Result<()> {
+    fs::write(workspace.get_path(0, "a/counter"), [0])?;
+    let files = [
+        workspace.open_writable(0, "a/counter")?,
+        workspace.open_writable(1, "a/counter")?,
+    ];
+    let mut mappings = [map_shared(&files[0])?, map_shared(&files[1])?];
+    for mount in [0, 1].repeat(10) {
+        files[mount].lock()?;
+        mappings[mount][0] += 1;
+        files[mount].unlock()?;
+    }
+    assert_eq!(fs::read(workspace.get_path(2, "a/counter"))?, [20]);
+    Ok(())
+}
+
+/// A direct read pins the pages of its buffer, and an invalidation would detach them from the file.
+pub fn open_keeps_pages_that_direct_read_fills(workspace: &Workspace) -> Result<()> {
+    let content = generate_bytes(1, 8 << 20);
+    fs::write(workspace.get_path(1, "a/source"), &content)?;
+    let source = workspace.open_writable(0, "a/source")?;
+    let target = workspace.open_writable(0, "a/target")?;
+    target.set_len(content.len() as u64)?;
+    let mut mapping = map_shared(&target)?;
+    let open_target = || Ok(File::open(workspace.get_path(0, "a/target")).map(drop)?);
+    repeat_during(open_target, || {
+        for (offset, buffer) in (0..).step_by(1 << 18).zip(mapping.chunks_mut(1 << 18)) {
+            source.read_exact_at(buffer, offset)?;
+            target.sync_data()?;
+        }
+        Ok(())
+    })?;
+    assert_same_bytes(&fs::read(workspace.get_path(1, "a/target"))?, &content);
+    Ok(fs::remove_dir_all(workspace.get_path(0, "a"))?)
+}

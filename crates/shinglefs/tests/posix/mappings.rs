@@ -36,17 +36,18 @@ pub fn write_back_keeps_concurrent_changes_of_its_page(workspace: &Workspace) ->
 pub fn stat_during_growth_keeps_stores(workspace: &Workspace) -> Result<()> {
     const PAGE_COUNT: usize = 200;
     let file = workspace.open_writable(0, "a/file")?;
-    let read_size = || Ok(file.metadata().map(drop)?);
-    repeat_during(read_size, || {
+    let read_size = || Ok(fs::metadata(workspace.get_path(0, "a/file")).map(drop)?);
+    let grow_file = || {
         for index in 0..PAGE_COUNT {
             file.set_len((index as u64 + 1) * 4096)?;
             let mut mapping = map_shared(&file)?;
             mapping[index * 4096..].fill(1);
-            std::thread::sleep(Duration::from_millis(10));
+            std::thread::sleep(Duration::from_millis(30));
             mapping.flush()?;
         }
         Ok(())
-    })?;
+    };
+    repeat_during(read_size, || repeat_during(read_size, grow_file))?;
     let content = fs::read(workspace.get_path(1, "a/file"))?;
     assert_same_bytes(&content, &vec![1; PAGE_COUNT * 4096]);
     Ok(())

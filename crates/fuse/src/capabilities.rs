@@ -7,10 +7,12 @@ use fuser::{InitFlags, KernelConfig};
 use crate::convert::MAX_REQUEST_BYTES;
 
 const MAX_BACKGROUND_REQUEST_COUNT: u16 = 1024;
-/// Without these, locks would be local to the host and truncating opens would lose atomicity.
+/// Without these, locks would be local to the host, truncating opens would lose atomicity, and a short
+/// read through `io_uring` would repeat its bytes.
 const REQUIRED_CAPABILITIES: InitFlags = InitFlags::FUSE_POSIX_LOCKS
     .union(InitFlags::FUSE_FLOCK_LOCKS)
     .union(InitFlags::FUSE_ATOMIC_O_TRUNC)
+    .union(InitFlags::FUSE_ASYNC_DIO)
     .union(InitFlags::FUSE_PARALLEL_DIROPS)
     .union(InitFlags::FUSE_CACHE_SYMLINKS)
     .union(InitFlags::FUSE_HANDLE_KILLPRIV_V2);
@@ -25,8 +27,6 @@ pub fn request_capabilities(config: &mut KernelConfig) -> io::Result<()> {
             "the kernel lacks the FUSE capabilities {missing:?}"
         ))
     })?;
-    // The requests of one asynchronous append would arrive in any order, and after its call returns.
-    config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
     config
         .set_max_write(MAX_REQUEST_BYTES)
         .expect("max_write is within fuser's limits");

@@ -39,7 +39,7 @@ fn allocate_alias(alias_count: &mut u64) -> INodeNo {
 }
 
 impl DirectoryNodes {
-    /// The alias of a file stands for no inode here. So a request that would open or change the file
+    /// The alias of a file stands for no inode here. So a request that would open or resize the file
     /// through it gets `ESTALE`, and the kernel resolves the path again.
     pub fn get_inode(&self, id: INodeNo) -> InodeId {
         let inode = self.resolve_alias(id);

@@ -22,6 +22,7 @@ use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
+use crate::appends::MAX_ATOMIC_APPEND_BYTES;
 use crate::caller::wait_until_killed;
 use crate::convert::{RequestError, RequestResult};
 use crate::descriptor_holders::DescriptorHolders;
@@ -34,7 +35,6 @@ use crate::recent_lookups::RecentLookups;
 use crate::stale_retries::StaleRetry;
 use crate::system_calls::SystemCalls;
 use crate::write_copies::WriteCopies;
-use crate::writes::MAX_ATOMIC_APPEND_BYTES;
 
 pub struct MountState {
     pub client: Client,

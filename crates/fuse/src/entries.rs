@@ -120,6 +120,8 @@ impl MountState {
         self: &Arc<Self>, request: &Request, parent: INodeNo, name: &OsStr, is_directory: bool,
         reply: ReplyEmpty,
     ) {
+        // Another link of the removed file must not pass for its new location.
+        self.recent_lookups.forget_thread(request.pid());
         let removal = RemoveEntry {
             parent: self.get_inode(parent),
             name: to_bytes(name),

@@ -23,18 +23,19 @@ use shinglefs_protocol::file::{Attributes, FileKind, SetAttributes};
 use shinglefs_protocol::{Error, FileError, InodeId};
 use shinglefs_rpc::run_chained;
 
+use crate::appends::SplitAppend;
 use crate::convert::RequestResult;
 use crate::dispatch::{ErrorReply, MountState};
 use crate::kernel_files::CountedHandle;
 use crate::page_cache::{Caller, PinnedAttributes};
-use crate::size_history::SizeEpoch;
-use crate::writes::SplitAppend;
 
 pub struct OpenFile {
     pub file: File,
     pub split_append: Mutex<Option<SplitAppend>>,
-    /// The epoch of this handle's open or latest lock.
-    pub size_epoch: Mutex<SizeEpoch>,
+    /// Whether a write has failed since the last truncation through this handle.
+    pub has_failed_write: AtomicBool,
+    /// The size at the open.
+    pub opened_size_bytes: u64,
     handle: CountedHandle,
     opened_version: u64,
     is_version_recorded: AtomicBool,
@@ -102,11 +103,10 @@ impl MountState {
         if has_flag(flags, OFlags::TRUNC) {
             let changes = SetAttributes {
                 inode,
-                size_bytes: Some(0),
                 is_privilege_cleared: is_unprivileged,
                 ..SetAttributes::default()
             };
-            self.truncate_file(changes).await?;
+            self.truncate_file(changes, 0).await?;
         }
         Ok(file)
     }
@@ -168,19 +168,28 @@ impl MountState {
         &self, caller: Caller, file: File, flags: OpenFlags,
     ) -> RequestResult<OpenFile> {
         let attributes = file.get_cached_attributes();
-        let handle = self.kernel_files.add_handle(attributes.inode, || {
-            caller.thread_id != 0
-                && !has_flag(flags, OFlags::DIRECT)
-                && !self.client.is_writable(attributes.inode)
-        });
+        let handle = self
+            .kernel_files
+            .add_handle(attributes.inode, file.id(), || {
+                caller.thread_id != 0
+                    && !has_flag(flags, OFlags::DIRECT)
+                    && !self.client.is_writable(attributes.inode)
+            });
         // A cached handle must be able to read up to this size (P3). A writable one must not map the
         // last byte while a raise may still store it.
         self.raise_size_if_due(caller, attributes).await?;
+        self.kernel_files
+            .record_known_size(attributes.inode, file.id());
+        if has_flag(flags, OFlags::TRUNC) {
+            self.kernel_files
+                .access_history(attributes.inode, |history| history.has_truncation = true);
+        }
         self.advance_page_version(&file, attributes).await;
         Ok(OpenFile {
             file,
             split_append: Mutex::default(),
-            size_epoch: self.kernel_files.begin_size_epoch(attributes.inode).into(),
+            has_failed_write: AtomicBool::new(false),
+            opened_size_bytes: attributes.size_bytes,
             handle,
             opened_version: attributes.data_version,
             is_version_recorded: AtomicBool::new(false),

@@ -87,7 +87,11 @@ impl Filesystem for FuseFilesystem {
         &self, request: &Request, inode: INodeNo, changes: SetAttr, handle: Option<FileHandle>,
         is_privilege_cleared: bool, reply: ReplyAttr,
     ) {
-        let (inode, caller) = (self.0.get_inode(inode), Caller::new(request.pid()));
+        let inode = match changes.size {
+            Some(_) => self.0.get_inode(inode),
+            None => self.0.directory_nodes.read().resolve_alias(inode),
+        };
+        let caller = Caller::new(request.pid());
         dispatch!(
             self,
             request,

@@ -18,7 +18,7 @@ use shinglefs_protocol::InodeId;
 use shinglefs_protocol::file::{Attributes, FileKind};
 
 use crate::caller::has_exited;
-use crate::size_history::{SizeEpoch, SizeHistory};
+use crate::write_history::WriteHistory;
 
 /// From this count on, exited threads are removed before the list of a file's threads grows.
 const MIN_PRUNED_THREAD_COUNT: usize = 64;
@@ -30,11 +30,18 @@ pub struct KernelFile {
     handle_count: u32,
     cached_handle_count: u32,
     size_bytes: u64,
-    other_sizes: SizeHistory,
+    /// `size_bytes` before the latest report or truncation.
+    previous_size_bytes: u64,
+    /// The kernel's end offset of the latest append, and its time.
+    last_append: Option<(u64, Instant)>,
+    /// It exists while the file has a handle.
+    history: Option<Box<WriteHistory>>,
     /// The data version at which `size_bytes` was last reported.
     size_version: u64,
     /// When a truncation, or a write at an explicit offset, on this mount last changed `size_bytes`.
     pub resize_time: Option<Instant>,
+    /// The truncations in progress on this mount.
+    pub truncation_count: u32,
     /// The events since the last grace period that let a thread take a padded page.
     pub padding_count: u64,
     /// Whether a page or a stored byte may have entered the cache since the file had no handle.
@@ -47,9 +54,6 @@ pub struct KernelFile {
     pub may_have_pages: bool,
     /// A data version that none of the cached pages precede.
     pub page_version: Option<u64>,
-    /// The range of the write or hole punch in progress. A mapped file has only one at a time.
-    changing_range: Range<u64>,
-    has_write_backs: bool,
 }
 
 impl KernelFile {
@@ -97,27 +101,34 @@ impl KernelFile {
     /// started at `request_time` can return a smaller size that is only out of date.
     pub fn observe_size(&mut self, attributes: &Attributes, request_time: Instant) -> u64 {
         let is_outdated = attributes.data_version < self.size_version
+            || self.truncation_count > 0
             || self.resize_time.is_some_and(|time| time >= request_time);
         if attributes.size_bytes < self.size_bytes && !is_outdated {
+            // After a concurrent append the kernel keeps its size, also if the file was truncated.
+            if self
+                .last_append
+                .is_some_and(|(_, time)| time >= request_time)
+            {
+                return attributes.size_bytes;
+            }
             self.set_reported_size(attributes);
             self.pad_truncated_page();
-        } else if attributes.size_bytes > self.size_bytes {
-            (self.other_sizes).add_size(attributes.size_bytes, SizeEpoch::UNBOUNDED);
+            self.access_history(|history| history.record_truncation(attributes.size_bytes));
         }
         attributes.size_bytes.max(self.size_bytes)
     }
 
     pub fn set_reported_size(&mut self, attributes: &Attributes) {
-        (self.other_sizes).add_size(self.size_bytes, SizeEpoch::UNBOUNDED);
+        self.previous_size_bytes = self.size_bytes;
         self.size_bytes = attributes.size_bytes;
         self.size_version = attributes.data_version;
     }
 
     /// Records the size that the kernel sets after a truncation on this mount.
     pub fn truncate_local_size(&mut self, size_bytes: u64) {
-        // `O_TRUNC` does not take the inode's lock, so an append may have loaded the old size.
-        (self.other_sizes).add_size(self.size_bytes, SizeEpoch::UNBOUNDED);
-        self.other_sizes.remove_sizes_below(size_bytes);
+        let added_range = self.size_bytes..size_bytes;
+        self.access_history(|history| history.add_own_range(added_range));
+        self.previous_size_bytes = self.size_bytes;
         self.set_local_size(size_bytes);
         self.pad_truncated_page();
     }
@@ -133,33 +144,29 @@ impl KernelFile {
         self.resize_time = Some(Instant::now());
     }
 
-    /// Records that the kernel raises its size to `end_offset` after a write. After an append, the
-    /// file is smaller than that if another mount has truncated it.
-    pub fn extend_local_size(&mut self, end_offset: u64, is_append: bool) {
-        self.other_sizes.remove_sizes_below(end_offset);
+    /// Records that the kernel raises its size to the end of `range` after a write. After an append,
+    /// the file is smaller than that if another mount has truncated it.
+    pub fn extend_local_size(&mut self, mut range: Range<u64>, is_append: bool) {
         if is_append {
-            self.size_bytes = self.size_bytes.max(end_offset);
-        } else if end_offset > self.size_bytes {
-            self.set_local_size(end_offset);
+            self.size_bytes = self.size_bytes.max(range.end);
+            self.last_append = Some((range.end, Instant::now()));
+            range.start = 0;
+        } else if range.end > self.size_bytes {
+            self.set_local_size(range.end);
         }
+        self.access_history(|history| history.add_own_range(range));
     }
 
-    /// Returns the last epoch in which `offset` may have been the kernel's size. Call it once for
-    /// a request that holds the inode's lock.
-    pub fn match_size(&mut self, offset: u64) -> Option<SizeEpoch> {
-        let last_epoch = match offset == self.size_bytes {
-            true => Some(SizeEpoch::UNBOUNDED),
-            false => self.other_sizes.find_last_epoch(offset),
-        };
-        self.other_sizes.remove_sizes_below(self.size_bytes);
-        last_epoch
+    pub fn access_history<T>(&mut self, access: impl FnOnce(&mut WriteHistory) -> T) -> Option<T> {
+        self.history.as_deref_mut().map(access)
     }
 
-    /// Does the same for the start of a `WRITE`. The next request of its call then matches too.
-    pub fn match_write(&mut self, range: Range<u64>) -> Option<SizeEpoch> {
-        let last_epoch = self.match_size(range.start)?;
-        self.other_sizes.add_size(range.end, last_epoch);
-        Some(last_epoch)
+    /// Whether `offset` is one of the sizes that the kernel most likely has.
+    pub fn is_likely_size(&self, offset: u64) -> bool {
+        [0, self.size_bytes, self.previous_size_bytes].contains(&offset)
+            || self
+                .last_append
+                .is_some_and(|(end_offset, _)| end_offset == offset)
     }
 }
 
@@ -170,21 +177,8 @@ pub struct KernelFiles(Arc<Mutex<FxHashMap<InodeId, KernelFile>>>);
 pub struct CountedHandle {
     files: KernelFiles,
     inode: InodeId,
+    id: u64,
     is_cached: bool,
-}
-
-/// Keeps write-back out of a range, until it is dropped.
-pub struct RangeChange {
-    files: KernelFiles,
-    inode: InodeId,
-    /// Whether an earlier write-back, which does not omit the range, may be in progress.
-    pub may_follow_write_back: bool,
-}
-
-impl Drop for RangeChange {
-    fn drop(&mut self) {
-        (self.files).access_file(self.inode, |file| file.changing_range = 0..0);
-    }
 }
 
 impl KernelFiles {
@@ -207,9 +201,12 @@ impl KernelFiles {
             handle_count: 0,
             cached_handle_count: 0,
             size_bytes: attributes.size_bytes,
-            other_sizes: SizeHistory::default(),
+            previous_size_bytes: attributes.size_bytes,
+            last_append: None,
+            history: None,
             size_version: attributes.data_version,
             resize_time: None,
+            truncation_count: 0,
             padding_count: 0,
             has_cached_bytes: false,
             has_pinned_size: false,
@@ -217,15 +214,9 @@ impl KernelFiles {
             extending_thread_id: None,
             may_have_pages: false,
             page_version: None,
-            changing_range: 0..0,
-            has_write_backs: false,
         });
         file.lookup_count += 1;
         file.add_parent(parent);
-        if attributes.size_bytes != file.size_bytes {
-            let larger_bytes = attributes.size_bytes.max(file.size_bytes);
-            (file.other_sizes).add_size(larger_bytes, SizeEpoch::UNBOUNDED);
-        }
         if !file.has_handle() {
             file.size_bytes = file.size_bytes.min(attributes.size_bytes);
         }
@@ -241,39 +232,29 @@ impl KernelFiles {
         }
     }
 
-    /// Call it after an open or a lock has raised the kernel's size.
-    pub fn begin_size_epoch(&self, inode: InodeId) -> SizeEpoch {
-        self.access_file(inode, |file| file.other_sizes.begin_epoch(file.size_bytes))
-            .unwrap_or_default()
+    /// Returns `None` unless `inode` has a handle.
+    pub fn access_history<T>(
+        &self, inode: InodeId, access: impl FnOnce(&mut WriteHistory) -> T,
+    ) -> Option<T> {
+        self.access_file(inode, |file| file.access_history(access))?
     }
 
-    pub fn begin_change(&self, inode: InodeId, range: Range<u64>) -> RangeChange {
-        let has_write_backs = self.access_file(inode, |file| {
-            file.changing_range = range;
-            file.has_write_backs
+    /// Call it after an open or a lock of `handle` has raised the kernel's size.
+    pub fn record_known_size(&self, inode: InodeId, handle: u64) {
+        self.access_file(inode, |file| {
+            let size_bytes = file.size_bytes;
+            file.access_history(|history| history.known_sizes.insert(handle, size_bytes))
         });
-        RangeChange {
-            files: self.clone(),
-            inode,
-            may_follow_write_back: has_write_backs == Some(true),
-        }
-    }
-
-    /// Returns the range that a write-back must omit.
-    pub fn begin_write_back(&self, inode: InodeId) -> Range<u64> {
-        let changing_range = self.access_file(inode, |file| {
-            file.has_write_backs = true;
-            file.changing_range.clone()
-        });
-        changing_range.unwrap_or_default()
     }
 
     /// Calls `may_cache` while no other thread can observe the counts.
-    pub fn add_handle(&self, inode: InodeId, may_cache: impl FnOnce() -> bool) -> CountedHandle {
+    pub fn add_handle(
+        &self, inode: InodeId, id: u64, may_cache: impl FnOnce() -> bool,
+    ) -> CountedHandle {
         let is_cached = self.access_file(inode, |file| {
             if !file.has_handle() {
                 (file.padding_count, file.has_cached_bytes) = (0, false);
-                file.has_write_backs = false;
+                file.history = Some(Box::default());
             }
             let is_cached = may_cache();
             file.handle_count += 1;
@@ -283,6 +264,7 @@ impl KernelFiles {
         CountedHandle {
             files: self.clone(),
             inode,
+            id,
             is_cached: is_cached == Some(true),
         }
     }
@@ -316,8 +298,9 @@ impl Drop for CountedHandle {
             file.cached_handle_count = file
                 .cached_handle_count
                 .saturating_sub(self.is_cached.into());
+            file.access_history(|history| history.known_sizes.remove(&self.id));
             if !file.has_handle() {
-                file.thread_ids = Vec::new();
+                (file.thread_ids, file.history) = (Vec::new(), None);
             }
         });
     }
@@ -360,9 +343,9 @@ mod tests {
         let early_time = Instant::now();
         assert_eq!(observe_size(90, 4, early_time), Some(100));
         assert_eq!(observe_size(80, 6, early_time), Some(80));
-        files.access_file(INODE, |file| file.extend_local_size(120, true));
+        files.access_file(INODE, |file| file.extend_local_size(80..120, true));
         assert_eq!(observe_size(10, 7, early_time), Some(10));
-        files.access_file(INODE, |file| file.extend_local_size(200, false));
+        files.access_file(INODE, |file| file.extend_local_size(0..200, false));
         assert_eq!(observe_size(150, 7, early_time), Some(200));
     }
 
@@ -372,7 +355,7 @@ mod tests {
         files.add_lookup(InodeId::ROOT, &create_attributes(100, 1));
         files.add_lookup(InodeId::ROOT, &create_attributes(200, 2));
         files.forget_lookups(INODE, 1);
-        let _handle = files.add_handle(INODE, || true);
+        let _handle = files.add_handle(INODE, 1, || true);
         let is_raise_due = || files.access_file(INODE, |file| file.is_raise_due(200));
         assert_eq!(is_raise_due(), Some(true));
         files.forget_lookups(INODE, 1);

@@ -3,6 +3,7 @@
 //! The kernel checks permissions. It caches directory entries and attributes only for the rest of
 //! their lease, and file data only while the data version is unchanged.
 
+mod appends;
 mod caller;
 mod capabilities;
 mod convert;
@@ -17,14 +18,16 @@ mod lease_expiry;
 mod locks;
 mod metadata;
 mod page_cache;
+mod range_change;
 mod recent_lookups;
 mod renames;
 mod replies;
-mod size_history;
 mod stale_retries;
 mod system_calls;
+mod truncation;
 mod write_back;
 mod write_copies;
+mod write_history;
 mod writes;
 mod xattrs;
 

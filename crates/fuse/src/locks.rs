@@ -85,7 +85,9 @@ impl MountState {
                 let attributes = open.file.get_cached_attributes();
                 state.invalidate_stale_pages(attributes).await?;
                 state.raise_size_if_due(caller, attributes).await?;
-                *open.size_epoch.lock() = state.kernel_files.begin_size_epoch(attributes.inode);
+                state
+                    .kernel_files
+                    .record_known_size(attributes.inode, handle.0);
             }
             Ok(())
         };

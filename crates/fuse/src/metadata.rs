@@ -4,11 +4,10 @@ use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use fuser::{Errno, FileHandle, FileType, INodeNo, ReplyDirectory, SetAttr, TimeOrNow};
-use shinglefs_protocol::file::{Attributes, DirectoryEntry, SetAttributes};
-use shinglefs_protocol::{Error, InodeId};
+use shinglefs_protocol::InodeId;
+use shinglefs_protocol::file::{DirectoryEntry, SetAttributes};
 
 use crate::convert::{RequestResult, to_file_type};
 use crate::dispatch::MountState;
@@ -16,8 +15,6 @@ use crate::page_cache::{Caller, PinnedAttributes};
 
 /// The size of the shortest entry in a `READDIR` reply.
 const MIN_DIRECTORY_ENTRY_BYTES: usize = 32;
-/// The lock's holder can wait for a page whose write-back the kernel has suspended for the truncation.
-const TRUNCATION_LOCK_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// `.` and `..` have the cookies 1 and 2, which no stored entry has.
 fn send_entries(
@@ -56,13 +53,13 @@ impl MountState {
             TimeOrNow::SpecificTime(time) => time.into(),
             TimeOrNow::Now => now,
         };
-        let mut request = SetAttributes {
+        let request = SetAttributes {
             inode,
             mode: changes.mode.map(|mode| mode.bits()),
             is_privilege_cleared,
             uid: changes.uid,
             gid: changes.gid,
-            size_bytes: changes.size,
+            size_bytes: None,
             access_time: changes.atime.map(to_timestamp),
             modification_time: changes.mtime.map(to_timestamp),
         };
@@ -70,49 +67,14 @@ impl MountState {
             let attributes = self.client.set_attributes(request).await?;
             return self.pin_size_report(caller, attributes).await;
         };
-        // For the same reason a change of size cannot wait for the size lock.
-        if !self
-            .may_be_rollback(caller.thread_id, inode, handle, size_bytes)
-            .await
-        {
-            return Ok(self.truncate_file(request).await?.into());
-        }
-        (request.size_bytes, request.modification_time) = (None, Some(now));
-        let attributes = self.client.set_attributes(request).await?;
-        if attributes.size_bytes != size_bytes {
-            return Err(Errno::ESTALE.into());
-        }
-        self.record_truncation(inode, size_bytes);
+        let attributes = match handle.and_then(|handle| self.find_file(handle)) {
+            Some(open) => {
+                self.truncate_handle(caller.thread_id, &open, request, size_bytes)
+                    .await?
+            }
+            None => self.truncate_file(request, size_bytes).await?,
+        };
         Ok(attributes.into())
-    }
-
-    pub async fn truncate_file(&self, request: SetAttributes) -> Result<Attributes, Error> {
-        let lock = self.truncation_locks.lock_inode(request.inode);
-        let _guard = tokio::time::timeout(TRUNCATION_LOCK_TIMEOUT, lock).await;
-        let attributes = self.client.set_attributes(request).await?;
-        self.record_truncation(attributes.inode, attributes.size_bytes);
-        Ok(attributes)
-    }
-
-    /// After an asynchronous write has failed, even without a request, the kernel truncates the file
-    /// to its own size, which would remove what other mounts have added. Only the caller's system
-    /// call distinguishes that from `ftruncate`.
-    async fn may_be_rollback(
-        &self, thread_id: u32, inode: InodeId, handle: Option<FileHandle>, size_bytes: u64,
-    ) -> bool {
-        let size_epoch = self.kernel_files.access_file(inode, |file| {
-            (file.match_size(size_bytes)).filter(|_| size_bytes <= file.size_bytes())
-        });
-        (handle.and_then(|handle| self.find_file(handle)))
-            .is_some_and(|open| size_epoch.flatten() >= Some(*open.size_epoch.lock()))
-            && self.system_calls.read_call(thread_id).await.is_none()
-    }
-
-    fn record_truncation(&self, inode: InodeId, size_bytes: u64) {
-        (self.kernel_files).access_file(inode, |file| file.truncate_local_size(size_bytes));
-        if size_bytes == 0 {
-            self.lost_stores.lock().remove(&inode);
-        }
     }
 
     pub fn open_directory(&self, node: INodeNo) -> FileHandle {

@@ -123,12 +123,12 @@ impl MountState {
         })
     }
 
-    /// Records that a write raises the kernel's size to `end_offset`. Returns `false`, and does
+    /// Records that a write raises the kernel's size to the end of `range`. Returns `false`, and does
     /// nothing, if the mount must invalidate pages first.
-    pub fn try_extend_size(&self, inode: InodeId, end_offset: u64, is_append: bool) -> bool {
+    pub fn try_extend_size(&self, inode: InodeId, range: Range<u64>, is_append: bool) -> bool {
         let is_invalidation_due = self.kernel_files.access_file(inode, |file| {
             if !file.is_invalidation_due() {
-                file.extend_local_size(end_offset, is_append);
+                file.extend_local_size(range, is_append);
             }
             file.is_invalidation_due()
         });
@@ -140,7 +140,7 @@ impl MountState {
     pub async fn prepare_local_change(
         &self, thread_id: u32, inode: InodeId, range: Range<u64>, is_append: bool,
     ) -> RequestResult<Option<OwnedMutexGuard<()>>> {
-        if self.try_extend_size(inode, range.end, is_append) {
+        if self.try_extend_size(inode, range.clone(), is_append) {
             return Ok(None);
         }
         let guard = self.size_locks.lock_inode(inode).await;
@@ -159,7 +159,7 @@ impl MountState {
             if file.is_raise_due(range.end) {
                 file.extending_thread_id = Some(thread_id);
             }
-            file.extend_local_size(range.end, is_append);
+            file.extend_local_size(range, is_append);
         });
         Ok(Some(guard))
     }

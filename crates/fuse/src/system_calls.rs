@@ -1,24 +1,23 @@
 //! Reads the system call for which a request was sent, because FUSE omits some of its arguments.
 //!
-//! The caller sleeps in that call until the reply. The call is unknown if the thread is outside the
-//! mount's pid namespace, if it runs asynchronous I/O, or if the mount may not trace it.
+//! The caller sleeps in that call until the reply, unless it has submitted asynchronous I/O. The call is
+//! unknown then, and if the thread is outside the mount's pid namespace or the mount may not trace it.
 
 use std::fs::File;
 use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 use std::task::Poll;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustix::io::ReadWriteFlags;
 
+use crate::caller::wait_for_grace_period;
 use crate::convert::MIN_PAGE_BYTES;
 
 /// Open `/proc` files, which threads share by their id. An open costs more than a read.
 const SLOT_COUNT: usize = 64;
 /// A request can arrive before its thread has gone to sleep.
 const MAX_YIELD_COUNT: usize = 32;
-const POLL_INTERVAL: Duration = Duration::from_millis(1);
 const RWF_NOAPPEND: u64 = 0x20;
 /// The kernel ends a `WRITE` after this many pages of the caller's memory.
 const MAX_REQUEST_PAGE_COUNT: usize = 256;
@@ -69,6 +68,18 @@ impl SystemCall {
         let (flags, append_flag) = (self.arguments[5], u64::from(ReadWriteFlags::APPEND.bits()));
         (self.number == libc::SYS_pwritev2 && flags & (append_flag | RWF_NOAPPEND) != 0)
             .then_some(flags & append_flag != 0)
+    }
+
+    pub fn is_write(&self) -> bool {
+        self.is_vectored_write()
+            || matches!(
+                self.number,
+                libc::SYS_write
+                    | libc::SYS_pwrite64
+                    | libc::SYS_sendfile
+                    | libc::SYS_splice
+                    | libc::SYS_copy_file_range
+            )
     }
 
     fn is_vectored_write(&self) -> bool {
@@ -122,6 +133,16 @@ impl SystemCall {
         Ok(content)
     }
 
+    /// Whether the buffers of a write begin with `prefix`. It blocks.
+    pub fn has_prefix(&self, prefix: &[u8]) -> io::Result<bool> {
+        let (mut buffers, mut remaining_bytes) = (self.list_buffers()?, prefix.len());
+        for (_, length_bytes) in &mut buffers {
+            *length_bytes = remaining_bytes.min(*length_bytes);
+            remaining_bytes -= *length_bytes;
+        }
+        Ok(self.read_buffers(&buffers)? == prefix)
+    }
+
     /// Returns the `RLIMIT_FSIZE` of the caller, at which the kernel shortens a write. It blocks.
     pub fn read_file_size_limit(&self) -> io::Result<u64> {
         let mut limits = String::new();
@@ -143,11 +164,14 @@ impl Default for SystemCalls {
 impl SystemCalls {
     /// Returns the call of the thread `thread_id`, which waits for a reply, if it can be known.
     pub async fn read_call(&self, thread_id: u32) -> Option<SystemCall> {
-        loop {
-            if let Poll::Ready(call) = self.poll_call(thread_id) {
-                return call;
-            }
-            tokio::time::sleep(POLL_INTERVAL).await;
+        if let Poll::Ready(call) = self.poll_call(thread_id) {
+            return call;
+        }
+        wait_for_grace_period(vec![thread_id]).await;
+        match self.poll_call(thread_id) {
+            Poll::Ready(call) => call,
+            // It polls for the completion of asynchronous I/O.
+            Poll::Pending => None,
         }
     }
 

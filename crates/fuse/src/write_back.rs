@@ -3,10 +3,10 @@
 //! The kernel writes back whole pages. A page that was filled just before a `WRITE` or a hole punch
 //! still has the old bytes, so write-back omits the range of such a change until its pages are dropped.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use fuser::ReplyWrite;
+use rangemap::RangeSet;
 use shinglefs_client::{File, WritePosition};
 use shinglefs_protocol::file::Attributes;
 use shinglefs_protocol::{Error, InodeId};
@@ -18,15 +18,6 @@ use crate::files::OpenFile;
 /// The most files whose lost stores are recorded.
 const MAX_LOST_FILE_COUNT: usize = 64 * 1024;
 
-/// Returns the parts of `range` that are outside `omitted`.
-fn subtract_range(range: Range<u64>, omitted: Range<u64>) -> impl Iterator<Item = Range<u64>> {
-    let parts = [
-        range.start..range.end.min(omitted.start),
-        range.start.max(omitted.end)..range.end,
-    ];
-    parts.into_iter().filter(|part| !part.is_empty())
-}
-
 impl MountState {
     /// The request has no caller, no flags of a descriptor, and no effect on the kernel's size.
     pub fn write_back_pages(
@@ -34,10 +25,22 @@ impl MountState {
     ) {
         let (inode, length_bytes) = (open.file.get_cached_attributes().inode, data.len() as u32);
         let (data, copy_guard) = self.write_copies.copy_data(data);
-        let changing_range = self.kernel_files.begin_write_back(inode);
+        let range = offset..offset + u64::from(length_bytes);
+        let active_ranges = self.kernel_files.access_history(inode, |history| {
+            history.has_write_backs = true;
+            history.add_own_range(range.clone());
+            RangeSet::from_iter(
+                history
+                    .active_ranges
+                    .iter()
+                    .filter(|range| !range.is_empty())
+                    .cloned(),
+            )
+        });
+        let parts = Vec::from_iter(active_ranges.unwrap_or_default().gaps(&range));
         let operation = move |state: Arc<Self>| async move {
             let _copy_guard = copy_guard;
-            for part in subtract_range(offset..offset + u64::from(length_bytes), changing_range) {
+            for part in parts {
                 let data = data.slice((part.start - offset) as usize..(part.end - offset) as usize);
                 let result = open
                     .file

@@ -79,6 +79,7 @@ fn main() -> ExitCode {
             positional_write_in_append_mode_is_refused,
             large_asynchronous_append_keeps_its_order,
             failed_asynchronous_write_keeps_bytes_of_other_mount,
+            untraced_writes_never_conflict_on_one_mount,
             untraced_calls_work_on_file_that_other_mount_moved,
             untraced_renames_have_one_winner,
             untraced_open_never_fails_during_rename_over,

@@ -2,7 +2,7 @@
 //! it may not trace.
 
 use std::fs::{self, File, Permissions};
-use std::io::{self, IoSlice};
+use std::io::{self, IoSlice, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
@@ -12,7 +12,9 @@ use rustix::io::{Errno, ReadWriteFlags, pwritev2};
 use rustix::process::{DumpableBehavior, set_dumpable_behavior};
 use shinglefs_protocol::file::MAX_FILE_SIZE_BYTES;
 
-use crate::fixture::{Workspace, assert_same_bytes, generate_bytes, get_errno};
+use crate::fixture::{
+    Workspace, assert_same_bytes, generate_bytes, get_errno, repeat_during, run_threads,
+};
 use crate::{appends, locks, namespace, renames};
 
 /// No mount of the fixture may trace this process until the result is dropped.
@@ -156,10 +158,30 @@ pub fn failed_asynchronous_write_keeps_bytes_of_other_mount(workspace: &Workspac
     Ok(())
 }
 
+/// `O_TRUNC` does not exclude writes, so the mount cannot know which size the kernel has afterwards.
+pub fn untraced_writes_never_conflict_on_one_mount(workspace: &Workspace) -> Result<()> {
+    let _guard = forbid_tracing();
+    let path = workspace.get_path(0, "a/file");
+    let mut log = File::options().append(true).create(true).open(&path)?;
+    let rewrite_file = |_| (0..50).try_for_each(|_| Ok(fs::write(&path, "content")?));
+    run_threads(4, rewrite_file)?;
+    repeat_during(|| Ok(log.write_all(b"x")?), || rewrite_file(0))?;
+    Ok(log.sync_data()?)
+}
+
 /// Each call looks the file up under its old name last, as the first half of a `rename` does.
 pub fn untraced_calls_work_on_file_that_other_mount_moved(workspace: &Workspace) -> Result<()> {
     let _guard = forbid_tracing();
-    let calls: [fn(&Path) -> io::Result<()>; 6] = [
+    let calls: [fn(&Path) -> io::Result<()>; 7] = [
+        // This is how glibc implements `lchmod`.
+        |path| {
+            let file = File::options()
+                .read(true)
+                .custom_flags(libc::O_PATH)
+                .open(path)?;
+            let descriptor_path = format!("/proc/thread-self/fd/{}", file.as_raw_fd());
+            fs::set_permissions(descriptor_path, Permissions::from_mode(0o700))
+        },
         |path| fs::write(path, "content"),
         |path| fs::read(path).map(|content| assert_eq!(content, b"content")),
         |path| fs::set_permissions(path, Permissions::from_mode(0o600)),

@@ -18,6 +18,7 @@ use shinglefs_protocol::{Error, FileError, InodeId, Result, ShardId};
 use tokio::time::Instant;
 
 use super::keyed_mutex::KeyedGuard;
+use super::leases::LeaseBlock;
 use super::{ShardLeader, SoftGuard};
 use crate::state::{
     Change, NamespaceChange, Operation, Participant, Plan, Refusal, RequestResult, ShardState,
@@ -81,6 +82,15 @@ struct OpenTransaction {
     guard: SoftGuard,
 }
 
+/// What a request holds during the backoff between its attempts too.
+#[derive(Default)]
+struct RetryGuards<'a> {
+    /// Keeps other requests for the name from overtaking this one.
+    name_guard: Option<KeyedGuard<'a, (InodeId, Bytes)>>,
+    /// Spares the next attempt a wait for leases that were granted meanwhile.
+    lease_block: LeaseBlock,
+}
+
 impl ShardLeader {
     pub(crate) async fn change_namespace(
         self: Arc<Self>,
@@ -94,11 +104,10 @@ impl ShardLeader {
                 .take_if(|shard| usize::from(shard.0) >= shard_count());
         }
         let mut retry_delay = MIN_RETRY_DELAY;
-        // Held during the backoff too, so that other requests for the name do not overtake this one.
-        let mut name_guard = None;
+        let mut guards = RetryGuards::default();
         loop {
             let start_time = Instant::now();
-            match self.try_operation(id, &operation, &mut name_guard).await {
+            match self.try_operation(id, &operation, &mut guards).await {
                 Ok(Some(result)) => return Ok(result),
                 Ok(None) => {
                     let mut delay = retry_delay;
@@ -126,8 +135,12 @@ impl ShardLeader {
         self: &'a Arc<Self>,
         id: RequestId,
         operation: &Operation,
-        name_guard: &mut Option<KeyedGuard<'a, (InodeId, Bytes)>>,
+        guards: &mut RetryGuards<'a>,
     ) -> Result<Option<RequestResult>> {
+        let RetryGuards {
+            name_guard,
+            lease_block,
+        } = guards;
         let mut change = Box::new(NamespaceChange {
             operation: operation.clone(),
             creation_time: self.environment.get_wall_time().into(),
@@ -165,7 +178,7 @@ impl ShardLeader {
             }
         };
         change.expired_leases.clone_from(&plan.lease_keys);
-        let lease_block = self.block_leases(plan.lease_keys.clone(), mount_id);
+        *lease_block = self.block_leases(plan.lease_keys.clone(), mount_id);
         if matches!(operation, Operation::Rename(_)) {
             self.transfer_leases(&plan.local_steps, mount_id).await;
         }
@@ -174,6 +187,12 @@ impl ShardLeader {
             return self.try_change(id, Change::Namespace(change)).await;
         }
 
+        // Every other directory move in the cluster would wait for these leases too.
+        if (plan.prepared_steps.values().flatten())
+            .any(|step| matches!(step, Step::LockTopology(_)))
+        {
+            lease_block.wait_for_expiry().await;
+        }
         let transaction = self.begin_transaction(&plan.prepared_steps);
         change.transaction = transaction.id;
         let prepared = self.prepare_participants(transaction.id, mount_id, &plan.prepared_steps);
@@ -194,7 +213,7 @@ impl ShardLeader {
                     .await
             }
             Err(error @ Error::File(FileError::NotEmpty)) => {
-                drop(lease_block);
+                *lease_block = LeaseBlock::default();
                 // Its intents would conflict with those of the confirmation.
                 self.end_transaction(transaction).await?;
                 return self.confirm_failure(&change, Ok(plan), error).await;

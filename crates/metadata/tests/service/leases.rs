@@ -1,5 +1,8 @@
 //! Directory and file leases. The clock is paused, so the durations are those of the protocol.
 
+use std::time::Duration;
+
+use futures::future::join_all;
 use shinglefs_protocol::file::{
     CreateLink, DIRECTORY_LEASE_DURATION, FILE_LEASE_DURATION, SetAttributes,
 };
@@ -99,6 +102,36 @@ async fn renamed_directory_stays_leased_to_the_renaming_mount() {
             .unwrap();
         assert!(start.elapsed() >= DIRECTORY_LEASE_DURATION);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn directory_moves_wait_for_their_leases_concurrently() {
+    let cluster = TestCluster::start(7).await;
+    let mount = cluster.create_mount("mount").await;
+    let other = cluster.create_mount("other").await;
+    let target = mount.create_directory(ROOT, "target", 1).await.unwrap();
+    let names = ["a", "b", "c", "d", "e"];
+    for name in names {
+        mount.create_directory(ROOT, name, 0).await.unwrap();
+    }
+    let move_directory = async |name| {
+        assert!(other.look_up(ROOT, name).await.unwrap().is_leased);
+        let renew_lease = async {
+            while other.look_up(ROOT, name).await.is_ok() {
+                sleep(Duration::from_millis(1)).await;
+            }
+        };
+        let (result, ()) = tokio::join!(
+            mount.rename_entry((ROOT, name), (target, name)),
+            renew_lease
+        );
+        result.unwrap();
+    };
+    let start = Instant::now();
+    join_all(names.map(move_directory)).await;
+    let duration = start.elapsed();
+    let expected_range = DIRECTORY_LEASE_DURATION..2 * DIRECTORY_LEASE_DURATION;
+    assert!(expected_range.contains(&duration), "{duration:?}");
 }
 
 async fn try_lease_file(mount: &Mount, name: &str) -> bool {

@@ -4,7 +4,7 @@
 //! - An allocation id is pending from before its first bind until its commit is applied (I8).
 //! - A pooled segment is handed over by one request at a time, and is sealed if that fails, because
 //!   some of its columns may have the new epoch (I6).
-//! - Streams share a segment only if a writer is overdue and placement has refused it.
+//! - Streams share a segment only if placement has refused a bulk or an overdue writer.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -105,7 +105,8 @@ impl ShardLeader {
         let mut reason = format!("other writers took all {MAX_PLACEMENT_COUNT} placed segments");
         let mut is_last_resort = false;
         for _ in 0..MAX_PLACEMENT_COUNT {
-            let pooled_segments = self.list_pooled_segments(stream, is_last_resort);
+            let pooled_segments =
+                self.list_pooled_segments(stream, is_last_resort.then_some(wait_duration));
             let placement = PlaceSegment {
                 stream,
                 avoided_nodes: avoided_nodes.clone(),
@@ -118,7 +119,8 @@ impl ShardLeader {
             let placement = match self.cluster.place_segment(placement).await {
                 Err(Error::NoWritableSegment { .. })
                     if !is_last_resort
-                        && wait_duration >= MAX_PACING_DELAY
+                        && (wait_duration >= MAX_PACING_DELAY
+                            || matches!(stream, Stream::Bulk(_)))
                         && stream.allocation_class() == AllocationClass::Foreground =>
                 {
                     is_last_resort = true;

@@ -1,5 +1,6 @@
 mod cleaner;
 mod hand_over_model;
+mod pooled_segments;
 mod read_errors;
 mod scarce_segments;
 mod scenarios;

@@ -289,6 +289,13 @@ impl Planner {
         self.start_repairs(TaskKind::Evacuation, copy_count, |survey| {
             &mut survey.evacuations
         });
+        // These have their own limit, because the running copies of nearly full victims end late.
+        while self.get_deficit() > self.usage.writable_segment_count
+            && self.tasks.count_tasks(TaskKind::TailCleaning) < copy_count
+            && let Some(segment) = self.survey.tail_victims.pop_front()
+        {
+            self.start_copy(TaskKind::TailCleaning, segment, IoClass::Clean);
+        }
         self.start_cleaning(max_copy_count);
         while self.tasks.count_tasks(TaskKind::Conversion) < copy_count
             && let Some(segment) = self.survey.conversions.pop_front()
@@ -376,6 +383,7 @@ impl Planner {
             .count();
         let task_count =
             compute_task_count(self.get_deficit(), max_task_count, comparable_count + 1);
+        let task_count = task_count.saturating_sub(self.tasks.count_tasks(TaskKind::TailCleaning));
         loop {
             let young_count = self.tasks.count_tasks(TaskKind::YoungCleaning);
             if self.tasks.count_tasks(TaskKind::Cleaning) + young_count >= task_count {

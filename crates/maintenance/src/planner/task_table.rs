@@ -23,6 +23,8 @@ pub enum TaskKind {
     Cleaning,
     /// Cleaning of a survivor generation other than the oldest.
     YoungCleaning,
+    /// Cleaning of a segment that was sealed with a long unwritten tail.
+    TailCleaning,
     Conversion,
     Rebalancing,
     Defragmentation,

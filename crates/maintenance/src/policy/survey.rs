@@ -18,6 +18,8 @@ const MAX_QUEUE_LENGTH: usize = 1024;
 const STAGING_BACKLOG_LIMIT: usize = 2;
 /// A younger narrow segment is not widened, in case placement keeps producing narrow ones.
 const MIN_WIDENING_AGE: Duration = Duration::from_secs(10);
+/// A segment of which at most this fraction is written has a long tail.
+const MAX_TAIL_VICTIM_WRITTEN_FRACTION: f64 = 0.75;
 
 pub struct SurveyInput<'a> {
     pub topology: &'a Topology,
@@ -42,6 +44,9 @@ pub struct Survey {
     pub report: MaintenanceReport,
     /// Scores and segments, best first.
     pub victims: VecDeque<(f64, SegmentId)>,
+    /// The victims that were sealed with a long unwritten tail, the emptiest first. Their score is
+    /// low because they are young, although their garbage is no sign that the rest will die soon.
+    pub tail_victims: VecDeque<SegmentId>,
     /// Staging and narrow segments to rewrite at full width.
     pub conversions: VecDeque<SegmentId>,
     pub urgent_rebuilds: VecDeque<(SegmentId, Repair)>,
@@ -117,6 +122,8 @@ struct Candidates {
     /// Sealed segments, and the pooled ones of mounts. A tail scores like other garbage, so a
     /// pooled segment is chosen only after it has been idle.
     victims: Vec<(f64, SegmentId)>,
+    /// With the fraction of their zones that a copy frees.
+    tail_victims: Vec<(f64, SegmentId)>,
     pooled_survivors: Vec<(f64, SegmentId)>,
     /// A pooled segment of the oldest generation. It receives the pooled victims, so it is none.
     pooled_destination: Option<SegmentId>,
@@ -167,6 +174,13 @@ impl Candidates {
         if history.is_blocked {
             return;
         }
+        let written_fraction = f64::from(segment.committed_block_count)
+            / f64::from(topology.parameters.column_block_count());
+        // Bulk segments tend to die whole, and then need no copy.
+        let is_deferred = matches!(segment.stream, Stream::Bulk(_)) && input.has_writable_segment;
+        if is_sealed && !is_deferred && written_fraction <= MAX_TAIL_VICTIM_WRITTEN_FRACTION {
+            self.tail_victims.push((1.0 - utilization, id));
+        }
         let age = scale_age(
             input
                 .shard_written_bytes
@@ -203,18 +217,10 @@ impl Candidates {
         // Copying a pooled survivor segment mostly moves its tail, so it is the last resort.
         let is_exhausted =
             self.victims.is_empty() && !self.has_blocked_victim && !input.has_writable_segment;
-        let (mut victims, max_count) = match is_exhausted {
-            true => (self.pooled_survivors, 1),
-            false => (self.victims, MAX_QUEUE_LENGTH),
+        let victims = match is_exhausted {
+            true => select_best_victims(self.pooled_survivors, 1),
+            false => select_best_victims(self.victims, MAX_QUEUE_LENGTH),
         };
-        let compare = |left: &(f64, SegmentId), right: &(f64, SegmentId)| {
-            right.0.total_cmp(&left.0).then(left.1.cmp(&right.1))
-        };
-        if victims.len() > max_count {
-            victims.select_nth_unstable_by(max_count, compare);
-            victims.truncate(max_count);
-        }
-        victims.sort_unstable_by(compare);
         // A zero score would turn waiting writers away with ENOSPC while the last victims are copied.
         let min_score = if self.has_blocked_victim {
             f64::MIN_POSITIVE
@@ -223,7 +229,25 @@ impl Candidates {
         };
         survey.report.best_victim_score = victims.first().map_or(min_score, |victim| victim.0);
         survey.victims = victims.into();
+        let tail_victims = select_best_victims(self.tail_victims, MAX_QUEUE_LENGTH);
+        survey.tail_victims = tail_victims.into_iter().map(|(_, id)| id).collect();
     }
+}
+
+/// Returns the `max_count` of `victims` that have the highest values, in descending order.
+fn select_best_victims(
+    mut victims: Vec<(f64, SegmentId)>,
+    max_count: usize,
+) -> Vec<(f64, SegmentId)> {
+    let compare = |left: &(f64, SegmentId), right: &(f64, SegmentId)| {
+        right.0.total_cmp(&left.0).then(left.1.cmp(&right.1))
+    };
+    if victims.len() > max_count {
+        victims.select_nth_unstable_by(max_count, compare);
+        victims.truncate(max_count);
+    }
+    victims.sort_unstable_by(compare);
+    victims
 }
 
 #[cfg(test)]
@@ -324,6 +348,27 @@ mod tests {
         segments[0].write_clock_bytes = 990;
         let survey = run_survey(&create_map(12), &segments, |_| {});
         assert_eq!(list_victims(&survey), [2, 3, 1]);
+    }
+
+    #[test]
+    fn survey_lists_sealed_segments_with_long_tails_and_bulk_ones_only_when_nothing_is_writable() {
+        let mut segments =
+            [(1, 0.6), (2, 0.9), (3, 0.3), (4, 0.1), (5, 0.2)].map(|(id, written)| {
+                let mut segment = create_segment(id, 10, written / 2.0);
+                segment.committed_block_count =
+                    (f64::from(segment.committed_block_count) * written) as u32;
+                segment
+            });
+        segments[2].write_clock_bytes = 1000;
+        segments[3].state = SegmentState::Pooled;
+        segments[4].stream = Stream::Bulk(Default::default());
+        let survey = run_survey(&create_map(12), &segments, |_| {});
+        assert_eq!(list_victims(&survey).last(), Some(&3));
+        assert_eq!(survey.tail_victims, [3, 1].map(SegmentId));
+        let survey = run_survey(&create_map(12), &segments, |input| {
+            input.has_writable_segment = false
+        });
+        assert_eq!(survey.tail_victims, [5, 3, 1].map(SegmentId));
     }
 
     #[test]

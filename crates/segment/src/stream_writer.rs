@@ -21,6 +21,8 @@ const ACQUIRE_RETRY_STEP: Duration = Duration::from_millis(25);
 const MAX_ACQUIRE_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// A stream other than bulk that fills its segments faster than this may be paced to this rate.
 const FAIR_SEGMENT_TIME: Duration = Duration::from_secs(10);
+/// A stripe that has waited this long for a segment logs the reason.
+const MIN_LOGGED_WAIT: Duration = Duration::from_secs(3);
 
 pub(crate) struct StreamWriter {
     context: Arc<WriterContext>,
@@ -44,6 +46,8 @@ struct State {
     refusal_count: u32,
     /// When the oldest reservation began, while no segment takes its stripe.
     wait_start_time: Option<Instant>,
+    /// The `wait_start_time` of the latest wait that was logged.
+    logged_wait_start_time: Option<Instant>,
     /// When the stripes so far would have been written at one segment per [`FAIR_SEGMENT_TIME`].
     fair_finish_time: Option<Instant>,
 }
@@ -54,6 +58,13 @@ impl State {
         let finish_time = self.fair_finish_time.map_or(now, |time| time.max(now))
             + FAIR_SEGMENT_TIME * cell_block_count / column_block_count;
         self.fair_finish_time = Some(finish_time.min(now + FAIR_SEGMENT_TIME));
+    }
+
+    /// Returns the duration of a wait of at least [`MIN_LOGGED_WAIT`], once for each wait.
+    fn take_unlogged_wait(&mut self) -> Option<Duration> {
+        let start_time = (self.wait_start_time).filter(|time| time.elapsed() >= MIN_LOGGED_WAIT)?;
+        (self.logged_wait_start_time.replace(start_time) != Some(start_time))
+            .then(|| start_time.elapsed())
     }
 
     /// See [`AcquireSegment::wait_duration`].
@@ -229,6 +240,9 @@ impl StreamWriter {
         let is_no_space = matches!(result, Err(Error::File(FileError::NoSpace)));
         if let Err(error) = &result {
             tracing::debug!(shard = %self.shard, stream = ?self.stream, %error, "cannot acquire a segment");
+            if let Some(wait_duration) = self.state.lock().take_unlogged_wait() {
+                tracing::warn!(shard = %self.shard, stream = ?self.stream, ?wait_duration, %error, "a write is waiting for a segment");
+            }
             let refusal_count = self.state.lock().refusal_count;
             let interval = MAX_ACQUIRE_RETRY_INTERVAL.min(ACQUIRE_RETRY_STEP * (refusal_count + 1));
             sleep(
@@ -323,6 +337,18 @@ impl StreamWriter {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn each_long_wait_is_logged_once() {
+        let mut state = State::default();
+        for _ in 0..2 {
+            state.wait_start_time = Some(Instant::now());
+            for expected_duration in [None, Some(MIN_LOGGED_WAIT), None] {
+                assert_eq!(state.take_unlogged_wait(), expected_duration);
+                sleep(MIN_LOGGED_WAIT).await;
+            }
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn wait_counts_from_the_time_that_the_written_stripes_take_at_the_fair_rate() {

@@ -63,6 +63,8 @@ pub struct Placer {
     last_foreground_grant_time: Instant,
     /// The same without bulk streams.
     last_light_grant_time: Instant,
+    /// The same without overdue writers either.
+    last_paced_grant_time: Instant,
 }
 
 impl Placer {
@@ -85,6 +87,7 @@ impl Placer {
             progress_time: now,
             last_foreground_grant_time: now,
             last_light_grant_time: now,
+            last_paced_grant_time: now,
         }
     }
 

@@ -12,6 +12,7 @@ use tokio::time::Instant;
 
 use super::candidates::{compute_rack_limit, rank_candidates, select_drives};
 use super::grants::WriterKind;
+use super::queue::is_overdue;
 use super::usage::EXHAUSTION_TIMEOUT;
 use super::{MIN_COLUMN_COUNT, Placer, create_wait_error};
 
@@ -38,7 +39,12 @@ impl Placer {
         let result = self.choose_placement(request, now);
         if request.stream.allocation_class() == AllocationClass::Foreground {
             match result {
-                Err(Error::NoWritableSegment { .. }) => self.queue.record_refusal(request, now),
+                Err(Error::NoWritableSegment { .. }) => {
+                    let refusal_duration = self.queue.record_refusal(request, now);
+                    if is_overdue(request) && self.has_wait_timed_out(refusal_duration) {
+                        return Err(FileError::NoSpace.into());
+                    }
+                }
                 _ => self.queue.remove_writer(request),
             }
         }
@@ -92,6 +98,9 @@ impl Placer {
             self.last_foreground_grant_time = now;
             if !is_bulk {
                 self.last_light_grant_time = now;
+                if !is_overdue(request) {
+                    self.last_paced_grant_time = now;
+                }
             }
         }
         Ok(Placement::New(self.grant_zones(&indexes, kind, now)))
@@ -189,22 +198,27 @@ impl Placer {
             Stream::Survivor(_) if self.is_cleaner_stalled(now) => MIN_COLUMN_COUNT,
             Stream::Survivor(_) => reduced_width,
             // The last empty zones may be on too few nodes for a full-width segment.
-            _ if request.wait_duration >= NARROWING_DELAY => reduced_width,
-            _ if self.is_exhausted_for(EXHAUSTION_TIMEOUT, now) => reduced_width,
+            _ if request.wait_duration >= NARROWING_DELAY
+                || self.is_exhausted_for(EXHAUSTION_TIMEOUT, now) =>
+            {
+                reduced_width
+            }
             Stream::Packed(_) | Stream::Bulk(_) => self.compute_min_width(),
         };
         if candidates.len() < min_width {
             return Err(self.create_shortage_error(class, candidates.len(), min_width, now));
         }
         if class == AllocationClass::Foreground {
-            let kept_count = self.count_kept_zones(request, now);
+            let position = self.queue.find_position(request, now);
+            let writable_count = self.count_writable_segments();
+            let kept_count = position.count_kept_zones(request.stream, writable_count);
             candidates.retain(|candidate| candidate.node_zone_count > kept_count);
             if candidates.len() < min_width {
                 return Err(create_wait_error(format!(
                     "{kept_count} zones of each node are kept for writers that have waited longer"
                 )));
             }
-            self.check_pace(request, now)?;
+            self.check_pace(kind, position, writable_count, now)?;
         }
         // Drop the avoided nodes, the costliest first, while a segment remains possible.
         for index in (0..candidates.len()).rev() {

@@ -3,22 +3,22 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use shinglefs_protocol::cluster::{ClusterMap, ClusterUsage, PlaceSegment, ShardReport};
+use shinglefs_protocol::cluster::{ClusterMap, ClusterUsage, ShardReport};
 use shinglefs_protocol::drive::AllocationClass;
-use shinglefs_protocol::segment::Stream;
 use shinglefs_protocol::{Error, FileError, MAX_COLUMN_COUNT, MAX_DATA_COLUMN_COUNT, Result};
 use tokio::time::Instant;
 
 use super::grants::WriterKind;
-use super::queue::is_overdue;
+use super::queue::QueuePosition;
 use super::space::{Capacity, count_segments};
 use super::{MIN_COLUMN_COUNT, Placer, create_wait_error};
 
 const COLUMN_COUNT_HALF_LIFE: Duration = Duration::from_secs(10);
 /// Pacing would spread the remaining writable segments over this time.
 const PACING_HORIZON: Duration = Duration::from_millis(500);
-/// Other streams get one segment in this time from the space that is held for a burst. Overdue
-/// ones also get their [`super::light_share::LightShare`].
+/// From the space that is held for a burst, other streams get their
+/// [`super::light_share::LightShare`], or else one segment in this time. Those that are not overdue
+/// never get more than that one.
 const HELD_GRANT_INTERVAL: Duration = Duration::from_secs(2);
 /// Writers get `NoSpace` after nothing has been writable or reclaimable for this long.
 pub(super) const EXHAUSTION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -30,7 +30,10 @@ const EARLY_EXHAUSTION_TIMEOUT: Duration = Duration::from_secs(60);
 const CLEANER_STALL_TIMEOUT: Duration = Duration::from_secs(45);
 /// Below this, a copy that opens two destinations could take the last of the cleaner's reserve.
 const LOW_RESERVE_SEGMENT_COUNT: u64 = 3;
-const MAX_ZONE_COUNT_KEPT_FROM_STAGING: u64 = 2;
+/// With less of the capacity available, the cleaner copies dozens of segments to free one.
+const NEARLY_FULL_AVAILABLE_FRACTION: f64 = 0.015;
+/// On such a cluster, a writer gets `NoSpace` once it has been refused for this long.
+const NEARLY_FULL_TIMEOUT: Duration = Duration::from_secs(20);
 
 impl Placer {
     /// Takes over the summary of an earlier map leader, and with it the size of recent bursts.
@@ -70,12 +73,13 @@ impl Placer {
         }
         let capacity = self.compute_capacity(&self.map);
         self.bursts.advance_time(now, capacity.segment_count);
+        let writable_segment_count = self.count_writable_segments();
         let mut usage = ClusterUsage {
             capacity_bytes: capacity.total_bytes(),
             reserved_bytes: capacity.reserved_bytes,
-            writable_segment_count: self.count_writable_segments(),
+            writable_segment_count,
             target_writable_segment_count: 0,
-            is_reserve_low: self.count_writable_segments() == 0
+            is_reserve_low: writable_segment_count == 0
                 && self.count_available_segments(AllocationClass::Clean)
                     < LOW_RESERVE_SEGMENT_COUNT,
             shards,
@@ -112,6 +116,15 @@ impl Placer {
             .is_some_and(|time| now >= time + duration)
     }
 
+    /// Whether a writer that has been refused for `refusal_duration` gets `NoSpace`, although the
+    /// cleaner still frees a segment now and then. An absent node's empty zones return with it.
+    pub(super) fn has_wait_timed_out(&self, refusal_duration: Duration) -> bool {
+        refusal_duration >= NEARLY_FULL_TIMEOUT
+            && self.absent_node_count == 0
+            && (self.usage.available_bytes() as f64)
+                < self.usage.capacity_bytes as f64 * NEARLY_FULL_AVAILABLE_FRACTION
+    }
+
     pub(super) fn is_cleaner_stalled(&self, now: Instant) -> bool {
         now >= self.progress_time.max(self.last_foreground_grant_time) + CLEANER_STALL_TIMEOUT
     }
@@ -121,13 +134,13 @@ impl Placer {
         (self.drives.len() / MAX_COLUMN_COUNT) as u64
     }
 
-    /// Whether the writable segments are those of the next burst, and the cleaner can add more.
-    fn is_burst_space_held(&self) -> bool {
+    /// Whether `writable_count` segments are those of the next burst, and the cleaner can add more.
+    fn is_burst_space_held(&self, writable_count: u64) -> bool {
         let target_count = self.usage.target_writable_segment_count;
         let reclaimable_zone_count = self
             .usage
             .sum_shards(|shard| shard.maintenance.reclaimable_zone_count);
-        self.count_writable_segments() < self.count_disjoint_segments().min(target_count * 2 / 3)
+        writable_count < self.count_disjoint_segments().min(target_count * 2 / 3)
             && reclaimable_zone_count >= target_count * MAX_COLUMN_COUNT as u64
     }
 
@@ -140,7 +153,7 @@ impl Placer {
         3 * open_segment_count * segment_bytes <= 2 * self.usage.available_bytes()
     }
 
-    fn count_writable_segments(&self) -> u64 {
+    pub(super) fn count_writable_segments(&self) -> u64 {
         self.count_available_segments(AllocationClass::Foreground)
     }
 
@@ -154,47 +167,50 @@ impl Placer {
         )
     }
 
-    /// Returns the zones of each node that `request` must leave to writers that have waited longer.
-    pub(super) fn count_kept_zones(&self, request: &PlaceSegment, now: Instant) -> u64 {
-        let earlier_count = self.queue.count_earlier_writers(request, now);
-        match request.stream {
-            _ if earlier_count == 0 || earlier_count < self.count_writable_segments() => 0,
-            // The earlier writers may be waiting for zones on other nodes.
-            Stream::Staging => earlier_count.min(MAX_ZONE_COUNT_KEPT_FROM_STAGING),
-            _ => earlier_count,
-        }
-    }
-
     /// Whether a light writer may take a segment from the space that is held for a burst.
-    fn is_held_grant_due(&self, request: &PlaceSegment, now: Instant) -> bool {
-        let is_interval_over = now >= self.last_light_grant_time + HELD_GRANT_INTERVAL;
-        if !is_overdue(request) {
-            return is_interval_over;
+    fn is_held_grant_due(
+        &self,
+        position: QueuePosition,
+        writable_count: u64,
+        now: Instant,
+    ) -> bool {
+        let is_interval_over = |grant_time| now >= grant_time + HELD_GRANT_INTERVAL;
+        let segment_count = (self.light_share.count_segments())
+            .max(is_interval_over(self.last_light_grant_time).into());
+        let is_within_share = position.overdue_count < segment_count;
+        if position.is_overdue {
+            // Zones that make no full-width segment are of no use to a burst.
+            return is_within_share || writable_count == 0;
         }
-        let segment_count = self
-            .light_share
-            .count_segments()
-            .max(is_interval_over.into());
-        // Zones that make no full-width segment are of no use to a burst.
-        self.queue.count_earlier_writers(request, now) < segment_count
-            || self.count_writable_segments() == 0
+        is_within_share && position.paced_count == 0 && is_interval_over(self.last_paced_grant_time)
     }
 
     /// Spaces foreground grants further apart as the writable segments fall below a threshold.
     /// The threshold of bulk streams is lower, because the cleaner keeps that space for bursts.
-    pub(super) fn check_pace(&self, request: &PlaceSegment, now: Instant) -> Result<()> {
-        let is_bulk = WriterKind::from_stream(request.stream) == WriterKind::Bulk;
-        if !is_bulk && self.is_burst_space_held() && !self.is_held_grant_due(request, now) {
-            return Err(create_wait_error(
-                "the writable segments are held for a burst".to_owned(),
-            ));
+    pub(super) fn check_pace(
+        &self,
+        kind: WriterKind,
+        position: QueuePosition,
+        writable_count: u64,
+        now: Instant,
+    ) -> Result<()> {
+        let is_bulk = kind == WriterKind::Bulk;
+        let unclaimed_count =
+            writable_count.saturating_sub(position.overdue_count + position.paced_count);
+        if !is_bulk
+            && self.is_burst_space_held(unclaimed_count)
+            && !self.is_held_grant_due(position, writable_count, now)
+        {
+            return Err(create_wait_error(format!(
+                "{writable_count} writable segments are held for a burst or for the earlier writers of {position:?}"
+            )));
         }
-        if is_overdue(request) {
+        if position.is_overdue {
             return Ok(());
         }
         let divisor = if is_bulk { 8 } else { 2 };
         let threshold = self.usage.target_writable_segment_count / divisor;
-        let writable_count = self.count_writable_segments().max(1);
+        let writable_count = writable_count.max(1);
         if writable_count >= threshold {
             return Ok(());
         }

@@ -7,7 +7,7 @@ use shinglefs_protocol::segment::Stream;
 use shinglefs_protocol::{DriveId, NodeId, Result, SessionId};
 
 use crate::model::{BULK, Model};
-use crate::{PACKED, SECOND, TICK, is_waiting, set_available_zones};
+use crate::{NO_SPACE, PACKED, SECOND, TICK, is_waiting, set_available_zones};
 
 impl Model {
     /// Allocates a new segment for writer `session`, whose stripe has waited for `wait_duration`.
@@ -41,11 +41,27 @@ fn create_aged_model(node_count: u32, drives_per_node: u32, zone_count: u32) -> 
 /// Returns a cluster that has 20 writable segments, and holds 30 for a burst.
 fn create_holding_model() -> Model {
     let mut model = create_aged_model(10, 30, 0);
-    for report in model.reports.iter_mut().step_by(30) {
-        report.empty_zone_count += 20;
-    }
+    free_segments(&mut model, 20);
     model.advance_time(2 * SECOND);
     model
+}
+
+/// The same after a bulk writer has taken all freed segments, so that the light share is full.
+fn create_holding_model_with_share() -> Model {
+    let mut model = create_holding_model();
+    for _ in 0..70 {
+        free_segments(&mut model, 1);
+        model.allocate_after_wait(0, BULK, SECOND).unwrap();
+        model.advance_time(TICK);
+    }
+    model
+}
+
+/// Applies to the model of [`create_holding_model`].
+fn free_segments(model: &mut Model, segment_count: u32) {
+    for report in model.reports.iter_mut().step_by(30) {
+        report.empty_zone_count += segment_count;
+    }
 }
 
 /// Frees one segment in each of 200 ticks, while 20 overdue writers ask for one and, if
@@ -53,9 +69,7 @@ fn create_holding_model() -> Model {
 fn count_overdue_grants(model: &mut Model, has_bulk_writer: bool) -> usize {
     let mut grant_count = 0;
     for _ in 0..200 {
-        for report in model.reports.iter_mut().step_by(30) {
-            report.empty_zone_count += 1;
-        }
+        free_segments(model, 1);
         model.advance_time(TICK);
         grant_count += (1..=20)
             .filter(|&session| {
@@ -105,6 +119,89 @@ fn bulk_grants_do_not_postpone_the_grants_from_held_space() {
         model.advance_time(SECOND);
         assert!(model.allocate_segment(PACKED).is_ok());
         model.advance_time(SECOND);
+    }
+}
+
+#[test]
+fn overdue_grants_do_not_starve_writers_that_have_written_much() {
+    let mut model = create_holding_model_with_share();
+    model.allocate_segment(PACKED).unwrap();
+    let (mut waiting_sessions, mut grants) = (Vec::new(), Vec::new());
+    for tick in 1..=80 {
+        if tick % 10 == 0 {
+            free_segments(&mut model, 3);
+            model.allocate_segment(BULK).unwrap();
+            model.allocate_after_wait(9, PACKED, SECOND).unwrap();
+        }
+        model.advance_time(TICK);
+        // The latest arrival retries first.
+        if tick <= 3 {
+            waiting_sessions.insert(0, tick);
+        }
+        waiting_sessions.retain(|&session| {
+            let result = model.allocate_after_wait(session, PACKED, Duration::ZERO);
+            grants.extend(result.is_ok().then_some((session, tick)));
+            result.is_err()
+        });
+    }
+    assert_eq!(grants, [(1, 20), (2, 40), (3, 60)]);
+}
+
+#[test]
+fn writers_that_have_written_much_get_nothing_beyond_the_light_share() {
+    let count_grants = |wait_durations: &[Duration]| {
+        let mut model = create_holding_model_with_share();
+        let mut grant_count = 0;
+        for _ in 0..70 {
+            for (session, &wait_duration) in (1..).zip(wait_durations) {
+                let result = model.allocate_after_wait(session, PACKED, wait_duration);
+                grant_count += usize::from(result.is_ok());
+            }
+            model.advance_time(TICK);
+        }
+        grant_count
+    };
+    assert_eq!(
+        count_grants(&[Duration::ZERO, SECOND]),
+        count_grants(&[SECOND])
+    );
+}
+
+#[test]
+fn segment_beyond_the_held_space_goes_to_the_earlier_light_writer() {
+    for wait_duration in [Duration::ZERO, SECOND] {
+        let mut model = create_holding_model();
+        while model.allocate_after_wait(1, PACKED, wait_duration).is_ok() {}
+        model.advance_time(SECOND);
+        let missing_count = 30 - count_writable_segments(&mut model);
+        free_segments(&mut model, missing_count as u32);
+        model.advance_time(TICK);
+        assert!(is_waiting(model.allocate_segment(PACKED)));
+        assert!(model.allocate_after_wait(1, PACKED, wait_duration).is_ok());
+    }
+}
+
+#[test]
+fn wait_on_a_nearly_full_cluster_ends_with_no_space_unless_a_node_is_down() {
+    for (live_percent, liveness, expected_seconds) in [
+        (95, NodeLiveness::Up, Some(20)),
+        (94, NodeLiveness::Up, None),
+        (95, NodeLiveness::Down, None),
+    ] {
+        let mut model = create_aged_model(12, 1, 0);
+        model.shard.live_bytes = model.advance_time(TICK).capacity_bytes / 100 * live_percent;
+        model.change_map(|map| map.nodes.get_mut(&NodeId(11)).unwrap().liveness = liveness);
+        let no_space_seconds = (0..60).find(|&seconds| {
+            // The cleaner frees a segment in 10 s, which an earlier writer takes.
+            if seconds % 10 == 5 {
+                set_available_zones(&mut model, 0..10, 1);
+                model.allocate_after_wait(2, PACKED, 99 * SECOND).unwrap();
+            }
+            model.advance_time(SECOND);
+            // A shard repeats the request to confirm `NoSpace`.
+            (0..2).all(|_| model.allocate_after_wait(1, PACKED, seconds * SECOND) == Err(NO_SPACE))
+        });
+        assert_eq!(no_space_seconds, expected_seconds);
     }
 }
 

@@ -71,7 +71,7 @@ at the end of the lease, and then every 2 ms until the thread has run.
 
 | Case | Why |
 |---|---|
-| `io_uring` and `io_submit`, and callers that the mount may not trace | The flags and buffers of that request are not in the thread's registers, or are not readable |
+| `io_uring` and `io_submit`, and callers that the mount may not trace | The flags and buffers of that request are not in the thread's registers, or are not readable; see [unknown-calls.md](unknown-calls.md) |
 | The offset after an append | `fuse_direct_io` advances it from the kernel's size, and the reply holds only a length |
 | `..` after a move by another mount | The kernel follows its own parent pointer and sends no request |
 | `O_PATH` | It sends no `OPEN`. Holding every inode that a kernel has cached would keep deleted files' space indefinitely |

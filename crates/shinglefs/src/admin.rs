@@ -1,5 +1,6 @@
 //! The connection of a command to its cluster.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,7 +9,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use shinglefs_cluster::ClusterClient;
 use shinglefs_environment::Environment;
 use shinglefs_protocol::cluster::{ClusterStatus, FindLeader, GetClusterStatus};
-use shinglefs_protocol::{GroupId, NodeId, Request, Role};
+use shinglefs_protocol::{Address, Error, GroupId, NodeId, Request, Role};
 use shinglefs_rpc::{RpcClient, TlsNetwork};
 use tokio::time::{Instant, timeout};
 
@@ -99,11 +100,13 @@ impl Connector {
             .iter()
             .map(|seed| self.rpc.call(seed, &request, DIAGNOSIS_TIMEOUT));
         let results = futures::future::join_all(calls).await;
-        let errors: Vec<_> = results.into_iter().filter_map(Result::err).collect();
-        let (error, error_count, seed_count) = (errors.first()?, errors.len(), seeds.len());
-        Some(format!(
-            "{error_count} of {seed_count} nodes are unreachable, for example: {error}"
-        ))
+        let errors: Vec<_> = std::iter::zip(&seeds, results)
+            .filter_map(|(seed, result)| Some((seed, result.err()?)))
+            .collect();
+        let (error_count, seed_count) = (errors.len(), seeds.len());
+        let causes = summarize_connection_errors(&errors);
+        (error_count > 0)
+            .then(|| format!("{error_count} of {seed_count} nodes are unreachable: {causes}"))
     }
 
     async fn diagnose_timeout(&self, limit: Duration) -> anyhow::Error {
@@ -113,6 +116,28 @@ impl Connector {
         );
         anyhow!("the cluster did not answer within {limit:?}: {cause}")
     }
+}
+
+/// Lists each distinct reason once, after its first addresses.
+fn summarize_connection_errors(errors: &[(&Address, Error)]) -> String {
+    const MAX_ADDRESS_COUNT: usize = 5;
+    let mut reasons = BTreeMap::<String, Vec<&str>>::new();
+    for (address, error) in errors {
+        let reason = match error {
+            Error::Unreachable { reason, .. } => reason.clone(),
+            Error::Timeout { timeout_ms, .. } => format!("no reply within {timeout_ms} ms"),
+            error => error.to_string(),
+        };
+        reasons.entry(reason).or_default().push(address);
+    }
+    let lines = reasons.into_iter().map(|(reason, mut addresses)| {
+        if addresses.len() > MAX_ADDRESS_COUNT {
+            addresses.truncate(MAX_ADDRESS_COUNT);
+            addresses.push("...");
+        }
+        format!("{}: {reason}", addresses.join(", "))
+    });
+    Vec::from_iter(lines).join("; ")
 }
 
 pub async fn call_node<R: Request>(
@@ -130,4 +155,28 @@ pub async fn call_node<R: Request>(
         .call(&info.address, request, CALL_TIMEOUT)
         .await;
     result.with_context(|| node.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn summary_lists_every_distinct_reason() {
+        let addresses = ["a", "b", "c", "d", "e", "f", "g"].map(Address::from);
+        let errors = addresses.each_ref().map(|address| {
+            let reason = if &**address == "g" {
+                "revoked"
+            } else {
+                "refused"
+            };
+            let error = Error::Unreachable {
+                address: address.clone(),
+                reason: reason.to_owned(),
+            };
+            (address, error)
+        });
+        let expected = "a, b, c, d, e, ...: refused; g: revoked";
+        assert_eq!(summarize_connection_errors(&errors), expected);
+    }
 }

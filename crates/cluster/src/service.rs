@@ -198,6 +198,14 @@ impl ClusterService {
         router.add(move |request: ChangeCluster| leader::change_cluster(context.clone(), request));
     }
 
+    /// Relays calls to the nodes of the map. Call it after all other routes have been registered.
+    pub fn register_relay(&self, router: &mut Router) {
+        let client = self.context.client.clone();
+        router.add_relay(client.rpc().clone(), move |target| {
+            (client.get_map().nodes.values()).any(|node| node.address == *target)
+        });
+    }
+
     fn add_route<R: Request>(
         &self,
         router: &mut Router,

@@ -120,6 +120,7 @@ impl Node {
         metadata.register_routes(&mut router);
         maintenance.register_routes(&mut router);
         admin::register_routes(Arc::new(drives), &mut router);
+        cluster.register_relay(&mut router);
 
         let sources = (storage.clone(), metadata.clone(), maintenance.clone());
         cluster.start_heartbeats(

@@ -12,7 +12,7 @@ pub enum Role {
 }
 
 /// Selects a connection to the peer, so that bulk data never delays a small message.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum TrafficClass {
     Control,
     Bulk,
@@ -21,7 +21,7 @@ pub enum TrafficClass {
 /// An RPC request.
 ///
 /// Method numbers by layer: 100 replication, 200 drive service, 300 cluster map, 400 files,
-/// 500 segments, 600 maintenance, 700 cross-shard transactions, 800 node administration.
+/// 500 segments, 600 maintenance, 700 cross-shard transactions, 800 node administration, 900 relays.
 pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
     const METHOD: u16;
     /// The lowest role that may make this request.

@@ -5,8 +5,8 @@
 //! - Dropping a call removes its frame unless sending has begun, so the queue holds only frames
 //!   whose callers are waiting, and a frame is never sent in part on a connection that stays open.
 //! - The reader never waits for a caller, so a server can always deliver its responses.
-//! - A stalled connection gets no new calls, but its calls in flight keep their own timeouts: a
-//!   slow server is indistinguishable from a partition and may still answer them.
+//! - A stalled connection gets no new calls once one was abandoned. Its calls in flight keep their
+//!   own timeouts, because a slow server may still answer them, unless a relay starts or ends.
 //! - Only point reads are delayed to form a batch, and only behind other point reads.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -31,12 +31,14 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::frame::{
     Batch, Frame, FrameKind, FrameReader, create_protocol_error, exchange_versions,
 };
+use crate::relay::{RelayTable, relay_call};
 use crate::{ChainedTask, Connection, Network, spawn_chained};
 
 /// Covers connecting, authentication and the version exchange.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-/// A connection is stalled if it received nothing for this long since an abandoned call began.
+/// A connection is stalled if it received nothing for this long while a call was unanswered.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 /// With fewer point reads in transit, a further one is sent at once.
 const MIN_BATCHING_READ_COUNT: usize = 4;
 /// Limit of the time for which point reads wait for a larger batch.
@@ -47,6 +49,7 @@ const MAX_BATCHING_DELAY: Duration = Duration::from_millis(10);
 pub struct RpcClient {
     network: Arc<dyn Network>,
     channels: Arc<Mutex<ChannelPool>>,
+    relays: Option<Arc<RelayTable>>,
 }
 
 type ChannelPool = FxHashMap<(Address, TrafficClass), Arc<Channel>>;
@@ -56,6 +59,25 @@ impl RpcClient {
         Self {
             network,
             channels: Arc::default(),
+            relays: None,
+        }
+    }
+
+    /// Returns a handle to the same pool whose calls of `Role::Client` survive a partial partition.
+    /// `list_candidates` returns a few servers that may relay to its argument; see
+    /// [`crate::Router::add_relay`].
+    pub fn with_relays(
+        &self,
+        list_candidates: impl Fn(&Address) -> Vec<Address> + Send + Sync + 'static,
+    ) -> Self {
+        let direct = Self {
+            relays: None,
+            ..self.clone()
+        };
+        let relays = RelayTable::new(direct.clone(), Box::new(list_candidates));
+        Self {
+            relays: Some(Arc::new(relays)),
+            ..direct
         }
     }
 
@@ -80,34 +102,50 @@ impl RpcClient {
         payload: Vec<Bytes>,
         timeout: Duration,
     ) -> Result<(R::Response, Bytes)> {
-        let frame = Frame::encode(R::METHOD, FrameKind::Request, request, payload)?;
-        let (body, payload) = self
-            .exchange_frames(address, R::TRAFFIC_CLASS, R::IS_POINT_READ, frame, timeout)
-            .await?;
+        let relays = self.relays.as_deref().filter(|_| R::ROLE == Role::Client);
+        let relay = relays.and_then(|relays| relays.get_relay(address));
+        let channel = self.get_channel(relay.as_ref().unwrap_or(address), R::TRAFFIC_CLASS);
+        let exchange = async {
+            if relay.is_some() {
+                // Boxed, so that the common path's future stays small.
+                return Box::pin(relay_call(&channel, address, request, payload, timeout)).await;
+            }
+            let frame = Frame::encode(R::METHOD, FrameKind::Request, request, payload)?;
+            channel
+                .exchange_frames(frame, R::IS_POINT_READ, timeout)
+                .await
+        };
+        let wait_for_other_path = async {
+            let relays = relays?;
+            let mut start = channel.calls.create_call_start();
+            loop {
+                channel.calls.wait_for_stall(&mut start).await;
+                if relays.get_relay(address) != relay {
+                    return Some(Error::Unreachable {
+                        address: address.clone(),
+                        reason: format!("the connection to {} is stalled", channel.address),
+                    });
+                }
+                relays.start_path_check(address);
+            }
+        };
+        let reply = tokio::select! {
+            biased;
+            reply = exchange => reply,
+            Some(error) = wait_for_other_path => Err(error),
+        };
+        if let (Some(relays), Err(Error::Unreachable { .. })) = (relays, &reply) {
+            relays.start_path_check(address);
+        }
+        let (body, payload) = reply?;
         Ok((codec::decode(&body)?, payload))
     }
 
-    async fn exchange_frames(
+    pub(crate) fn get_channel(
         &self,
         address: &Address,
         traffic_class: TrafficClass,
-        is_point_read: bool,
-        frame: Frame,
-        timeout: Duration,
-    ) -> Reply {
-        let channel = self.get_channel(address, traffic_class);
-        let (_guard, receiver) = channel.calls.start_call(frame, is_point_read)?;
-        channel.calls.send_loop.wake();
-        match tokio::time::timeout(timeout, receiver).await {
-            Ok(reply) => reply.expect("a registered call's sender is dropped only after use"),
-            Err(_) => Err(Error::Timeout {
-                address: address.clone(),
-                timeout_ms: timeout.as_millis() as u64,
-            }),
-        }
-    }
-
-    fn get_channel(&self, address: &Address, traffic_class: TrafficClass) -> Arc<Channel> {
+    ) -> Arc<Channel> {
         let key = (address.clone(), traffic_class);
         let mut channels = self.channels.lock();
         if let Some(channel) = channels.get(&key)
@@ -126,19 +164,43 @@ impl RpcClient {
                 spawn_chained(async { drop(task.await) })
             }
         };
-        let channel = Arc::new(Channel { calls, task });
+        let channel = Arc::new(Channel {
+            address: address.clone(),
+            calls,
+            task,
+        });
         channels.insert(key, channel.clone());
         channel
     }
 }
 
 /// The body and the payload of a response.
-type Reply = Result<(Bytes, Bytes)>;
+pub(crate) type Reply = Result<(Bytes, Bytes)>;
 
 /// One connection. It closes when neither the pool nor a call refers to it.
-struct Channel {
+pub(crate) struct Channel {
+    address: Address,
     calls: Arc<CallTable>,
     task: ChainedTask<()>,
+}
+
+impl Channel {
+    pub async fn exchange_frames(
+        &self,
+        frame: Frame,
+        is_point_read: bool,
+        timeout: Duration,
+    ) -> Reply {
+        let (_guard, receiver) = self.calls.start_call(frame, is_point_read)?;
+        self.calls.send_loop.wake();
+        match tokio::time::timeout(timeout, receiver).await {
+            Ok(reply) => reply.expect("a registered call's sender is dropped only after use"),
+            Err(_) => Err(Error::Timeout {
+                address: self.address.clone(),
+                timeout_ms: timeout.as_millis() as u64,
+            }),
+        }
+    }
 }
 
 #[derive(Default)]
@@ -186,10 +248,7 @@ impl CallTable {
         mut frame: Frame,
         is_point_read: bool,
     ) -> Result<(CallGuard<'_>, oneshot::Receiver<Reply>)> {
-        let start = CallStart {
-            time: Instant::now(),
-            received_bytes: self.received_bytes.load(Ordering::Relaxed),
-        };
+        let start = self.create_call_start();
         let (sender, receiver) = oneshot::channel();
         let mut state = self.state.lock();
         if let Some(failure) = &state.failure {
@@ -216,15 +275,39 @@ impl CallTable {
         ))
     }
 
+    fn create_call_start(&self) -> CallStart {
+        CallStart {
+            time: Instant::now(),
+            received_bytes: self.received_bytes.load(Ordering::Relaxed),
+        }
+    }
+
     fn is_silent_since(&self, start: &CallStart) -> bool {
         start.received_bytes == self.received_bytes.load(Ordering::Relaxed)
     }
 
+    fn is_stalled_since(&self, start: &CallStart) -> bool {
+        self.is_silent_since(start) && start.time.elapsed() >= STALL_TIMEOUT
+    }
+
+    /// Waits for at least one check. Moves `start` forward whenever bytes have arrived.
+    async fn wait_for_stall(&self, start: &mut CallStart) {
+        loop {
+            tokio::time::sleep(STALL_CHECK_INTERVAL).await;
+            if self.is_stalled_since(start) {
+                return;
+            }
+            if !self.is_silent_since(start) {
+                *start = self.create_call_start();
+            }
+        }
+    }
+
     fn is_usable(&self) -> bool {
         let state = self.state.lock();
-        let is_stalled = state.abandoned_call.is_some_and(|start| {
-            self.is_silent_since(&start) && start.time.elapsed() >= STALL_TIMEOUT
-        });
+        let is_stalled = state
+            .abandoned_call
+            .is_some_and(|start| self.is_stalled_since(&start));
         state.failure.is_none() && !is_stalled
     }
 

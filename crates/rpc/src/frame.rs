@@ -112,6 +112,20 @@ impl Frame {
         let mut prefix = Vec::with_capacity(256);
         prefix.resize(HEADER_BYTES, 0);
         codec::encode_into(&mut prefix, body);
+        Self::from_parts(method, kind, prefix, payload)
+    }
+
+    pub fn from_encoded_request(method: u16, body: &[u8], payload: Vec<Bytes>) -> Result<Self> {
+        let prefix = [&[0; HEADER_BYTES], body].concat();
+        Self::from_parts(method, FrameKind::Request, prefix, payload)
+    }
+
+    fn from_parts(
+        method: u16,
+        kind: FrameKind,
+        prefix: Vec<u8>,
+        payload: Vec<Bytes>,
+    ) -> Result<Self> {
         let header = Header {
             call_id: 0,
             method,

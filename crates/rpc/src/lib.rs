@@ -11,6 +11,7 @@ mod credentials;
 mod frame;
 mod memory;
 mod network;
+mod relay;
 mod router;
 mod server;
 mod tls;

@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
+use rand::seq::IteratorRandom;
 use shinglefs_environment::Environment;
 use shinglefs_protocol::cluster::{
-    ClusterMap, ClusterUsage, GetClusterUsage, PlaceColumn, PlaceSegment, Placement,
+    ClusterMap, ClusterUsage, GetClusterUsage, NodeLiveness, PlaceColumn, PlaceSegment, Placement,
 };
 use shinglefs_protocol::drive::AllocationClass;
 use shinglefs_protocol::session::ShardRequest;
@@ -30,6 +31,8 @@ const FETCH_USAGE_TIMEOUT: Duration = Duration::from_secs(1);
 const PLACEMENT_TIMEOUT: Duration = Duration::from_millis(200);
 /// Longer than the age of the map leader's summary, so that `NoSpace` reflects earlier deletions.
 const NO_SPACE_CONFIRMATION_DELAY: Duration = Duration::from_millis(500);
+/// One of them may be the second node that has failed.
+const RELAY_CANDIDATE_COUNT: usize = 2;
 
 /// A shared handle to the cached cluster map and the routes to all leaders.
 #[derive(Clone)]
@@ -85,6 +88,10 @@ impl ClusterClient {
         view: Arc<View>,
         poll_task: Option<AbortOnDropHandle<()>>,
     ) -> Self {
+        let rpc = rpc.with_relays({
+            let (view, environment) = (view.clone(), environment.clone());
+            move |target| choose_relay_candidates(&view.get_map(), target, &environment)
+        });
         let router = LeaderRouter::new(
             rpc.clone(),
             environment.clone(),
@@ -260,4 +267,15 @@ impl ClusterClient {
             }),
         }
     }
+}
+
+fn choose_relay_candidates(
+    map: &ClusterMap,
+    target: &Address,
+    environment: &Environment,
+) -> Vec<Address> {
+    (map.nodes.values())
+        .filter(|node| node.liveness == NodeLiveness::Up && node.address != *target)
+        .map(|node| node.address.clone())
+        .choose_multiple(&mut environment.create_generator(), RELAY_CANDIDATE_COUNT)
 }

@@ -7,4 +7,5 @@ mod faults;
 mod fixture;
 mod malformed_input;
 mod overload;
+mod relay;
 mod tls;

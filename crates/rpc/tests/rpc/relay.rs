@@ -1,0 +1,102 @@
+//! Calls through another server during a partial partition.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use shinglefs_protocol::{Address, Error, Request, Role, TrafficClass, codec, define_requests};
+use shinglefs_rpc::{MemoryNetwork, Network, RpcClient, RpcServer};
+use tokio::time::{Instant, sleep};
+
+use crate::fixture::*;
+
+/// The wire format of a relayed call: target, method, traffic class, body and timeout.
+#[derive(Serialize, Deserialize)]
+struct RelayCall(Address, u16, TrafficClass, Bytes, Duration);
+
+define_requests! {
+    901: RelayCall => Bytes, Client, Bulk;
+}
+
+const DETECTION_TIME: Duration = Duration::from_secs(3);
+
+/// Starts `server`, `relay-0` and `relay-1`, which relay only to `server`.
+async fn start_servers() -> (MemoryNetwork, RpcClient, Vec<RpcServer>) {
+    let (network, mut servers) = (MemoryNetwork::new(1), Vec::new());
+    for name in ["server", "relay-0", "relay-1"] {
+        let host = network.create_host(name, Role::Node);
+        let mut router = create_router(RecordedValues::default());
+        router.add_relay(RpcClient::new(host.clone()), |target| &**target == "server");
+        servers.push(RpcServer::start(host.listen(name).await.unwrap(), router));
+    }
+    let client = RpcClient::new(network.create_host("client", Role::Client))
+        .with_relays(|_| vec!["relay-0".into(), "relay-1".into()]);
+    call_echo(&client).await.unwrap();
+    (network, client, servers)
+}
+
+async fn call_echo(client: &RpcClient) -> Result<(), Error> {
+    let (address, payload) = ("server".into(), vec!["payload".into()]);
+    let reply = (client.call_with_payload(&address, &Echo(7), payload, TIMEOUT)).await?;
+    assert_eq!(reply, (7, "payload".into()));
+    Ok(())
+}
+
+async fn retry_echo(client: &RpcClient) -> Duration {
+    let start_time = Instant::now();
+    while call_echo(client).await.is_err() {}
+    start_time.elapsed()
+}
+
+#[tokio::test(start_paused = true)]
+async fn calls_use_whichever_path_reaches_the_server() {
+    let (network, client, _servers) = start_servers().await;
+    network.partition_one_way("server", "client");
+    network.isolate_host("relay-1");
+    assert!(retry_echo(&client).await < DETECTION_TIME);
+    network.heal_host("relay-1");
+    network.isolate_host("relay-0");
+    assert!(retry_echo(&client).await < 2 * DETECTION_TIME);
+    network.heal_partitions();
+    sleep(DETECTION_TIME).await;
+    network.isolate_host("relay-1");
+    assert_eq!(call_echo(&client).await, Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_handler_and_full_partition_end_no_call() {
+    let (network, client, _servers) = start_servers().await;
+    let result = (client.call(&"server".into(), &PointRead(20_000), TIMEOUT)).await;
+    assert_eq!(result, Ok(20_000));
+    for host in ["server", "client"] {
+        for duration_ms in (1000..8000).step_by(70) {
+            sleep(DETECTION_TIME).await;
+            network.isolate_host(host);
+            let heal = async {
+                sleep(Duration::from_millis(duration_ms)).await;
+                network.heal_partitions();
+            };
+            assert_eq!(tokio::join!(call_echo(&client), heal).0, Ok(()));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn relay_refuses_higher_roles_further_relays_and_unknown_targets() {
+    let (_network, client, _servers) = start_servers().await;
+    let relay = async |target: &str, method| {
+        let body = codec::encode(&Release).into();
+        let call = RelayCall(target.into(), method, TrafficClass::Control, body, TIMEOUT);
+        client.call(&"relay-0".into(), &call, TIMEOUT).await
+    };
+    assert!(relay("server", Release::METHOD).await.is_ok());
+    for (target, method) in [
+        ("server", Administer::METHOD),
+        ("server", Vote::METHOD),
+        ("server", RelayCall::METHOD),
+        ("relay-1", Release::METHOD),
+    ] {
+        let message = relay(target, method).await.unwrap_err().to_string();
+        assert!(message.contains("does not relay"), "{message}");
+    }
+}

@@ -139,7 +139,8 @@ pub struct DriveReport {
     pub write_load: f32,
     /// The same for all other requests.
     pub read_load: f32,
-    /// Recent drive time per byte of large requests, in seconds. Zero if unknown.
+    /// Recent drive time per byte, in seconds: of large requests, or of whole batches with their
+    /// flushes if that is more. Zero if unknown.
     pub seconds_per_byte: f64,
     /// Persistent.
     pub rejected_write_count: u64,

@@ -1,7 +1,7 @@
 //! Decides when a read of a healthy drive is worth a decode, which costs k reads. It does no I/O.
 //!
 //! A hedge decodes beside a late read. A bypass decodes instead of a read that would be late.
-//! Each has a budget, so that neither can feed an overload.
+//! Unless the sources are nearly idle, each has a budget, so that neither can feed an overload.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -28,6 +28,9 @@ const MIN_BYPASS_LATENCY: Duration = Duration::from_millis(800);
 const BYPASS_LATENCY_FACTOR: u32 = 2;
 const BYPASSES_PER_READ: f64 = 0.02;
 const MAX_BYPASS_BURST: f64 = 2.0;
+/// A decode needs no budget if its sources answer this many times faster than the drive. Its own
+/// load ends that condition.
+const UNBUDGETED_LATENCY_FACTOR: u32 = 16;
 
 pub(crate) struct DecodePolicy {
     pub(crate) latencies: SourceLatencies,
@@ -60,29 +63,33 @@ impl DecodePolicy {
         self.reply_times.lock().insert(drive, Instant::now());
     }
 
-    /// The delays restart with each reply from `drive`. A drive that answers is only busy, and a
-    /// hedge would add k reads without removing one from its queue.
-    pub(crate) fn try_take_hedge_token(&self, drive: DriveId, deadline: Instant) -> bool {
-        let reply_time = self.reply_times.lock().get(&drive).copied();
-        let lateness = deadline.max(reply_time.unwrap_or(deadline)).elapsed();
-        lateness >= LATE_HEDGE_DELAY && self.late_hedge_budget.try_take_token()
-            || lateness >= HEDGE_DELAY && self.early_hedge_budget.try_take_token()
-    }
-
-    /// Succeeds only if `drive` has recently been much busier than `required_count` of `sources`.
-    pub(crate) fn try_take_bypass_token(
+    /// The budgets' delays restart with each reply from the drive. A drive that answers is only
+    /// busy, and a hedge would add k reads without removing one from its queue.
+    pub(crate) fn try_hedge_read(
         &self,
         drive: DriveId,
-        sources: impl Iterator<Item = DriveId>,
-        required_count: u8,
+        deadline: Instant,
+        decode_latency: Duration,
+    ) -> bool {
+        let reply_time = self.reply_times.lock().get(&drive).copied();
+        let lateness = deadline.elapsed();
+        let silence = deadline.max(reply_time.unwrap_or(deadline)).elapsed();
+        lateness >= LATE_HEDGE_DELAY && decode_latency < lateness / UNBUDGETED_LATENCY_FACTOR
+            || silence >= LATE_HEDGE_DELAY && self.late_hedge_budget.try_take_token()
+            || silence >= HEDGE_DELAY && self.early_hedge_budget.try_take_token()
+    }
+
+    /// Succeeds only if the drive has recently been much busier than the sources of a decode.
+    pub(crate) fn try_bypass_drive(
+        &self,
+        drive: DriveId,
+        estimate_decode_latency: impl Fn() -> Duration,
     ) -> bool {
         let latency = self.latencies.estimate_latency(drive);
-        let is_faster = |&source: &DriveId| {
-            self.latencies.estimate_latency(source) * BYPASS_LATENCY_FACTOR < latency
-        };
         latency >= MIN_BYPASS_LATENCY
-            && sources.filter(is_faster).count() >= required_count.into()
-            && self.bypass_budget.try_take_token()
+            && (estimate_decode_latency() < latency / UNBUDGETED_LATENCY_FACTOR
+                || estimate_decode_latency() < latency / BYPASS_LATENCY_FACTOR
+                    && self.bypass_budget.try_take_token())
     }
 }
 
@@ -93,30 +100,38 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn read_is_hedged_only_while_its_drive_is_silent() {
+    async fn read_is_hedged_from_busy_sources_only_while_its_drive_is_silent() {
         let (policy, deadline) = (DecodePolicy::new(), Instant::now());
         sleep(LATE_HEDGE_DELAY).await;
         policy.record_reply(DriveId(1));
-        assert!(!policy.try_take_hedge_token(DriveId(1), deadline));
-        assert!(policy.try_take_hedge_token(DriveId(2), deadline));
+        assert!(!policy.try_hedge_read(DriveId(1), deadline, HEDGE_DELAY));
+        assert!(policy.try_hedge_read(DriveId(2), deadline, HEDGE_DELAY));
         sleep(HEDGE_DELAY).await;
-        assert!(policy.try_take_hedge_token(DriveId(1), deadline));
+        assert!(policy.try_hedge_read(DriveId(1), deadline, HEDGE_DELAY));
     }
 
     #[tokio::test(start_paused = true)]
-    async fn busy_drive_is_bypassed_within_budget_if_enough_sources_are_faster() {
+    async fn busy_drive_is_bypassed_within_budget_if_the_sources_are_faster() {
         let policy = DecodePolicy::new();
-        let timers =
-            [0, 1].map(|drive| policy.latencies.start_timer(DriveId(drive), Duration::ZERO));
+        let timer = policy.latencies.start_timer(DriveId(0), Duration::ZERO);
         sleep(4 * MIN_BYPASS_LATENCY).await;
-        drop(timers);
-        let try_bypass = |drive, required_count| {
-            policy.try_take_bypass_token(DriveId(drive), (0..10).map(DriveId), required_count)
+        drop(timer);
+        let try_bypass = |drive, decode_latency_ms| {
+            policy.try_bypass_drive(DriveId(drive), || Duration::from_millis(decode_latency_ms))
         };
-        assert!(!try_bypass(0, 9) && !try_bypass(2, 8));
-        assert_eq!(
-            [try_bypass(0, 8), try_bypass(1, 8), try_bypass(0, 8)],
-            [true, true, false]
-        );
+        assert!(!try_bypass(0, 900) && !try_bypass(1, 0));
+        assert_eq!([700; 3].map(|ms| try_bypass(0, ms)), [true, true, false]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn decode_from_idle_sources_needs_no_budget() {
+        let (policy, deadline) = (DecodePolicy::new(), Instant::now());
+        let (drive, decode_latency) = (DriveId(0), Duration::from_millis(50));
+        let timer = policy.latencies.start_timer(drive, Duration::ZERO);
+        sleep(2 * LATE_HEDGE_DELAY).await;
+        drop(timer);
+        policy.record_reply(drive);
+        assert!((0..100).all(|_| policy.try_hedge_read(drive, deadline, decode_latency)));
+        assert!((0..100).all(|_| policy.try_bypass_drive(drive, || decode_latency)));
     }
 }

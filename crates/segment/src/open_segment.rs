@@ -244,16 +244,22 @@ async fn append_cell(
     }
 }
 
+/// Maintenance does not hedge, because a second copy would use up the cleaner's reserve. Its late
+/// append fails instead, and only if a slow drive delays it.
+pub(crate) fn is_hedged(class: IoClass) -> bool {
+    matches!(class, IoClass::Bulk | IoClass::Write)
+}
+
 /// Encodes `buffers` and appends the cells. Returns the stripe once every column is durable.
 ///
 /// This must run to completion, because the segment's later stripes wait for its blocks.
-/// It signals `late` if only the last two columns are outstanding for too long.
+/// It sends its elapsed time to `late` if only the last two columns are outstanding for too long.
 pub(crate) async fn append_stripe(
     context: Arc<WriterContext>,
     stripe: StripeGuard,
     buffers: Vec<Bytes>,
     class: IoClass,
-    late: oneshot::Sender<()>,
+    late: oneshot::Sender<Duration>,
 ) -> Option<StripeGuard> {
     let StripeGuard { segment, address } = &stripe;
     let layout = &segment.layout;
@@ -309,11 +315,18 @@ pub(crate) async fn append_stripe(
             },
             () = segment.failure.cancelled() => break false,
             () = sleep_until(lag_deadline.unwrap_or(start_time)), if lag_deadline.is_some() => {
-                lag_deadline = None;
+                // A drive may be listed as slow only later.
+                lag_deadline = (!is_hedged(class)).then(|| Instant::now() + MIN_LAG);
+                let (column_count, elapsed) = (layout.columns.len(), start_time.elapsed());
+                if !is_hedged(class) && context.drives.try_avoid_slow_drives(&outstanding, column_count, elapsed) {
+                    tracing::warn!(segment = %layout.id, ?outstanding, "abandoned an append to a slow drive");
+                    segment.mark_failed();
+                    break false;
+                }
                 segment.state.lock().lagging_drives.extend(outstanding.iter().map(|drive| (address.first_block, *drive)));
                 segment.stream_changed.notify_waiters();
                 // The receiver is gone if the write was cancelled.
-                late.take().map(|late| late.send(()));
+                late.take().map(|late| late.send(elapsed));
             }
         }
     };

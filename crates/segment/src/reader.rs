@@ -55,6 +55,23 @@ struct DecodeFailure {
     has_media_error: bool,
 }
 
+impl From<Error> for DecodeFailure {
+    fn from(error: Error) -> Self {
+        Self {
+            error,
+            silent_drives: Vec::new(),
+            has_media_error: false,
+        }
+    }
+}
+
+enum FetchError {
+    /// Other columns can replace this one.
+    Erasure(Error),
+    /// Ends the read, because a decode would hide blocks of a newer format.
+    UnknownVersion(Error),
+}
+
 impl SegmentReader {
     pub fn new(cluster: ClusterClient) -> Self {
         Self {
@@ -226,18 +243,23 @@ impl SegmentReader {
                 Ok(verify(blocks).expect("decoded blocks are verified"))
             })
         };
+        let drive = layout.columns[usize::from(range.column)].drive;
+        let estimate_latency = || self.estimate_decode_latency(layout, drive);
         if self.is_direct_read_preferred(layout, range.column)
-            && !self.try_bypass_drive(layout, range)
+            && !(range.class == IoClass::Read
+                && self.policy.try_bypass_drive(drive, estimate_latency))
         {
             self.policy.record_request();
             let hedge = async {
-                let drive = layout.columns[usize::from(range.column)].drive;
                 let deadline = Instant::now() + range.slack;
-                sleep(HEDGE_DELAY).await;
+                // Nothing waits for a probe of a slow drive.
+                if !self.drives.is_slow(drive) {
+                    sleep(HEDGE_DELAY).await;
+                }
                 // The drive may have been listed as slow only after this read was queued.
                 while !self.is_slow_and_decodable(layout, range.column)
                     && (range.class != IoClass::Read
-                        || !self.policy.try_take_hedge_token(drive, deadline))
+                        || !(self.policy).try_hedge_read(drive, deadline, estimate_latency()))
                 {
                     sleep(HEDGE_DELAY).await;
                 }
@@ -245,24 +267,28 @@ impl SegmentReader {
             };
             tokio::select! {
                 biased;
-                result = self.fetch_blocks(layout, range.column, range) => {
-                    if let Some(bytes) = result?.ok().and_then(verify) {
-                        return Ok(bytes);
-                    }
+                result = self.fetch_blocks(layout, range.column, range) => match result.map(verify) {
+                    Ok(Some(bytes)) => return Ok(bytes),
+                    Ok(None) | Err(FetchError::Erasure(_)) => {}
+                    Err(FetchError::UnknownVersion(error)) => return Err(error.into()),
+                },
+                result @ (Ok(_) | Err(DecodeFailure { error: Error::UnknownSegment { .. }, .. })) = hedge => {
+                    return result;
                 }
-                Ok(bytes) = hedge => return Ok(bytes),
             }
         }
         decode(range.slack).await
     }
 
-    fn try_bypass_drive(&self, layout: &SegmentLayout, range: &ColumnRange) -> bool {
-        let drive = layout.columns[usize::from(range.column)].drive;
-        let sources = layout
-            .list_drives()
-            .filter(|&source| self.is_usable_source(source));
-        range.class == IoClass::Read
-            && (self.policy).try_take_bypass_token(drive, sources, layout.data_column_count())
+    /// Returns the recent latency of the slowest among the k fastest sources other than `drive`.
+    fn estimate_decode_latency(&self, layout: &SegmentLayout, drive: DriveId) -> Duration {
+        let mut latencies: Vec<_> = (layout.list_drives())
+            .filter(|&source| source != drive && self.is_usable_source(source))
+            .map(|source| self.policy.latencies.estimate_latency(source))
+            .collect();
+        latencies.sort();
+        let index = usize::from(layout.data_column_count()) - 1;
+        latencies.get(index).copied().unwrap_or(Duration::MAX)
     }
 
     fn is_direct_read_preferred(&self, layout: &SegmentLayout, column: u8) -> bool {
@@ -348,6 +374,7 @@ impl SegmentReader {
             .map(fetch)
             .collect();
         let (mut silent_drives, mut has_media_error) = (Vec::new(), false);
+        let mut has_reset_zone = false;
         loop {
             let next = tokio::select! {
                 biased;
@@ -356,10 +383,15 @@ impl SegmentReader {
                     fetches.extend(sources.next().map(fetch));
                     continue;
                 }
+                // A slow drive may be the only one that has not yet reset a freed segment's zone.
+                Err(error) = async {
+                    sleep(HEDGE_DELAY).await;
+                    self.drives.cluster.call_shard(&GetSegment { segment: layout.id }).await
+                }, if has_reset_zone => return Err(error.into()),
             };
             match next {
-                Some((_, Err(failure))) => return Err(failure),
-                Some((column, Ok(Ok(blocks)))) => {
+                Some((_, Err(FetchError::UnknownVersion(error)))) => return Err(error.into()),
+                Some((column, Ok(blocks))) => {
                     columns[usize::from(column)] = Some(blocks);
                     if columns.iter().flatten().count() < data_column_count.into() {
                         continue;
@@ -368,12 +400,13 @@ impl SegmentReader {
                         return Ok(blocks);
                     }
                 }
-                Some((column, Ok(Err(error)))) => {
+                Some((column, Err(FetchError::Erasure(error)))) => {
                     let drive = layout.columns[usize::from(column)].drive;
                     let health = self.drives.cluster.get_map().get_drive_health(drive);
                     if error.is_transient() && health != DriveHealth::Lost {
                         silent_drives.push(drive);
                     }
+                    has_reset_zone |= matches!(error, Error::AllocationMismatch { .. });
                     has_media_error |= matches!(error, Error::ZoneFailed { .. });
                 }
                 None => {
@@ -409,19 +442,18 @@ impl SegmentReader {
         columns
     }
 
-    /// The inner error is an erasure. The outer one ends the read.
     async fn fetch_blocks(
         &self,
         layout: &SegmentLayout,
         column: u8,
         range: &ColumnRange,
-    ) -> Result<Result<Bytes>, DecodeFailure> {
+    ) -> Result<Bytes, FetchError> {
         let location = layout.columns[usize::from(column)];
         let drive = location.drive;
         let get_health = || self.drives.cluster.get_map().get_drive_health(drive);
         if self.outages.has_timed_out(drive) && !get_health().is_readable() {
             let reason = format!("{drive} has been silent for {UNAVAILABLE_TIMEOUT:?}");
-            return Ok(Err(Error::Unavailable { reason }));
+            return Err(FetchError::Erasure(Error::Unavailable { reason }));
         }
         let request = ReadBlocks {
             location,
@@ -432,9 +464,7 @@ impl SegmentReader {
         };
         let _timer = self.policy.latencies.start_timer(drive, range.slack);
         let result = self.drives.call(drive, &request, Vec::new()).await;
-        let Ok(blocks) = &result else {
-            return Ok(result);
-        };
+        let blocks = result.map_err(FetchError::Erasure)?;
         self.policy.record_reply(drive);
         self.outages.record_reply(drive);
         let first = BlockAddress {
@@ -442,12 +472,8 @@ impl SegmentReader {
             column,
             block: range.blocks.start,
         };
-        check_block_versions(first, blocks).map_err(|error| DecodeFailure {
-            error,
-            silent_drives: Vec::new(),
-            has_media_error: false,
-        })?;
-        Ok(result)
+        check_block_versions(first, &blocks).map_err(FetchError::UnknownVersion)?;
+        Ok(blocks)
     }
 }
 

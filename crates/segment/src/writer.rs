@@ -1,11 +1,14 @@
 //! Makes bytes durable: cuts them into stripes, and rewrites a stripe that fails or is late.
 
 use std::collections::BTreeMap;
+use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::StreamExt;
 use futures::future::{BoxFuture, join_all, try_join};
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use shinglefs_protocol::cluster::ClusterParameters;
 use shinglefs_protocol::drive::IoClass;
@@ -20,13 +23,16 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use crate::WrittenPiece;
 use crate::drive_caller::DriveCaller;
 use crate::hedge_budget::HedgeBudget;
-use crate::open_segment::{StripeGuard, append_stripe};
+use crate::open_segment::{StripeGuard, append_stripe, is_hedged};
 use crate::stream_writer::StreamWriter;
 
 const MAX_OPEN_SEGMENT_COUNT: usize = 256;
 const HEDGES_PER_STRIPE: f64 = 0.1;
 /// Enough for all pending stripes of a burst when one node goes silent.
 const MAX_HEDGE_BURST: f64 = 16.0;
+/// Beyond the budget, a late stripe is hedged after this multiple of its time so far. Its last
+/// columns have then taken ten times as long as the others, which no general overload explains.
+const UNBUDGETED_HEDGE_DELAY_FACTOR: u32 = 4;
 const RETRY_BACKOFF_STEP: Duration = Duration::from_millis(20);
 const MAX_RETRY_BACKOFF: Duration = Duration::from_secs(1);
 
@@ -121,7 +127,7 @@ impl SegmentWriter {
             stream: &stream,
             class,
         }
-        .write_buffers(pieces.clone(), 0)
+        .write_buffers(pieces.clone(), None, 0)
         .await?;
         let mut offset = 0;
         let slice_next = |piece: &Bytes| {
@@ -182,95 +188,110 @@ struct Write<'a> {
     class: IoClass,
 }
 
+/// An append in progress. Dropping it does not stop the append, which would leave a gap.
+struct Append {
+    /// Yields `None` if the append fails.
+    result: BoxFuture<'static, Option<WrittenPiece>>,
+    /// See [`append_stripe`].
+    late: oneshot::Receiver<Duration>,
+}
+
+enum Attempt {
+    Written(WrittenPiece),
+    Failed,
+    Late(BoxFuture<'static, Option<WrittenPiece>>),
+}
+
 impl<'a> Write<'a> {
+    /// Writes `buffers` until one copy is durable. `append` is a copy that has been started.
     fn write_buffers(
         self,
-        mut buffers: Vec<Bytes>,
+        buffers: Vec<Bytes>,
+        mut append: Option<Append>,
         mut failure_count: u32,
     ) -> BoxFuture<'a, Result<WrittenPiece>> {
         Box::pin(async move {
-            let length_bytes = count_bytes(&buffers);
-            if length_bytes == 0 {
+            if count_bytes(&buffers) == 0 {
                 return Ok(WrittenPiece::default());
             }
-            // Retries iterate, because their number has no limit. A split shortens `buffers`.
+            let mut late_appends = FuturesUnordered::new();
+            // Retries and hedges iterate, because their number has no limit. Only a split recurses.
             loop {
-                let stripe = self.stream.reserve_stripe(length_bytes).await?;
-                let remainder = split_off_buffers(&mut buffers, stripe.capacity_bytes());
-                let attempt = self.write_stripe(stripe, buffers.clone(), failure_count);
-                if !remainder.is_empty() {
-                    let head = async {
-                        match attempt.await? {
-                            Some(written) => Ok(written),
-                            None => self.write_buffers(buffers, failure_count + 1).await,
-                        }
-                    };
-                    let tail = self.write_buffers(remainder, failure_count);
-                    let (head, tail) = try_join(head, tail).await?;
-                    return Ok(head.concatenate(tail));
+                let mut late_copies = late_appends.by_ref().filter_map(ready);
+                let attempt = tokio::select! {
+                    biased;
+                    Some(written) = late_copies.next() => return Ok(written),
+                    attempt = self.write_copy(buffers.clone(), append.take(), failure_count) => attempt,
+                };
+                match attempt {
+                    Ok(Attempt::Written(written)) => return Ok(written),
+                    Ok(Attempt::Failed) => failure_count += 1,
+                    Ok(Attempt::Late(result)) => late_appends.push(result),
+                    Err(error) => return late_copies.next().await.ok_or(error),
                 }
-                if let Some(written) = attempt.await? {
-                    return Ok(written);
-                }
-                failure_count += 1;
             }
         })
     }
 
-    /// Starts the append before it returns, so that no cancellation leaves a gap in the segment.
-    /// Returns `None`, after a backoff, if the caller must write `buffers` again.
-    fn write_stripe(
+    async fn write_copy(
         self,
-        stripe: StripeGuard,
-        buffers: Vec<Bytes>,
+        mut buffers: Vec<Bytes>,
+        append: Option<Append>,
         failure_count: u32,
-    ) -> impl Future<Output = Result<Option<WrittenPiece>>> {
+    ) -> Result<Attempt> {
+        if let Some(append) = append {
+            return Ok(self.await_append(append, failure_count).await);
+        }
+        let stripe = self.stream.reserve_stripe(count_bytes(&buffers)).await?;
+        let remainder = split_off_buffers(&mut buffers, stripe.capacity_bytes());
+        let append = self.start_append(stripe, buffers.clone());
+        if remainder.is_empty() {
+            return Ok(self.await_append(append, failure_count).await);
+        }
+        let head = self.write_buffers(buffers, Some(append), failure_count);
+        let tail = self.write_buffers(remainder, None, failure_count);
+        let (head, tail) = try_join(head, tail).await?;
+        Ok(Attempt::Written(head.concatenate(tail)))
+    }
+
+    fn start_append(self, stripe: StripeGuard, buffers: Vec<Bytes>) -> Append {
         let length_bytes = count_bytes(&buffers);
         let (late_sender, late) = oneshot::channel();
         let task = self.context.spawn(append_stripe(
             self.context.clone(),
             stripe,
-            buffers.clone(),
+            buffers,
             self.class,
             late_sender,
         ));
         self.context.hedge_budget.record_request();
-        async move {
-            let append = async {
-                let stripe = task.await.expect("the append does not panic").flatten();
-                stripe.map(|stripe| WrittenPiece::from_stripe(stripe, length_bytes))
-            };
-            tokio::pin!(append);
-            let is_hedge_due = async {
-                late.await.is_ok()
-                    && matches!(self.class, IoClass::Bulk | IoClass::Write)
-                    && self.context.hedge_budget.try_take_token()
-            };
-            tokio::select! {
-                biased;
-                result = &mut append => {
-                    if result.is_none() {
-                        sleep(MAX_RETRY_BACKOFF.min(RETRY_BACKOFF_STEP * failure_count)).await;
-                    }
-                    Ok(result)
-                }
-                true = is_hedge_due => {
-                    let mut hedge = self.write_buffers(buffers, failure_count);
-                    tokio::select! {
-                        biased;
-                        result = &mut append => match result {
-                            Some(written) => Ok(written),
-                            None => hedge.await,
-                        },
-                        result = &mut hedge => match result {
-                            Ok(written) => Ok(written),
-                            Err(error) => append.await.ok_or(error),
-                        },
-                    }
-                    .map(Some)
-                }
+        let result = Box::pin(async move {
+            let stripe = task.await.expect("the append does not panic").flatten()?;
+            Some(WrittenPiece::from_stripe(stripe, length_bytes))
+        });
+        Append { result, late }
+    }
+
+    /// Returns `Attempt::Failed` only after a backoff.
+    async fn await_append(self, mut append: Append, failure_count: u32) -> Attempt {
+        let wait_for_hedge = async {
+            let elapsed = append.late.await.ok()?;
+            if !self.context.hedge_budget.try_take_token() {
+                sleep(elapsed * UNBUDGETED_HEDGE_DELAY_FACTOR).await;
             }
+            Some(())
+        };
+        let result = tokio::select! {
+            biased;
+            result = &mut append.result => result,
+            Some(()) = wait_for_hedge, if is_hedged(self.class) => {
+                return Attempt::Late(append.result);
+            }
+        };
+        if result.is_none() {
+            sleep(MAX_RETRY_BACKOFF.min(RETRY_BACKOFF_STEP * failure_count)).await;
         }
+        result.map_or(Attempt::Failed, Attempt::Written)
     }
 }
 

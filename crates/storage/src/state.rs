@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use shinglefs_protocol::cluster::ClusterParameters;
 use shinglefs_protocol::drive::{ColumnLocation, DriveReport, IoClass};
 use shinglefs_protocol::{BLOCK_SIZE_BYTES, DriveId, Error, LeaseEpoch, Result, ZoneId};
 use shinglefs_zone::{DeviceGeometry, DriveLabel};
@@ -77,6 +78,10 @@ impl SharedDrive {
         let max_transfer_bytes = (geometry.zone_size_bytes / 16)
             .next_multiple_of(BLOCK_BYTES)
             .clamp(64 << 10, 16 << 20);
+        let parameters = ClusterParameters {
+            cluster: label.cluster,
+            zone_size_bytes: geometry.zone_size_bytes,
+        };
         let state = DriveState {
             drive: label.drive,
             zones: ZoneTable::new(
@@ -87,7 +92,7 @@ impl SharedDrive {
             ),
             open_zones: BTreeMap::new(),
             queues: Default::default(),
-            load: LoadMeter::new(max_transfer_bytes / 4, Instant::now()),
+            load: LoadMeter::new(parameters.max_cell_payload_bytes(), Instant::now()),
             failure_reason: None,
             changed: watch::Sender::default(),
         };

@@ -347,6 +347,7 @@ impl Worker {
         zone: ZoneId,
         command: impl Future<Output = Result<(), ZoneError>>,
     ) -> Result<()> {
+        self.shared.state.lock().load.record_zone_command();
         match self.await_command(command).await {
             Ok(()) => self.shared.state.lock().zones.release_slot(zone),
             Err(error @ ZoneError::ZoneFailed { .. }) => drop(self.handle_error(zone, error)),

@@ -2,14 +2,15 @@
 
 use std::collections::BTreeSet;
 
-use shinglefs_protocol::DriveId;
+use shinglefs_protocol::{DriveId, PARITY_COLUMN_COUNT};
 
 use super::Placer;
 
 /// A drive is slow if it is this much slower than the median, and needs `SLOW_CELL_SECONDS`.
 const SLOW_DRIVE_FACTOR: f64 = 3.0;
 const SLOW_CELL_SECONDS: f64 = 0.1;
-/// A decode costs k reads, so readers avoid slow drives only while at most one in this many is slow.
+/// A decode costs k reads, so readers avoid slow drives only while at most one in this many is slow,
+/// or while they are on no more nodes than may be down.
 const SLOW_DRIVE_DIVISOR: usize = 10;
 
 impl Placer {
@@ -33,7 +34,13 @@ impl Placer {
 
     pub(super) fn list_slow_drives(&self) -> BTreeSet<DriveId> {
         let slow_drives = self.drives.iter().filter(|drive| drive.is_slow);
-        let is_minority = slow_drives.clone().count() <= self.drives.len() / SLOW_DRIVE_DIVISOR;
+        let slow_nodes = BTreeSet::from_iter(
+            slow_drives
+                .clone()
+                .map(|drive| self.map.drives[&drive.id].node),
+        );
+        let is_minority = slow_drives.clone().count() <= self.drives.len() / SLOW_DRIVE_DIVISOR
+            || slow_nodes.len() <= PARITY_COLUMN_COUNT;
         slow_drives
             .filter(|_| is_minority)
             .map(|drive| drive.id)

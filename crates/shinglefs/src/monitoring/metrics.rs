@@ -55,7 +55,7 @@ const DRIVE_METRICS: &[Metric<DriveReport>] = &[
     ("drive_zones", Gauge, "Zones that can hold a column", |drive| drive.zone_count.into()),
     ("drive_empty_zones", Gauge, "Empty zones", |drive| drive.empty_zone_count.into()),
     ("drive_open_zones", Gauge, "Zones that are bound and not finished", |drive| drive.open_zone_count.into()),
-    ("drive_seconds_per_byte", Gauge, "Recent drive time per byte of large requests", |drive| drive.seconds_per_byte),
+    ("drive_seconds_per_byte", Gauge, "Recent drive time per byte, flushes included", |drive| drive.seconds_per_byte),
     ("drive_reads", Counter, "Read commands", |drive| drive.read_count as f64),
     ("drive_read_bytes", Counter, "Bytes read", |drive| drive.read_bytes as f64),
     ("drive_written_bytes", Counter, "Bytes written", |drive| drive.written_bytes as f64),

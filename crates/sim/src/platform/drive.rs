@@ -34,6 +34,8 @@ pub struct PendingFaults {
     pub stall_end_ms: u64,
     /// Added to the service time of every command.
     pub extra_latency_ms: u64,
+    /// Added to the service time of a flush, as when a write cache hides a slow medium.
+    pub extra_flush_latency_ms: u64,
 }
 
 #[derive(Clone, Default)]
@@ -281,6 +283,10 @@ impl ZonedDevice for AttachedDrive {
     }
 
     async fn flush(&self) -> Result<(), ZoneError> {
+        let delay_ms = self.drive.pending_faults.lock().extra_flush_latency_ms;
+        if delay_ms > 0 {
+            sleep(Duration::from_millis(delay_ms)).await;
+        }
         self.execute_command(self.drive.emulator.flush()).await?;
         self.drive.record_flush();
         Ok(())

@@ -1,5 +1,6 @@
 mod cleaner;
 mod hand_over_model;
+mod partial_failures;
 mod pooled_segments;
 mod read_errors;
 mod scarce_segments;

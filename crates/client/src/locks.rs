@@ -9,11 +9,11 @@
 //!   fails until the inode's last handle is closed.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
 use std::pin::pin;
 use std::sync::atomic::Ordering;
 
 use parking_lot::Mutex;
+use rangemap::RangeInclusiveSet;
 use shinglefs_protocol::file::{FileLock, FindLockConflict, LockMode, LockWait, SetLock};
 use shinglefs_protocol::session::Mutation;
 use shinglefs_protocol::{Error, FileError, Result, SessionId};
@@ -35,7 +35,8 @@ const fn create_full_unlock((is_flock, owner): OwnerKey) -> FileLock {
 struct Holder {
     /// The handle through which the owner last asked for a lock.
     file_id: u64,
-    ranges: Vec<RangeInclusive<u64>>,
+    /// Adjacent ranges are merged, so the shard's limit on an inode's locks also bounds this set.
+    ranges: RangeInclusiveSet<u64>,
 }
 
 #[derive(Default)]
@@ -57,18 +58,12 @@ impl HeldLocks {
     fn apply_lock(&mut self, lock: &FileLock, session: SessionId) {
         let key = (lock.is_flock, lock.owner);
         let ranges = &mut self.holders.entry(key).or_default().ranges;
-        for range in std::mem::take(ranges) {
-            let (first, last) = range.into_inner();
-            if first < lock.first_offset {
-                ranges.push(first..=last.min(lock.first_offset - 1));
-            }
-            if last > lock.last_offset {
-                ranges.push(first.max(lock.last_offset + 1)..=last);
-            }
+        let range = lock.first_offset..=lock.last_offset;
+        match lock.mode {
+            LockMode::Unlocked => ranges.remove(range),
+            LockMode::Shared | LockMode::Exclusive => ranges.insert(range),
         }
-        if lock.mode != LockMode::Unlocked {
-            ranges.push(lock.first_offset..=lock.last_offset);
-        } else if ranges.is_empty() {
+        if ranges.is_empty() {
             self.holders.remove(&key);
         }
         let has_range = self
@@ -120,7 +115,7 @@ impl OpenInode {
         loop {
             let session = match held_session {
                 Some(session) => session,
-                None => sessions.get_session(self.id.shard()).await?,
+                None => sessions.wait_for_session(self.id.shard()).await,
             };
             let request = SetLock {
                 inode: self.id,
@@ -294,19 +289,31 @@ impl File {
 mod tests {
     use super::*;
 
+    const OWNER: u64 = 7;
+
+    fn create_lock(mode: LockMode, first_offset: u64, last_offset: u64) -> FileLock {
+        FileLock {
+            first_offset,
+            last_offset,
+            ..FileLock::for_whole_file(false, OWNER, mode)
+        }
+    }
+
+    #[test]
+    fn adjacent_ranges_are_merged() {
+        let mut held = HeldLocks::default();
+        for offset in (0..100).chain([u64::MAX, u64::MAX - 1]) {
+            held.apply_lock(&create_lock(LockMode::Shared, offset, offset), SessionId(3));
+        }
+        let ranges = Vec::from_iter(held.holders[&(false, OWNER)].ranges.clone());
+        assert_eq!(ranges, [0..=99, u64::MAX - 1..=u64::MAX]);
+    }
+
     #[test]
     fn session_is_tracked_until_last_range_is_released() {
         let mut held = HeldLocks::default();
         let mut apply = |mode, first_offset, last_offset| {
-            let lock = FileLock {
-                is_flock: false,
-                owner: 7,
-                pid: 1,
-                mode,
-                first_offset,
-                last_offset,
-            };
-            held.apply_lock(&lock, SessionId(3));
+            held.apply_lock(&create_lock(mode, first_offset, last_offset), SessionId(3));
             (held.session, held.holders.len())
         };
         let expected = (Some(SessionId(3)), 1);

@@ -293,7 +293,7 @@ impl Client {
         create_request: impl Fn(SessionId) -> R,
     ) -> Result<R::Response> {
         loop {
-            let session = self.state.sessions.get_session(shard).await?;
+            let session = self.state.sessions.wait_for_session(shard).await;
             match self.cluster().call_shard(&create_request(session)).await {
                 Err(Error::SessionExpired { .. }) => {}
                 result => return result,

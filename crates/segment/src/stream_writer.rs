@@ -310,7 +310,7 @@ impl StreamWriter {
                 avoided_nodes.push(node);
             }
         }
-        let session = sessions.get_session(self.shard).await?;
+        let session = sessions.wait_for_session(self.shard).await;
         // A burst stays on its drives. Other writers move on, or their files would pile up there.
         let filled_segments = (self.state.lock().segments.iter())
             .filter(|segment| matches!(self.stream, Stream::Bulk(_)) && segment.is_filled())

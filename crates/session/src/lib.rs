@@ -60,9 +60,8 @@ impl Sessions {
         &self.0.cluster
     }
 
-    /// Waits until there is a session with `shard`.
-    pub async fn get_session(&self, shard: ShardId) -> Result<SessionId> {
-        Ok(self.get_link(shard).wait_for_session().await.id)
+    pub async fn wait_for_session(&self, shard: ShardId) -> SessionId {
+        self.get_link(shard).wait_for_session().await.id
     }
 
     /// Whether `session` is certain not to have expired.

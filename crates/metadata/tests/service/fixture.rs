@@ -266,7 +266,7 @@ impl Mount {
     }
 
     pub async fn look_up(&self, parent: InodeId, name: &str) -> Result<LookUpResponse> {
-        let session = self.sessions.get_session(parent.shard()).await?;
+        let session = self.sessions.wait_for_session(parent.shard()).await;
         self.cluster
             .call_shard(&LookUp {
                 session,
@@ -278,7 +278,7 @@ impl Mount {
     }
 
     pub async fn get_attributes(&self, inode: InodeId) -> Result<Attributes> {
-        let session = self.sessions.get_session(inode.shard()).await?;
+        let session = self.sessions.wait_for_session(inode.shard()).await;
         Ok(self
             .cluster
             .call_shard(&GetAttributes { session, inode })

@@ -51,7 +51,7 @@ async fn dead_worker_does_not_delay_deletion_after_failover() {
     let cluster = TestCluster::start(1).await;
     let mount = cluster.create_mount("mount").await;
     let worker = Sessions::for_worker(mount.cluster.clone());
-    worker.get_session(ShardId::ROOT).await.unwrap();
+    worker.wait_for_session(ShardId::ROOT).await;
     drop(worker);
     let inode = mount.create_file(ROOT, "file").await;
     cluster.replace_leader(ShardId::ROOT).await;
@@ -77,7 +77,7 @@ async fn lock_survives_a_failover_and_ends_with_its_silent_session() {
         .mutate(SetLock { inode, lock })
         .await
         .unwrap();
-    let holder_session = holder.sessions.get_session(ShardId::ROOT).await.unwrap();
+    let holder_session = holder.sessions.wait_for_session(ShardId::ROOT).await;
     cluster.replace_leader(ShardId::ROOT).await;
     assert_eq!(
         mount.sessions.mutate(SetLock { inode, lock }).await,
@@ -85,7 +85,7 @@ async fn lock_survives_a_failover_and_ends_with_its_silent_session() {
     );
 
     cluster.network.isolate_host("holder");
-    let session = mount.sessions.get_session(ShardId::ROOT).await.unwrap();
+    let session = mount.sessions.wait_for_session(ShardId::ROOT).await;
     let request = FindLockConflict {
         session,
         inode,

@@ -197,7 +197,7 @@ async fn file_is_not_leased_after_change_by_other_mount_or_with_two_links() {
         cluster.create_mount("mount").await,
         cluster.create_mount("other").await,
     );
-    other.sessions.get_session(ROOT.shard()).await.unwrap();
+    other.sessions.wait_for_session(ROOT.shard()).await;
     let inode = mount.create_file(ROOT, "file").await;
     assert!(try_lease_file(&mount, "file").await);
     assert!(!try_lease_file(&other, "file").await);
@@ -218,7 +218,7 @@ async fn created_file_is_leased_unless_other_mount_changed_its_name() {
         cluster.create_mount("mount").await,
         cluster.create_mount("other").await,
     );
-    other.sessions.get_session(ROOT.shard()).await.unwrap();
+    other.sessions.wait_for_session(ROOT.shard()).await;
     let create_file = async || {
         let request = build_create(ROOT, "file", None);
         mount.sessions.create_file(request).await.unwrap().1

@@ -4,21 +4,21 @@
 //! - Every route is a GET that changes nothing. There is no authentication, so the server listens
 //!   on loopback by default and never serves file names or file data.
 //! - The page is static. It inserts names as text nodes, and its policy forbids inline scripts.
-//! - Requests cost the map leader at most one status call per [`STATUS_LIFETIME`], and at most
-//!   [`MAX_REQUEST_COUNT`] of them run at a time.
+//! - Requests cost the map leader at most one status call per [`STATUS_LIFETIME`].
 
+mod connections;
 mod metrics;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use axum::extract::{Path, Request, State};
+use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::http::header::{
     CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS,
 };
-use axum::middleware::{self, Next};
+use axum::middleware::map_response;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
@@ -30,7 +30,7 @@ use shinglefs_protocol::cluster::{ClusterStatus, GetClusterStatus};
 use shinglefs_protocol::{GroupId, NodeId};
 use shinglefs_rpc::TlsNetwork;
 use tokio::net::TcpListener;
-use tokio::sync::{Mutex, Semaphore};
+use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
 
 use crate::admin::call_node;
@@ -39,7 +39,6 @@ use crate::status::json::{encode_failure, encode_status};
 
 const CLUSTER_TIMEOUT: Duration = Duration::from_secs(4);
 const STATUS_LIFETIME: Duration = Duration::from_secs(1);
-const MAX_REQUEST_COUNT: usize = 32;
 const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 const ASSETS: [(&str, &str, &str); 3] = [
     ("/", "text/html; charset=utf-8", include_str!("page.html")),
@@ -54,7 +53,6 @@ struct Server {
     node: Arc<Node>,
     network: TlsNetwork,
     cached_status: Mutex<Option<(Instant, StatusResult)>>,
-    request_slots: Semaphore,
 }
 
 impl Server {
@@ -103,7 +101,6 @@ pub async fn serve_http(
         node,
         network,
         cached_status: Mutex::default(),
-        request_slots: Semaphore::new(MAX_REQUEST_COUNT),
     });
     let mut router = Router::new()
         .route("/status.json", get(serve_status))
@@ -115,22 +112,12 @@ pub async fn serve_http(
             get(move || async move { ([(CONTENT_TYPE, content_type)], body) }),
         );
     }
-    let router = router.layer(middleware::from_fn_with_state(
-        server.clone(),
-        guard_request,
-    ));
+    let router = router.layer(map_response(add_headers)).with_state(server);
     tracing::info!(address, "serving the status page and metrics");
-    Ok(axum::serve(listener, router.with_state(server)).await?)
+    connections::serve_connections(listener, router).await
 }
 
-async fn guard_request(
-    State(server): State<Arc<Server>>,
-    request: Request,
-    next: Next,
-) -> Response {
-    let Ok(_slot) = server.request_slots.try_acquire() else {
-        return StatusCode::TOO_MANY_REQUESTS.into_response();
-    };
+async fn add_headers(response: Response) -> Response {
     let headers = [
         (
             CONTENT_SECURITY_POLICY,
@@ -139,7 +126,7 @@ async fn guard_request(
         (X_CONTENT_TYPE_OPTIONS, "nosniff"),
         (CACHE_CONTROL, "no-store"),
     ];
-    (headers, next.run(request).await).into_response()
+    (headers, response).into_response()
 }
 
 async fn serve_status(State(server): State<Arc<Server>>) -> Json<Value> {

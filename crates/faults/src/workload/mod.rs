@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use shinglefs_protocol::InodeId;
 
 pub use self::recorder::ROOT_NAME;
@@ -40,6 +40,21 @@ pub struct ClientOptions {
 }
 
 impl ClientOptions {
+    /// A failed operation is only recorded, so without this check a wrong path would go unnoticed.
+    fn check_mounts(&self) -> Result<()> {
+        for mount in &self.mounts {
+            let root = mount.join(ROOT_NAME);
+            fs::read_dir(&root).with_context(|| {
+                format!(
+                    "--mount {} must be a mount on which `fault-test prepare` has run: cannot open {}",
+                    mount.display(),
+                    root.display()
+                )
+            })?;
+        }
+        Ok(())
+    }
+
     fn list_mounts(&self) -> Vec<Mount> {
         let create_mount = |(index, path): (usize, &PathBuf)| Mount {
             name: format!("{}.{index}", self.client_id),
@@ -114,6 +129,7 @@ pub fn prepare_files(options: &WorkloadOptions) -> Result<()> {
 
 /// Runs every role on every mount until `is_stopped` returns true.
 pub fn run_workload(options: &WorkloadOptions, is_stopped: impl Fn() -> bool + Sync) -> Result<()> {
+    options.client.check_mounts()?;
     let mut workers = Vec::new();
     for mount_index in 0..options.client.mounts.len() {
         for (role, step, max_delay_ms) in ROLES {
@@ -137,8 +153,14 @@ pub fn run_workload(options: &WorkloadOptions, is_stopped: impl Fn() -> bool + S
 
 /// Reads every path that the histories in `options.history` name, and records the results there.
 pub fn read_back_files(options: &ClientOptions) -> Result<()> {
+    options.check_mounts()?;
     let history = History::load(std::slice::from_ref(&options.history), 0)?;
     let reads = &list_final_reads(&history);
+    ensure!(
+        !reads.is_empty(),
+        "--history {} contains no operation",
+        options.history.display()
+    );
     let mounts = &options.list_mounts();
     run_threads((0..usize::from(BULK_THREAD_COUNT)).map(|thread| {
         move || {

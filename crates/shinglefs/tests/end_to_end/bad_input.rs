@@ -115,3 +115,27 @@ fn up_stops_everything_after_busy_port_or_bad_configuration() {
     }
     assert_success(cluster.run_local("up"));
 }
+
+#[test]
+fn fault_test_rejects_missing_mount_and_empty_history() {
+    let directory = tempfile::tempdir().unwrap();
+    for path in ["prepared/fault-test", "unmounted", "history"] {
+        fs::create_dir_all(directory.path().join(path)).unwrap();
+    }
+    let run_phase = |arguments: &str| {
+        let command = format!("fault-test {arguments} --mount prepared --history history");
+        run_binary(directory.path(), &command)
+    };
+    for phase in ["workload --duration-seconds 0", "read-back"] {
+        for mount in ["--mount missing", "--mount unmounted"] {
+            assert_error(
+                run_phase(&format!("{phase} {mount}")),
+                &format!("{mount} must be a mount"),
+            );
+        }
+    }
+    assert_error(
+        run_phase("read-back"),
+        "--history history contains no operation",
+    );
+}

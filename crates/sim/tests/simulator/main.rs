@@ -1,4 +1,5 @@
 mod cleaner;
+mod creation_lease;
 mod hand_over_model;
 mod partial_failures;
 mod pooled_segments;

@@ -101,6 +101,15 @@ impl Contacts {
         }
     }
 
+    /// Lists the peers that report a full drive, and for how long they have done so.
+    pub fn list_full_peers(&self) -> Vec<(ReplicaId, Duration)> {
+        Vec::from_iter(
+            self.full_times
+                .iter()
+                .map(|(&peer, time)| (peer, time.elapsed())),
+        )
+    }
+
     pub fn has_responded(&self, peer: ReplicaId) -> bool {
         self.responses.contains_key(&peer)
     }

@@ -145,7 +145,7 @@ impl<S: StateMachine> Group<S> {
     ///
     /// After `NotLeader` the command may still be applied, but before any command of a later term.
     /// After any other error it was not appended. `Unavailable` means that the log is waiting for a
-    /// snapshot or another leader, and `NoSpace` that no majority has space for the snapshot.
+    /// snapshot or another leader, and `NoSpace` that no majority has space.
     pub async fn propose(&self, command: S::Command) -> Result<S::Response> {
         let command = codec::encode(&command);
         let context = &self.replica.context;
@@ -170,6 +170,7 @@ impl<S: StateMachine> Group<S> {
                 .await
                 .map_err(convert_raft_error)?;
             self.replica.check_log_space(size_bytes)?;
+            self.replica.check_quorum_space()?;
             let result = self.raft.client_write(EncodedCommand(command.into())).await;
             result.map_err(|_| self.replica.create_not_leader_error())
         });

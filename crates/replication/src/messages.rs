@@ -28,7 +28,7 @@ pub(crate) struct Append {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct AppendReply {
     pub response: AppendResponse,
-    /// Whether the replica's drive had no space for the latest entries or snapshot of its leader.
+    /// Whether the replica's drive is nearly full, or had no space for the latest entries or snapshot.
     pub is_drive_full: bool,
     /// Whether the replica could take over and accept commands.
     pub can_lead: bool,

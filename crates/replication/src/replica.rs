@@ -178,7 +178,8 @@ impl Replica {
         }
         Ok(AppendReply {
             response: result.into(),
-            is_drive_full: self.is_drive_full.load(Ordering::Relaxed),
+            is_drive_full: self.is_drive_full.load(Ordering::Relaxed)
+                || self.context.store.is_nearly_full(),
             can_lead: self.can_lead(),
         })
     }

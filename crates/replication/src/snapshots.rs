@@ -79,6 +79,31 @@ impl Replica {
         Err(error)
     }
 
+    /// Fails if the voters whose drives are not full are no majority. A command that cannot commit
+    /// would block all later entries, including those that replace the full voters.
+    pub fn check_quorum_space(&self) -> Result<()> {
+        let mut full_voters = self.contacts.lock().list_full_peers();
+        if full_voters.is_empty() {
+            return Ok(());
+        }
+        let metrics = self.get_raft()?.server_metrics();
+        let voters = Vec::from_iter(metrics.borrow_watched().membership_config.voter_ids());
+        full_voters.retain(|(peer, _)| voters.contains(peer));
+        if 2 * full_voters.len() < voters.len() {
+            return Ok(());
+        }
+        // A snapshot in progress may still free space.
+        full_voters.retain(|(_, duration)| *duration >= 2 * RETRY_INTERVAL);
+        if 2 * full_voters.len() < voters.len() {
+            let reason = format!(
+                "most voters of the {} have a full metadata drive",
+                self.group
+            );
+            return Err(Error::Unavailable { reason });
+        }
+        Err(FileError::NoSpace.into())
+    }
+
     /// Writes snapshots and purges the log until Raft stops or the drive fails.
     pub async fn compact_log(&self, raft: &Raft, adapter: &RaftAdapter) -> Result<()> {
         let store = &self.context.store;

@@ -265,6 +265,13 @@ impl Store {
         Ok(())
     }
 
+    /// Whether the proposals that a leader has in flight could reach the reserve.
+    pub fn is_nearly_full(&self) -> bool {
+        // Free space falls by whole zones.
+        let margin_bytes = (self.in_flight_limit_bytes).next_multiple_of(self.pool.zone_size_bytes);
+        self.pool.get_free_bytes() < self.get_log_reserve_bytes() + margin_bytes
+    }
+
     pub fn list_replicas(&self) -> Vec<(GroupId, ReplicaId)> {
         let state = self.state.lock();
         let logs = state.logs.iter().filter(|_| state.failure.is_none());

@@ -163,6 +163,19 @@ impl Cluster {
         )
     }
 
+    /// Restarts `node` on a blank drive of 16 zones, and waits until the first five nodes are healthy voters.
+    pub async fn install_minimal_drive(&mut self, node: usize) {
+        let geometry = DeviceGeometry {
+            zone_count: 16,
+            ..SMALL_DRIVE
+        };
+        self.crash_node(node).await;
+        self.drives[node] = Emulator::create_in_memory(geometry, None, self.environment.clone());
+        self.start_node(node).await;
+        sleep(Duration::from_secs(4)).await;
+        self.verify_voters(GROUP, &[0, 1, 2, 3, 4]).await;
+    }
+
     pub fn publish_candidates(&self) {
         for process in self.processes.values() {
             process.host.set_candidates(self.candidates.clone());

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use shinglefs_protocol::{FileError, NodeId, ZoneId};
-use shinglefs_zone::{DeviceGeometry, Emulator, Fault, ZoneCondition, ZonedDevice};
-use tokio::time::sleep;
+use shinglefs_zone::{DeviceGeometry, Fault, ZoneCondition, ZonedDevice};
+use tokio::time::{sleep, timeout};
 
 use crate::fixture::*;
 
@@ -117,14 +117,16 @@ async fn leader_rewrites_corrupt_snapshot_for_lagging_replica() {
     cluster.verify_voters(GROUP, &[0, 1, 2, 3, 4]).await;
 }
 
-#[tokio::test(start_paused = true)]
-async fn full_drive_refuses_commands_and_loses_nothing() {
-    let mut cluster = Cluster::start(6, 5).await;
+async fn write_until_no_space(cluster: &mut Cluster) {
     let (_, leader) = cluster.wait_for_leader(GROUP).await;
     for key in 0.. {
         assert!(key < 2000, "the drive accepted more than its capacity");
         let value = create_value(key, 8000);
-        match leader.propose((key, value.clone())).await {
+        let proposal = timeout(
+            Duration::from_secs(600),
+            leader.propose((key, value.clone())),
+        );
+        match proposal.await.expect("the proposal stalls") {
             Ok(_) => drop(cluster.expected.get_mut(&GROUP).unwrap().insert(key, value)),
             Err(error) if error.is_transient() => sleep(Duration::from_millis(100)).await,
             Err(error) => {
@@ -133,6 +135,27 @@ async fn full_drive_refuses_commands_and_loses_nothing() {
             }
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn full_drives_of_a_majority_refuse_commands_until_their_voters_are_replaced() {
+    let mut cluster = Cluster::start(10, 8).await;
+    for node in 2..5 {
+        cluster.install_minimal_drive(node).await;
+    }
+    write_until_no_space(&mut cluster).await;
+    assert!(!cluster.get_status(0, GROUP).unwrap().is_out_of_space);
+    cluster.verify_leader(GROUP).await;
+    cluster.verify_voters(GROUP, &[0, 1, 5, 6, 7]).await;
+    cluster.write_keys(GROUP, 0..100).await;
+    cluster.verify_leader(GROUP).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn full_drive_refuses_commands_and_loses_nothing() {
+    let mut cluster = Cluster::start(6, 5).await;
+    let (_, leader) = cluster.wait_for_leader(GROUP).await;
+    write_until_no_space(&mut cluster).await;
     assert!(leader.get_status().is_out_of_space);
     cluster.crash_all_nodes().await;
     for node in 0..5 {
@@ -161,22 +184,14 @@ async fn silent_follower_does_not_fill_log() {
 #[tokio::test(start_paused = true)]
 async fn leader_with_full_drive_hands_over_to_a_voter_with_free_space() {
     let mut cluster = Cluster::start(8, 5).await;
-    let geometry = DeviceGeometry {
-        zone_count: 16,
-        ..SMALL_DRIVE
-    };
-    cluster.crash_node(3).await;
-    cluster.drives[3] = Emulator::create_in_memory(geometry, None, cluster.environment.clone());
-    cluster.start_node(3).await;
-    sleep(Duration::from_secs(4)).await;
-    cluster.verify_voters(GROUP, &[0, 1, 2, 3, 4]).await;
+    cluster.install_minimal_drive(3).await;
     let (_, leader) = cluster.wait_for_leader(GROUP).await;
     leader.transfer_leadership(NodeId(3)).await.unwrap();
     assert_eq!(cluster.wait_for_leader(GROUP).await.0, 3);
 
     // `write_keys` panics on `NoSpace`.
     cluster
-        .write_keys(GROUP, 0..geometry.zone_size_bytes / 12)
+        .write_keys(GROUP, 0..SMALL_DRIVE.zone_size_bytes / 12)
         .await;
     let (node, leader) = cluster.wait_for_leader(GROUP).await;
     assert_ne!(node, 3);

@@ -100,6 +100,7 @@ fn list_candidates(map: &ClusterMap, evicted_node: Option<NodeId>) -> Vec<Candid
         .map(|(&node, info)| Candidate {
             node,
             address: info.address.clone(),
+            rack: info.rack.clone(),
             is_available: info.liveness == NodeLiveness::Up
                 && info.mode != NodeMode::Draining
                 && Some(node) != evicted_node,

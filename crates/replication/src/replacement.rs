@@ -21,6 +21,7 @@ use crate::types::{Member, Membership, Raft, ReplicaId, VOTER_COUNT};
 pub struct Candidate {
     pub node: NodeId,
     pub address: Address,
+    pub rack: Option<String>,
     /// Up and not draining.
     pub is_available: bool,
     /// The node's voters stay in their groups however long it is down.
@@ -65,6 +66,32 @@ pub(crate) async fn replace_voters(replica: &Replica, raft: &Raft) -> Result<()>
             () = run_steps => {}
         }
     }
+}
+
+/// Lists the nodes that can host a new voter, best first. The voter on `replaced_node` will leave.
+fn list_spare_nodes(
+    candidates: &BTreeMap<NodeId, Candidate>,
+    membership: &Membership,
+    replaced_node: Option<NodeId>,
+) -> Vec<(NodeId, Address)> {
+    let (mut members, mut spares): (Vec<_>, Vec<_>) =
+        (candidates.values()).partition(|candidate| {
+            membership
+                .nodes()
+                .any(|(_, member)| member.node == candidate.node)
+        });
+    members.retain(|member| member.rack.is_some() && Some(member.node) != replaced_node);
+    spares.retain(|spare| spare.is_available && !spare.is_in_maintenance);
+    spares.sort_by_key(|spare| {
+        let rack_members = members.iter().filter(|member| member.rack == spare.rack);
+        // Two voters in a rack are within the group's tolerance.
+        (rack_members.count().max(1), spare.replica_count)
+    });
+    Vec::from_iter(
+        spares
+            .iter()
+            .map(|spare| (spare.node, spare.address.clone())),
+    )
 }
 
 impl Replacer<'_> {
@@ -117,24 +144,9 @@ impl Replacer<'_> {
                 .await;
         }
 
-        let mut spare_nodes: Vec<_> = candidates
-            .values()
-            .filter(|candidate| {
-                candidate.is_available
-                    && !candidate.is_in_maintenance
-                    && membership
-                        .nodes()
-                        .all(|(_, member)| member.node != candidate.node)
-            })
-            .collect();
-        spare_nodes.sort_by_key(|candidate| candidate.replica_count);
-        let spare_nodes: Vec<_> = spare_nodes
-            .into_iter()
-            .map(|candidate| (candidate.node, candidate.address.clone()))
-            .collect();
         let mut voters: BTreeSet<_> = membership.voter_ids().collect();
         for (voter, is_lost) in self.select_voters_to_replace(membership, &candidates) {
-            let mut nodes = spare_nodes.clone();
+            let mut nodes = list_spare_nodes(&candidates, membership, Some(voter.node));
             if is_lost {
                 let is_preferred = candidates
                     .get(&voter.node)
@@ -151,7 +163,9 @@ impl Replacer<'_> {
             }
         }
         if voters.len() < VOTER_COUNT
-            && let Some(member) = self.create_member(&spare_nodes, &voters).await
+            && let Some(member) = self
+                .create_member(&list_spare_nodes(&candidates, membership, None), &voters)
+                .await
         {
             return self.add_voter(member, voters).await;
         }

@@ -172,7 +172,7 @@ pub(super) fn choose_eviction(map: &ClusterMap, groups: &[GroupReport]) -> Optio
     let mut moves = BTreeMap::<(NodeId, NodeId), Vec<Option<NodeId>>>::new();
     for report in groups {
         let leader = report.leader?;
-        // Replication picks the spare node with the fewest replicas, whatever its rack.
+        // Replication picks the spare node with the fewest replicas, if its rack permits that.
         let spare_node = spare_nodes
             .iter()
             .find(|node| !report.voters.contains(node));

@@ -129,6 +129,7 @@ impl Cluster {
             cluster.candidates.push(Candidate {
                 node: NodeId(node as u32),
                 address: get_address(node),
+                rack: None,
                 is_available: true,
                 is_in_maintenance: false,
                 replica_count: 0,

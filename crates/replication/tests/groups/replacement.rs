@@ -51,6 +51,21 @@ async fn unreachable_voter_is_replaced_after_grace_unless_in_maintenance() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn replacement_puts_no_third_voter_in_a_rack() {
+    let mut cluster = Cluster::start(7, 8).await;
+    for (node, rack) in ["a", "a", "b", "b", "c", "a", "b", "c"]
+        .into_iter()
+        .enumerate()
+    {
+        cluster.candidates[node].rack = Some(rack.to_owned());
+        cluster.candidates[node].replica_count = node;
+    }
+    cluster.candidates[3].is_available = false;
+    cluster.publish_candidates();
+    cluster.verify_voters(GROUP, &[0, 1, 2, 4, 6]).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn draining_leader_and_follower_are_moved_off() {
     let mut cluster = Cluster::start(3, 7).await;
     cluster.write_keys(GROUP, 0..100).await;

@@ -6,8 +6,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use shinglefs_environment::Environment;
 use shinglefs_protocol::cluster::{
-    ChangeCluster, ClusterUpdate, FindLeader, GetClusterStatus, GetClusterUsage, LeaderHint,
-    PlaceColumn, PlaceSegment, WatchCluster,
+    ChangeCluster, ClusterMap, ClusterUpdate, FindLeader, GetClusterStatus, GetClusterUsage,
+    LeaderHint, PlaceColumn, PlaceSegment, WatchCluster,
 };
 use shinglefs_protocol::{Error, GroupId, Request, Result};
 use shinglefs_replication::{GroupSet, ReplicaHost};
@@ -155,6 +155,12 @@ impl ClusterService {
     ) {
         let heartbeats = heartbeat::send_heartbeats(self.context.clone(), source, changed);
         self.tasks.lock().spawn(heartbeats);
+    }
+
+    /// Waits for a cluster map, which may have no shards yet.
+    pub async fn wait_for_map(&self) -> Arc<ClusterMap> {
+        self.context.client.view().wait_for_map(0).await;
+        self.context.client.get_map()
     }
 
     /// Waits for a cluster map that has shards. Maps arrive only after [`Self::start_heartbeats`].

@@ -4,6 +4,7 @@
 //!
 //! Invariants:
 //! - Heartbeats start after all drives, because a drive that is not reported counts as failed.
+//! - No file data is served before the first cluster map, which lists the revoked certificates.
 //! - Dropping a [`Node`] is a crash: nothing is flushed, and a restart recovers from the drives.
 
 pub mod admin;
@@ -11,13 +12,14 @@ mod drives;
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use shinglefs_cluster::{ClusterClient, ClusterConfig, ClusterService, NodeReport};
 use shinglefs_environment::Environment;
 use shinglefs_maintenance::{MaintenanceConfig, MaintenanceService};
 use shinglefs_metadata::{MetadataConfig, MetadataService};
-use shinglefs_protocol::Address;
-use shinglefs_protocol::cluster::ShardReport;
+use shinglefs_protocol::cluster::{ClusterMap, ShardReport};
+use shinglefs_protocol::{Address, Error};
 use shinglefs_replication::{ReplicaHost, ReplicationConfig};
 use shinglefs_rpc::{Network, Router, RpcClient, RpcServer};
 use shinglefs_storage::{DriveConfig, StorageService};
@@ -79,12 +81,15 @@ impl Node {
     ///
     /// A data drive that has failed or is unusable is retried later. An unusable metadata drive, a
     /// drive of another cluster, a drive in use and a drive that is listed twice are errors.
+    ///
+    /// `apply_revocations` gets the first cluster map, before the data drives accept requests.
     pub async fn start(
         options: NodeOptions,
         network: Arc<dyn Network>,
         metadata_drive: NodeDrive,
         data_drives: Vec<NodeDrive>,
         environment: Environment,
+        apply_revocations: impl FnOnce(&ClusterMap) + Send + 'static,
     ) -> Result<Self, StartError> {
         let (drives, drive_retries) =
             drives::start_drives(&options, metadata_drive, data_drives, &environment).await?;
@@ -114,8 +119,18 @@ impl Node {
             MaintenanceService::new(node, storage.clone(), metadata.clone(), options.maintenance);
 
         let mut router = Router::new();
-        host.register_routes(&mut router);
         storage.register_routes(&mut router);
+        let has_map = Arc::new(AtomicBool::new(false));
+        router.add_precondition({
+            let has_map = has_map.clone();
+            move || match has_map.load(Ordering::Acquire) {
+                true => Ok(()),
+                false => Err(Error::Unavailable {
+                    reason: format!("{node} has no cluster map yet"),
+                }),
+            }
+        });
+        host.register_routes(&mut router);
         cluster.register_routes(&mut router);
         metadata.register_routes(&mut router);
         maintenance.register_routes(&mut router);
@@ -127,7 +142,15 @@ impl Node {
             move || create_report(&sources.0, &sources.1, &sources.2),
             storage.subscribe(),
         );
-        let attachment = attach_services(cluster.clone(), metadata.clone(), maintenance.clone());
+        let attachment = attach_services(
+            cluster.clone(),
+            metadata.clone(),
+            maintenance.clone(),
+            move |map| {
+                apply_revocations(map);
+                has_map.store(true, Ordering::Release);
+            },
+        );
         Ok(Self {
             server: RpcServer::start(listener, router),
             host,
@@ -176,7 +199,9 @@ async fn attach_services(
     cluster: Arc<ClusterService>,
     metadata: Arc<MetadataService>,
     maintenance: Arc<MaintenanceService>,
+    handle_first_map: impl FnOnce(&ClusterMap),
 ) {
+    handle_first_map(&*cluster.wait_for_map().await);
     let client = cluster.wait_for_client().await;
     tracing::info!(map_version = client.get_map().version, "joined the cluster");
     metadata.attach_cluster(client.clone());

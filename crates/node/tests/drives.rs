@@ -5,8 +5,9 @@ use std::time::Duration;
 use shinglefs_cluster::ClusterConfig;
 use shinglefs_environment::Environment;
 use shinglefs_node::{Node, NodeDrive, NodeOptions, StartError};
-use shinglefs_protocol::{ClusterId, DriveId, NodeId, Role};
-use shinglefs_rpc::MemoryNetwork;
+use shinglefs_protocol::drive::{ColumnLocation, ResetZone};
+use shinglefs_protocol::{AllocationId, ClusterId, DriveId, Error, NodeId, Role, ZoneId};
+use shinglefs_rpc::{MemoryNetwork, RpcClient};
 use shinglefs_zone::record::encode_with_version;
 use shinglefs_zone::{DeviceGeometry, Emulator, Fault, LABEL_ZONE, ZonedDevice, read_label};
 
@@ -14,6 +15,7 @@ const ZONE_SIZE_BYTES: u64 = 1 << 20;
 
 struct Fixture {
     environment: Environment,
+    network: MemoryNetwork,
     /// The metadata drive, then the data drives.
     drives: Vec<Emulator>,
 }
@@ -32,6 +34,7 @@ impl Fixture {
         Self {
             drives: zone_sizes_bytes.iter().map(create_drive).collect(),
             environment,
+            network: MemoryNetwork::new(1),
         }
     }
 
@@ -56,7 +59,7 @@ impl Fixture {
             "node:1".into(),
             vec!["node:1".into()],
         );
-        let network = MemoryNetwork::new(1).create_host("node", Role::Node);
+        let network = self.network.create_host("node", Role::Node);
         let options = NodeOptions::new(identity, ZONE_SIZE_BYTES);
         Node::start(
             options,
@@ -64,6 +67,7 @@ impl Fixture {
             drives.next().unwrap(),
             drives.collect(),
             self.environment.clone(),
+            |_| (),
         )
         .await
     }
@@ -85,6 +89,22 @@ async fn drive_that_fails_at_start_is_served_when_it_recovers() {
     fixture.drives[1].clear_faults();
     tokio::time::sleep(Duration::from_secs(10)).await;
     assert_eq!(list_served_drives(&node), expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn drives_refuse_requests_until_revocations_are_known() {
+    let fixture = Fixture::new(&[ZONE_SIZE_BYTES; 2]);
+    let node = fixture.create_node(1, &[0, 1]).await.unwrap();
+    let location = ColumnLocation {
+        drive: list_served_drives(&node)[0],
+        zone: ZoneId(1),
+        allocation: AllocationId(1),
+    };
+    let (address, request) = (node.local_address(), ResetZone { location });
+    let rpc = RpcClient::new(fixture.network.create_host("peer", Role::Node));
+    let result = rpc.call(&address, &request, Duration::from_secs(1)).await;
+    let reason = "node 0 has no cluster map yet".to_owned();
+    assert_eq!(result, Err(Error::Unavailable { reason }));
 }
 
 #[tokio::test(start_paused = true)]

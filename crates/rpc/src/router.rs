@@ -67,6 +67,19 @@ impl Router {
         }
     }
 
+    /// Makes the routes that are registered so far return the error of `check` while it fails.
+    pub fn add_precondition(
+        &mut self,
+        check: impl Fn() -> Result<()> + Clone + Send + Sync + 'static,
+    ) {
+        for (method, mut route) in std::mem::take(&mut self.routes) {
+            let (check, handler) = (check.clone(), route.handler);
+            route.handler =
+                Box::new(move |body, payload| check().and_then(|()| handler(body, payload)));
+            self.routes.insert(method, route);
+        }
+    }
+
     /// Returns the route of `method` if a peer with `role` may call it.
     pub(crate) fn authorize_call(&self, method: u16, role: Role) -> Result<&Route> {
         let route = self

@@ -4,23 +4,22 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use shinglefs_cluster::ClusterClient;
+use shinglefs_protocol::cluster::ClusterMap;
 use shinglefs_rpc::{CertificateSerial, Credentials, TlsNetwork};
 use tokio::time::sleep;
 
 const RENEWAL_POLL_INTERVAL: Duration = Duration::from_secs(2);
 
+pub fn apply_revocations(map: &ClusterMap, network: &TlsNetwork) {
+    let serials = map.revoked_serials.iter().copied();
+    network.set_revoked_serials(serials.map(CertificateSerial).collect());
+}
+
 /// Keeps the network's revocation list equal to the cluster map's. Never returns.
 pub async fn follow_revocations(cluster: ClusterClient, network: TlsNetwork) {
     let mut maps = cluster.watch_map();
     loop {
-        let map = maps.borrow_and_update().clone();
-        network.set_revoked_serials(
-            map.revoked_serials
-                .iter()
-                .copied()
-                .map(CertificateSerial)
-                .collect(),
-        );
+        apply_revocations(&maps.borrow_and_update(), &network);
         maps.changed().await.expect("`cluster` owns the sender");
     }
 }

@@ -15,7 +15,7 @@ use shinglefs_zone::{DriveKind, open_device};
 use tokio::task::spawn_blocking;
 
 use crate::config::{Budgets, ConfigFile, NodeConfig};
-use crate::credential_updates::{follow_renewals, follow_revocations};
+use crate::credential_updates::{apply_revocations, follow_renewals, follow_revocations};
 use crate::monitoring::serve_http;
 use crate::process::{count_cores, run_on_workers, watch_termination};
 
@@ -68,6 +68,10 @@ async fn serve_node(config: &NodeConfig) -> Result<()> {
         metadata_drive,
         data_drives.collect(),
         environment.clone(),
+        {
+            let network = network.clone();
+            move |map| apply_revocations(map, &network)
+        },
     )
     .await?;
     tracing::info!(node = config.node.id, address = %node.local_address(), "listening");

@@ -303,7 +303,16 @@ impl Cluster {
             .map(attach_drive)
             .collect();
         self.spawn_task(index, async move {
-            match Node::start(options, network, drives.remove(0), drives, environment).await {
+            match Node::start(
+                options,
+                network,
+                drives.remove(0),
+                drives,
+                environment,
+                |_| (),
+            )
+            .await
+            {
                 Ok(_node) => std::future::pending().await,
                 Err(error) => tracing::warn!(%error, "the node cannot start"),
             }

@@ -2,7 +2,7 @@
 //!
 //! The kernel hands over a write with its data, so only a FUSE thread that stops reading requests
 //! leaves the data of further writers in their own memory. That delays all other requests too, so
-//! a thread waits only while writes progress. Otherwise the bound is one copy for each writer.
+//! the limit rises by [`MAX_TOTAL_BYTES`] for each [`PROGRESS_TIMEOUT`] in which no write progresses.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -37,7 +37,8 @@ impl WriteCopies {
     pub fn copy_data(self: &Arc<Self>, data: &[u8]) -> (Bytes, CopyGuard) {
         let mut state = self.state.lock();
         while state.total_bytes >= MAX_TOTAL_BYTES {
-            let deadline = *state.wait_start.get_or_insert_with(Instant::now) + PROGRESS_TIMEOUT;
+            let timeout = PROGRESS_TIMEOUT * (state.total_bytes / MAX_TOTAL_BYTES) as u32;
+            let deadline = *state.wait_start.get_or_insert_with(Instant::now) + timeout;
             if Instant::now() >= deadline {
                 break;
             }
@@ -83,6 +84,14 @@ mod tests {
                 (&b"abc"[..], 3)
             );
         });
+    }
+
+    #[test]
+    fn copies_exceed_twice_the_limit_only_after_two_timeouts() {
+        let (copies, start_time) = (Arc::new(WriteCopies::default()), Instant::now());
+        let _full = copies.copy_data(&vec![0; 2 * MAX_TOTAL_BYTES]);
+        let _next = copies.copy_data(b"a");
+        assert!(start_time.elapsed() >= 2 * PROGRESS_TIMEOUT);
     }
 
     #[test]

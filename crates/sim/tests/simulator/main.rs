@@ -9,4 +9,5 @@ mod scenarios;
 mod seeds;
 mod step_crashes;
 mod stored_cluster;
+mod write_budget;
 mod write_retries;

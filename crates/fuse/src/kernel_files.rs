@@ -34,6 +34,8 @@ pub struct KernelFile {
     previous_size_bytes: u64,
     /// The kernel's end offset of the latest append, and its time.
     last_append: Option<(u64, Instant)>,
+    /// When the latest write on this mount ended.
+    write_time: Option<Instant>,
     /// It exists while the file has a handle.
     history: Option<Box<WriteHistory>>,
     /// The data version at which `size_bytes` was last reported.
@@ -113,7 +115,12 @@ impl KernelFile {
             }
             self.set_reported_size(attributes);
             self.pad_truncated_page();
-            self.access_history(|history| history.record_truncation(attributes.size_bytes));
+            (self.previous_size_bytes, self.last_append) = (attributes.size_bytes, None);
+            // The reply may lack a concurrent write, whose range must stay in the history.
+            if self.write_time < Some(request_time) {
+                self.access_history(|history| history.record_truncation(attributes.size_bytes));
+            }
+            self.access_history(|history| history.has_truncation = true);
         }
         attributes.size_bytes.max(self.size_bytes)
     }
@@ -128,7 +135,7 @@ impl KernelFile {
     pub fn truncate_local_size(&mut self, size_bytes: u64) {
         let added_range = self.size_bytes..size_bytes;
         self.access_history(|history| history.add_own_range(added_range));
-        self.previous_size_bytes = self.size_bytes;
+        (self.previous_size_bytes, self.last_append) = (size_bytes, None);
         self.set_local_size(size_bytes);
         self.pad_truncated_page();
     }
@@ -154,6 +161,7 @@ impl KernelFile {
         } else if range.end > self.size_bytes {
             self.set_local_size(range.end);
         }
+        self.write_time = Some(Instant::now());
         self.access_history(|history| history.add_own_range(range));
     }
 
@@ -203,6 +211,7 @@ impl KernelFiles {
             size_bytes: attributes.size_bytes,
             previous_size_bytes: attributes.size_bytes,
             last_append: None,
+            write_time: None,
             history: None,
             size_version: attributes.data_version,
             resize_time: None,

@@ -70,6 +70,10 @@ impl MountState {
         }
         let _guard = self.lock_truncation(inode).await;
         if attributes.size_bytes < size_bytes {
+            if files.access_file(inode, |file| file.size_bytes()) == Some(size_bytes) {
+                // This would undo another mount's truncation.
+                return Err(Errno::ESTALE.into());
+            }
             open.file
                 .change_range(size_bytes - 1, 1, false, true)
                 .await?;

@@ -135,8 +135,17 @@ pub fn large_asynchronous_append_keeps_its_order(workspace: &Workspace) -> Resul
     for record in content.chunks((2 << 20) + 1) {
         assert_eq!(write_asynchronously(&file, record, 0, 0)?, record.len());
     }
-    drop(file);
+    file.sync_data()?;
     assert_same_bytes(&fs::read(workspace.get_path(1, "a/log"))?, &content);
+
+    // The second request of this record starts at the size before the truncation.
+    let record = &content[content.as_ptr().align_offset(4096)..][..(1 << 20) + 1];
+    for _ in 0..20 {
+        file.set_len(1 << 20)?;
+        file.set_len(0)?;
+        write_asynchronously(&file, record, 0, 0)?;
+        assert_same_bytes(&fs::read(workspace.get_path(0, "a/log"))?, record);
+    }
     Ok(fs::remove_file(workspace.get_path(0, "a/log"))?)
 }
 
@@ -147,6 +156,12 @@ pub fn failed_asynchronous_write_keeps_bytes_of_other_mount(workspace: &Workspac
     assert_eq!(fs::read(workspace.get_path(2, "a/file"))?, b"remote");
     file.set_len(0)?;
     assert_eq!(fs::read(workspace.get_path(2, "a/file"))?, b"");
+
+    file.write_all_at(b"abc", 0)?;
+    file.sync_data()?;
+    fs::write(workspace.get_path(1, "a/file"), "r")?;
+    assert!(write_asynchronously(&file, b"x", MAX_FILE_SIZE_BYTES, 0).is_err());
+    assert_eq!(fs::read(workspace.get_path(2, "a/file"))?, b"r");
 
     // A program's own truncation after a failed write succeeds.
     for size_bytes in [3, 1] {

@@ -52,4 +52,8 @@ A thread that has submitted a write can be in another call by the time the reque
 Two wrong versions of this gave false conflicts beside `O_TRUNC`: a write can commit before a truncation that has started, and a concurrent `stat` can report the new size first.
 While a truncation is in progress, no write is now exclusive and no report lowers the size.
 
-An append that is already inside the kernel when its own descriptor takes a lock counts as following that lock, and is not exclusive. This was reasoned, not observed.
+A third, in 83 of 6,408 rewrites, came from a report that lacked a concurrent write, so such a report keeps the host's ranges. And the parts of an append
+were reordered in 41 of 400 rounds when the second started at the size before a truncation, which is now forgotten.
+
+Three races leave an unknown `RWF_APPEND` without the check. They were reasoned, not observed: it is already inside the kernel when its own descriptor takes a lock;
+it overlaps a truncation on its mount; or another mount's truncation overlapped one of this host's writes.

@@ -30,7 +30,7 @@ pub struct KernelFile {
     handle_count: u32,
     cached_handle_count: u32,
     size_bytes: u64,
-    /// `size_bytes` before the latest report or truncation.
+    /// `size_bytes` before the latest report that raised it.
     previous_size_bytes: u64,
     /// The kernel's end offset of the latest append, and its time.
     last_append: Option<(u64, Instant)>,

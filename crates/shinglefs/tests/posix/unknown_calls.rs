@@ -83,12 +83,15 @@ pub fn append_at_outdated_size_fails_instead_of_overwriting(workspace: &Workspac
         assert_eq!(fs::read(workspace.get_path(2, path))?, b"remote");
         assert_eq!(get_errno(result), Some(Errno::STALE));
 
-        // Only the third request of this append reaches the other mount's bytes.
+        // Only the third request of this append reaches the other mount's bytes. The fourth can precede it.
         let path = format!("{path}-large");
         let file = open_before_remote_write(workspace, &path, 2 << 20)?;
         let result = write_data(&file, &vec![1; 3 << 20], 0, libc::RWF_APPEND);
         assert_eq!(get_errno(result.and(file.sync_data())), Some(Errno::STALE));
-        assert!(fs::read(workspace.get_path(2, path))?.ends_with(b"remote"));
+        assert_eq!(
+            &fs::read(workspace.get_path(2, path))?[2 << 20..][..6],
+            b"remote"
+        );
     }
     Ok(())
 }

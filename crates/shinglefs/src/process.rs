@@ -30,31 +30,48 @@ pub enum LogFormat {
 /// Returns freed memory to the kernel whenever the resident set grows beyond `buffer_bytes`.
 /// Reads and writes allocate different sizes, so one cannot reuse all that the other has freed.
 pub async fn limit_free_memory(buffer_bytes: usize) -> procfs::ProcResult<Infallible> {
-    const CHECK_INTERVAL: Duration = Duration::from_millis(50);
     const OVERHEAD_BYTES: u64 = 64 << 20;
-    const MIN_GROWTH_BYTES: u64 = 32 << 20;
     let process = procfs::process::Process::myself()?;
-    let read_resident_bytes = || {
-        process
-            .statm()
-            .map(|memory| memory.resident * procfs::page_size())
+    // It fails while all file descriptors are in use.
+    let read_resident_bytes = || Some(process.statm().ok()?.resident * procfs::page_size());
+    let purge = || {
+        // By default only whole huge pages are returned.
+        mimalloc::option_set(mi_option_arena_purge_min_size, 64); // KiB
+        mimalloc::collect(true);
     };
-    let mut lowest_bytes = 0;
+    purge_on_growth(
+        buffer_bytes as u64 + OVERHEAD_BYTES,
+        read_resident_bytes,
+        purge,
+    )
+    .await
+}
+
+async fn purge_on_growth(
+    limit_bytes: u64,
+    read_resident_bytes: impl Fn() -> Option<u64>,
+    mut purge: impl FnMut(),
+) -> ! {
+    const CHECK_INTERVAL: Duration = Duration::from_millis(50);
+    /// A burst of writes allocates several MiB per millisecond.
+    const BUSY_CHECK_INTERVAL: Duration = Duration::from_millis(5);
+    const MIN_BUSY_BYTES: u64 = 512 << 20;
+    const MIN_GROWTH_BYTES: u64 = 32 << 20;
+    let (mut lowest_bytes, mut interval) = (0, CHECK_INTERVAL);
     loop {
-        tokio::time::sleep(CHECK_INTERVAL).await;
-        // It fails while all file descriptors are in use.
-        let Ok(resident_bytes) = read_resident_bytes() else {
+        tokio::time::sleep(interval).await;
+        let Some(resident_bytes) = read_resident_bytes() else {
             continue;
         };
         lowest_bytes = resident_bytes.min(lowest_bytes);
-        if resident_bytes
-            > (buffer_bytes as u64 + OVERHEAD_BYTES).max(lowest_bytes + MIN_GROWTH_BYTES)
-        {
-            // By default only whole huge pages are returned.
-            mimalloc::option_set(mi_option_arena_purge_min_size, 64); // KiB
-            mimalloc::collect(true);
-            lowest_bytes = resident_bytes;
+        if resident_bytes > limit_bytes.max(lowest_bytes + MIN_GROWTH_BYTES) {
+            purge();
+            lowest_bytes = read_resident_bytes().unwrap_or(resident_bytes);
         }
+        interval = match resident_bytes {
+            MIN_BUSY_BYTES.. => BUSY_CHECK_INTERVAL,
+            _ => CHECK_INTERVAL,
+        };
     }
 }
 
@@ -150,5 +167,27 @@ pub fn print_line(text: impl std::fmt::Display) -> Result<()> {
     match writeln!(io::stdout(), "{text}") {
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
         result => result.context("cannot write to stdout"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn purges_bound_the_growth_of_freed_memory() {
+        // 800 MiB are live, and 1 MiB is freed each millisecond.
+        let purge_time = Cell::new(Instant::now());
+        let get_resident_mib = || 800 + purge_time.get().elapsed().as_millis() as u64;
+        let mut peaks_mib = Vec::new();
+        let purge = || {
+            peaks_mib.push(get_resident_mib());
+            purge_time.set(Instant::now());
+        };
+        let task = purge_on_growth(800 << 20, || Some(get_resident_mib() << 20), purge);
+        let Err(_) = tokio::time::timeout(Duration::from_millis(200), task).await;
+        assert_eq!(peaks_mib, [850, 835, 835, 835, 835]);
     }
 }

@@ -80,10 +80,7 @@ lock, the timeout of a call to a group and the handling of breakpoints now have 
 | Finding | Why it remains |
 |---|---|
 | A hedged write nests a future too | The hedge budget limits how often; no overflow was seen |
-| A mount does not merge an owner's adjacent lock ranges, so n of them cost O(n²) | Not measured |
-| The status server limits requests, but not idle connections | It listens on loopback by default |
 | A FUSE `CREATE` that fails after it has counted its lookup keeps one table entry until the unmount | It needs an I/O error at that step |
-| `Sessions::get_session` returns a `Result` that is never an error | No effect on behavior |
 | `FileError::NotSupported` is never constructed | It is part of the stored format |
 | The simulator's audit repeats loops of the product | It is meant to be an independent check |
 
@@ -93,3 +90,21 @@ lock, the timeout of a call to a group and the handling of breakpoints now have 
 - The first experiment with failing appends retried nothing, because the client could not reach the
   shard's leader either. The test now looks the leader up.
 - The first review read the segment writer and missed the recursion.
+
+## Third review: the caveats of the manual
+
+| Defect | Fix | Test |
+|---|---|---|
+| A mount kept one range for each lock request, while the shard merged them and so never applied its limit | `rangemap` | `adjacent_ranges_are_merged` |
+| Idle connections to the status server could take all of a node's file descriptors | 64 connections, each for one request and 20 s | `connection_above_the_limit_waits_for_the_timeout_of_idle_ones` |
+| The fault test's `workload` and `read-back` exited with 0 on a missing mount | They check each mount first | `fault_test_rejects_missing_mount_and_empty_history` |
+| A replacement could put a third voter in a rack | Such a rack comes last | `replacement_puts_no_third_voter_in_a_rack` |
+| A restarted node served its drives to revoked credentials until it had the cluster map | The drives answer `Unavailable` until then | `drives_refuse_requests_until_revocations_are_known` |
+
+[openraft-review.md](openraft-review.md#a-leader-with-a-full-drive) and [mount-memory.md](mount-memory.md#the-outlier-above-1-gib) have two more.
+
+Refusing the connections instead of the drives' requests was rejected: `create` and Raft must work before a map exists. For that reason a revoked node's Raft traffic
+is still accepted in that interval; closing it needs the revocations on every node's drive. The fix costs availability: a node that restarts while it cannot reach the map leader serves no reads.
+
+Searches found no unused dependency, no dependency that points up the layers, and no public item without a caller. The repeated blocks that were read are signatures and field lists.
+Of 50 variants of two configuration files, such as other line ends and missing keys, 37 gave the same result and 13 an error with a line number.

@@ -39,6 +39,24 @@ pages, and about 1,000 MiB with its normal delay. Writes leave holes of 1 MiB, a
 Returning memory at once would make every buffer fault again, so a mount checks its resident size
 every 50 ms and does so only above its budget. Returning whole huge pages alone gained nothing.
 
+## The outlier above 1 GiB
+
+One run of nine with 512 writers and 8 readers reached 1,054 MiB. Writers that open their files and then start at a barrier reproduce it.
+These runs are of a development build, at load averages of 70 to 280. The rows are cumulative, and only some ran alternately.
+
+| Step | 8 readers, 512 writers | The same, with all nodes paused for 3 s | 8 readers, 8 writers |
+|---|---|---|---|
+| Before | 1,021, 1,059 | 1,460, 1,461 | |
+| Without progress, the limit on copies rises by 32 MiB a second instead of ending | 992-1,014 (3 runs) | 1,100 | |
+| A quarter of the write buffer is unused above 64 writable files | 888-978 (9) | 919-979 (3) | 947-996 (8) |
+| **Check every 5 ms above 512 MiB, and measure growth from the size after a purge** | 917-958 (3) | | 940-959 (6) |
+
+- The wrong guess was that late purges were the whole cause. Checking every 10 ms with the full write buffer gave 926-990 MiB at two to three times the page faults,
+  and a threshold that was 64 MiB lower gave 919-1,026. Mostly 850 to 900 MiB remained after each purge.
+- Short intervals only after a purge gave 850-917 MiB with 512 writers, but 934-1,014 with eight, probably because their peak precedes the first purge.
+- A smaller read buffer was not tried, because restores have no margin.
+- By calculation, other requests now queue for up to 16 s behind 512 blocked writers, instead of 1 s. The effect on checkpoint time was not measured.
+
 ## Cost
 
 `shinglefs bench checkpoint --profile hdd --checkpoints 3 --interval 3`, alternately before and after

@@ -43,7 +43,13 @@ whether the replica could lead. A leader hands over only when it refuses a comma
 - Without that majority, a new leader would accept commands that cannot commit, and `ENOSPC` would become a stall.
 - A transfer by the balancer to a voter without room is refused, or leadership would alternate.
 
-`leader_with_full_drive_hands_over_to_a_voter_with_free_space` fails without the fix. A leader that has room, while a majority has none, still stalls until those voters are replaced.
+`leader_with_full_drive_hands_over_to_a_voter_with_free_space` fails without the fix.
+
+A leader with space, whose majority had none, was believed to stall only until those voters were replaced. In a test with three spare nodes it still stalled after
+20 times `replacement_grace`: the refused command precedes the membership entries, so they cannot commit either. No error can follow once a command is appended. So a follower now reports
+a full drive while the proposals in flight still fit, and the leader refuses before it appends. The margin is in whole zones, because 32 MiB is no margin when free
+space falls by 256 MiB at a time. It covers one leading node at its limit of 32 MiB, or eight with zones of 256 MiB.
+The test is `full_drives_of_a_majority_refuse_commands_until_their_voters_are_replaced`.
 
 ## Idle drives
 

@@ -70,6 +70,8 @@ A first local run held 0.1 GiB more, which did not fit on 18 nodes. It got `ENOS
 
 ## What remains
 
+This was the state after the changes above. [Repeated pauses](#repeated-pauses) and [Three other waits](#three-other-waits) have the later work.
+
 **Once the nodes are lost, the simulation stalls for over a minute with every variant**, also with the wait fixed at zero, which disables the queue. Its segments
 are then 96% live, and zones of 32 blocks need 6% of garbage for a yield. The cluster is out of space, but occasional victims postpone `ENOSPC`. The first
 simulation of the old code, on twice the zones, did not reach this state, and we did not find out why.
@@ -90,6 +92,54 @@ its share of the freed segments. Without faults, six checkpoints right after age
 With narrower segments too, skewed churn on `capacity` had a write amplification of 2.01 in rounds 5 to 8, against 2.00 before. Both figures precede the limit of one half.
 
 A small flush can still wait 500 ms while the cleaner runs. That is a trade for write amplification; see [small-flush.md](small-flush.md).
+
+## Repeated pauses
+
+The reproduction is `bench checkpoint --interval 14 --fault pause --fault-leader --fault-checkpoints 3,5,7,...` on an aged `model-small` with 64 zones. Its scale
+was changed from 64 to 256 to fit into memory. Every run started from a copy of one cluster. These are **scale model** figures at a load average of 100 to 500.
+
+Polling `shinglefs space` showed three causes:
+
+| Cause | Change |
+|---|---|
+| A node that was down for 1.5 s sealed every pooled segment on it, although nothing had been written to them | *Keep:* they are sealed only after 15 s. The hand-over still checks each column, so a restarted node's segments are sealed then |
+| A segment that a failure has just sealed is young, and so scores low. With nothing writable, 11 to 13 tasks wrote to the oldest generation, while 39 young segments were 55% live | *Tails:* below half of the target, sealed segments with a long unwritten tail are cleaned first |
+| A checkpoint waited while about 40 open survivor segments had 24 segments of tails. It could not use those, and the other bulk stream's only after a second | *Share:* a refused bulk writer at once continues a segment of the other bulk stream or of a young generation |
+
+The worst checkpoint of each run, in seconds:
+
+| Variant | Checkpoints 1 to 10, four pauses | Checkpoints 11 to 14, two more |
+|---|---|---|
+| Before | 34.9, 23.3 | Not run |
+| Keep and tails | 3.6 | Not run |
+| The same with twice the tasks for tails, and no other cleaning on their shard meanwhile | 13.2 | Not run |
+| Share | 3.3 | 16.5 |
+| Share and keep | 4.1, 3.3, 4.3 | Not run, 4.3, 10.1 |
+| Share and tails | 3.0, 3.5 | Not run, 3.1 |
+| All three, sharing only generation 0 | 4.1 | Not run |
+| **All three** | 3.3, 2.9, 3.7 | Not run, 7.2, 4.1 |
+
+Sharing needs one of the other two. The runs are too few to rank those, and both stay because they cover different segments: keeping saves none that was leased or
+whose node has restarted. **Six pauses in a row can still miss the target of 5 s.** The readers missed their guard in the runs before and after, with 78 to 86% in
+their worst 10 s. Several shards can each run the whole cluster's limit of cleaner tasks, whose destinations are much of the free space here; a true limit was not tried.
+
+Skewed churn on `capacity` with 256 zones had a write amplification of 2.59 before and 2.56 after, in one run each; rounds differ by up to 0.5. The run on 1,024 zones and
+the one on 80 machines were not repeated.
+
+## Three other waits
+
+**A `rename` of 14 s without a fault.** Wrong guess: it waited for a segment. Four such stalls of a later run all began with the move of a directory to another parent, while segments were
+writable. A move held the cluster-wide topology lock while it waited a second for other mounts' leases, and the moves that it refused retried in no order. It now waits
+first, and keeps the leases blocked between attempts. Five concurrent moves of leased directories take under 2 s of simulated time instead of 5.5 s. A move that replaces or exchanges a
+directory can still wait under the lock for leases on another shard.
+
+**A writer that had just written much** did have the guessed defect. It becomes overdue only after 11 s. Until then each overdue grant restarted its interval of 2 s, and a
+segment beyond the held space went to the fastest retry. Such writers now queue in arrival order behind the overdue ones, and their interval ignores overdue grants. The limits
+are unchanged: one segment in 2 s for all of them, within the half of the freed space that all light writers get. Only tests of the placer show this gain.
+
+**On a nearly full cluster**, occasional victims postponed `ENOSPC` without limit. With under 1.5% available and no node down, a writer now gets it after 20 s of refusals.
+A new simulation at 94.5% after the loss of two nodes had waits of up to 11.6 s that succeeded, so a much shorter timeout would turn those into errors. It did not reach the
+stall of a minute, so this too is tested only on the placer.
 
 ## Two other delays of that check
 

@@ -138,7 +138,7 @@ segment beyond the held space went to the fastest retry. Such writers now queue 
 are unchanged: one segment in 2 s for all of them, within the half of the freed space that all light writers get. Only tests of the placer show this gain.
 
 **On a nearly full cluster**, occasional victims postponed `ENOSPC` without limit. With under 1.5% available and no node down, a writer now gets it after 20 s of refusals.
-A new simulation at 94.5% after the loss of two nodes had waits of up to 11.6 s that succeeded, so a much shorter timeout would turn those into errors. It did not reach the
+A new simulation of the old code, at 94.5% after the loss of two nodes, had waits of up to 15 s that succeeded, so a much shorter timeout would turn those into errors. It did not reach the
 stall of a minute, so this too is tested only on the placer.
 
 ## Two other delays of that check

@@ -134,7 +134,10 @@ fn cleaner_leaves_a_segment_with_a_slow_drive() {
     let survivor = (segments.iter()).find(|segment| segment.stream == Stream::Survivor(0));
     let columns = &survivor.unwrap().layout.columns;
     let nodes = [0, 1].map(|column| cluster.get_auditor().get_node_index(columns[column]));
-    set_drive_latency(&cluster, &nodes, 650, 0);
+    set_drive_latency(&cluster, &nodes, 3000, 0);
+    // A drive is listed only after it has completed a slow command.
+    copy_bytes(&mut cluster, 100_000);
+    assert_eq!(count_slow_drives(&mut cluster), 2);
     let duration = measure_duration(&mut cluster, |cluster| copy_bytes(cluster, 3_000_000));
     assert!(duration < MAX_OPERATION_DURATION, "{duration:?}");
 }

@@ -30,7 +30,7 @@ pub use attributes::LeasedAttributes;
 pub use directory::Directory;
 pub use file::{Access, File};
 pub use namespace::{Entry, NewInode};
-pub use read::SeekTarget;
+pub use read::{SeekTarget, is_hole};
 pub use space::SpaceStatistics;
 pub use write::WritePosition;
 

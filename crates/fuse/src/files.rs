@@ -277,6 +277,9 @@ impl MountState {
         // The kernel has just refreshed the size, and rounds its reads up to whole pages.
         let clamped_bytes = open.file.clamp_to_known_size(offset, length_bytes);
         let buffers = open.file.read(offset, clamped_bytes as usize).await?;
+        self.kernel_files.access_history(inode, |history| {
+            history.cached_holes.record_fill(offset, &buffers)
+        });
         let read_bytes = buffers.iter().map(Bytes::len).sum::<usize>() as u64;
         if read_bytes < length_bytes {
             // The kernel lowers its size to the end of a short read.

@@ -4,6 +4,7 @@
 //! their lease, and file data only while the data version is unchanged.
 
 mod appends;
+mod cached_holes;
 mod caller;
 mod capabilities;
 mod convert;

@@ -199,7 +199,7 @@ impl MountState {
             file.may_have_pages |= is_page_created;
             file.resize_time
         });
-        let last_byte = file.read(last_offset, 1).await.map(|data| data.concat());
+        let last_byte = file.read(last_offset, 1).await;
         // After a resize on this mount, a mapping may already hold a newer byte.
         let _guard = self.truncation_locks.lock_inode(inode).await;
         let is_still_due = |file: &mut KernelFile| {
@@ -210,9 +210,12 @@ impl MountState {
         }
         match last_byte {
             // The file has been truncated since.
-            Ok(byte) if byte.is_empty() => return Ok(()),
-            Ok(byte) => {
-                let node = INodeNo(inode.0);
+            Ok(buffers) if buffers.concat().is_empty() => return Ok(()),
+            Ok(buffers) => {
+                files.access_history(inode, |history| {
+                    history.cached_holes.record_fill(last_offset, &buffers)
+                });
+                let (node, byte) = (INodeNo(inode.0), buffers.concat());
                 self.notify_kernel(move |notifier| notifier.store(node, last_offset, &byte))
                     .await?;
             }

@@ -6,7 +6,6 @@
 use std::sync::Arc;
 
 use fuser::ReplyWrite;
-use rangemap::RangeSet;
 use shinglefs_client::{File, WritePosition};
 use shinglefs_protocol::file::Attributes;
 use shinglefs_protocol::{Error, InodeId};
@@ -26,18 +25,20 @@ impl MountState {
         let (inode, length_bytes) = (open.file.get_cached_attributes().inode, data.len() as u32);
         let (data, copy_guard) = self.write_copies.copy_data(data);
         let range = offset..offset + u64::from(length_bytes);
-        let active_ranges = self.kernel_files.access_history(inode, |history| {
+        let omitted_ranges = self.kernel_files.access_history(inode, |history| {
             history.has_write_backs = true;
             history.add_own_range(range.clone());
-            RangeSet::from_iter(
+            let mut ranges = history.cached_holes.record_write_back(offset, &data);
+            ranges.extend(
                 history
                     .active_ranges
                     .iter()
                     .filter(|range| !range.is_empty())
                     .cloned(),
-            )
+            );
+            ranges
         });
-        let parts = Vec::from_iter(active_ranges.unwrap_or_default().gaps(&range));
+        let parts = Vec::from_iter(omitted_ranges.unwrap_or_default().gaps(&range));
         let operation = move |state: Arc<Self>| async move {
             let _copy_guard = copy_guard;
             for part in parts {

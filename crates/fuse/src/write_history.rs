@@ -9,6 +9,8 @@ use std::ops::Range;
 use rangemap::RangeSet;
 use rustc_hash::FxHashMap;
 
+use crate::cached_holes::CachedHoles;
+
 /// Above this count, the two lowest ranges are merged.
 const MAX_OWN_RANGE_COUNT: usize = 256;
 
@@ -23,6 +25,7 @@ pub struct WriteHistory {
     /// The kernel applies `O_TRUNC` without the inode's lock, so its size can then be inside `own_ranges`.
     pub has_truncation: bool,
     pub has_write_backs: bool,
+    pub cached_holes: CachedHoles,
 }
 
 impl WriteHistory {

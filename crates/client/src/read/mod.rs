@@ -400,23 +400,38 @@ fn append_zeros(output: &mut Vec<Bytes>, length_bytes: u64) {
     }
 }
 
-/// Applies `writes` in order to `buffers`, which start at `range.start`.
+/// Whether `buffer`, from the result of a read, stands for a hole.
+pub fn is_hole(buffer: &Bytes) -> bool {
+    ZEROS.as_ptr_range().contains(&buffer.as_ptr())
+}
+
+/// Applies `writes` in order to `buffers`, which start at `range.start`. It copies only their span.
 fn overlay_writes(buffers: Vec<Bytes>, range: Range<u64>, writes: &[(u64, Bytes)]) -> Vec<Bytes> {
-    if writes.is_empty() {
-        return buffers;
-    }
-    let mut output = buffers.concat();
-    for (offset, data) in writes {
+    let overlaps = writes.iter().filter_map(|(offset, data)| {
         let start = range.start.max(*offset);
         let end = range.end.min(offset + data.len() as u64);
-        if start < end {
+        (start < end).then(|| {
             let target = (start - range.start) as usize..(end - range.start) as usize;
-            output.resize(output.len().max(target.end), 0);
-            output[target]
-                .copy_from_slice(&data[(start - offset) as usize..(end - offset) as usize]);
-        }
+            (
+                target,
+                &data[(start - offset) as usize..(end - offset) as usize],
+            )
+        })
+    });
+    let targets = overlaps.clone().map(|(target, _)| target);
+    let Some(span) = targets.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)) else {
+        return buffers;
+    };
+    let start = span.start.min(buffers.iter().map(Bytes::len).sum());
+    let mut content = slice_buffers(&buffers, start..span.end).concat();
+    content.resize(span.end - start, 0);
+    for (target, data) in overlaps {
+        content[target.start - start..target.end - start].copy_from_slice(data);
     }
-    vec![output.into()]
+    let mut output = slice_buffers(&buffers, 0..start);
+    output.push(content.into());
+    output.extend(slice_buffers(&buffers, span.end..usize::MAX));
+    output
 }
 
 #[cfg(test)]
@@ -456,6 +471,15 @@ mod tests {
     fn slice_spans_buffers() {
         let buffers = ["abc", "de", "fgh"].map(Bytes::from);
         assert_eq!(slice_buffers(&buffers, 2..6), ["c", "de", "f"]);
+    }
+
+    #[test]
+    fn hole_remains_beside_overlaid_write() {
+        let mut buffers = Vec::new();
+        append_zeros(&mut buffers, 4);
+        let buffers = overlay_writes(buffers, 0..4, &[(1, "x".into())]);
+        assert_eq!(buffers, ["\0", "x", "\0\0"]);
+        assert!(buffers.iter().map(is_hole).eq([true, false, true]));
     }
 
     #[test]

@@ -62,6 +62,7 @@ fn main() -> ExitCode {
         ],
         mappings: [
             write_back_keeps_concurrent_changes_of_its_page,
+            mounts_fill_unaligned_ranges_of_new_file,
             stat_during_growth_keeps_stores,
             lock_passes_stores_to_next_holder,
             open_keeps_pages_that_direct_read_fills,

@@ -7,7 +7,9 @@ use std::time::Duration;
 use anyhow::Result;
 use rustix::fs::{FallocateFlags, fallocate};
 
-use crate::fixture::{Workspace, assert_same_bytes, generate_bytes, map_shared, repeat_during};
+use crate::fixture::{
+    MOUNT_COUNT, Workspace, assert_same_bytes, generate_bytes, map_shared, repeat_during,
+};
 
 pub fn write_back_keeps_concurrent_changes_of_its_page(workspace: &Workspace) -> Result<()> {
     fs::write(workspace.get_path(0, "a/file"), [1; 4096])?;
@@ -87,4 +89,32 @@ pub fn open_keeps_pages_that_direct_read_fills(workspace: &Workspace) -> Result<
     })?;
     assert_same_bytes(&fs::read(workspace.get_path(1, "a/target"))?, &content);
     Ok(fs::remove_dir_all(workspace.get_path(0, "a"))?)
+}
+
+/// Each mount maps the pages that it shares while its neighbors have stored only half of their bytes.
+pub fn mounts_fill_unaligned_ranges_of_new_file(workspace: &Workspace) -> Result<()> {
+    for half_bytes in [2, 1001, 300_001] {
+        let path = format!("a/{half_bytes}");
+        let content = generate_bytes(2, 2 * half_bytes * MOUNT_COUNT);
+        workspace
+            .open_writable(0, &path)?
+            .set_len(content.len() as u64)?;
+        let map_file = |mount| map_shared(&workspace.open_writable(mount, &path)?);
+        let mut mappings = (0..MOUNT_COUNT).map(map_file).collect::<Result<Vec<_>>>()?;
+        for half in 0..2 {
+            for (mount, mapping) in mappings.iter_mut().enumerate() {
+                let offset = (2 * mount + half) * half_bytes;
+                mapping[offset..][..half_bytes].copy_from_slice(&content[offset..][..half_bytes]);
+                mapping.flush()?;
+            }
+        }
+        assert_same_bytes(&fs::read(workspace.get_path(0, &path))?, &content);
+        mappings[0].fill(0);
+        mappings[0].flush()?;
+        assert_same_bytes(
+            &fs::read(workspace.get_path(1, &path))?,
+            &vec![0; content.len()],
+        );
+    }
+    Ok(())
 }

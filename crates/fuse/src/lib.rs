@@ -26,12 +26,14 @@ mod replies;
 mod stale_retries;
 mod system_calls;
 mod truncation;
+mod watchdog;
 mod write_back;
 mod write_copies;
 mod write_history;
 mod writes;
 mod xattrs;
 
+use std::fs::File;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -125,17 +127,6 @@ pub fn mount(
         session_result: Arc::new(SetOnce::new()),
     };
     let session_result = mount.session_result.clone();
-    std::thread::Builder::new()
-        .name("fuse-session".into())
-        .spawn(move || drop(session_result.set(session.run())))?;
-    if is_root && let Err(error) = set_readahead(mount_point, options.readahead_bytes) {
-        tracing::warn!(%error, "cannot set read_ahead_kb of {}", mount_point.display());
-    }
-    Ok(mount)
-}
-
-/// `FUSE_INIT` can only lower the readahead, so it is raised through the mount's sysfs entry.
-fn set_readahead(mount_point: &Path, readahead_bytes: usize) -> io::Result<()> {
     let status = rustix::fs::statx(
         CWD,
         mount_point,
@@ -143,8 +134,30 @@ fn set_readahead(mount_point: &Path, readahead_bytes: usize) -> io::Result<()> {
         StatxFlags::empty(),
     )?;
     let (major, minor) = (status.stx_dev_major, status.stx_dev_minor);
+    let run_session = move || {
+        let path = format!("/sys/fs/fuse/connections/{minor}/abort");
+        match File::options()
+            .write(true)
+            .open(&path)
+            .and_then(watchdog::start_watchdog)
+        {
+            // Its standard input stays open for the rest of this process.
+            Ok(child) => std::mem::forget(child),
+            Err(error) => tracing::warn!(%error, "cannot start the watchdog for {path}"),
+        }
+        drop(session_result.set(session.run()));
+    };
+    std::thread::Builder::new()
+        .name("fuse-session".into())
+        .spawn(run_session)?;
+    // `FUSE_INIT` can only lower the readahead, so it is raised through the mount's sysfs entry.
     let path = format!("/sys/class/bdi/{major}:{minor}/read_ahead_kb");
-    std::fs::write(path, (readahead_bytes / 1024).to_string())
+    if is_root
+        && let Err(error) = std::fs::write(path, (options.readahead_bytes / 1024).to_string())
+    {
+        tracing::warn!(%error, "cannot set read_ahead_kb of {}", mount_point.display());
+    }
+    Ok(mount)
 }
 
 impl Mount {

@@ -125,9 +125,7 @@ impl Node {
             let has_map = has_map.clone();
             move || match has_map.load(Ordering::Acquire) {
                 true => Ok(()),
-                false => Err(Error::Unavailable {
-                    reason: format!("{node} has no cluster map yet"),
-                }),
+                false => Err(Error::NodeStarting { node }),
             }
         });
         host.register_routes(&mut router);

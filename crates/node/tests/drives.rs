@@ -103,8 +103,8 @@ async fn drives_refuse_requests_until_revocations_are_known() {
     let (address, request) = (node.local_address(), ResetZone { location });
     let rpc = RpcClient::new(fixture.network.create_host("peer", Role::Node));
     let result = rpc.call(&address, &request, Duration::from_secs(1)).await;
-    let reason = "node 0 has no cluster map yet".to_owned();
-    assert_eq!(result, Err(Error::Unavailable { reason }));
+    let node = shinglefs_protocol::NodeId(0);
+    assert_eq!(result, Err(Error::NodeStarting { node }));
 }
 
 #[tokio::test(start_paused = true)]

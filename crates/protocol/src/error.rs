@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, AllocationId, DriveId, GroupId, LeaseEpoch, Role, SegmentId, SessionId, ZoneId,
+    Address, AllocationId, DriveId, GroupId, LeaseEpoch, NodeId, Role, SegmentId, SessionId, ZoneId,
 };
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -81,6 +81,10 @@ pub enum Error {
 
     #[error(transparent)]
     File(#[from] FileError),
+
+    /// The node runs, and serves its drives once the cluster map has a leader.
+    #[error("{node} has no cluster map yet")]
+    NodeStarting { node: NodeId },
 }
 
 impl Error {
@@ -92,6 +96,7 @@ impl Error {
                 | Self::Timeout { .. }
                 | Self::Unavailable { .. }
                 | Self::NotLeader { .. }
+                | Self::NodeStarting { .. }
         )
     }
 }

@@ -26,7 +26,7 @@ use crate::drive_outages::DriveOutages;
 /// One in this many reads still goes to a slow drive, so that its recovery is measured.
 const SLOW_DRIVE_PROBE_DIVISOR: u64 = 16;
 /// How long a read waits for unreachable nodes to return before it fails. Time in which the shard
-/// is unavailable too does not count, so a read outlasts a restart of the whole cluster.
+/// is unavailable too, or a node waits for the cluster map, does not count, so a read outlasts a restart of the whole cluster.
 const UNAVAILABLE_TIMEOUT: Duration = Duration::from_secs(15);
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -51,6 +51,8 @@ struct DecodeFailure {
     error: Error,
     /// The drives that did not answer, and are not known to be lost.
     silent_drives: Vec<DriveId>,
+    /// One of those is on a node that waits for the cluster map.
+    has_starting_node: bool,
     /// A drive could not read some block, so shorter ranges may be readable.
     has_media_error: bool,
 }
@@ -60,6 +62,7 @@ impl From<Error> for DecodeFailure {
         Self {
             error,
             silent_drives: Vec::new(),
+            has_starting_node: false,
             has_media_error: false,
         }
     }
@@ -216,6 +219,9 @@ impl SegmentReader {
                 (failure.silent_drives.iter()).any(|&drive| !self.outages.has_timed_out(drive));
             if current != *layout {
                 layout = Cow::Owned(current);
+            } else if failure.has_starting_node {
+                waited = Duration::ZERO;
+                sleep(RETRY_INTERVAL).await;
             } else if is_retryable && waited < UNAVAILABLE_TIMEOUT {
                 sleep(RETRY_INTERVAL).await;
             } else {
@@ -374,7 +380,7 @@ impl SegmentReader {
             .map(fetch)
             .collect();
         let (mut silent_drives, mut has_media_error) = (Vec::new(), false);
-        let mut has_reset_zone = false;
+        let (mut has_reset_zone, mut has_starting_node) = (false, false);
         loop {
             let next = tokio::select! {
                 biased;
@@ -405,6 +411,7 @@ impl SegmentReader {
                     let health = self.drives.cluster.get_map().get_drive_health(drive);
                     if error.is_transient() && health != DriveHealth::Lost {
                         silent_drives.push(drive);
+                        has_starting_node |= matches!(error, Error::NodeStarting { .. });
                     }
                     has_reset_zone |= matches!(error, Error::AllocationMismatch { .. });
                     has_media_error |= matches!(error, Error::ZoneFailed { .. });
@@ -413,6 +420,7 @@ impl SegmentReader {
                     return reconstruct(&columns).map_err(|error| DecodeFailure {
                         error,
                         silent_drives,
+                        has_starting_node,
                         has_media_error,
                     });
                 }

@@ -22,6 +22,11 @@ use crate::platform::drive::{DriveSnapshot, PendingFaults, SimulatedDrive};
 use crate::profile::choose_value;
 use crate::workload::Model;
 
+/// How long a host counts as disturbed after its return.
+const EXEMPTION_MS: u64 = 4000;
+/// The time from a node's start to its first heartbeat.
+const REJOIN_MS: u64 = 500;
+
 pub struct Injector {
     pub cluster: Cluster,
     /// The task that runs each client host's workloads.
@@ -210,7 +215,13 @@ impl Injector {
                 match self.return_times_ms.get(&index) {
                     Some(&time_ms) if time_ms <= now_ms => self.restore_host(index),
                     None if self.cluster.hosts[index].process.is_none() => {
-                        let delay_ms = self.generator.random_range(1..2500);
+                        let mut delay_ms = self.generator.random_range(1..2500);
+                        // Two outages with no heartbeat between them could make a third node lost.
+                        let may_lack_heartbeat = (self.exemption_end_times_ms.get(&index))
+                            .is_some_and(|end_ms| now_ms < end_ms - EXEMPTION_MS + REJOIN_MS);
+                        if may_lack_heartbeat && !self.victims.contains(&index) {
+                            delay_ms = delay_ms.min(100);
+                        }
                         self.schedule_return(index, delay_ms);
                     }
                     _ => {}
@@ -228,7 +239,7 @@ impl Injector {
         tracing::info!(host = self.cluster.hosts[index].name, "a host returns");
         self.return_times_ms.remove(&index);
         self.exemption_end_times_ms
-            .insert(index, self.get_time_ms() + 4000);
+            .insert(index, self.get_time_ms() + EXEMPTION_MS);
         self.cluster
             .network
             .heal_host(&self.cluster.hosts[index].name);

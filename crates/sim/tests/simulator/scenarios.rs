@@ -293,6 +293,33 @@ fn read_fails_with_three_dead_drives_and_succeeds_when_they_return() {
 }
 
 #[test]
+fn read_waits_for_third_node_that_has_no_cluster_map() {
+    let mut cluster = Cluster::start(6, ClusterOptions::default());
+    write_files(&mut cluster, &[100_000]);
+    let nodes = list_column_nodes(&mut cluster);
+    for &node in &nodes[..2] {
+        cluster.hosts[node].drives[1].inject_fault(Fault::DeadDrive);
+    }
+    cluster.kill_process(nodes[2]);
+    for other in (0..cluster.options.node_count).filter(|&other| other != nodes[2]) {
+        (cluster.network)
+            .partition_hosts(&cluster.hosts[nodes[2]].name, &cluster.hosts[other].name);
+    }
+    cluster.start_node(nodes[2]);
+    let network = cluster.network.clone();
+    let content = cluster.run_on_client(1, async move |client| {
+        let heal = async {
+            tokio::time::sleep(Duration::from_secs(40)).await;
+            network.heal_partitions();
+        };
+        futures::future::join(read_file(&client, &get_path(100_000)), heal)
+            .await
+            .0
+    });
+    assert!(content.unwrap() == generate_content(100_000, 100_000));
+}
+
+#[test]
 fn three_corrupt_blocks_fail_only_the_file_in_their_codeword() {
     let mut cluster = Cluster::start(7, ClusterOptions::default());
     let lengths = [30_000, 30_001];

@@ -13,7 +13,7 @@ const NODE_COUNT: usize = 6;
 /// An append then times out, but its drive does not fail and still binds zones.
 const COMMAND_LATENCY_MS: u64 = 14_000;
 /// Each is a staging stripe of three cells.
-const ATTEMPT_COUNT: u64 = 140;
+const ATTEMPT_COUNT: u64 = 400;
 
 fn write_to_slow_drives(slow_node_count: usize) {
     let mut options = ClusterOptions {
@@ -22,8 +22,8 @@ fn write_to_slow_drives(slow_node_count: usize) {
         shard_count: 1,
         ..ClusterOptions::default()
     };
-    options.data_geometry.zone_count = 512;
-    options.data_geometry.max_open_zone_count = 512;
+    options.data_geometry.zone_count = 2048;
+    options.data_geometry.max_open_zone_count = 2048;
     let mut cluster = Cluster::start(11, options);
     let set_latency = |cluster: &Cluster, latency_ms| {
         for host in &cluster.hosts[..slow_node_count] {

@@ -301,11 +301,11 @@ fn read_waits_for_third_node_that_has_no_cluster_map() {
         cluster.hosts[node].drives[1].inject_fault(Fault::DeadDrive);
     }
     cluster.kill_process(nodes[2]);
+    cluster.start_node(nodes[2]);
     for other in (0..cluster.options.node_count).filter(|&other| other != nodes[2]) {
         (cluster.network)
             .partition_hosts(&cluster.hosts[nodes[2]].name, &cluster.hosts[other].name);
     }
-    cluster.start_node(nodes[2]);
     let network = cluster.network.clone();
     let content = cluster.run_on_client(1, async move |client| {
         let heal = async {

@@ -76,3 +76,9 @@ at the end of the lease, and then every 2 ms until the thread has run.
 | `..` after a move by another mount | The kernel follows its own parent pointer and sends no request |
 | `O_PATH` | It sends no `OPEN`. Holding every inode that a kernel has cached would keep deleted files' space indefinitely |
 | Write-back that is still queued at a `rename` | Kernels that write back from temporary pages end the write-back before the mount has the data. Linux 7.3 waits; no older kernel was tested |
+
+## A killed mount that cannot exit
+
+An invalidation waits uninterruptibly for a page with a request in progress. If the mount is killed then, that thread keeps `/dev/fuse` open, and the mount and its
+callers hang. That happened in 3 of 12 kills beside stores to a mapping, and in none of 12 with a child process that aborts the connection when the mount's session thread ends.
+A kill of the whole cgroup, which is how the independent check met it, also ends that child; `umount --force` then frees them.

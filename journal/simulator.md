@@ -117,6 +117,9 @@ seeds 0 to 59 of a development build caught `data-flush` (seed 2), `read-hash` (
   the right bytes: two equal errors cancel in P, and the writer's hash confirmed the decode.
 - The injector ended the faults of all drives after exceeding the tolerance. A zone that had died while open came back open, unknown to its node,
   and the drive then refused to open another. Now only the drives that it had failed return, and their nodes reload them.
+- Seed 406928 crashed a third node again 77 ms after its restart. It was away for 4.7 s, beyond the profile's `lost_timeout`, so three nodes were lost and a read failed.
+  Such a node now returns within 100 ms. Seed 404912 had the same symptom and was a real fault: a restarted node refused reads until the cluster map had a leader
+  again, 16 s later. A read now waits for such a node.
 - A crashed client left its fill files behind, so repair had no space. Its successor now deletes them.
 - A misdirected write of a blank drive's label makes the node refuse that drive, which is correct and
   needs an operator. Labels are no longer damaged.

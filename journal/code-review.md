@@ -108,3 +108,9 @@ is still accepted in that interval; closing it needs the revocations on every no
 
 Searches found no unused dependency, no dependency that points up the layers, and no public item without a caller. The repeated blocks that were read are signatures and field lists.
 Of 50 variants of two configuration files, such as other line ends and missing keys, 37 gave the same result and 13 an error with a line number.
+
+## An intermittent test of a full metadata drive
+
+`leader_with_full_drive_hands_over_to_a_voter_with_free_space` failed in two ways. It expected the new leader to know of the full drive before the next heartbeat's
+reply, which failed in 1 of 120 runs; it now waits for that. In 16 of 900 runs a write got `NoSpace` during the hand-over. **That one is undiagnosed**, and is probably
+a fault of the product: a full leader returns `NoSpace` whenever it has no successor at that instant.

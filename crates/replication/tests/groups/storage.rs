@@ -195,6 +195,9 @@ async fn leader_with_full_drive_hands_over_to_a_voter_with_free_space() {
         .await;
     let (node, leader) = cluster.wait_for_leader(GROUP).await;
     assert_ne!(node, 3);
+    assert!(cluster.get_status(3, GROUP).unwrap().is_out_of_space);
+    // The leader learns of that only from the reply to its next heartbeat.
+    sleep(Duration::from_secs(1)).await;
     assert!(leader.transfer_leadership(NodeId(3)).await.is_err());
     cluster.verify_leader(GROUP).await;
 }

@@ -2,172 +2,187 @@
 
 ## Problem
 
-The runs in [power-loss.md](power-loss.md) were shorter, at most 78% full, and older than much of the code. The first check ran on commit 6dfa8e1.
-The lock queue, appends, mapped files, placement, hang detection, the drive scheduler and Raft's threading changed afterwards, so the second ran on
-commit dd14e08. The author of each check, a model, wrote none of the filesystem.
+The runs in [power-loss.md](power-loss.md) were shorter, at most 78% full, and older than much of the code. Two [earlier checks](#the-earlier-checks) ran on commits
+6dfa8e1 and dd14e08. Unknown calls, mapped files, directory moves, pacing, and the handling of slow drives and partial partitions changed afterwards, so a third ran
+and ended on commit 3b9204e. The author of each check, a model, wrote none of the filesystem.
 
-**Result of both: no acknowledged byte or name was lost, and no read returned wrong or outdated bytes.** In the second, `fsync` took up to 20 s
-within the fault tolerance instead of 54 s. Writes got `ENOSPC` while two nodes were lost, and one size was undocumented; see [What went wrong](#what-went-wrong).
+**Result: no acknowledged byte or name was lost, and no read returned wrong or outdated bytes.** No fault of a storage node caused an error. The run found that a
+killed mount could hang, and that a refused write can change the modification time; see [What went wrong](#what-went-wrong).
 
 ## Method
 
 Twenty two-core virtual machines each ran a node with two emulated drives of 256 zones of 1 MiB, on a disk that drops unsynced writes at a power
-loss. The cluster had 8 shards, `scale = 256`, no timing model and a `grace_period` of 60 s. Five more machines ran two mounts each.
-Under load the storage machines' median CPU use was 49 to 74%, network tunnels included.
+loss. The cluster had 8 shards, `scale = 256`, no timing model and a `grace_period` of 60 s. Under load their median CPU use was 62 to 75%, network tunnels included.
+Four more machines ran three mounts each. Five mounts could trace their callers, four lacked `CAP_SYS_PTRACE`, and three ran in a pid namespace of their own.
 
-The cluster was filled to 85% with 34,500 files (7.2 GB), and aged by 2.7 GB of skewed churn, twice the free space. Two workloads then ran for
-32 minutes and 49 seconds, the last 30 minutes under faults. Users wrote 22 GB, the cleaner copied 124 GB, and repair wrote 3.8 GB. Deleting cold files held
-the fill at 85 to 86% for 18 minutes. They then ran out, and it rose to 89.6%.
+The cluster was filled to 85% with 33,000 files (7.2 GB), and aged by 2.6 GB of skewed churn, twice the free space. Three fixes landed during the run.
+After each, all processes were restarted with the new binary, and the filesystem and the record continued:
 
-| Workload | Machines | Operations during the run |
+| Commit | Minutes under faults | Destroyed nodes |
 |---|---|---|
-| `shinglefs fault-test workload` | 3 | 475,119 |
-| A Python recorder with its own checker, written for this run and not in the repository | 4 | 364,250 |
+| 711bc6d | 9, after 2 without | One |
+| 20f7fcb | 11 | |
+| f64ebf7 | 10, then 8 without | One |
+| 3b9204e | 30 | Two at once; later one machine disappeared, unplanned |
 
-The second recorder logs a digest of every file that it writes or reads:
+Removing and shrinking cold files held the fill at a median of 85.0%. On the last commit it stayed between 82.6 and 86.6%. Earlier it fell as low as 76% for two minutes,
+probably because the recorder kept removing files while a dead mount's session delayed their deletion.
+
+In 74 minutes users wrote 68 GB, the cleaner copied 270 GB, and repair wrote 8.5 GB.
+
+| Workload | Machines | Operations, with the fill and the read-back |
+|---|---|---|
+| `shinglefs fault-test workload` | 3 | 1,485,716 |
+| A Python recorder with its own checker, written for this run and not in the repository | 4 | 1,229,557; 410,290 in the last commit's 30 minutes |
+
+The second recorder logs a digest of every file that it writes or reads. It writes through system calls, `io_uring` and `io_submit`, on all three kinds of mount.
 
 | Load | Count |
 |---|---|
-| Files of 32-rank checkpoints; reads of them from another machine | 5,996; 24,768 |
-| Reads of the corpus (49 GB); of the churn tree | 12,266; 55,819 |
-| Replacements by `rename`, each read at once on another mount | 7,722: 6,540 across shards, 3,109 written through a mapping without `msync`, 1,533 still open and not synced |
-| Renames of a directory with an open file that was not synced | 1,135 |
-| Small files; those read after another mount's `unlink` | 9,584; 6,669 |
-| Changes in place: `pwrite`, `O_SYNC`, `RWF_NOAPPEND`, `mmap`, truncation, rewrites, holes | 9,024 |
-| Appends from eight mounts, by `write`, `writev` and `RWF_APPEND`; reads of those logs | 35,646, 532 of them of 1.1 to 3 MB; 1,917 |
-| Increments of a counter by eight contenders, under `flock`; `fcntl`; open file description locks | 14,884; 11,392; 10,095 |
-| Races of two mounts, each for `O_EXCL`, `rename` and `unlink` | 3,006 |
-| Listings | 3,468 |
+| Files of 32-rank checkpoints; reads of them, nearly all from another machine | 6,968; 48,196 |
+| Reads of the corpus; of the churn tree | 41,824; 117,366 |
+| Replacements by `rename` in the churn tree | 23,669 |
+| Replacements of 16 contended files, mostly across shards, half of them still open or mapped and not synced; reads of them | 15,730; 131,380 |
+| Renames of a directory with an open file that was not synced | 4,493 |
+| Small files; those read after another mount's `unlink` | 24,657; 9,801 |
+| Changes in place: `pwrite`, `O_SYNC`, `O_DIRECT`, `RWF_NOAPPEND`, `mmap`, truncation, holes, modes, times, extended attributes | 38,927 |
+| Writes of disjoint, unaligned ranges of one file by twelve mounts | 31,724 |
+| Acknowledged appends; those of 0.5 to 3 MB; reads of the logs | 140,169; 765; 26,410 |
+| Increments of a counter by twelve contenders, under `flock`; `fcntl`; open file description locks | 21,364; 16,390; 18,104 |
+| Races of two to four mounts for `O_EXCL`; `rename`; `unlink`; each of `mkdir` and `rmdir` | 25,967; 25,990; 23,876; 2,643 |
+| Listings | 11,093 |
 
-The recorders' clocks were compared every 5 s. They differed by at most 15.5 ms during the run and 28.3 ms during the fill, the round trip included. Both checkers
-used a bound of 29 ms. Checks between the two mounts of one machine need none.
+The recorders' clocks were compared every 3 s. One drifted by 21 ppm, to 0.1 s. A linear fit of each offset was therefore subtracted from the recorded times. The remaining difference
+was at most 5 ms, the round trip included. The second checker used that bound, and the first 8 ms.
 
-At the end all 25 machines lost power, two nodes stayed off, and new mounts read back every path of both workloads.
+At the end all 24 machines lost power, two nodes stayed off, and new mounts read back every path of both workloads.
 
-## Faults
+## Faults and stalls
 
-104 of the 121 faults were drawn at random, 2 to 6 s apart. The others were scheduled. Apart from the power losses on all nodes, at most two nodes had failed at a time.
+Most faults and their victims were drawn at random, 4 to 12 s apart. The table has the longest system call of either workload in seconds, over all four commits. A call belongs to the fault whose period
+it overlaps most. The calls of a client during its own fault are omitted. Processor speeds differ between these machines by up to a factor of two.
 
-| Count | Fault |
-|---|---|
-| 17 | Power loss on all nodes, for 1 to 3 s |
-| 27 | Power loss on one or two nodes, for 1 to 12 s |
-| 17 | One or two nodes paused for 2 to 18 s, and once two for 75 s |
-| 24 | One or two nodes partitioned for 7 to 12 s: from all machines (6), from the mounts (5), from the other nodes (3), or in one direction (10) |
-| 10 | The disks of one or two nodes limited to 20 operations and 1 MiB per second, for 10 to 20 s |
-| 8 | The clocks of one or two nodes stepped by 30 minutes to a day, and back |
-| 3 | 10% loss, reordering and duplication, and 50 ms of delay on one node, for 8 s |
-| 2 | One node destroyed, and later two at once. All others lost power meanwhile. Blank machines took the addresses after 2 to 4 minutes |
-| 13 | A client machine partitioned (6 s, 45 s), paused (6 s, 40 s) or powered off |
+| Fault, on one or two nodes unless it says otherwise | Count | `fsync`, `close` | `rename` | `open` | `read` | Lock |
+|---|---|---|---|---|---|---|
+| None, for 2 minutes | | 3.6 | 2.1 | 1.8 | 0.9 | 5.3 |
+| Power loss, 1 to 13 s | 26 | 10.5 | 6.1 | 4.5 | 2.3 | 15.1 |
+| Power loss on all nodes, 1 to 3 s | 19 | 10.0 | 9.0 | 7.7 | 6.9 | 19.1 |
+| Pause, 3 to 16 s | 11 | 7.2 | 4.3 | 3.0 | 2.2 | 10.5 |
+| Pause of two, 75 s | 2 | 6.5 | 4.1 | 2.8 | 2.6 | 10.8 |
+| Partition for 8 to 14 s from all machines | 7 | 6.3 | 2.9 | 2.2 | 1.9 | 8.6 |
+| The same from the mounts only | 18 | 6.4 | 4.4 | 3.4 | 3.1 | 9.3 |
+| The same from the other nodes only | 11 | 10.4 | 5.7 | 6.3 | 1.9 | 10.6 |
+| The same in one direction | 14 | 9.0 | 5.1 | 3.5 | 3.0 | 12.0 |
+| Disks limited to 20 operations and 1 MiB per second, 12 to 20 s | 16 | 9.7 | 8.1 | 6.7 | 4.0 | 15.3 |
+| Clock stepped by 45 s to a day, and back | 9 | 5.1 | 3.3 | 5.2 | 1.0 | 9.9 |
+| 10% loss, reordering and duplication, and 50 ms of delay, 8 s | 7 | 2.5 | 3.7 | 2.6 | 1.1 | 5.4 |
+| Two different faults on two nodes | 19 | 11.0 | 6.9 | 5.9 | 2.8 | 10.8 |
+| One node destroyed, and replaced after 2 minutes | 2 | 5.3 | 6.5 | 3.0 | 4.3 | 11.4 |
+| Two destroyed, and replaced after 3 minutes | 1 | 16.1 | 21.5 | 19.3 | 12.2 | 30.8 |
+| Power loss on all others while one or two were destroyed, once twice within 14 s | 4 | 30.2 | 31.6 | 31.2 | 32.1 | 32.7 |
+| Any of these while the machine that disappeared was absent, so up to three failed nodes | 15 | 18.7 | 19.4 | 16.5 | 16.4 | 24.8 |
+| A client partitioned (6 s, 45 s), paused (6 s, 40 s) or powered off | 18 | 6.2 | 3.7 | 2.5 | 1.1 | 45.7 |
+
+Of these 199 faults, 96 hit the last commit. A wait for a lock includes the commits of the holders before it. Two waits, of 33 and 46 s, began at a client's power loss
+and count in the last row instead of the next fault's.
 
 ## Promises
 
 | Promise | Evidence | Result |
 |---|---|---|
-| P1: acknowledged bytes and names survive two failures | Both checkers. The read-back found each file of the second workload with its last content | Held |
-| P2: `rename` is atomic and never undone; it publishes buffered writes and stores to mappings | Every read of a replaced file or a renamed directory | Held |
-| P3: close-to-open | Hand-offs, changes in place and checkpoint reads | Held |
-| P4: sequential writes only | `rejected_write_count` was 0 in 1,074 polls of `status`. At most 78 zones were open | Held |
-| P5: never wrong bytes; stalls or `ENOSPC`, never corruption | 228 operations got `ENOSPC`. No read failed | Held |
+| P1: acknowledged bytes and names survive two failures | Both checkers, and the read-back | Held |
+| P2: `rename` is atomic and never undone; it publishes buffered writes and stores to mappings | Every replaced name was a linearizable register | Held |
+| P3: close-to-open; disjoint writers do not disturb each other | Hand-offs, changes in place, disjoint ranges and checkpoint reads | Held |
+| P4: sequential writes only | `rejected_write_count` was 0 in 11,661 polls of `status`. At most 80 zones were open | Held |
+| P5: never wrong bytes | Every read, also while three nodes had failed | Held |
+| Two failures cause a stall, never an error | No `ENOSPC`, although only 77 MB were available at the least | Held |
 | Names are consistent at every moment; a retry takes effect once; no directory loop | Every group of names was linearizable | Held |
-| `O_EXCL` and concurrent renames have one winner | The races | Held |
-| Sizes, modes and extended attributes are current on other mounts, also of new files and directories | 34,063 comparisons | Held |
-| A size is never visible before its bytes | 30,980 reads of growing files | Held |
-| Appends lose and split nothing | Each acknowledged record was in its log once and whole, in the same order for all readers | Held; see below for sizes |
-| Locks exclude and publish writes | No two holders overlapped, and each counter equals its successful increments | Held |
-| Locks are granted in arrival order | In the first 23 minutes, later requests preceded 195 of 28,618: at most seven each, unless the waiter's machine was partitioned | Consistent; the 195 were not matched with changes of leader |
+| `O_EXCL` and concurrent renames have one winner | The races. 17,909 renames had a caller that its mount could not trace | Held. With a caller outside the pid namespace, 414 renames had a further winner, as documented |
+| An unknown `RWF_APPEND` never replaces another mount's bytes | 32,167 such records were acknowledged. 16,094 operations failed with `ESTALE`, each beside another mount's append | Held |
+| An unknown `RWF_NOAPPEND` is refused | 2,014 refusals changed no byte | Held |
+| Appends lose and split nothing | Each acknowledged record was in its log once and whole, in the same order for all readers. No read ended inside a record | Held |
+| A size is never visible before its bytes | 67,674 comparisons | Held |
+| Sizes, modes, explicit times and extended attributes are current on other mounts | 39,318 comparisons | Held; see below for times |
+| Locks exclude and publish writes | No two holders overlapped, and each read its predecessor's value | Held |
+| Locks are granted in arrival order | A request that was 100 ms later preceded 274 of 55,858 | Not decided; the 274 were not matched with changes of leader |
 | `readdir` returns a lasting entry exactly once | Listings during replacements | Held |
-| An unlinked file stays readable while open | The small files | Held |
-| Two failures cause a stall, never an error | The `ENOSPC` below. Two `EIO` were on the client whose sessions had expired | Held only while the data fitted |
-| A node that returns blank catches up; lost nodes are rebuilt | The cluster became healthy after each replacement | Held |
-| The namespace, the extents and the zones agree | `fsck` was clean after the ageing, and after the read-back with and without the two nodes. A scrub of 8.9 GiB found no damage | Held |
+| An unlinked file stays readable while open | The small files | Held, unless the session had expired |
+| Lost nodes are rebuilt; the namespace, the extents and the zones agree | The cluster ended healthy. `fsck` was clean after the ageing, after the faults, and after the read-back with and without the two nodes | Held |
+| A dead mount fails its calls, and blocked processes can be killed | Six power losses of a client | Violated once, on 711bc6d |
 
-No node or mount exited by itself. Only the drives of destroyed machines were marked as failed, and none after the pause of 75 s.
-
-## Stalls
-
-The longest call of either workload, in seconds. The first five rows omit calls that overlap a power loss on all nodes or a fault of a client.
-
-| Condition | `fsync` | `rename` | `flock` | `fcntl` lock | Replacement of a file |
-|---|---|---|---|---|---|
-| No fault, for 2.5 minutes | 3.8 | 13.8 | 3.9 | 4.7 | 13.7 |
-| Two nodes paused for 75 s | 6.8 | 9.8 | 9.9 | 10.8 | 10.5 |
-| Two slow disks for 20 s | 19.7 | 20.1 | 19.9 | 28.1 | 22.6 |
-| Two nodes destroyed, the first 60 s | 4.9 | 12.4 | 13.0 | 8.2 | 12.4 |
-| The same, during the rebuild at 96% of the remaining capacity | 19.9 | 19.3 | 19.5 | 34.1 | 26.3 |
-| Three power losses on all nodes within 18 s | 21.2 | 31.9 | 42.6 | 34.8 | 29.2 |
-| The first check, at worst | 54 | | 69 | 67 | 80 |
-
-A wait for a lock includes the commits of the holders before it. With a client cut off for longer than its session, another client's `flock` took 44 s.
+The collected logs show no node or mount that exited by itself. Those of the five lost machines end up to 14 minutes early.
 
 ## What went wrong
 
-- **`ENOSPC` within the fault tolerance.** Two of twenty nodes were destroyed at 86% full. Once they were declared lost, the data took 96% of the remaining
-  capacity, which is the limit. Writes failed in two bursts of 2 and 4 s. P5 allows that, but a cluster of this size needs more free space to lose two nodes without errors.
-  Five unlocks failed then, and their holders' increments were not committed.
-- **A size inside a record.** One reader stopped at a size of 3,745,067 bytes, which the file never had. That is the committed size plus an append of 1,366 bytes by the
-  reader's own mount, and other mounts' appends were committed before that one. All bytes were right. [semantics.md](../docs/semantics.md) now lists this.
-- **`rename` and `open` took 14 s without any fault.** The cause was not determined. A guess: the `rename` commits buffered data and waits for a segment, which takes up to 10 s more after
-  heavy writing ([write-stalls.md](write-stalls.md)), while the kernel holds the directories' locks.
-- **Two slow disks stalled some writes and reads for as long as they were slow**, 15 to 20 s. Reads also took up to 14 s when two nodes were cut off from only the mounts for 10 s.
-  Neither was diagnosed.
-- **Two of 10,000 new simulator seeds failed** (200000..210000). Both were mistakes of the fault injector, which commit f552376 fixes. Seed 200303 chose a crash step from an empty list.
-  Seed 202286 revived a dead zone as an open one, so a drive refused to open another. The checker's wrong guess was that the emulator kept a dead zone's slot.
+- **A killed mount could not exit** (711bc6d). One of its threads was invalidating a page, and waited for a request that the other, dead threads could not answer. It kept `/dev/fuse` open, so ten
+  killed application threads still hung after five minutes. Aborting the connection freed them. Commit f64ebf7 adds a watchdog process that does so. The kill that caused this
+  hit the whole cgroup, and would hit the watchdog too; [mount-failure.md](../docs/operations/mount-failure.md) has the manual remedy. This run did not exercise the watchdog.
+- **A refused write can change the modification time.** After an asynchronous `RWF_NOAPPEND` write beyond the end of the file has failed with `EOPNOTSUPP`, the kernel truncates the file to its
+  old size, which sets that time. The bytes and the size stay right. No promise covers it, and it is not fixed.
+- **Calls stalled for 32 s** when all nodes lost power twice within 14 s beside a destroyed one. The groups with a voter on it waited for `recovery_timeout` after each restart. One such
+  power loss cost 17 to 19 s.
+- **Calls took up to 23 s, and a lock 31 s, while two destroyed nodes were rebuilt** and the data filled 95% of the others. That was not diagnosed.
+- **The checker's first bounds on clock skew were wrong.** On partial records it used 20 and 25 ms, guessed from a short rehearsal, when the clocks differed by up to 55 ms. `fault-test check` then reported
+  about 1,950 violations of ordering. They disappear with the measured offsets.
 
 ### What the checkers reported
 
-Neither checker was changed or given an exemption after the run. `fault-test check` reported 161 violations of `NoErrors` and none of another rule. The second reported 132.
+Neither checker was changed or given an exemption after the run began.
+
+`fault-test check` reported 95 violations of `NoErrors` and none of another rule. The second reported 110, and the same on the uncorrected times with their bound of 103 ms.
 
 | First | Second | Cause |
 |---|---|---|
-| 143 | 85 | `ENOSPC` |
-| | 33 | Temporary files that those failed writes left, which have no version in the record |
-| | 4 | `ENOENT` from removing a checkpoint file whose write had failed |
-| | 8 | The five failed unlocks, and therefore the three counters' totals |
-| | 1 | The size inside a record |
-| | 1 | A mistake of the checker: it expected a log from before the run, to which nothing was appended |
-| 2 | | `EIO` from `flock` and `rename`, after the client's sessions had expired |
-| 16 | | Never returned, because the client lost power |
+| 87 | 59 | No completion was recorded, because the client lost power |
+| 8 | 6 | `EIO` after the client's sessions had expired |
+| | 2 | `ESTALE` from reading an unlinked or replaced file after the same |
+| | 43 | The modification time after a refused write |
 
 ## Controls
 
-One result was changed in a copy of each record. For the previous version of a file in the read-back, `fault-test check` reported one violation each of
-`AcknowledgedWrites` and `AtomicRename`. The second checker reported one more violation for each of eight changes: the previous version, a wrong digest, a missing file,
-a lost append, a duplicate append, a repeated counter value, an early lock grant and a wrong listing.
+The second checker detected each of 22 changes to a copy of its record, such as an outdated version, a wrong digest, a missing file, an overwritten append, an early lock grant
+and two winners of a race. On a local cluster of commit e9ef178, which precedes the handling of unknown calls, it reported 485 violations by appends and nine renames
+with several winners within a minute. The first checker's controls are the mutations in [fault-test.md](../docs/fault-test.md#what-it-can-detect), which were not repeated.
 
 ## Not covered
 
-Physical drives, the Linux zoned back end and the timing model; corrupt, dead and old drives, which the simulator and the scenarios of the fault test cover; three failed
-nodes, which the first check had; mounts that may not trace their callers; and the operator's procedures. A power loss here tears no 4 KiB block, and an `fsync` also saves other
-files' creates and renames. `rejected_write_count` was sampled, so a rejection just before a power loss could be missed. The second checker did not judge 1,350 reads that overlapped a
-change in place or followed a failed one. The first lets a failed operation take effect at any later time. Pairs of victims were mostly fixed neighbors, and lost nodes
-were rebuilt within minutes, not hours.
+Physical drives, the Linux zoned back end and the timing model; corrupt, dead and old drives, which the simulator and the scenarios of the fault test cover; a full cluster; reads through
+`io_uring`; mappings that race with other calls; permissions; and the operator's procedures. A power loss here tears no 4 KiB block, and an `fsync` also saves other
+files' creates and renames. `rejected_write_count` was sampled, so a rejection just before a power loss could be missed. Both checkers let a failed operation take effect at any later
+time, and the second stops judging a file after a failed change in place. Lost nodes were rebuilt within minutes, not hours.
 
-## The first check
+## The earlier checks
 
-Commit 6dfa8e1 ran on the same configuration for 31 minutes, with 712,149 operations and 119 faults. Its second recorder was another program, without appends, mapped files
-before a rename, or races. One machine disappeared for an unknown reason during the 75 s pause of two others, so three nodes had failed for that time. Then 19 reads gave `EIO` and
-3,865 writes `ENOSPC`, and everything was readable afterwards. The only other errors were four on a client whose sessions had expired. Seeds 100000..110000 passed.
+Both used the same storage cluster, five client machines with two mounts each, and a recorder of their own. Neither found a lost, outdated or wrong byte or name.
 
-| What went wrong | Since then |
-|---|---|
-| With two nodes destroyed, an `fsync` took 54 s and a replacement 80 s, although 700 to 930 zones were empty. With two partitioned for 12 s, an `fsync` took 32 s | [write-stalls.md](write-stalls.md) |
-| With three silent nodes, reading a file failed after up to 74 s, although one attempt is retried for only 15 s | The same |
-| After its 75 s pause, a node reported a drive as failed | The same |
-| A wait for `flock` took 69 s among six contenders | [lock-fairness.md](lock-fairness.md) |
-| `ESTALE` after a session's expiry was undocumented | Documented |
-| A rehearsal on 20 drives of 168 zones got `ENOSPC` at 95% of the remaining capacity. Its unpaced ageing had a write amplification of 15, against 4 on 40 drives of 256 zones | Not repeated |
+| Commit | Minutes | Operations | Faults | Longest `fsync` | Errors |
+|---|---|---|---|---|---|
+| 6dfa8e1 | 31 | 712,149 | 119 | 54 s | 19 `EIO` and 3,865 `ENOSPC` while a machine had disappeared beside two paused ones; four after sessions had expired |
+| dd14e08 | 33 | 839,369 | 121 | 20 s | 228 `ENOSPC` while the data took 96% of 18 nodes; two after sessions had expired |
+
+| Check | What went wrong | Since then |
+|---|---|---|
+| First | With two nodes destroyed, an `fsync` took 54 s and a replacement 80 s, although 700 to 930 zones were empty. With two partitioned for 12 s, an `fsync` took 32 s | [write-stalls.md](write-stalls.md) |
+| First | With three silent nodes, a read failed only after up to 74 s. After a 75 s pause, a node reported a drive as failed | The same |
+| First | A wait for `flock` took 69 s among six contenders | [lock-fairness.md](lock-fairness.md) |
+| First | `ESTALE` after a session's expiry was undocumented | Documented |
+| First | A rehearsal on 20 drives of 168 zones got `ENOSPC` at 95% of the remaining capacity, and had a write amplification of 15 instead of 4 | Not repeated |
+| Second | The fill rose to 89.6% once the cold files had run out | The third check held it |
+| Second | A reader stopped at a size inside a record, which included its own mount's uncommitted append | [semantics.md](../docs/semantics.md) allows that only for `SEEK_END` |
+| Second | `rename` took 14 s without a fault. The wrong guess was a wait for a segment | A rehearsal of the third check traced it to directory moves, which held the cluster-wide lock while they waited for leases. Commit 0114240 fixes it |
+| Second | Two slow disks stalled writes and reads for 15 to 20 s. Two nodes that were cut off from the mounts stalled reads for 14 s | [partial-failures.md](partial-failures.md) |
+| Second | Simulator seeds 200303 and 202286 failed through mistakes of the injector: it chose a crash step from an empty list, and revived a dead zone as an open one. The wrong guess was that the emulator kept a dead zone's slot | Commit f552376 |
 
 ## Review of changed tests
 
-Between commits 61086c8 and 6dfa8e1, two became less strict:
+Each check reviewed every removed or changed line of a test. These became less strict:
 
-- The checker's self-test on a local filesystem omits reads that overlap an append, which a local filesystem does not make atomic.
-- The 64-zone tests in `space.rs` allow `ENOSPC` at 91.5% instead of 94%, and the churn with a node down first deletes a twelfth of the files. The original limits and workload run
-  on 168 zones. The lowest fill that was measured on 64 zones is 93.76%, so those tests would miss a loss of two points.
-
-Between 6f245ac and dd14e08, every removed or changed line of a test was reviewed. Most were renamed, moved, or follow a change of the product. These check less:
-
-- The credentials test asserts the format of a printed serial, but no longer parses it back.
-- Four POSIX tests are ignored without root, one of them older.
-- With every class saturated, the scheduler's test expects a seventh of a drive for reads and maintenance instead of a quarter, because there are now two write classes.
+| Commits | Test |
+|---|---|
+| 61086c8 to 6dfa8e1 | The checker's self-test on a local filesystem omits reads that overlap an append, which a local filesystem does not make atomic |
+| | The 64-zone tests in `space.rs` allow `ENOSPC` at 91.5% instead of 94%, and the churn with a node down first deletes a twelfth of the files. The original limits run on 168 zones. The lowest measured fill on 64 zones is 93.76% |
+| 6f245ac to dd14e08 | The credentials test no longer parses a printed serial back. Four POSIX tests are ignored without root |
+| | With every class saturated, the scheduler's test expects a seventh of a drive for reads and maintenance instead of a quarter, because there are two write classes |
+| e9ef178 to ae0ccca | `write_retries.rs` uses slow drives instead of a partition, which relays now bypass. It still passed when `write_buffers` was made to recurse on a failed append, and on a late one. Since commit 7092383 it fails for both |
+| | The decode policy's test no longer checks that k sources are faster. That rule moved to `estimate_decode_latency`, which has no unit test |
+| | The simulator restarts a node that is no victim within 100 ms if it crashes again before its first heartbeat, because seed 406928 made a third node lost. Its checks are unchanged |

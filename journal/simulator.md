@@ -74,7 +74,7 @@ Each seed ran once. A binary was built from the named commit.
 | 8000 to 11599 | 2131b7a | 8872, 11435 |
 | 11600 to 12699 | 45ed59b, which fixes bug 10 | None |
 | 100000 to 109999 | 6dfa8e1 | None |
-| 200000 to 209999 | dd14e08 | 200303 and 202286, both [mistakes of the injector](final-check.md#what-went-wrong) |
+| 200000 to 209999 | dd14e08 | 200303 and 202286, both [mistakes of the injector](final-check.md#the-earlier-checks) |
 | 210000 to 219999 | f552376, which changes only the injector | None |
 
 Seeds 4839 and 11435 were attributed to a bug by the same cycle of requests in their traces. A failed seed takes another path after

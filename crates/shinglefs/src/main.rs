@@ -17,8 +17,6 @@ mod operations;
 mod process;
 mod status;
 
-use std::process::ExitCode;
-
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
 
@@ -140,26 +138,16 @@ fn run_command(command: Command) -> Result<()> {
     }
 }
 
-fn main() -> ExitCode {
+fn main() {
     let program = std::path::PathBuf::from(std::env::args_os().next().unwrap_or_default());
     if program.ends_with(mount_helper::PROGRAM_NAME) {
         let arguments = mount_helper::MountHelperArguments::parse();
         let result = run_async(mount_helper::run_mount_helper(arguments));
-        return report_result(result, mount_helper::FAILURE_EXIT_CODE.into());
+        process::exit_process(result, mount_helper::FAILURE_EXIT_CODE);
     }
     let arguments = Arguments::parse();
     let is_server = matches!(arguments.command, Command::Node(_) | Command::Mount(_));
     let result = process::initialize_process(arguments.log_format, is_server)
         .and_then(|()| run_command(arguments.command));
-    report_result(result, ExitCode::FAILURE)
-}
-
-fn report_result(result: Result<()>, failure_code: ExitCode) -> ExitCode {
-    match result {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            eprintln!("{}{error:#}", process::ERROR_PREFIX);
-            failure_code
-        }
-    }
+    process::exit_process(result, libc::EXIT_FAILURE)
 }

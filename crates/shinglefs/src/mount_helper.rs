@@ -15,7 +15,7 @@ use crate::mount_point::is_mounted;
 
 pub const PROGRAM_NAME: &str = "mount.shinglefs";
 /// What mount(8) returns for a mount failure.
-pub const FAILURE_EXIT_CODE: u8 = 32;
+pub const FAILURE_EXIT_CODE: i32 = 32;
 const PID_DIRECTORY: &str = "/run/shinglefs";
 const LOG_DIRECTORY: &str = "/var/log/shinglefs";
 const POLL_INTERVAL: Duration = Duration::from_millis(20);

@@ -112,6 +112,17 @@ pub fn initialize_process(log_format: LogFormat, is_server: bool) -> Result<()> 
     Ok(())
 }
 
+/// Reports `result`, and exits without running the destructors of C libraries. That of AWS-LC frees
+/// its random generator, and the process aborts if an abandoned task then starts a TLS handshake.
+pub fn exit_process(result: Result<()>, failure_code: i32) -> ! {
+    let _ = io::stdout().flush();
+    if let Err(error) = &result {
+        let _ = writeln!(io::stderr(), "{ERROR_PREFIX}{error:#}");
+    }
+    // SAFETY: the call has no precondition.
+    unsafe { libc::_exit(result.map_or(failure_code, |()| libc::EXIT_SUCCESS)) }
+}
+
 pub fn count_cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }

@@ -138,3 +138,18 @@ fn status_reports_dead_drive_and_its_rebuild() {
         "expected dead, clear",
     );
 }
+
+/// A destructor that runs beside a TLS handshake can abort the process.
+#[test]
+fn command_exits_without_running_library_destructors() {
+    let cluster = TestCluster::start(5, 1);
+    let output = Command::new(crate::fixture::BINARY)
+        .args(["status", "--config"])
+        .arg(cluster.directory().join("admin.toml"))
+        .env("LD_DEBUG", "files")
+        .output()
+        .unwrap();
+    let loader_log = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.success() && !output.stdout.is_empty());
+    assert!(loader_log.contains("calling init") && !loader_log.contains("calling fini"));
+}

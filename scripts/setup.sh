@@ -17,9 +17,10 @@ install_packages() {
     if ! hash apt-get "${sudo[@]}" 2> /dev/null; then
         exit_with_error "install these packages as root first: ${packages[*]}"
     fi
-    "${sudo[@]}" apt-get update -qq
-    "${sudo[@]}" env DEBIAN_FRONTEND=noninteractive \
-        apt-get install -qq -y --no-install-recommends "${packages[@]}"
+    # The stages of .ci/run call this function concurrently, and apt-get fails while another one runs.
+    local apt_get=("${sudo[@]}" flock --close "$(command -v apt-get)" env DEBIAN_FRONTEND=noninteractive apt-get)
+    "${apt_get[@]}" update -qq
+    "${apt_get[@]}" install -qq -y --no-install-recommends "${packages[@]}"
 }
 
 # Succeeds if cargo has at least version $rust_version.

@@ -8,7 +8,7 @@ use shinglefs_sim::files::{generate_content, remove_path, write_file};
 use shinglefs_sim::{Cluster, ClusterOptions};
 use shinglefs_zone::{DeviceGeometry, Fault};
 
-use crate::scenarios::{get_path, list_live_segments, verify_files, write_files};
+use crate::fixture::{get_path, list_live_segments, verify_files, write_files};
 
 /// A file of at most this length fills one stripe of eight one-block cells.
 const STRIPE_BYTES: usize = 8 * BLOCK_PAYLOAD_BYTES;

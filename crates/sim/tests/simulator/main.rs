@@ -1,5 +1,6 @@
 mod cleaner;
 mod creation_lease;
+mod fixture;
 mod hand_over_model;
 mod partial_failures;
 mod pooled_segments;

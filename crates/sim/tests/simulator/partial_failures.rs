@@ -15,7 +15,7 @@ use shinglefs_sim::files::{
 use shinglefs_sim::{Cluster, ClusterOptions};
 use tokio::time::{Instant, sleep};
 
-use crate::scenarios::{get_path, list_column_nodes, measure_duration, write_files};
+use crate::fixture::{get_path, list_column_nodes, measure_duration, write_files};
 
 const FILE_BYTES: usize = 400_000;
 const LOAD_DURATION: Duration = Duration::from_secs(10);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use shinglefs_protocol::segment::SegmentState;
 use shinglefs_sim::{Cluster, ClusterOptions};
 
-use crate::scenarios::{list_column_nodes, list_live_segments, verify_files, write_files};
+use crate::fixture::{list_column_nodes, list_live_segments, verify_files, write_files};
 
 /// Both files go to the packed stream.
 const LENGTHS: [usize; 2] = [20_000, 20_001];

@@ -9,7 +9,7 @@ use shinglefs_sim::audit::Auditor;
 use shinglefs_sim::{Cluster, ClusterOptions};
 use shinglefs_zone::Fault;
 
-use crate::scenarios::{
+use crate::fixture::{
     list_column_nodes, list_live_segments, measure_duration, verify_file, verify_files, write_files,
 };
 

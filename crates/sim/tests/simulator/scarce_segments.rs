@@ -9,7 +9,7 @@ use shinglefs_sim::{Cluster, ClusterOptions};
 use shinglefs_zone::DeviceGeometry;
 use tokio::time::{Instant, sleep};
 
-use crate::scenarios::write_files;
+use crate::fixture::write_files;
 
 const NODE_COUNT: usize = 14;
 

@@ -6,54 +6,20 @@ use std::time::Duration;
 use shinglefs_client::{Access, Client, File, WritePosition};
 use shinglefs_protocol::drive::IoClass;
 use shinglefs_protocol::file::{FileLock, LockMode, SetAttributes};
-use shinglefs_protocol::segment::{Segment, Stream};
+use shinglefs_protocol::segment::Stream;
 use shinglefs_protocol::session::SESSION_TIMEOUT;
-use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, Error, InodeId, ShardId};
+use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, Error, ShardId};
 use shinglefs_segment::{SegmentWriter, WriterConfig};
 use shinglefs_session::Sessions;
 use shinglefs_sim::audit::Auditor;
-use shinglefs_sim::files::{
-    Path, create_path, find_inode, generate_content, read_file, write_file,
-};
+use shinglefs_sim::files::{find_inode, generate_content, read_file};
 use shinglefs_sim::{Cluster, ClusterOptions};
 use shinglefs_zone::{Fault, ZonedDevice};
 
-/// A file in the root directory is named by its length, which also selects its content.
-pub fn get_path(length_bytes: usize) -> Path {
-    create_path(InodeId::ROOT, length_bytes)
-}
-
-pub fn write_files(cluster: &mut Cluster, lengths: &[usize]) {
-    for &length_bytes in lengths {
-        let content = generate_content(length_bytes as u64, length_bytes);
-        let result = cluster.run_on_client(0, async move |client| {
-            write_file(&client, &get_path(length_bytes), &content).await
-        });
-        assert_eq!(result, Ok(()), "length_bytes={length_bytes}");
-    }
-}
-
-/// Reads on a client that did not write the file. Panics on wrong bytes.
-pub fn verify_file(cluster: &mut Cluster, length_bytes: usize) -> Result<(), Error> {
-    let content = cluster.run_on_client(1, async move |client| {
-        read_file(&client, &get_path(length_bytes)).await
-    })?;
-    assert!(
-        content == generate_content(length_bytes as u64, length_bytes),
-        "length_bytes={length_bytes}"
-    );
-    Ok(())
-}
-
-pub fn verify_files(cluster: &mut Cluster, lengths: &[usize]) {
-    for &length_bytes in lengths {
-        assert_eq!(
-            verify_file(cluster, length_bytes),
-            Ok(()),
-            "length_bytes={length_bytes}"
-        );
-    }
-}
+use crate::fixture::{
+    get_path, list_column_nodes, list_live_segments, measure_duration, verify_file, verify_files,
+    write_files,
+};
 
 async fn lock_file(client: &Client, length_bytes: usize) -> File {
     let inode = find_inode(client, &get_path(length_bytes))
@@ -66,38 +32,22 @@ async fn lock_file(client: &Client, length_bytes: usize) -> File {
     file
 }
 
-pub fn list_live_segments(cluster: &mut Cluster) -> Vec<Segment> {
-    let mut segments = cluster.run_on_admin(async |auditor| auditor.audit_segments().await);
-    segments.retain(|segment| segment.live_bytes > 0);
-    segments
-}
-
-/// Returns the node of each column of the segment with the most live bytes.
-pub fn list_column_nodes(cluster: &mut Cluster) -> Vec<usize> {
-    let segment = list_live_segments(cluster)
-        .into_iter()
-        .max_by_key(|segment| segment.live_bytes)
-        .unwrap();
-    let auditor = cluster.get_auditor();
-    segment
-        .layout
-        .columns
-        .iter()
-        .map(|location| auditor.get_node_index(*location))
-        .collect()
-}
-
-pub fn measure_duration(cluster: &mut Cluster, run: impl FnOnce(&mut Cluster)) -> Duration {
-    let start_time_ms = cluster.observer.get_time_ms();
-    run(cluster);
-    Duration::from_millis(cluster.observer.get_time_ms() - start_time_ms)
-}
-
 fn stall_data_drive(cluster: &Cluster, node: usize) {
     cluster.hosts[node].drives[1]
         .pending_faults
         .lock()
         .stall_end_ms = cluster.observer.get_time_ms() + 60_000;
+}
+
+/// Returns a cluster with a file of 100,000 bytes, and the node of each of its columns.
+fn start_with_dead_columns(column_count: usize) -> (Cluster, Vec<usize>) {
+    let mut cluster = Cluster::start(6, ClusterOptions::default());
+    write_files(&mut cluster, &[100_000]);
+    let nodes = list_column_nodes(&mut cluster);
+    for &node in &nodes[..column_count] {
+        cluster.hosts[node].drives[1].inject_fault(Fault::DeadDrive);
+    }
+    (cluster, nodes)
 }
 
 /// Lengths at and beside every block boundary of a stripe: each cell height and each last column.
@@ -272,12 +222,7 @@ fn writes_and_reads_continue_when_two_nodes_of_the_open_segment_go_silent() {
 
 #[test]
 fn read_fails_with_three_dead_drives_and_succeeds_when_they_return() {
-    let mut cluster = Cluster::start(6, ClusterOptions::default());
-    write_files(&mut cluster, &[100_000]);
-    let nodes = list_column_nodes(&mut cluster);
-    for &node in &nodes[..3] {
-        cluster.hosts[node].drives[1].inject_fault(Fault::DeadDrive);
-    }
+    let (mut cluster, nodes) = start_with_dead_columns(3);
     assert!(matches!(
         verify_file(&mut cluster, 100_000),
         Err(Error::Undecodable { .. })
@@ -294,12 +239,7 @@ fn read_fails_with_three_dead_drives_and_succeeds_when_they_return() {
 
 #[test]
 fn read_waits_for_third_node_that_has_no_cluster_map() {
-    let mut cluster = Cluster::start(6, ClusterOptions::default());
-    write_files(&mut cluster, &[100_000]);
-    let nodes = list_column_nodes(&mut cluster);
-    for &node in &nodes[..2] {
-        cluster.hosts[node].drives[1].inject_fault(Fault::DeadDrive);
-    }
+    let (mut cluster, nodes) = start_with_dead_columns(2);
     cluster.kill_process(nodes[2]);
     cluster.start_node(nodes[2]);
     for other in (0..cluster.options.node_count).filter(|&other| other != nodes[2]) {

@@ -16,7 +16,7 @@ use shinglefs_sim::{Cluster, ClusterOptions, CrashTrigger};
 use shinglefs_zone::Fault;
 use tokio::time::sleep;
 
-use crate::scenarios::{get_path, list_live_segments, write_files};
+use crate::fixture::{get_path, list_live_segments, write_files};
 
 /// Runs until a node emits `event` and loses power, and restarts that node.
 fn crash_at_event(cluster: &mut Cluster, event: &'static str) {

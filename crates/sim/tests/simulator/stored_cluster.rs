@@ -8,7 +8,7 @@ use shinglefs_sim::audit::Auditor;
 use shinglefs_sim::stored::{ARCHIVE_NAME, MANIFEST_NAME, create_manifest, load_cluster};
 use shinglefs_zone::Fault;
 
-use crate::scenarios::{verify_files, write_files};
+use crate::fixture::{verify_files, write_files};
 
 fn get_stored_path(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR"))

@@ -1,0 +1,72 @@
+//! Writes, verifies and locates the files of the directed tests.
+
+use std::time::Duration;
+
+use shinglefs_protocol::segment::Segment;
+use shinglefs_protocol::{Error, InodeId};
+use shinglefs_sim::Cluster;
+use shinglefs_sim::files::{Path, create_path, generate_content, read_file, write_file};
+
+/// A file in the root directory is named by its length, which also selects its content.
+pub fn get_path(length_bytes: usize) -> Path {
+    create_path(InodeId::ROOT, length_bytes)
+}
+
+pub fn write_files(cluster: &mut Cluster, lengths: &[usize]) {
+    for &length_bytes in lengths {
+        let content = generate_content(length_bytes as u64, length_bytes);
+        let result = cluster.run_on_client(0, async move |client| {
+            write_file(&client, &get_path(length_bytes), &content).await
+        });
+        assert_eq!(result, Ok(()), "length_bytes={length_bytes}");
+    }
+}
+
+/// Reads on a client that did not write the file. Panics on wrong bytes.
+pub fn verify_file(cluster: &mut Cluster, length_bytes: usize) -> Result<(), Error> {
+    let content = cluster.run_on_client(1, async move |client| {
+        read_file(&client, &get_path(length_bytes)).await
+    })?;
+    assert!(
+        content == generate_content(length_bytes as u64, length_bytes),
+        "length_bytes={length_bytes}"
+    );
+    Ok(())
+}
+
+pub fn verify_files(cluster: &mut Cluster, lengths: &[usize]) {
+    for &length_bytes in lengths {
+        assert_eq!(
+            verify_file(cluster, length_bytes),
+            Ok(()),
+            "length_bytes={length_bytes}"
+        );
+    }
+}
+
+pub fn list_live_segments(cluster: &mut Cluster) -> Vec<Segment> {
+    let mut segments = cluster.run_on_admin(async |auditor| auditor.audit_segments().await);
+    segments.retain(|segment| segment.live_bytes > 0);
+    segments
+}
+
+/// Returns the node of each column of the segment with the most live bytes.
+pub fn list_column_nodes(cluster: &mut Cluster) -> Vec<usize> {
+    let segment = list_live_segments(cluster)
+        .into_iter()
+        .max_by_key(|segment| segment.live_bytes)
+        .unwrap();
+    let auditor = cluster.get_auditor();
+    segment
+        .layout
+        .columns
+        .iter()
+        .map(|location| auditor.get_node_index(*location))
+        .collect()
+}
+
+pub fn measure_duration(cluster: &mut Cluster, run: impl FnOnce(&mut Cluster)) -> Duration {
+    let start_time_ms = cluster.observer.get_time_ms();
+    run(cluster);
+    Duration::from_millis(cluster.observer.get_time_ms() - start_time_ms)
+}

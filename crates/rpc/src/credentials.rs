@@ -168,7 +168,8 @@ fn create_params(name: &str, validity: Duration, environment: &Environment) -> C
     let mut params = CertificateParams::default();
     params.not_before = (now - CLOCK_SKEW).into();
     params.not_after = (now + validity).into();
-    params.serial_number = Some(environment.generate_u64().into());
+    let serial = CertificateSerial::from_random_value(environment.generate_u64());
+    params.serial_number = Some(serial.0.into());
     params.distinguished_name.push(DnType::CommonName, name);
     params
 }

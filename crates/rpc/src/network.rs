@@ -17,6 +17,19 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct CertificateSerial(pub u64);
 
+impl CertificateSerial {
+    /// Every issued serial is a multiple of this prime, so a wrong or transposed digit is detectable.
+    const CHECKSUM_MODULUS: u64 = 65_521;
+
+    pub(crate) fn from_random_value(value: u64) -> Self {
+        Self(value - value % Self::CHECKSUM_MODULUS)
+    }
+
+    pub fn has_valid_checksum(self) -> bool {
+        self.0.is_multiple_of(Self::CHECKSUM_MODULUS)
+    }
+}
+
 impl fmt::Display for CertificateSerial {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{:016x}", self.0)

@@ -45,7 +45,7 @@ pub enum CredentialsCommand {
     Revoke {
         #[command(flatten)]
         admin: AdminArguments,
-        /// Revoke it even if this command or a running node uses it
+        /// Revoke it even if this command or a running node uses it, or its serial has a wrong checksum
         #[arg(long = "force")]
         is_forced: bool,
         /// As `credentials show` prints it
@@ -149,6 +149,11 @@ async fn revoke_certificate(
     let connector = admin.create_connector()?;
     let cluster = connector.connect(CALL_TIMEOUT).await?;
     if !is_forced {
+        ensure!(
+            serial.has_valid_checksum(),
+            "refused: serial {serial} has a wrong checksum; compare it with the output of \
+             `credentials show`, and use --force if they are equal"
+        );
         let advice = "renew those credentials first, or use --force";
         let own_serial = Credentials::load(&connector.access.credentials)?
             .get_info()

@@ -37,10 +37,13 @@ fn issued_credentials_have_their_role_until_revoked() {
     );
     assert_success(run("list-nodes --config new-admin.toml"));
 
-    let revoke = format!(
-        "credentials revoke {}",
-        get_serial(&cluster, "new-admin.pem")
+    let serial = get_serial(&cluster, "new-admin.pem");
+    let mistyped_serial = u64::from_str_radix(&serial, 16).unwrap() ^ 0x100;
+    assert_error(
+        cluster.run_admin(&format!("credentials revoke {mistyped_serial:016x}")),
+        "has a wrong checksum",
     );
+    let revoke = format!("credentials revoke {serial}");
     assert_error(
         run(&format!("{revoke} --config new-admin.toml")),
         "this command uses",

@@ -62,6 +62,18 @@ Each command was given wrong paths, units, duplicates and missing permissions. T
 
 Reading `M` as minutes and `256M` as binary was rejected: each would be a guess, and the second would contradict `20TB`.
 
+## Commands that reported a success without an effect
+
+One script ran the procedures of `docs/operations/` on 11 nodes, without systemd, the package and the section on unreadable files. Each gave the documented result.
+
+| Command | Defect | Change |
+|---|---|---|
+| `credentials revoke` | A mistyped serial was revoked, and the holder kept its access | Serials are multiples of 65,521, so one wrong digit or two transposed adjacent ones are refused |
+| `drive-model` | It counted drives that have no timing model, so `bench --emulated-drives` accepted such a cluster (by reading the code) | It counts only the others, and fails if there is none |
+
+A list of issued serials in the cluster map was rejected, because `issue` must work without a cluster. Revoking by file was rejected,
+because the file of a lost host is gone.
+
 ## A blank machine, and a user other than root
 
 `scripts/demo` and `scripts/test` ran in a minimal Debian 12 root, the tests on two cores of a loaded host. The download of rustup could not be

@@ -31,7 +31,7 @@ pub struct GetZoneMap {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListZoneMaps;
 
-/// Switches the timing model of the node's emulated drives until it restarts. Returns their count.
+/// Switches the timing model of the drives that have one, until a restart. Returns their count.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SetDriveTiming {
     pub is_enabled: bool,
@@ -110,6 +110,7 @@ fn set_drive_timing(drives: &StartedDrives, request: SetDriveTiming) -> Result<u
         .flat_map(|drive| drive.lock().emulator.clone());
     let emulators: Vec<_> = data_emulators
         .chain(drives.metadata_emulator.clone())
+        .filter(|emulator| emulator.has_timing_model())
         .collect();
     for emulator in &emulators {
         emulator.set_timing_enabled(request.is_enabled);

@@ -82,7 +82,10 @@ pub async fn run_drive_model(arguments: DriveModelArguments) -> Result<()> {
     let nodes = list_up_nodes(&cluster).into_iter();
     let counts = try_join_all(nodes.map(|node| call_node(&cluster, node, &request))).await?;
     let drive_count: usize = counts.into_iter().sum();
-    ensure!(drive_count > 0, "the cluster has no emulated drive");
+    ensure!(
+        drive_count > 0,
+        "no drive has a timing model; that needs emulator.drive_model = \"hdd\""
+    );
     print_line(format!("Switched {drive_count} emulated drives."))
 }
 

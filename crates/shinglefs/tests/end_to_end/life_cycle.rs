@@ -104,7 +104,6 @@ fn status_reports_dead_drive_and_its_rebuild() {
             .any(|line| line.contains(['#', 'o'])),
         "{zone_map}"
     );
-    admin.set_drive_timing(false).unwrap();
     admin.set_drive_fault(3, 0, DriveFault::Dead).unwrap();
     assert_content(&path, &content);
     let is_rebuilt = |status: &shinglefs_bench::ClusterStatus| {
@@ -118,6 +117,10 @@ fn status_reports_dead_drive_and_its_rebuild() {
     );
     cluster.assert_consistent();
 
+    assert_error(
+        cluster.run_admin("drive-model on"),
+        "no drive has a timing model",
+    );
     let set_fault = |arguments| {
         run_binary(
             cluster.directory(),
@@ -137,6 +140,21 @@ fn status_reports_dead_drive_and_its_rebuild() {
         set_fault("--node 3 --drive 0 broken"),
         "expected dead, clear",
     );
+}
+
+#[test]
+fn drive_model_switches_every_drive_that_has_a_timing_model() {
+    let cluster = TestCluster::start_with_options(shinglefs_bench::ClusterOptions {
+        node_count: 5,
+        mount_count: 0,
+        has_timing_model: true,
+        ..Default::default()
+    });
+    let text = cluster
+        .admin()
+        .run_subcommand("drive-model", &["off"])
+        .unwrap();
+    assert_eq!(text.trim(), "Switched 15 emulated drives.");
 }
 
 /// A destructor that runs beside a TLS handshake can abort the process.

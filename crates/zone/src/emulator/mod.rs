@@ -205,6 +205,10 @@ impl Emulator {
         self.0.controller_changed.notify_waiters();
     }
 
+    pub fn has_timing_model(&self) -> bool {
+        self.0.timing_model.is_some()
+    }
+
     /// Switches the timing model, if the drive has one. It starts enabled.
     pub fn set_timing_enabled(&self, is_enabled: bool) {
         self.0.controller.lock().is_timing_disabled = !is_enabled;

@@ -62,8 +62,8 @@ impl DriveCaller {
         suspected_nodes.keys().copied().collect()
     }
 
-    /// Suspects the node of `drive`. A longer wait earns a longer suspicion, which bounds the share
-    /// of time spent waiting.
+    /// Suspects the node of `drive`. The duration grows with `wait_duration`, which bounds the
+    /// fraction of time spent waiting.
     fn suspect_node(&self, drive: DriveId, wait_duration: Duration) {
         let end_time =
             Instant::now() + MIN_SUSPICION_DURATION + 2 * wait_duration.min(REQUEST_TIMEOUT);

@@ -240,13 +240,13 @@ impl<'a> Write<'a> {
         failure_count: u32,
     ) -> Result<Attempt> {
         if let Some(append) = append {
-            return Ok(self.await_append(append, failure_count).await);
+            return Ok(self.wait_for_append(append, failure_count).await);
         }
         let stripe = self.stream.reserve_stripe(count_bytes(&buffers)).await?;
         let remainder = split_off_buffers(&mut buffers, stripe.capacity_bytes());
         let append = self.start_append(stripe, buffers.clone());
         if remainder.is_empty() {
-            return Ok(self.await_append(append, failure_count).await);
+            return Ok(self.wait_for_append(append, failure_count).await);
         }
         let head = self.write_buffers(buffers, Some(append), failure_count);
         let tail = self.write_buffers(remainder, None, failure_count);
@@ -273,7 +273,7 @@ impl<'a> Write<'a> {
     }
 
     /// Returns `Attempt::Failed` only after a backoff.
-    async fn await_append(self, mut append: Append, failure_count: u32) -> Attempt {
+    async fn wait_for_append(self, mut append: Append, failure_count: u32) -> Attempt {
         let wait_for_hedge = async {
             let elapsed = append.late.await.ok()?;
             if !self.context.hedge_budget.try_take_token() {

@@ -46,7 +46,7 @@ struct Entry {
 }
 
 /// The writers that precede a request.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy)]
 pub(super) struct QueuePosition {
     /// Whether the request itself is overdue.
     pub is_overdue: bool,

@@ -195,14 +195,13 @@ impl Placer {
         now: Instant,
     ) -> Result<()> {
         let is_bulk = kind == WriterKind::Bulk;
-        let unclaimed_count =
-            writable_count.saturating_sub(position.overdue_count + position.paced_count);
+        let earlier_count = position.overdue_count + position.paced_count;
         if !is_bulk
-            && self.is_burst_space_held(unclaimed_count)
+            && self.is_burst_space_held(writable_count.saturating_sub(earlier_count))
             && !self.is_held_grant_due(position, writable_count, now)
         {
             return Err(create_wait_error(format!(
-                "{writable_count} writable segments are held for a burst or for the earlier writers of {position:?}"
+                "{writable_count} writable segments are held for a burst or for {earlier_count} earlier writers"
             )));
         }
         if position.is_overdue {

@@ -112,5 +112,11 @@ Of 50 variants of two configuration files, such as other line ends and missing k
 ## An intermittent test of a full metadata drive
 
 `leader_with_full_drive_hands_over_to_a_voter_with_free_space` failed in two ways. It expected the new leader to know of the full drive before the next heartbeat's
-reply, which failed in 1 of 120 runs; it now waits for that. In 16 of 900 runs a write got `NoSpace` during the hand-over. **That one is undiagnosed**, and is probably
-a fault of the product: a full leader returns `NoSpace` whenever it has no successor at that instant.
+reply, which failed in 1 of 120 runs; it now waits for that. In 16 of 900 runs a write got `NoSpace`.
+
+The first guess was that a full leader returns `NoSpace` whenever it has no successor at that instant. That defect existed, but was not the cause. In all five traced failures
+(of 300 runs) the hand-over had succeeded, and the *new* leader and at least two other voters were out of space: the test wrote 1.2 MB of state to drives of 3 MiB, which cannot
+hold two snapshots and the log. It passed only if its last write came before the log's limit. Those drives now have 8 MiB, and the test asserts that only the small one is full.
+
+The guessed defect gave a false `ENOSPC` while voters with space were silent or recovering. A follower's reply now distinguishes recovery from a lack of space, and only
+the latter counts toward `NoSpace` (`leader_with_full_drive_waits_for_silent_voters_with_free_space`).

@@ -4,12 +4,13 @@
 //! no further response in that term, even if its process was paused. So a vote or acknowledgement
 //! that its sender has since lost cannot complete a quorum later. The lost-state rule relies on it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use shinglefs_protocol::{Error, Result};
 use tokio::time::Instant;
 
+use crate::messages::Readiness;
 use crate::types::ReplicaId;
 
 pub(crate) struct Contacts {
@@ -24,8 +25,8 @@ pub(crate) struct Contacts {
     responses: BTreeMap<ReplicaId, (Instant, bool)>,
     /// Since when each peer has reported in `term` that its drive is too full to follow the log.
     full_times: BTreeMap<ReplicaId, Instant>,
-    /// The peers whose last reply in `term` said that they could take over.
-    pub successors: BTreeSet<ReplicaId>,
+    /// From the last reply of each peer in `term`.
+    pub readiness: BTreeMap<ReplicaId, Readiness>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -54,7 +55,7 @@ impl Contacts {
             term_deadline: now,
             responses: BTreeMap::new(),
             full_times: BTreeMap::new(),
-            successors: BTreeSet::new(),
+            readiness: BTreeMap::new(),
         }
     }
 
@@ -66,7 +67,7 @@ impl Contacts {
                 (term, now, now + self.term_timeout);
             self.responses.clear();
             self.full_times.clear();
-            self.successors.clear();
+            self.readiness.clear();
         }
         if term == self.term && now < self.term_deadline {
             return Ok(());

@@ -30,8 +30,17 @@ pub(crate) struct AppendReply {
     pub response: AppendResponse,
     /// Whether the replica's drive is nearly full, or had no space for the latest entries or snapshot.
     pub is_drive_full: bool,
-    /// Whether the replica could take over and accept commands.
-    pub can_lead: bool,
+    pub readiness: Readiness,
+}
+
+/// Whether a replica could take over as the leader and accept commands.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Readiness {
+    Ready,
+    /// It has free space, but has restarted and not yet caught up.
+    Recovering,
+    /// Its drive has no space for commands or for its snapshot.
+    OutOfSpace,
 }
 
 /// The serializable form of [`AppendResult`].

@@ -146,11 +146,7 @@ impl PeerConnection {
         let reply = response.map_err(convert_error)?;
         let mut contacts = self.replica.contacts.lock();
         contacts.record_drive_state(self.target.replica, reply.is_drive_full);
-        if reply.can_lead {
-            contacts.successors.insert(self.target.replica);
-        } else {
-            contacts.successors.remove(&self.target.replica);
-        }
+        (contacts.readiness).insert(self.target.replica, reply.readiness);
         Ok(reply.response.into())
     }
 

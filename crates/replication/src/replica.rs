@@ -180,7 +180,7 @@ impl Replica {
             response: result.into(),
             is_drive_full: self.is_drive_full.load(Ordering::Relaxed)
                 || self.context.store.is_nearly_full(),
-            can_lead: self.can_lead(),
+            readiness: self.get_readiness(),
         })
     }
 

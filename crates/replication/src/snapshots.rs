@@ -52,7 +52,8 @@ impl Replica {
     }
 
     /// Fails if the leader's log or drive has no space for a command of `size_bytes`. If the drive is
-    /// the cause and other voters have space, one of them takes over and the error is transient.
+    /// the cause and other voters have space, one of them takes over. The error is transient unless
+    /// so many voters have reported a lack of space that the others are no majority.
     pub fn check_log_space(&self, size_bytes: u64) -> Result<()> {
         let store = &self.context.store;
         let (log_bytes, limit_bytes) = store.read_log(self.member.replica, |log| {
@@ -73,7 +74,7 @@ impl Replica {
         };
         if is_drive_full && self.find_successor().is_some() {
             self.transfer_request.notify_one();
-        } else if is_out_of_space {
+        } else if is_out_of_space && !self.is_successor_possible()? {
             return Err(FileError::NoSpace.into());
         }
         Err(error)

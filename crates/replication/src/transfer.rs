@@ -10,15 +10,20 @@ use openraft::async_runtime::WatchReceiver;
 use shinglefs_protocol::{Error, NodeId, Result};
 use tokio::time::timeout;
 
+use crate::messages::Readiness;
 use crate::replica::{Replica, convert_raft_error};
 use crate::types::Member;
 
 impl Replica {
-    /// Whether the replica has caught up, and its drive has space for commands and its snapshot.
-    pub fn can_lead(&self) -> bool {
-        self.floor.lock().is_none()
-            && !self.is_out_of_space.load(Ordering::Relaxed)
-            && self.context.store.check_space(0).is_ok()
+    pub fn get_readiness(&self) -> Readiness {
+        let store = &self.context.store;
+        if self.is_out_of_space.load(Ordering::Relaxed) || store.check_space(0).is_err() {
+            Readiness::OutOfSpace
+        } else if self.floor.lock().is_some() {
+            Readiness::Recovering
+        } else {
+            Readiness::Ready
+        }
     }
 
     /// Returns the other voters that respond, and if `requires_free_space`, those that can lead.
@@ -31,7 +36,8 @@ impl Replica {
             .filter(|&voter| {
                 voter != self.member.replica
                     && (contacts.get_health(voter)).is_responsive(self.context.config.leader_lease)
-                    && (!requires_free_space || contacts.successors.contains(&voter))
+                    && (!requires_free_space
+                        || contacts.readiness.get(&voter) == Some(&Readiness::Ready))
             })
             .filter_map(|voter| membership.get_node(&voter).cloned());
         Ok((voters.collect(), membership.voter_ids().count()))
@@ -43,6 +49,18 @@ impl Replica {
         (voters.len() > voter_count / 2).then(|| voters[0].node)
     }
 
+    /// Whether [`Self::find_successor`] can succeed once the silent and recovering voters are ready.
+    pub fn is_successor_possible(&self) -> Result<bool> {
+        let metrics = self.get_raft()?.server_metrics();
+        let voters = Vec::from_iter(metrics.borrow_watched().membership_config.voter_ids());
+        let contacts = self.contacts.lock();
+        let candidates = voters.iter().filter(|&voter| {
+            *voter != self.member.replica
+                && contacts.readiness.get(voter) != Some(&Readiness::OutOfSpace)
+        });
+        Ok(candidates.count() > voters.len() / 2)
+    }
+
     pub async fn transfer_leadership(&self, node: NodeId) -> Result<()> {
         if self.leadership.borrow().is_none() {
             return Err(self.create_not_leader_error());
@@ -50,7 +68,7 @@ impl Replica {
         if node == self.member.node {
             return Ok(());
         }
-        let (voters, _) = self.list_responsive_voters(self.can_lead())?;
+        let (voters, _) = self.list_responsive_voters(self.get_readiness() == Readiness::Ready)?;
         let target = voters.iter().find(|voter| voter.node == node);
         let target = target.ok_or_else(|| Error::Unavailable {
             reason: format!(

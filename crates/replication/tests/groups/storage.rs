@@ -181,21 +181,57 @@ async fn silent_follower_does_not_fill_log() {
     cluster.verify_voters(GROUP, &[0, 1, 2, 3, 4]).await;
 }
 
-#[tokio::test(start_paused = true)]
-async fn leader_with_full_drive_hands_over_to_a_voter_with_free_space() {
-    let mut cluster = Cluster::start(8, 5).await;
+/// Starts a group whose leader, node 3, has a drive of 1 MiB. The other drives have 8 MiB, which
+/// holds three snapshots of 1.2 MB and twice a log of that size.
+async fn start_with_minimal_leader_drive(seed: u64) -> Cluster {
+    let geometry = DeviceGeometry {
+        zone_count: 128,
+        ..SMALL_DRIVE
+    };
+    let mut cluster = Cluster::start_with_geometry(seed, 5, geometry).await;
     cluster.install_minimal_drive(3).await;
     let (_, leader) = cluster.wait_for_leader(GROUP).await;
     leader.transfer_leadership(NodeId(3)).await.unwrap();
     assert_eq!(cluster.wait_for_leader(GROUP).await.0, 3);
+    cluster
+}
 
+#[tokio::test(start_paused = true)]
+async fn leader_with_full_drive_waits_for_silent_voters_with_free_space() {
+    let mut cluster = start_with_minimal_leader_drive(11).await;
+    let (_, leader) = cluster.wait_for_leader(GROUP).await;
+    let network = cluster.network.clone();
+    for node in [0, 1] {
+        network.isolate_host(&get_name(node));
+    }
+    let heal_partitions = async {
+        wait_until("the leader is out of space", || {
+            leader.get_status().is_out_of_space.then_some(())
+        })
+        .await;
+        sleep(Duration::from_secs(10)).await;
+        network.heal_partitions();
+    };
+    // `write_keys` panics on `NoSpace`.
+    tokio::join!(cluster.write_keys(GROUP, 0..5000), heal_partitions);
+    assert_ne!(cluster.wait_for_leader(GROUP).await.0, 3);
+    cluster.verify_leader(GROUP).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn leader_with_full_drive_hands_over_to_a_voter_with_free_space() {
+    let mut cluster = start_with_minimal_leader_drive(8).await;
     // `write_keys` panics on `NoSpace`.
     cluster
         .write_keys(GROUP, 0..SMALL_DRIVE.zone_size_bytes / 12)
         .await;
     let (node, leader) = cluster.wait_for_leader(GROUP).await;
     assert_ne!(node, 3);
-    assert!(cluster.get_status(3, GROUP).unwrap().is_out_of_space);
+    let is_out_of_space = |node| cluster.get_status(node, GROUP).unwrap().is_out_of_space;
+    assert_eq!(
+        Vec::from_iter((0..5).filter(|&node| is_out_of_space(node))),
+        [3]
+    );
     // The leader learns of that only from the reply to its next heartbeat.
     sleep(Duration::from_secs(1)).await;
     assert!(leader.transfer_leadership(NodeId(3)).await.is_err());

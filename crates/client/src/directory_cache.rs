@@ -12,6 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use shinglefs_environment::Environment;
 use shinglefs_protocol::InodeId;
 use shinglefs_protocol::file::{Attributes, DIRECTORY_LEASE_DURATION};
 use tokio::time::Instant;
@@ -23,6 +24,7 @@ use crate::change_clock::{ChangeClock, LogicalTime};
 const MAX_RECORD_COUNT: usize = 32 * 1024;
 /// Subtracted from each lease, for clock rate differences and the kernel's timer granularity.
 const LEASE_MARGIN: Duration = Duration::from_millis(50);
+const LEASE_DURATION: Duration = DIRECTORY_LEASE_DURATION.saturating_sub(LEASE_MARGIN);
 
 #[derive(Hash)]
 enum Key {
@@ -39,7 +41,7 @@ pub struct LeaseRequest {
 
 impl LeaseRequest {
     fn get_expiry(&self) -> Instant {
-        self.start_time + DIRECTORY_LEASE_DURATION - LEASE_MARGIN
+        self.start_time + LEASE_DURATION
     }
 }
 
@@ -50,8 +52,8 @@ struct Tables {
     attributes: FxHashMap<InodeId, LeasedAttributes>,
 }
 
-#[derive(Default)]
 pub struct DirectoryCache {
+    environment: Environment,
     tables: Mutex<Tables>,
 }
 
@@ -71,6 +73,17 @@ impl Drop for MutationGuard<'_> {
 }
 
 impl DirectoryCache {
+    pub fn new(environment: Environment) -> Self {
+        Self {
+            environment,
+            tables: Mutex::default(),
+        }
+    }
+
+    fn is_lease_valid(&self, expiry: Instant) -> bool {
+        (self.environment).is_lease_valid(expiry - LEASE_DURATION, LEASE_DURATION)
+    }
+
     pub fn begin_request(&self) -> LeaseRequest {
         LeaseRequest {
             clock_time: self.tables.lock().clock.get_time(),
@@ -94,12 +107,12 @@ impl DirectoryCache {
     /// Returns the directory that the entry names, and the expiry of the entry's lease.
     pub fn get_entry(&self, parent: InodeId, name: &Bytes) -> Option<(InodeId, Instant)> {
         let entry = *self.tables.lock().entries.get(&(parent, name.clone()))?;
-        (entry.1 > Instant::now()).then_some(entry)
+        self.is_lease_valid(entry.1).then_some(entry)
     }
 
     pub fn get_attributes(&self, inode: InodeId) -> Option<LeasedAttributes> {
         let record = *self.tables.lock().attributes.get(&inode)?;
-        (record.lease_expiry? > Instant::now()).then_some(record)
+        self.is_lease_valid(record.lease_expiry?).then_some(record)
     }
 
     /// Returns the expiry of the lease, or `None` if a local mutation has voided it.
@@ -204,9 +217,25 @@ mod tests {
     const NAME: Bytes = Bytes::from_static(b"name");
     const CHILD: InodeId = InodeId(2);
 
+    fn create_cache() -> DirectoryCache {
+        DirectoryCache::new(Environment::from_seed(1))
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn suspend_ends_leases() {
+        let (suspend_duration, receiver) = tokio::sync::watch::channel(Duration::ZERO);
+        let environment = Environment::from_seed(1).with_suspend_clock(move || *receiver.borrow());
+        let cache = DirectoryCache::new(environment);
+        cache.insert_entry(cache.begin_request(), InodeId::ROOT, &NAME, CHILD);
+        cache.insert_attributes(cache.begin_request(), create_attributes(CHILD));
+        suspend_duration.send_replace(DIRECTORY_LEASE_DURATION);
+        assert_eq!(cache.get_entry(InodeId::ROOT, &NAME), None);
+        assert!(cache.get_attributes(CHILD).is_none());
+    }
+
     #[tokio::test(start_paused = true)]
     async fn lease_is_counted_from_request_start() {
-        let cache = DirectoryCache::default();
+        let cache = create_cache();
         let request = cache.begin_request();
         tokio::time::advance(DIRECTORY_LEASE_DURATION / 2).await;
         cache.insert_entry(request, InodeId::ROOT, &NAME, CHILD);
@@ -217,7 +246,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn reply_is_not_cached_if_request_overlapped_mutation() {
-        let cache = DirectoryCache::default();
+        let cache = create_cache();
         let insert = |request| cache.insert_entry(request, InodeId::ROOT, &NAME, CHILD);
         let before = cache.begin_request();
         let guard = cache.begin_mutation(&[(InodeId::ROOT, &NAME)], None);
@@ -230,7 +259,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn mutation_of_entry_removes_attributes_of_its_directory() {
-        let cache = DirectoryCache::default();
+        let cache = create_cache();
         cache.insert_entry(cache.begin_request(), InodeId::ROOT, &NAME, CHILD);
         cache.insert_attributes(cache.begin_request(), create_attributes(CHILD));
         drop(cache.begin_mutation(&[(InodeId::ROOT, &NAME)], None));
@@ -239,7 +268,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn parent_refresh_changes_times_but_not_mode_or_lease() {
-        let cache = DirectoryCache::default();
+        let cache = create_cache();
         let leased = create_attributes(CHILD);
         let change_time = Timestamp {
             seconds: 9,

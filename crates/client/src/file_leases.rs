@@ -131,7 +131,8 @@ impl Client {
 
     fn is_lease_valid(&self, file: &LeasedFile) -> bool {
         let cache = &self.state.directory_cache;
-        !file.is_expired(Instant::now())
+        let environment = self.state.cluster.environment();
+        environment.is_lease_valid(file.request.start_time, FILE_LEASE_DURATION)
             && cache.is_unchanged(file.request, &file.location, file.attributes.inode)
     }
 

@@ -119,7 +119,7 @@ impl Client {
             small_read_cache: Mutex::new(SmallReadCache::new(
                 config.read_buffer_bytes / SMALL_READ_CACHE_DIVISOR,
             )),
-            directory_cache: DirectoryCache::default(),
+            directory_cache: DirectoryCache::new(cluster.environment().clone()),
             file_leases: FileLeases::start(),
             open_inodes: Mutex::default(),
             shard_selector: Mutex::default(),

@@ -1,7 +1,9 @@
-//! The wall clock and the random number generator of one process.
+//! The wall clock, the suspend clock and the random number generator of one process.
 //!
-//! Production code takes both from an [`Environment`] and takes monotonic time from `tokio::time`,
+//! Production code takes them from an [`Environment`] and takes monotonic time from `tokio::time`,
 //! so a seeded simulation replays exactly.
+
+mod suspend;
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -9,13 +11,17 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use tokio::time::Instant;
+
+use suspend::{SuspendDetector, read_system_suspend_clock};
 
 type WallClock = dyn Fn() -> SystemTime + Send + Sync;
 
-/// A shared handle to a wall clock and a random number generator.
+/// A shared handle to the clocks and the random number generator.
 #[derive(Clone)]
 pub struct Environment {
     wall_clock: Arc<WallClock>,
+    suspend_detector: Option<Arc<SuspendDetector>>,
     generator: Arc<Mutex<ChaCha8Rng>>,
 }
 
@@ -23,22 +29,44 @@ impl Environment {
     pub fn new(seed: u64, wall_clock: impl Fn() -> SystemTime + Send + Sync + 'static) -> Self {
         Self {
             wall_clock: Arc::new(wall_clock),
+            suspend_detector: None,
             generator: Arc::new(Mutex::new(ChaCha8Rng::seed_from_u64(seed))),
         }
     }
 
-    /// Uses the operating system's clock and entropy.
+    /// Uses the operating system's clocks and entropy.
     pub fn from_system() -> Self {
-        Self::new(rand::random(), SystemTime::now)
+        Self::new(rand::random(), SystemTime::now).with_suspend_clock(read_system_suspend_clock)
     }
 
     /// Uses `seed`, and a wall clock that starts at a fixed date and follows tokio's clock.
     pub fn from_seed(seed: u64) -> Self {
         const START_TIME: Duration = Duration::from_secs(1_800_000_000);
-        let start_instant = tokio::time::Instant::now();
+        let start_instant = Instant::now();
         Self::new(seed, move || {
             UNIX_EPOCH + START_TIME + start_instant.elapsed()
         })
+    }
+
+    /// `suspend_clock` returns the total time for which the host has been suspended.
+    pub fn with_suspend_clock(
+        self,
+        suspend_clock: impl Fn() -> Duration + Send + Sync + 'static,
+    ) -> Self {
+        Self {
+            suspend_detector: Some(Arc::new(SuspendDetector::new(suspend_clock))),
+            ..self
+        }
+    }
+
+    /// Returns when this process noticed the end of its host's latest suspend.
+    pub fn get_resume_time(&self) -> Option<Instant> {
+        self.suspend_detector.as_ref()?.get_resume_time()
+    }
+
+    /// Whether less than `duration` has certainly passed since `start_time`. A suspend ends every lease.
+    pub fn is_lease_valid(&self, start_time: Instant, duration: Duration) -> bool {
+        start_time.elapsed() < duration && self.get_resume_time() < Some(start_time)
     }
 
     /// Returns the wall time. It can step backwards, so no safety rule may depend on it.

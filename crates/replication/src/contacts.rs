@@ -3,10 +3,12 @@
 //! Invariant: once a candidate or leader has gone for the term timeout without a quorum, it counts
 //! no further response in that term, even if its process was paused. So a vote or acknowledgement
 //! that its sender has since lost cannot complete a quorum later. The lost-state rule relies on it.
+//! A suspend of the host counts as a timeout.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use shinglefs_environment::Environment;
 use shinglefs_protocol::{Error, Result};
 use tokio::time::Instant;
 
@@ -16,11 +18,14 @@ use crate::types::ReplicaId;
 pub(crate) struct Contacts {
     /// The last message from a leader, or the start of the replica.
     pub leader_contact_time: Instant,
+    environment: Environment,
     term_timeout: Duration,
     /// The last term in which this replica campaigned.
     term: u64,
     term_start_time: Instant,
     term_deadline: Instant,
+    /// The host's last resume before the start or renewal of `term`.
+    resume_time: Option<Instant>,
     /// The last response of each peer in `term`, and whether its node had the replica.
     responses: BTreeMap<ReplicaId, (Instant, bool)>,
     /// Since when each peer has reported in `term` that its drive is too full to follow the log.
@@ -45,14 +50,16 @@ impl PeerHealth {
 }
 
 impl Contacts {
-    pub fn new(term_timeout: Duration) -> Self {
+    pub fn new(environment: Environment, term_timeout: Duration) -> Self {
         let now = Instant::now();
         Self {
             leader_contact_time: now,
+            environment,
             term_timeout,
             term: 0,
             term_start_time: now,
             term_deadline: now,
+            resume_time: None,
             responses: BTreeMap::new(),
             full_times: BTreeMap::new(),
             readiness: BTreeMap::new(),
@@ -61,15 +68,16 @@ impl Contacts {
 
     /// Fails if `term` has timed out. The first call for a term starts its timeout.
     pub fn check_term(&mut self, term: u64) -> Result<()> {
-        let now = Instant::now();
+        let (now, resume_time) = (Instant::now(), self.environment.get_resume_time());
         if term > self.term {
             (self.term, self.term_start_time, self.term_deadline) =
                 (term, now, now + self.term_timeout);
+            self.resume_time = resume_time;
             self.responses.clear();
             self.full_times.clear();
             self.readiness.clear();
         }
-        if term == self.term && now < self.term_deadline {
+        if term == self.term && now < self.term_deadline && resume_time == self.resume_time {
             return Ok(());
         }
         Err(Error::Unavailable {
@@ -88,6 +96,7 @@ impl Contacts {
     /// Starts a new timeout for `term`, expired or not. Only for the sole voter of a group.
     pub fn renew_term(&mut self, term: u64) {
         (self.term, self.term_deadline) = (term, Instant::now() + self.term_timeout);
+        self.resume_time = self.environment.get_resume_time();
     }
 
     pub fn record_response(&mut self, peer: ReplicaId, has_replica: bool) {

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::marker::PhantomData;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use openraft::LinearizerOption;
 use openraft::async_runtime::WatchReceiver;
@@ -187,8 +188,12 @@ impl<S: StateMachine> Group<S> {
     /// Uses the leader's lease if that is valid, and otherwise a round of heartbeats.
     pub async fn confirm_leadership(&self) -> Result<u64> {
         self.run_as_leader(|term| async move {
-            let option =
-                LinearizerOption::new(Some(self.replica.context.config.get_read_lease()), true);
+            let context = &self.replica.context;
+            // An acknowledgement from before a suspend is older than it appears.
+            let resume_age = (context.environment.get_resume_time())
+                .map_or(Duration::MAX, |time| time.elapsed());
+            let max_age = context.config.get_read_lease().min(resume_age);
+            let option = LinearizerOption::new(Some(max_age), true);
             if let Ok(linearizer) = self.raft.get_local_read_linearizer(option).await
                 && linearizer.read_log_id().committed_leader_id().term == term
                 && linearizer.await_ready(&self.raft).await.is_ok()

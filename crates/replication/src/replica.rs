@@ -77,7 +77,10 @@ impl Replica {
             running: RwLock::default(),
             floor: Mutex::default(),
             membership_hint: watch::Sender::default(),
-            contacts: Mutex::new(Contacts::new(context.config.get_term_timeout())),
+            contacts: Mutex::new(Contacts::new(
+                context.environment.clone(),
+                context.config.get_term_timeout(),
+            )),
             leadership: watch::Sender::default(),
             incoming_snapshot: tokio::sync::Mutex::default(),
             snapshot_request: Notify::new(),

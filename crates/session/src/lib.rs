@@ -15,7 +15,9 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::file::{CreateInode, CreateLeasedFile, CreatedFile, ExtentPage, OpenFile};
-use shinglefs_protocol::session::{CloseSession, Mutation, SessionRequest, WORKER_MOUNT_ID};
+use shinglefs_protocol::session::{
+    CloseSession, Mutation, SESSION_TIMEOUT, SessionRequest, WORKER_MOUNT_ID,
+};
 use shinglefs_protocol::{Error, InodeId, Result, SessionId, ShardId};
 use tokio::task::JoinSet;
 
@@ -66,7 +68,9 @@ impl Sessions {
 
     /// Whether `session` is certain not to have expired.
     pub fn is_current(&self, shard: ShardId, session: SessionId) -> bool {
-        self.get_link(shard).is_current(session)
+        let environment = self.0.cluster.environment();
+        (self.get_link(shard).get_renewal_time(session))
+            .is_some_and(|time| environment.is_lease_valid(time, SESSION_TIMEOUT))
     }
 
     /// Executes `mutation` at most once. `Error::SessionExpired` means that the outcome is unknown.

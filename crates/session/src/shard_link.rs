@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use shinglefs_cluster::ClusterClient;
-use shinglefs_protocol::session::{KeepAlive, OpenSession, SESSION_TIMEOUT};
+use shinglefs_protocol::session::{KeepAlive, OpenSession};
 use shinglefs_protocol::{Error, SessionId, ShardId};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -57,9 +57,9 @@ impl ShardLink {
         session.clone().expect("the session is present")
     }
 
-    pub(crate) fn is_current(&self, id: SessionId) -> bool {
+    pub(crate) fn get_renewal_time(&self, id: SessionId) -> Option<Instant> {
         self.find_session(id)
-            .is_some_and(|session| session.renewal_time.lock().elapsed() < SESSION_TIMEOUT)
+            .map(|session| *session.renewal_time.lock())
     }
 
     pub(crate) fn discard_session(&self, id: SessionId) {

@@ -100,3 +100,16 @@ async fn lock_survives_a_failover_and_ends_with_its_silent_session() {
         .await
         .unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn session_is_not_current_from_a_suspend_until_its_renewal() {
+    let mut cluster = TestCluster::start(3).await;
+    let (suspend_duration, receiver) = tokio::sync::watch::channel(Duration::ZERO);
+    cluster.environment = (cluster.environment).with_suspend_clock(move || *receiver.borrow());
+    let sessions = cluster.create_mount("mount").await.sessions;
+    let session = sessions.wait_for_session(ShardId::ROOT).await;
+    assert!(sessions.is_current(ShardId::ROOT, session));
+    suspend_duration.send_replace(SESSION_TIMEOUT);
+    assert!(!sessions.is_current(ShardId::ROOT, session));
+    wait_until(async || sessions.is_current(ShardId::ROOT, session)).await;
+}

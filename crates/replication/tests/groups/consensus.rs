@@ -115,6 +115,39 @@ async fn isolated_leader_is_replaced_and_serves_no_stale_read() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn resumed_leader_serves_no_lease_read_and_ends_its_term() {
+    let mut cluster = Cluster::start(11, 5).await;
+    for is_isolated in [true, false] {
+        cluster.write_keys(GROUP, 0..10).await;
+        let (node, leader) = cluster.wait_for_leader(GROUP).await;
+        let term = leader.confirm_leadership().await.unwrap();
+        if is_isolated {
+            cluster.network.isolate_host(&get_name(node));
+        }
+        *cluster.processes[&node].suspend_duration.lock() += Duration::from_secs(60);
+        assert!(leader.confirm_leadership().await.is_err());
+        cluster.network.heal_partitions();
+        cluster.write_keys(GROUP, 0..10).await;
+        assert!(cluster.wait_for_leader(GROUP).await.1.get_status().term > term);
+        cluster.verify_leader(GROUP).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn group_serves_reads_after_suspend_of_all_voters() {
+    for node_count in [1, 5] {
+        let mut cluster = Cluster::start(12, node_count).await;
+        cluster.write_keys(GROUP, 0..10).await;
+        for process in cluster.processes.values() {
+            *process.suspend_duration.lock() += Duration::from_secs(60);
+        }
+        sleep(Duration::from_secs(1)).await;
+        cluster.write_keys(GROUP, 0..10).await;
+        cluster.verify_leader(GROUP).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn leader_that_receives_nothing_is_replaced() {
     let mut cluster = Cluster::start(5, 5).await;
     for follower in cluster.list_followers().await {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use shinglefs_environment::Environment;
 use shinglefs_protocol::{Address, ClusterId, GroupId, NodeId, Result, Role, ShardId, codec};
 use shinglefs_replication::{
@@ -58,6 +59,8 @@ impl StateMachine for KeyValueState {
 pub struct Process {
     pub host: Arc<ReplicaHost>,
     pub groups: Arc<GroupSet<KeyValueState>>,
+    /// The value of the node's suspend clock.
+    pub suspend_duration: Arc<Mutex<Duration>>,
     server: RpcServer,
 }
 
@@ -199,12 +202,17 @@ impl Cluster {
             ..Default::default()
         };
         let rpc = RpcClient::new(network.clone());
+        let suspend_duration = Arc::<Mutex<Duration>>::default();
+        let environment = self.environment.clone().with_suspend_clock({
+            let suspend_duration = suspend_duration.clone();
+            move || *suspend_duration.lock()
+        });
         let host = ReplicaHost::open(
             drive,
             NodeId(node as u32),
             get_address(node),
             rpc,
-            self.environment.clone(),
+            environment,
             config,
         );
         let host = host.await.unwrap();
@@ -217,6 +225,7 @@ impl Cluster {
             Process {
                 groups: host.serve_groups(|_| true),
                 host,
+                suspend_duration,
                 server,
             },
         );

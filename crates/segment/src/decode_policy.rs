@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use shinglefs_protocol::DriveId;
+use shinglefs_protocol::segment::SegmentLayout;
 use tokio::time::Instant;
 
 use crate::hedge_budget::HedgeBudget;
@@ -63,6 +64,22 @@ impl DecodePolicy {
         self.reply_times.lock().insert(drive, Instant::now());
     }
 
+    /// Returns the recent latency of the slowest among the k fastest sources other than `drive`.
+    pub(crate) fn estimate_decode_latency(
+        &self,
+        layout: &SegmentLayout,
+        drive: DriveId,
+        is_usable: impl Fn(DriveId) -> bool,
+    ) -> Duration {
+        let mut latencies: Vec<_> = (layout.list_drives())
+            .filter(|&source| source != drive && is_usable(source))
+            .map(|source| self.latencies.estimate_latency(source))
+            .collect();
+        latencies.sort();
+        let index = usize::from(layout.data_column_count()) - 1;
+        latencies.get(index).copied().unwrap_or(Duration::MAX)
+    }
+
     /// The budgets' delays restart with each reply from the drive. A drive that answers is only
     /// busy, and a hedge would add k reads without removing one from its queue.
     pub(crate) fn try_hedge_read(
@@ -95,6 +112,8 @@ impl DecodePolicy {
 
 #[cfg(test)]
 mod tests {
+    use shinglefs_protocol::drive::ColumnLocation;
+    use shinglefs_protocol::{AllocationId, SegmentId, ZoneId};
     use tokio::time::sleep;
 
     use super::*;
@@ -121,6 +140,41 @@ mod tests {
         };
         assert!(!try_bypass(0, 900) && !try_bypass(1, 0));
         assert_eq!([700; 3].map(|ms| try_bypass(0, ms)), [true, true, false]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn bypass_requires_k_faster_usable_sources() {
+        let create_location = |drive| ColumnLocation {
+            drive: DriveId(drive),
+            zone: ZoneId(1),
+            allocation: AllocationId(1),
+        };
+        let layout = SegmentLayout {
+            id: SegmentId(1),
+            columns: (0..10).map(create_location).collect(),
+        };
+        // Drive 0 is the target, and the first of the busy drives. k is 8.
+        for (busy_count, unusable_count, expected) in [
+            (2, 0, true),
+            (1, 1, true),
+            (3, 0, false),
+            (2, 1, false),
+            (1, 2, false),
+        ] {
+            let policy = DecodePolicy::new();
+            let start_timer = |drive| policy.latencies.start_timer(DriveId(drive), Duration::ZERO);
+            let timers = Vec::from_iter((0..busy_count).map(start_timer));
+            sleep(4 * MIN_BYPASS_LATENCY).await;
+            drop(timers);
+            let is_usable = |drive: DriveId| drive.0 < 10 - unusable_count;
+            let estimate_latency =
+                || policy.estimate_decode_latency(&layout, DriveId(0), is_usable);
+            assert_eq!(
+                policy.try_bypass_drive(DriveId(0), estimate_latency),
+                expected,
+                "busy_count {busy_count}, unusable_count {unusable_count}"
+            );
+        }
     }
 
     #[tokio::test(start_paused = true)]

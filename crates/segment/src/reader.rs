@@ -250,7 +250,10 @@ impl SegmentReader {
             })
         };
         let drive = layout.columns[usize::from(range.column)].drive;
-        let estimate_latency = || self.estimate_decode_latency(layout, drive);
+        let estimate_latency = || {
+            let is_usable = |source| self.is_usable_source(source);
+            (self.policy).estimate_decode_latency(layout, drive, is_usable)
+        };
         if self.is_direct_read_preferred(layout, range.column)
             && !(range.class == IoClass::Read
                 && self.policy.try_bypass_drive(drive, estimate_latency))
@@ -284,17 +287,6 @@ impl SegmentReader {
             }
         }
         decode(range.slack).await
-    }
-
-    /// Returns the recent latency of the slowest among the k fastest sources other than `drive`.
-    fn estimate_decode_latency(&self, layout: &SegmentLayout, drive: DriveId) -> Duration {
-        let mut latencies: Vec<_> = (layout.list_drives())
-            .filter(|&source| source != drive && self.is_usable_source(source))
-            .map(|source| self.policy.latencies.estimate_latency(source))
-            .collect();
-        latencies.sort();
-        let index = usize::from(layout.data_column_count()) - 1;
-        latencies.get(index).copied().unwrap_or(Duration::MAX)
     }
 
     fn is_direct_read_preferred(&self, layout: &SegmentLayout, column: u8) -> bool {

@@ -60,7 +60,7 @@ define_requests! {
     804: ListZoneMaps => Vec<(DriveDescription, String)>, Admin, Bulk;
 }
 
-pub(crate) fn register_routes(drives: Arc<StartedDrives>, router: &mut Router) {
+pub(crate) fn register_query_routes(drives: Arc<StartedDrives>, router: &mut Router) {
     add_route(&drives, router, |drives, _: ListDataDrives| {
         Ok(drives
             .data_drives
@@ -72,6 +72,9 @@ pub(crate) fn register_routes(drives: Arc<StartedDrives>, router: &mut Router) {
         Ok(drives.storage.get_drive(request.drive)?.list_zones())
     });
     add_route(&drives, router, list_zone_maps);
+}
+
+pub(crate) fn register_emulator_routes(drives: Arc<StartedDrives>, router: &mut Router) {
     add_route(&drives, router, set_drive_timing);
     add_route(&drives, router, set_drive_fault);
 }

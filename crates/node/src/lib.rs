@@ -4,7 +4,8 @@
 //!
 //! Invariants:
 //! - Heartbeats start after all drives, because a drive that is not reported counts as failed.
-//! - No file data is served before the first cluster map, which lists the revoked certificates.
+//! - No file data is served and no fault is injected before the first cluster map, which lists the
+//!   revoked certificates.
 //! - Dropping a [`Node`] is a crash: nothing is flushed, and a restart recovers from the drives.
 
 pub mod admin;
@@ -119,7 +120,9 @@ impl Node {
             MaintenanceService::new(node, storage.clone(), metadata.clone(), options.maintenance);
 
         let mut router = Router::new();
+        let drives = Arc::new(drives);
         storage.register_routes(&mut router);
+        admin::register_emulator_routes(drives.clone(), &mut router);
         let has_map = Arc::new(AtomicBool::new(false));
         router.add_precondition({
             let has_map = has_map.clone();
@@ -132,7 +135,7 @@ impl Node {
         cluster.register_routes(&mut router);
         metadata.register_routes(&mut router);
         maintenance.register_routes(&mut router);
-        admin::register_routes(Arc::new(drives), &mut router);
+        admin::register_query_routes(drives, &mut router);
         cluster.register_relay(&mut router);
 
         let sources = (storage.clone(), metadata.clone(), maintenance.clone());

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use shinglefs_cluster::ClusterConfig;
 use shinglefs_environment::Environment;
+use shinglefs_node::admin::{DriveSelector, SetDriveFault};
 use shinglefs_node::{Node, NodeDrive, NodeOptions, StartError};
 use shinglefs_protocol::drive::{ColumnLocation, ResetZone};
 use shinglefs_protocol::{AllocationId, ClusterId, DriveId, Error, NodeId, Role, ZoneId};
@@ -104,6 +105,12 @@ async fn drives_refuse_requests_until_revocations_are_known() {
     let rpc = RpcClient::new(fixture.network.create_host("peer", Role::Node));
     let result = rpc.call(&address, &request, Duration::from_secs(1)).await;
     let node = shinglefs_protocol::NodeId(0);
+    assert_eq!(result, Err(Error::NodeStarting { node }));
+    let request = SetDriveFault {
+        drive: DriveSelector::Metadata,
+        fault: Some(Fault::DeadDrive),
+    };
+    let result = rpc.call(&address, &request, Duration::from_secs(1)).await;
     assert_eq!(result, Err(Error::NodeStarting { node }));
 }
 

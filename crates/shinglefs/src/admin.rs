@@ -11,13 +11,14 @@ use shinglefs_environment::Environment;
 use shinglefs_protocol::cluster::{ClusterStatus, FindLeader, GetClusterStatus};
 use shinglefs_protocol::{Address, Error, GroupId, NodeId, Request, Role};
 use shinglefs_rpc::{RpcClient, TlsNetwork};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::config::{AdminConfig, ClusterAccess, ConfigFile, Creation};
 
 /// The timeout of an administrative request that needs no drive I/O.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 const DIAGNOSIS_TIMEOUT: Duration = Duration::from_millis(500);
+const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(clap::Args)]
 pub struct AdminArguments {
@@ -150,11 +151,19 @@ pub async fn call_node<R: Request>(
         .nodes
         .get(&node)
         .with_context(|| format!("the cluster has no {node}"))?;
-    let result = cluster
-        .rpc()
-        .call(&info.address, request, CALL_TIMEOUT)
-        .await;
-    result.with_context(|| node.to_string())
+    let deadline = Instant::now() + CALL_TIMEOUT;
+    loop {
+        match cluster
+            .rpc()
+            .call(&info.address, request, CALL_TIMEOUT)
+            .await
+        {
+            Err(Error::NodeStarting { .. }) if Instant::now() < deadline => {
+                sleep(RETRY_INTERVAL).await
+            }
+            result => return result.with_context(|| node.to_string()),
+        }
+    }
 }
 
 #[cfg(test)]

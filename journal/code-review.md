@@ -106,6 +106,16 @@ lock, the timeout of a call to a group and the handling of breakpoints now have 
 Refusing the connections instead of the drives' requests was rejected: `create` and Raft must work before a map exists. For that reason a revoked node's Raft traffic
 is still accepted in that interval; closing it needs the revocations on every node's drive. The fix costs availability: a node that restarts while it cannot reach the map leader serves no reads.
 
+Three ways to close that interval were considered later, and none was built:
+
+| Option | Objection |
+|---|---|
+| Refuse all Raft traffic until the first map | A cold start deadlocks: only the map's leader sends maps, and its election is Raft traffic |
+| Refuse only the shards' traffic | No deadlock, but no protection: the holder of a node's key can announce itself as the map leader and send a map without its revocation. Shard elections would also come to depend on the map's |
+| Store the revocations on each metadata drive | It needs a new log record, which format 1 does not allow, and misses a node that was down during the revocation |
+
+`drive-fault` and `drive-model` had the same interval and are not needed for a start, so they now wait for the map.
+
 Searches found no unused dependency, no dependency that points up the layers, and no public item without a caller. The repeated blocks that were read are signatures and field lists.
 Of 50 variants of two configuration files, such as other line ends and missing keys, 37 gave the same result and 13 an error with a line number.
 
@@ -120,3 +130,9 @@ hold two snapshots and the log. It passed only if its last write came before the
 
 The guessed defect gave a false `ENOSPC` while voters with space were silent or recovering. A follower's reply now distinguishes recovery from a lack of space, and only
 the latter counts toward `NoSpace` (`leader_with_full_drive_waits_for_silent_voters_with_free_space`).
+
+## Scrub after a downtime
+
+The scrub position follows from the wall clock, so a downtime skipped zones for a whole period. A stored position needs a format change, and neither zone headers nor the cluster map
+hold a time from which the downtime could be derived. So a second cursor moves backward from the position at the start until it meets the first.
+By calculation, that costs half a pass per start, however short the downtime, and at most twice the rate: 15 MB/s on a full 20 TB drive at the default period.

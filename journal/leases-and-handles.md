@@ -51,3 +51,15 @@ Two cases were missing from the first plan:
   leader therefore waits for a keep-alive that names its own term.
 - A mount whose create is in doubt does not know the inode id, and cannot list it. The recorded result
   holds the handle, and a new leader starts from those.
+
+## A suspend ends every lease
+
+`CLOCK_MONOTONIC` stops during a suspend. That only lengthens a grantor's waits, but a holder overestimates what remains: of the read lease, the term timeout,
+directory and file leases, and the session that holds a lock.
+
+| Option | Result |
+|---|---|
+| Measure leases with `CLOCK_BOOTTIME` | openraft measures the read lease with its runtime's instant type, whose `now` takes no argument. That needs a runtime of our own, and a global clock that a test cannot suspend for one node |
+| Detect a suspend as an increase of `CLOCK_BOOTTIME` minus `CLOCK_MONOTONIC`, and void the leases from before it | Chosen. The simulator's environments have no suspend clock, so they read no system clock |
+
+The tests inject the suspend clock; no real suspend was tried. The kernel times its cached entries in jiffies, which also stop, so those outlive a suspend by up to 1 s.

@@ -46,6 +46,8 @@ pub struct ClusterOptions {
     pub repair_bytes_per_second: Option<u64>,
     /// Replaces the default size of a node's read cache.
     pub read_cache_bytes: Option<u64>,
+    /// Replaces the default scrub period.
+    pub scrub_period: Option<Duration>,
     pub client: ClientConfig,
     pub log_level: Option<Level>,
 }
@@ -72,6 +74,7 @@ impl Default for ClusterOptions {
             lost_timeout: Duration::from_secs(600),
             repair_bytes_per_second: None,
             read_cache_bytes: None,
+            scrub_period: None,
             client: ClientConfig::default(),
             log_level: None,
         }
@@ -281,6 +284,9 @@ impl Cluster {
         options.replication.replacement_grace = self.options.lost_timeout;
         if let Some(capacity_bytes) = self.options.read_cache_bytes {
             options.drive.read_cache = shinglefs_storage::ReadCache::new(capacity_bytes);
+        }
+        if let Some(period) = self.options.scrub_period {
+            options.maintenance.scrub_period = period;
         }
         if let Some(rate) = self.options.repair_bytes_per_second {
             options.maintenance.repair_bytes_per_second = rate;

@@ -48,6 +48,7 @@ impl Profile {
         let is_filling = zone_size_bytes < 256 << 10 && generator.random_bool(0.15);
         let cluster = ClusterOptions {
             repair_bytes_per_second: None,
+            scrub_period: None,
             read_cache_bytes: None,
             node_count: choose_value(generator, &[5, 7, 10, 10, 11, 12, 12]),
             data_drives_per_node,

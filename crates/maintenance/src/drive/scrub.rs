@@ -58,7 +58,7 @@ impl Scrubber {
         status.damaged_column_count += state.damaged_column_count;
     }
 
-    /// Visits each zone once per `period`.
+    /// Visits each zone once per `period`, and all zones within the first half of it.
     pub async fn run_periodic_scrubs(self: Arc<Self>, period: Duration) {
         let zone_count = self.count_data_zones();
         let interval = (period / zone_count).max(Duration::from_millis(1));
@@ -67,6 +67,9 @@ impl Scrubber {
         let elapsed = wall_time.duration_since(UNIX_EPOCH).unwrap_or_default();
         let mut index =
             (elapsed.as_millis() / interval.as_millis() % u128::from(zone_count)) as u32;
+        // The length of the downtime is unknown, so a second cursor moves backward through the zones
+        // that it may have skipped, until it meets the first. The unvisited zones start at `index`.
+        let mut unvisited_count = zone_count;
         let mut deadline = Instant::now() + self.cluster.environment().add_jitter(interval);
         loop {
             tokio::select! {
@@ -75,7 +78,15 @@ impl Scrubber {
                 () = sleep_until(deadline) => {
                     deadline = Instant::now() + interval;
                     self.scrub_zone(ZoneId(index + 1)).await;
+                    if unvisited_count >= 2 {
+                        let last_index = (index + unvisited_count - 1) % zone_count;
+                        self.scrub_zone(ZoneId(last_index + 1)).await;
+                        unvisited_count -= 2;
+                    }
                     index = (index + 1) % zone_count;
+                    if self.drive.get_report().is_failed {
+                        unvisited_count = zone_count;
+                    }
                 }
             }
         }

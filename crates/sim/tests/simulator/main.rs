@@ -7,6 +7,7 @@ mod pooled_segments;
 mod read_errors;
 mod scarce_segments;
 mod scenarios;
+mod scrub;
 mod seeds;
 mod step_crashes;
 mod stored_cluster;

@@ -120,6 +120,12 @@ impl Contacts {
         )
     }
 
+    /// Whether `peer` has reported that it lacks the space to lead or to follow.
+    pub fn is_out_of_space(&self, peer: ReplicaId) -> bool {
+        self.readiness.get(&peer) == Some(&Readiness::OutOfSpace)
+            || self.full_times.contains_key(&peer)
+    }
+
     pub fn has_responded(&self, peer: ReplicaId) -> bool {
         self.responses.contains_key(&peer)
     }

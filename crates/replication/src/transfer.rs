@@ -54,10 +54,9 @@ impl Replica {
         let metrics = self.get_raft()?.server_metrics();
         let voters = Vec::from_iter(metrics.borrow_watched().membership_config.voter_ids());
         let contacts = self.contacts.lock();
-        let candidates = voters.iter().filter(|&voter| {
-            *voter != self.member.replica
-                && contacts.readiness.get(voter) != Some(&Readiness::OutOfSpace)
-        });
+        let candidates = voters
+            .iter()
+            .filter(|&voter| *voter != self.member.replica && !contacts.is_out_of_space(*voter));
         Ok(candidates.count() > voters.len() / 2)
     }
 

@@ -129,7 +129,9 @@ The first guess was that a full leader returns `NoSpace` whenever it has no succ
 hold two snapshots and the log. It passed only if its last write came before the log's limit. Those drives now have 8 MiB, and the test asserts that only the small one is full.
 
 The guessed defect gave a false `ENOSPC` while voters with space were silent or recovering. A follower's reply now distinguishes recovery from a lack of space, and only
-the latter counts toward `NoSpace` (`leader_with_full_drive_waits_for_silent_voters_with_free_space`).
+the latter counts toward `NoSpace` (`leader_with_full_drive_waits_for_silent_voters_with_free_space`). Both tests then passed 3,000 of 3,000 runs.
+
+`full_drive_refuses_commands_and_loses_nothing` failed in 14 of 300 runs: the leader's drive filled first, it handed over correctly, and the test kept proposing to it. The test now follows the leader.
 
 ## Scrub after a downtime
 

@@ -118,8 +118,9 @@ async fn leader_rewrites_corrupt_snapshot_for_lagging_replica() {
 }
 
 async fn write_until_no_space(cluster: &mut Cluster) {
-    let (_, leader) = cluster.wait_for_leader(GROUP).await;
     for key in 0.. {
+        // A leader whose drive fills first hands over.
+        let (_, leader) = cluster.wait_for_leader(GROUP).await;
         assert!(key < 2000, "the drive accepted more than its capacity");
         let value = create_value(key, 8000);
         let proposal = timeout(
@@ -154,8 +155,8 @@ async fn full_drives_of_a_majority_refuse_commands_until_their_voters_are_replac
 #[tokio::test(start_paused = true)]
 async fn full_drive_refuses_commands_and_loses_nothing() {
     let mut cluster = Cluster::start(6, 5).await;
-    let (_, leader) = cluster.wait_for_leader(GROUP).await;
     write_until_no_space(&mut cluster).await;
+    let (_, leader) = cluster.wait_for_leader(GROUP).await;
     assert!(leader.get_status().is_out_of_space);
     cluster.crash_all_nodes().await;
     for node in 0..5 {

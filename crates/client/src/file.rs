@@ -149,12 +149,9 @@ impl File {
 
     /// Whether only this mount's writes changed the file between two data versions. It may flush.
     pub async fn is_local_change(&self, old_version: u64, new_version: u64) -> bool {
-        let is_covered = || {
-            let versions = self.inode.buffer.get_local_versions();
-            versions.start <= old_version && new_version <= versions.end
-        };
+        let is_covered = || new_version <= self.inode.buffer.advance_version(old_version);
         // `new_version` can include a commit whose reply has not arrived.
-        new_version <= old_version || is_covered() || self.flush().await.is_ok() && is_covered()
+        is_covered() || self.flush().await.is_ok() && is_covered()
     }
 
     /// Punches a hole, extends the size, or both. No space is reserved, but a range that only
@@ -186,7 +183,12 @@ impl File {
             .state
             .directory_cache
             .begin_mutation(&[], Some(request.inode));
-        client.observe_attributes(self.inode.mutate_data(request).await?, None);
+        let attributes = self.inode.mutate_data(request).await?;
+        // A request that changes no data sets only the change time, and returns an earlier version.
+        if attributes.modification_time == attributes.change_time {
+            self.inode.buffer.record_version(attributes.data_version);
+        }
+        client.observe_attributes(attributes, None);
         Ok(())
     }
 
@@ -200,7 +202,11 @@ impl File {
         flush_result.and(self.release_handle_locks().await)
     }
 
-    async fn prepare_write(&self, position: WritePosition, length_bytes: u64) -> Result<()> {
+    pub(crate) async fn prepare_write(
+        &self,
+        position: WritePosition,
+        length_bytes: u64,
+    ) -> Result<()> {
         self.inode.client.balance_buffers();
         self.check_write(position, length_bytes)?;
         self.inode.confirm_locks().await?;

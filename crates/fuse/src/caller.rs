@@ -10,6 +10,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use procfs::FromRead;
 use procfs::process::{Stat, StatFlags};
+use rustix::thread::{Pid, capabilities};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const GRACE_POLL_INTERVAL: Duration = Duration::from_millis(1);
@@ -90,6 +91,12 @@ pub async fn run_unless_asleep<T>(thread_id: u32, read: impl Future<Output = T>)
         value = read => Some(value),
         () = wait_until_asleep => None,
     }
+}
+
+/// Whether the thread is visible and has no effective capability.
+pub fn is_unprivileged(thread_id: u32) -> bool {
+    let sets = Pid::from_raw(thread_id as i32).and_then(|id| capabilities(Some(id)).ok());
+    sets.is_some_and(|sets| sets.effective.is_empty())
 }
 
 pub fn has_exited(thread_id: u32) -> bool {

@@ -14,7 +14,7 @@ use fuser::{
     ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, RequestId,
 };
 use parking_lot::{Mutex, RwLock};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use shinglefs_client::{Client, Directory};
 use shinglefs_protocol::InodeId;
 use shinglefs_rpc::run_chained;
@@ -40,6 +40,8 @@ pub struct MountState {
     pub client: Client,
     pub runtime: Handle,
     pub notifier: OnceLock<Notifier>,
+    /// The major and minor number of the filesystem.
+    pub device: OnceLock<(u32, u32)>,
     pub files: RwLock<FxHashMap<u64, Arc<OpenFile>>>,
     pub directories: Mutex<FxHashMap<u64, Arc<Directory>>>,
     pub next_directory_handle: AtomicU64,
@@ -48,6 +50,8 @@ pub struct MountState {
     pub size_locks: SizeLocks,
     /// Held by a truncation, and by the last step of raising the kernel's size.
     pub truncation_locks: SizeLocks,
+    /// The mount's own threads that are in `statx` on one of its files.
+    pub refreshing_thread_ids: Mutex<FxHashSet<u32>>,
     pub descriptor_holders: DescriptorHolders,
     /// Blocking lock requests, which any signal interrupts.
     pub lock_waits: Mutex<FxHashMap<RequestId, CancellationToken>>,
@@ -100,6 +104,7 @@ impl MountState {
             client,
             runtime,
             notifier: OnceLock::new(),
+            device: OnceLock::new(),
             files: RwLock::default(),
             directories: Mutex::default(),
             next_directory_handle: AtomicU64::new(0),
@@ -107,6 +112,7 @@ impl MountState {
             kernel_files: KernelFiles::default(),
             size_locks: SizeLocks::default(),
             truncation_locks: SizeLocks::default(),
+            refreshing_thread_ids: Mutex::default(),
             descriptor_holders: DescriptorHolders::default(),
             lock_waits: Mutex::default(),
             write_copies: Arc::default(),

@@ -140,7 +140,13 @@ impl MountState {
             record
                 .lease_expiry
                 .take_if(|_| state.directory_nodes.read().has_alias(inode));
-            record.attributes = state.prepare_size_report(caller, record.attributes).await?;
+            if state.refreshing_thread_ids.lock().contains(&thread_id) {
+                // Raising the size would wait for the fill that waits for this reply.
+                state.limit_size_report(caller, &mut record.attributes);
+                record.lease_expiry = None;
+            } else {
+                record.attributes = state.prepare_size_report(caller, record.attributes).await?;
+            }
             Ok((state, record))
         };
         let respond = move |reply, (state, record): (Arc<Self>, LeasedAttributes)| {

@@ -11,7 +11,7 @@
 
 use std::io::IoSlice;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
 use fuser::{Errno, FileHandle, FopenFlags, OpenAccMode, OpenFlags, ReplyData, ReplyEmpty};
@@ -28,6 +28,7 @@ use crate::convert::RequestResult;
 use crate::dispatch::{ErrorReply, MountState};
 use crate::kernel_files::CountedHandle;
 use crate::page_cache::{Caller, PinnedAttributes};
+use crate::write_history::WriteHistory;
 
 pub struct OpenFile {
     pub file: File,
@@ -37,8 +38,8 @@ pub struct OpenFile {
     /// The size at the open.
     pub opened_size_bytes: u64,
     handle: CountedHandle,
-    opened_version: u64,
-    is_version_recorded: AtomicBool,
+    pub opened_version: u64,
+    pub is_version_recorded: AtomicBool,
 }
 
 pub fn has_flag(flags: OpenFlags, flag: OFlags) -> bool {
@@ -199,9 +200,15 @@ impl MountState {
     fn register_handle(&self, open: OpenFile) -> (FileHandle, FopenFlags) {
         let file = &open.file;
         let is_read_only = file.access() == Access::ReadOnly;
-        let is_cache_current =
-            self.is_page_cache_current(file.get_cached_attributes().inode, open.opened_version);
-        let is_cache_kept = is_cache_current && open.handle.try_keep_pages();
+        let inode = file.get_cached_attributes().inode;
+        let is_cache_current = self.is_page_cache_current(inode, open.opened_version);
+        // The pages that were cached before the first open for writing have no recorded base.
+        let is_first_writer = !is_read_only
+            && self
+                .kernel_files
+                .access_history(inode, WriteHistory::create_page_bases)
+                == Some(true);
+        let is_cache_kept = is_cache_current && !is_first_writer && open.handle.try_keep_pages();
         let mut fopen_flags = FopenFlags::empty();
         fopen_flags.set(FopenFlags::FOPEN_KEEP_CACHE, is_cache_kept);
         fopen_flags.set(
@@ -227,15 +234,14 @@ impl MountState {
         self: &Arc<Self>, thread_id: u32, handle: FileHandle, offset: u64, length_bytes: u32,
         has_lock_owner: bool, reply: ReplyData,
     ) {
-        let caller = Caller::new(thread_id);
         let operation = move |state: Arc<Self>, open: Arc<OpenFile>| async move {
             // A mapping, and `splice` on some kernels, fill the page cache through any handle.
-            let is_fill = open.handle.is_cached() || !has_lock_owner;
-            if !is_fill {
+            // Only the reads that bypass it have a lock owner.
+            if has_lock_owner {
                 return Ok(open.file.read(offset, length_bytes as usize).await?);
             }
             state
-                .fill_pages(caller, &open, offset, length_bytes.into())
+                .fill_pages(thread_id, &open, offset..offset + u64::from(length_bytes))
                 .await
         };
         self.dispatch_file(
@@ -249,50 +255,6 @@ impl MountState {
                 reply.data_vectored(&slices);
             },
         );
-    }
-
-    async fn fill_pages(
-        &self, caller: Caller, open: &OpenFile, offset: u64, length_bytes: u64,
-    ) -> RequestResult<Vec<Bytes>> {
-        let Attributes {
-            inode,
-            data_version,
-            ..
-        } = open.file.get_cached_attributes();
-        self.kernel_files.access_file(inode, |file| {
-            if offset + length_bytes > file.size_bytes() {
-                file.add_padded_page();
-            }
-            // The kernel drops older pages after the reply to the open, so only a later request
-            // proves that it has done so.
-            if !open.is_version_recorded.swap(true, Ordering::Relaxed) {
-                file.page_version = Some(if file.may_have_pages {
-                    open.opened_version
-                } else {
-                    data_version
-                });
-            }
-            (file.may_have_pages, file.has_cached_bytes) = (true, true);
-        });
-        // The kernel has just refreshed the size, and rounds its reads up to whole pages.
-        let clamped_bytes = open.file.clamp_to_known_size(offset, length_bytes);
-        let buffers = open.file.read(offset, clamped_bytes as usize).await?;
-        self.kernel_files.access_history(inode, |history| {
-            history.cached_holes.record_fill(offset, &buffers)
-        });
-        let read_bytes = buffers.iter().map(Bytes::len).sum::<usize>() as u64;
-        if read_bytes < length_bytes {
-            // The kernel lowers its size to the end of a short read.
-            let attributes = Attributes {
-                size_bytes: offset + read_bytes,
-                ..open.file.get_cached_attributes()
-            };
-            self.kernel_files.access_file(inode, |file| {
-                file.observe_size(&attributes, caller.request_time);
-                file.add_padded_page();
-            });
-        }
-        Ok(buffers)
     }
 
     /// The kernel sends `FSYNC` only after it has reported the failed write-backs.

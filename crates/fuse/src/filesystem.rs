@@ -91,13 +91,13 @@ impl Filesystem for FuseFilesystem {
             Some(_) => self.0.get_inode(inode),
             None => self.0.directory_nodes.read().resolve_alias(inode),
         };
-        let caller = Caller::new(request.pid());
+        let (caller, uid) = (Caller::new(request.pid()), request.uid());
         dispatch!(
             self,
             request,
             reply,
             |state| state
-                .set_attributes(caller, inode, changes, handle, is_privilege_cleared)
+                .set_attributes(caller, uid, inode, changes, handle, is_privilege_cleared)
                 .await,
             |reply, pinned: PinnedAttributes| send_attributes(reply, pinned.attributes)
         );

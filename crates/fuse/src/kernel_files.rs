@@ -30,6 +30,10 @@ pub struct KernelFile {
     handle_count: u32,
     cached_handle_count: u32,
     size_bytes: u64,
+    /// The kernel may still have this size, if it exceeds `size_bytes`.
+    stale_size_bytes: u64,
+    /// The appends in progress that will restore such a size.
+    pub stale_append_count: u32,
     /// `size_bytes` before the latest report that raised it.
     previous_size_bytes: u64,
     /// The kernel's end offset of the latest append, and its time.
@@ -61,6 +65,24 @@ pub struct KernelFile {
 impl KernelFile {
     pub fn size_bytes(&self) -> u64 {
         self.size_bytes
+    }
+
+    /// Returns an upper bound of the kernel's size.
+    pub fn get_max_size_bytes(&self) -> u64 {
+        self.size_bytes.max(self.stale_size_bytes)
+    }
+
+    pub fn add_possible_size(&mut self, size_bytes: u64) {
+        self.stale_size_bytes = self.get_max_size_bytes().max(size_bytes);
+    }
+
+    /// Records that the kernel's size is at most `size_bytes`, unless a write may raise it again.
+    pub fn try_limit_size(&mut self, size_bytes: u64) -> bool {
+        let is_stable = self.size_bytes <= size_bytes && self.stale_append_count == 0;
+        if is_stable {
+            self.stale_size_bytes = size_bytes;
+        }
+        is_stable
     }
 
     pub fn has_handle(&self) -> bool {
@@ -113,14 +135,14 @@ impl KernelFile {
             {
                 return attributes.size_bytes;
             }
-            self.set_reported_size(attributes);
-            self.pad_truncated_page();
-            (self.previous_size_bytes, self.last_append) = (attributes.size_bytes, None);
+            self.size_version = attributes.data_version;
+            self.set_truncated_size(attributes.size_bytes);
             // The reply may lack a concurrent write, whose range must stay in the history.
-            if self.write_time < Some(request_time) {
-                self.access_history(|history| history.record_truncation(attributes.size_bytes));
-            }
-            self.access_history(|history| history.has_truncation = true);
+            let is_complete = self.write_time < Some(request_time);
+            self.access_history(|history| match is_complete {
+                true => history.record_truncation(attributes.size_bytes),
+                false => history.has_truncation = true,
+            });
         }
         attributes.size_bytes.max(self.size_bytes)
     }
@@ -135,20 +157,17 @@ impl KernelFile {
     pub fn truncate_local_size(&mut self, size_bytes: u64) {
         let added_range = self.size_bytes..size_bytes;
         self.access_history(|history| history.add_own_range(added_range));
-        (self.previous_size_bytes, self.last_append) = (size_bytes, None);
-        self.set_local_size(size_bytes);
-        self.pad_truncated_page();
+        self.resize_time = Some(Instant::now());
+        self.set_truncated_size(size_bytes);
     }
 
-    fn pad_truncated_page(&mut self) {
-        if self.may_have_pages && self.size_bytes > 0 {
+    fn set_truncated_size(&mut self, size_bytes: u64) {
+        self.add_possible_size(size_bytes);
+        (self.size_bytes, self.previous_size_bytes) = (size_bytes, size_bytes);
+        self.last_append = None;
+        if self.may_have_pages && size_bytes > 0 {
             self.add_padded_page();
         }
-    }
-
-    fn set_local_size(&mut self, size_bytes: u64) {
-        self.size_bytes = size_bytes;
-        self.resize_time = Some(Instant::now());
     }
 
     /// Records that the kernel raises its size to the end of `range` after a write. After an append,
@@ -159,7 +178,7 @@ impl KernelFile {
             self.last_append = Some((range.end, Instant::now()));
             range.start = 0;
         } else if range.end > self.size_bytes {
-            self.set_local_size(range.end);
+            (self.size_bytes, self.resize_time) = (range.end, Some(Instant::now()));
         }
         self.write_time = Some(Instant::now());
         self.access_history(|history| history.add_own_range(range));
@@ -209,6 +228,8 @@ impl KernelFiles {
             handle_count: 0,
             cached_handle_count: 0,
             size_bytes: attributes.size_bytes,
+            stale_size_bytes: 0,
+            stale_append_count: 0,
             previous_size_bytes: attributes.size_bytes,
             last_append: None,
             write_time: None,
@@ -227,6 +248,7 @@ impl KernelFiles {
         file.lookup_count += 1;
         file.add_parent(parent);
         if !file.has_handle() {
+            file.add_possible_size(attributes.size_bytes);
             file.size_bytes = file.size_bytes.min(attributes.size_bytes);
         }
     }

@@ -4,7 +4,6 @@
 //! their lease, and file data only while the data version is unchanged.
 
 mod appends;
-mod cached_holes;
 mod caller;
 mod capabilities;
 mod convert;
@@ -14,10 +13,12 @@ mod dispatch;
 mod entries;
 mod files;
 mod filesystem;
+mod fills;
 mod kernel_files;
 mod lease_expiry;
 mod locks;
 mod metadata;
+mod page_bases;
 mod page_cache;
 mod range_change;
 mod recent_lookups;
@@ -134,6 +135,7 @@ pub fn mount(
         StatxFlags::empty(),
     )?;
     let (major, minor) = (status.stx_dev_major, status.stx_dev_minor);
+    state.device.get_or_init(|| (major, minor));
     let run_session = move || {
         let path = format!("/sys/fs/fuse/connections/{minor}/abort");
         match File::options()

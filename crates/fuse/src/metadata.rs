@@ -9,6 +9,7 @@ use fuser::{Errno, FileHandle, FileType, INodeNo, ReplyDirectory, SetAttr, TimeO
 use shinglefs_protocol::InodeId;
 use shinglefs_protocol::file::{DirectoryEntry, SetAttributes};
 
+use crate::caller::is_unprivileged;
 use crate::convert::{RequestResult, to_file_type};
 use crate::dispatch::MountState;
 use crate::page_cache::{Caller, PinnedAttributes};
@@ -40,19 +41,21 @@ fn send_entries(
 
 impl MountState {
     pub async fn set_attributes(
-        &self, caller: Caller, inode: InodeId, changes: SetAttr, handle: Option<FileHandle>,
-        is_privilege_cleared: bool,
+        &self, caller: Caller, uid: Option<u32>, inode: InodeId, changes: SetAttr,
+        handle: Option<FileHandle>, is_privilege_cleared: bool,
     ) -> RequestResult<PinnedAttributes> {
         // A later write-back of mapped pages would replace the modification time. The kernel
         // suspends write-back during a change of size, so waiting for it then would deadlock.
-        if changes.mtime.is_some() && changes.size.is_none() && self.client.is_writable(inode) {
-            self.invalidate_pages(inode, 0).await?;
+        if changes.mtime.is_some() && changes.size.is_none() {
+            self.collect_stores(inode).await?;
         }
         let now = self.client.get_time();
         let to_timestamp = |time| match time {
             TimeOrNow::SpecificTime(time) => time.into(),
             TimeOrNow::Now => now,
         };
+        // For a call on a descriptor, the kernel has checked only the owner that it last saw.
+        let is_for_owner = changes.mode.is_some() || changes.uid.or(changes.gid).is_some();
         let request = SetAttributes {
             inode,
             mode: changes.mode.map(|mode| mode.bits()),
@@ -62,6 +65,7 @@ impl MountState {
             size_bytes: None,
             access_time: changes.atime.map(to_timestamp),
             modification_time: changes.mtime.map(to_timestamp),
+            required_owner: uid.filter(|_| is_for_owner && is_unprivileged(caller.thread_id)),
         };
         let Some(size_bytes) = changes.size else {
             let attributes = self.client.set_attributes(request).await?;

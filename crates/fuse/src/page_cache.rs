@@ -91,6 +91,14 @@ impl MountState {
         Ok(attributes)
     }
 
+    /// Gives `attributes` the largest size that a reply may report without a raise.
+    pub fn limit_size_report(&self, caller: Caller, attributes: &mut Attributes) {
+        self.kernel_files.access_file(attributes.inode, |file| {
+            let size_bytes = file.observe_size(attributes, caller.request_time);
+            attributes.size_bytes = size_bytes.min(file.size_bytes());
+        });
+    }
+
     /// Raises the kernel's size if `attributes`, which lack the buffered writes, have a larger one.
     pub async fn raise_size_if_due(
         &self, caller: Caller, attributes: Attributes,
@@ -144,6 +152,16 @@ impl MountState {
             return Ok(None);
         }
         let guard = self.size_locks.lock_inode(inode).await;
+        // The kernel's offset of an append can precede another mount's truncation.
+        let stale_count = self.kernel_files.access_file(inode, |file| {
+            let count = u32::from(is_append && range.start > file.size_bytes());
+            file.stale_append_count += count;
+            file.add_possible_size(u64::from(count) * range.end);
+            count
+        });
+        scopeguard::defer! {
+            self.kernel_files.access_file(inode, |file| file.stale_append_count -= stale_count.unwrap_or(0));
+        }
         let old_size_bytes = self.kernel_files.access_file(inode, |file| {
             (file.is_raise_due(range.end) && (file.padding_count > 0 || file.has_pinned_size))
                 .then(|| file.size_bytes())
@@ -174,6 +192,9 @@ impl MountState {
             attributes.size_bytes = file.observe_size(attributes, caller.request_time);
             file.extending_thread_id
                 .take_if(|thread_id| *thread_id == caller.thread_id);
+            if !file.has_handle() {
+                file.add_possible_size(attributes.size_bytes);
+            }
             file.extending_thread_id.is_some() || file.is_raise_due(attributes.size_bytes)
         });
         is_behind == Some(true)
@@ -203,6 +224,7 @@ impl MountState {
         // After a resize on this mount, a mapping may already hold a newer byte.
         let _guard = self.truncation_locks.lock_inode(inode).await;
         let is_still_due = |file: &mut KernelFile| {
+            file.add_possible_size(attributes.size_bytes);
             file.resize_time == resize_time.flatten() && file.is_raise_due(attributes.size_bytes)
         };
         if files.access_file(inode, is_still_due) != Some(true) {
@@ -210,11 +232,11 @@ impl MountState {
         }
         match last_byte {
             // The file has been truncated since.
-            Ok(buffers) if buffers.concat().is_empty() => return Ok(()),
+            Ok(buffers) if buffers.iter().all(|buffer| buffer.is_empty()) => return Ok(()),
             Ok(buffers) => {
-                files.access_history(inode, |history| {
-                    history.cached_holes.record_fill(last_offset, &buffers)
-                });
+                if is_page_created {
+                    self.record_page_bases(attributes, last_offset..last_offset + 1, &buffers);
+                }
                 let (node, byte) = (INodeNo(inode.0), buffers.concat());
                 self.notify_kernel(move |notifier| notifier.store(node, last_offset, &byte))
                     .await?;

@@ -9,7 +9,7 @@ use crate::kernel_files::KernelFiles;
 /// Counts a range as active, until it is dropped.
 pub struct RangeChange {
     files: KernelFiles,
-    inode: InodeId,
+    pub inode: InodeId,
     pub range: Range<u64>,
     /// The result of [`WriteHistory::is_unseen`] at the start.
     pub is_unseen: bool,

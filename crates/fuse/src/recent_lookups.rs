@@ -56,6 +56,9 @@ impl RecentLookups {
 
     /// Call it after a rename on this mount, which the kernel knows.
     pub fn forget_locations(&self, locations: [&Location; 2]) {
-        (self.0.lock()).retain(|_, lookup| !locations.contains(&&lookup.location));
+        let now = Instant::now();
+        (self.0.lock()).retain(|_, lookup| {
+            now - lookup.reply_time < RECORD_LIFETIME && !locations.contains(&&lookup.location)
+        });
     }
 }

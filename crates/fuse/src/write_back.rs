@@ -3,16 +3,21 @@
 //! The kernel writes back whole pages. A page that was filled just before a `WRITE` or a hole punch
 //! still has the old bytes, so write-back omits the range of such a change until its pages are dropped.
 
+use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use fuser::ReplyWrite;
-use shinglefs_client::{File, WritePosition};
+use rangemap::RangeSet;
+use shinglefs_client::{File, PAGE_BYTES, PageBase, hash_page};
 use shinglefs_protocol::file::Attributes;
 use shinglefs_protocol::{Error, InodeId};
 
 use crate::convert::{RequestError, RequestResult};
 use crate::dispatch::MountState;
 use crate::files::OpenFile;
+use crate::page_bases::{PageBases, UNKNOWN_HASH};
+use crate::range_change::RangeChange;
 
 /// The most files whose lost stores are recorded.
 const MAX_LOST_FILE_COUNT: usize = 64 * 1024;
@@ -27,25 +32,15 @@ impl MountState {
         let range = offset..offset + u64::from(length_bytes);
         let omitted_ranges = self.kernel_files.access_history(inode, |history| {
             history.has_write_backs = true;
-            history.add_own_range(range.clone());
-            let mut ranges = history.cached_holes.record_write_back(offset, &data);
-            ranges.extend(
-                history
-                    .active_ranges
-                    .iter()
-                    .filter(|range| !range.is_empty())
-                    .cloned(),
-            );
-            ranges
+            history.add_own_range(range);
+            let ranges = history.active_ranges.iter().cloned();
+            RangeSet::from_iter(ranges.filter(|range| !range.is_empty()))
         });
-        let parts = Vec::from_iter(omitted_ranges.unwrap_or_default().gaps(&range));
         let operation = move |state: Arc<Self>| async move {
-            let _copy_guard = copy_guard;
-            for part in parts {
-                let data = data.slice((part.start - offset) as usize..(part.end - offset) as usize);
-                let result = open
-                    .file
-                    .write_owned(WritePosition::At(part.start), data)
+            let (_copy_guard, omitted_ranges) = (copy_guard, omitted_ranges.unwrap_or_default());
+            for (offset, page) in (offset..).step_by(PAGE_BYTES).zip(data.chunks(PAGE_BYTES)) {
+                let result = state
+                    .write_back_page(&open, offset, page, &omitted_ranges)
                     .await;
                 result.map_err(|error| state.record_lost_stores(inode, error))?;
             }
@@ -54,6 +49,68 @@ impl MountState {
         self.dispatch(0, reply, operation, move |reply, ()| {
             reply.written(length_bytes)
         });
+    }
+
+    async fn write_back_page(
+        &self, open: &OpenFile, offset: u64, page: &[u8], omitted_ranges: &RangeSet<u64>,
+    ) -> Result<(), Error> {
+        let inode = open.file.get_cached_attributes().inode;
+        let base = self.access_page_bases(inode, |bases| bases.get_base(offset));
+        let base = base.flatten().unwrap_or(PageBase {
+            data_version: open.opened_version,
+            hash: UNKNOWN_HASH,
+        });
+        for part in Vec::from_iter(omitted_ranges.gaps(&(offset..offset + page.len() as u64))) {
+            let range = (part.start - offset) as usize..(part.end - offset) as usize;
+            open.file.write_page(offset, page, range, base).await?;
+        }
+        // The kernel's page gains no bytes of other mounts, so it keeps its version.
+        let hashes = [hash_page(page)];
+        self.access_page_bases(inode, |bases| {
+            bases.set_bases(offset, &hashes, base.data_version)
+        });
+        Ok(())
+    }
+
+    fn access_page_bases<T>(
+        &self, inode: InodeId, access: impl FnOnce(&mut PageBases) -> T,
+    ) -> Option<T> {
+        (self.kernel_files)
+            .access_history(inode, |history| history.page_bases.as_mut().map(access))?
+    }
+
+    /// Records that the pages of `range` enter the kernel's cache, with `buffers` and then zeros.
+    pub fn record_page_bases(&self, attributes: &Attributes, range: Range<u64>, buffers: &[Bytes]) {
+        if self.access_page_bases(attributes.inode, |_| ()).is_some() {
+            let mut content = buffers.concat();
+            content.resize((range.end - range.start) as usize, 0);
+            let hashes = Vec::from_iter(content.chunks(PAGE_BYTES).map(hash_page));
+            self.access_page_bases(attributes.inode, |bases| {
+                bases.set_bases(range.start, &hashes, attributes.data_version)
+            });
+        }
+    }
+
+    /// Bounds the memory of a file's page bases. An invalidation waits for the fills in progress.
+    pub fn retire_page_bases(self: &Arc<Self>, inode: InodeId) {
+        if self.access_page_bases(inode, PageBases::begin_retirement) == Some(true) {
+            let state = self.clone();
+            self.runtime.spawn(async move {
+                // It fails only if the kernel no longer holds the inode.
+                let _ = state.invalidate_pages(inode, 0).await;
+                state.access_page_bases(inode, PageBases::finish_retirement);
+            });
+        }
+    }
+
+    /// Waits for the write-backs of `change`'s range that started too early to omit it.
+    pub async fn wait_for_write_backs(&self, change: &RangeChange) -> RequestResult<()> {
+        let Range { start, end } = change.range;
+        if change.may_follow_write_back {
+            self.invalidate_range(change.inode, start, end - start)
+                .await?;
+        }
+        Ok(())
     }
 
     pub fn may_have_stores(&self, inode: InodeId) -> bool {

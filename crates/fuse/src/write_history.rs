@@ -9,7 +9,7 @@ use std::ops::Range;
 use rangemap::RangeSet;
 use rustc_hash::FxHashMap;
 
-use crate::cached_holes::CachedHoles;
+use crate::page_bases::PageBases;
 
 /// Above this count, the two lowest ranges are merged.
 const MAX_OWN_RANGE_COUNT: usize = 256;
@@ -25,10 +25,18 @@ pub struct WriteHistory {
     /// The kernel applies `O_TRUNC` without the inode's lock, so its size can then be inside `own_ranges`.
     pub has_truncation: bool,
     pub has_write_backs: bool,
-    pub cached_holes: CachedHoles,
+    /// It exists from the first open for writing on.
+    pub page_bases: Option<PageBases>,
 }
 
 impl WriteHistory {
+    /// Returns `false` if they exist already.
+    pub fn create_page_bases(&mut self) -> bool {
+        let is_new = self.page_bases.is_none();
+        self.page_bases.get_or_insert_default();
+        is_new
+    }
+
     pub fn add_own_range(&mut self, range: Range<u64>) {
         if !range.is_empty() {
             self.own_ranges.insert(range);

@@ -64,11 +64,7 @@ impl MountState {
             let failure_guard = scopeguard::guard(&open.has_failed_write, |has_failed_write| {
                 has_failed_write.store(true, Ordering::Relaxed)
             });
-            if may_follow_write_back {
-                state
-                    .invalidate_range(inode, offset, length_bytes.into())
-                    .await?;
-            }
+            state.wait_for_write_backs(&request.change).await?;
             if is_privilege_cleared {
                 state.remove_privilege_bits(inode).await?;
             }
@@ -122,11 +118,8 @@ impl MountState {
                     .kernel_files
                     .begin_change(inode, handle.0, range.clone())
             });
-            if change
-                .as_ref()
-                .is_some_and(|change| change.may_follow_write_back)
-            {
-                state.invalidate_range(inode, offset, length_bytes).await?;
+            if let Some(change) = &change {
+                state.wait_for_write_backs(change).await?;
             }
             file.change_range(offset, length_bytes, is_hole_punched, is_size_extended)
                 .await?;

@@ -138,6 +138,7 @@ impl Loader {
             extents,
             is_append: false,
             is_exclusive: false,
+            preconditions: Vec::new(),
             modification_time: Default::default(),
         }];
         let request = CommitWrites {

@@ -139,7 +139,7 @@ pub enum FileError {
     #[error("the offset is at or beyond the end of the file")]
     OffsetBeyondEnd,
     #[error(
-        "a write that may be an append would replace bytes of another mount; use O_APPEND or a lock"
+        "a mapped page, or a write that may be an append, would replace bytes of another mount; use a lock"
     )]
     WriteConflict,
 }

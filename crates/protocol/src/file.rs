@@ -270,6 +270,9 @@ pub struct SetAttributes {
     pub modification_time: Option<Timestamp>,
     /// Applies [`clear_privilege_bits`] to the current mode, unless `mode` is set.
     pub is_privilege_cleared: bool,
+    /// If set, the change fails with `NotPermitted` unless this user owns the inode.
+    #[serde(default)]
+    pub required_owner: Option<u32>,
 }
 
 /// Returns `mode` without the bits that a write or a change of owner clears.
@@ -307,6 +310,19 @@ pub struct FileUpdate {
     /// Whether this update, and the commit's later ones of the inode, fail if an extent would replace data.
     #[serde(default)]
     pub is_exclusive: bool,
+    /// Unless all of these hold, the same updates fail.
+    #[serde(default)]
+    pub preconditions: Vec<Precondition>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Precondition {
+    DataVersion(u64),
+    /// `range` lies inside the file, and [`crate::segment::hash_extents`] returns `hash` for it.
+    Extents {
+        range: std::ops::Range<u64>,
+        hash: u64,
+    },
 }
 
 /// Applies updates in order. Returns each update's resulting attributes, or why it was dropped.

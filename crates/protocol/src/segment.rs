@@ -145,6 +145,24 @@ impl Extent {
     }
 }
 
+/// Merges each extent into its predecessor, if it continues that.
+pub fn merge_adjacent_extents(extents: &mut Vec<Extent>) {
+    extents.dedup_by(|next, previous| {
+        (previous.merge_adjacent(next))
+            .map(|merged| *previous = merged)
+            .is_some()
+    });
+}
+
+/// Identifies the bytes to which the sorted `extents` map `file_range`, however they are split.
+/// Stored commands contain the result, so it is part of the format.
+pub fn hash_extents(extents: impl IntoIterator<Item = Extent>, file_range: &Range<u64>) -> u64 {
+    let clip_extent = |extent: Extent| extent.clip_to_range(file_range.clone());
+    let mut extents = Vec::from_iter(extents.into_iter().filter_map(clip_extent));
+    merge_adjacent_extents(&mut extents);
+    twox_hash::XxHash3_64::oneshot(&crate::codec::encode(&extents))
+}
+
 /// A writer's claim on a segment. A commit lists one for each segment that its extents refer to.
 ///
 /// If any is not the session's current lease, the whole commit fails with `Error::LeaseLost`.

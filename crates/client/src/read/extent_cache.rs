@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use shinglefs_protocol::file::{Attributes, ExtentPage};
-use shinglefs_protocol::segment::{Extent, SegmentLayout};
+use shinglefs_protocol::segment::{Extent, SegmentLayout, merge_adjacent_extents};
 use shinglefs_protocol::{Error, Result, SegmentId};
 
 const MAX_PAGE_COUNT: usize = 4;
@@ -85,12 +85,7 @@ impl ExtentCache {
     pub fn insert_page(&mut self, offset: u64, reply: ExtentPage, commit_count: u64) -> Arc<Page> {
         self.observe_attributes(reply.attributes);
         let mut extents = reply.extents;
-        extents.dedup_by(|next, previous| {
-            previous
-                .merge_adjacent(next)
-                .map(|merged| *previous = merged)
-                .is_some()
-        });
+        merge_adjacent_extents(&mut extents);
         let layouts = reply.layouts.into_iter();
         let page = Arc::new(Page {
             range: offset..reply.end_offset,

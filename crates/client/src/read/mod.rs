@@ -10,6 +10,7 @@ mod extent_cache;
 mod prefetch_cache;
 mod readahead;
 mod small_read_cache;
+mod snapshot;
 
 use std::convert::Infallible;
 use std::ops::Range;
@@ -66,21 +67,13 @@ impl File {
             .buffer
             .get_pending()
             .map_or(0, |pending| pending.end_offset);
-        let pending_writes = match inode.buffer.read_pending(range.clone()) {
+        let data_version = self.get_cached_attributes().data_version;
+        let pending_writes = match inode.buffer.read_pending(range.clone(), data_version) {
             Some(writes) => writes,
-            // Appends have no offsets until they are committed.
             None => inode.buffer.flush().await.map(|()| Vec::new())?,
         };
-        let mut relocation_count = 0;
-        let buffers = loop {
-            match inode.read_committed(range.clone(), pending_end).await {
-                Err(Error::UnknownSegment { .. }) if relocation_count < MAX_RELOCATION_COUNT => {
-                    relocation_count += 1;
-                    inode.extent_cache.lock().clear_pages();
-                }
-                result => break result?,
-            }
-        };
+        let read_range = || inode.read_committed(range.clone(), pending_end);
+        let buffers = inode.follow_relocations(read_range).await?;
         Ok(overlay_writes(buffers, range, &pending_writes))
     }
 
@@ -165,6 +158,20 @@ impl OpenInode {
             .extent_cache
             .lock()
             .insert_page(offset, reply, commit_count))
+    }
+
+    /// Repeats `read_range` with new extents if the cleaner has freed a segment that it needs.
+    async fn follow_relocations<T, F: Future<Output = Result<T>>>(
+        &self,
+        read_range: impl Fn() -> F,
+    ) -> Result<T> {
+        for _ in 0..MAX_RELOCATION_COUNT {
+            match read_range().await {
+                Err(Error::UnknownSegment { .. }) => self.extent_cache.lock().clear_pages(),
+                result => return result,
+            }
+        }
+        read_range().await
     }
 
     /// Reads `range` of a file whose size is at least `pending_end`.
@@ -400,11 +407,6 @@ fn append_zeros(output: &mut Vec<Bytes>, length_bytes: u64) {
     }
 }
 
-/// Whether `buffer`, from the result of a read, stands for a hole.
-pub fn is_hole(buffer: &Bytes) -> bool {
-    ZEROS.as_ptr_range().contains(&buffer.as_ptr())
-}
-
 /// Applies `writes` in order to `buffers`, which start at `range.start`. It copies only their span.
 fn overlay_writes(buffers: Vec<Bytes>, range: Range<u64>, writes: &[(u64, Bytes)]) -> Vec<Bytes> {
     let overlaps = writes.iter().filter_map(|(offset, data)| {
@@ -471,15 +473,6 @@ mod tests {
     fn slice_spans_buffers() {
         let buffers = ["abc", "de", "fgh"].map(Bytes::from);
         assert_eq!(slice_buffers(&buffers, 2..6), ["c", "de", "f"]);
-    }
-
-    #[test]
-    fn hole_remains_beside_overlaid_write() {
-        let mut buffers = Vec::new();
-        append_zeros(&mut buffers, 4);
-        let buffers = overlay_writes(buffers, 0..4, &[(1, "x".into())]);
-        assert_eq!(buffers, ["\0", "x", "\0\0"]);
-        assert!(buffers.iter().map(is_hole).eq([true, false, true]));
     }
 
     #[test]

@@ -7,6 +7,7 @@
 
 mod dispatch;
 mod file_state;
+mod local_versions;
 mod packing;
 mod shard_buffer;
 
@@ -27,6 +28,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio_util::task::AbortOnDropHandle;
 
 use file_state::FileState;
+pub(crate) use file_state::stores::{ConflictingChunk, PagePart, Stores};
 use shard_buffer::ShardBuffer;
 
 /// Charged to the budget for each write, to bound the bookkeeping of tiny writes.
@@ -201,34 +203,67 @@ impl FileBuffer {
     pub async fn write_owned(&self, position: WritePosition, data: Bytes) -> Result<()> {
         let cell_bytes = self.0.shard.context.parameters.max_cell_payload_bytes();
         for (position, data) in file_state::split_write(position, data, cell_bytes) {
-            self.write_piece(position, data).await?;
+            let permit = self.acquire_budget(&data).await;
+            self.push_write(position, &data, None, || data.clone(), permit)?;
         }
         Ok(())
     }
 
-    async fn write_piece(&self, position: WritePosition, data: Bytes) -> Result<()> {
-        let context = &self.0.shard.context;
-        let stall = Stall::new(&self.0);
-        let acquire = context
-            .budget
-            .clone()
-            .acquire_many_owned(self.calculate_charge(&data));
-        let permit = acquire.await.expect("the semaphore is never closed");
-        drop(stall);
-        self.push_write(position, &data, || data.clone(), permit)
+    /// Like [`Self::write`], for a part of one mapped page.
+    pub(crate) async fn write_stores(
+        &self,
+        position: WritePosition,
+        data: &[u8],
+        stores: Stores,
+    ) -> Result<()> {
+        let permit = match self.try_acquire_budget(data) {
+            Some(permit) => permit,
+            None => self.acquire_budget(data).await,
+        };
+        let to_bytes = || Bytes::copy_from_slice(data);
+        self.push_write(position, data, Some(stores), to_bytes, permit)
     }
 
     /// Returns `None`, and does nothing, if the write would have to wait.
     pub fn try_write(&self, position: WritePosition, data: &[u8]) -> Option<Result<()>> {
-        let permit = self
-            .0
-            .shard
-            .context
-            .budget
-            .clone()
+        let permit = self.try_acquire_budget(data)?;
+        Some(self.push_write(
+            position,
+            data,
+            None,
+            || Bytes::copy_from_slice(data),
+            permit,
+        ))
+    }
+
+    async fn acquire_budget(&self, data: &[u8]) -> OwnedSemaphorePermit {
+        let (budget, _stall) = (self.0.shard.context.budget.clone(), Stall::new(&self.0));
+        let result = budget.acquire_many_owned(self.calculate_charge(data)).await;
+        result.expect("the semaphore is never closed")
+    }
+
+    fn try_acquire_budget(&self, data: &[u8]) -> Option<OwnedSemaphorePermit> {
+        let budget = self.0.shard.context.budget.clone();
+        budget
             .try_acquire_many_owned(self.calculate_charge(data))
-            .ok()?;
-        Some(self.push_write(position, data, || Bytes::copy_from_slice(data), permit))
+            .ok()
+    }
+
+    /// Returns whether the caller must start a task that serves [`Self::wait_for_conflict`].
+    pub(crate) fn claim_merge_task(&self) -> bool {
+        self.access_file(FileState::claim_merge_task)
+    }
+
+    /// Returns the chunks to pass to [`Self::finish_merge`], or `None` once no mapped page is buffered.
+    pub(crate) async fn wait_for_conflict(&self) -> Option<Vec<ConflictingChunk>> {
+        let Registration { shard, inode } = &*self.0;
+        let chunks = shard.wait_for_file(*inode, FileState::poll_conflict).await;
+        (!chunks.is_empty()).then_some(chunks)
+    }
+
+    pub(crate) fn finish_merge(&self, chunks: Vec<ConflictingChunk>) {
+        self.access_file(|file| file.finish_merge(chunks));
+        self.0.shard.changed.notify_one();
     }
 
     /// Waits until every earlier write is durable and committed.
@@ -238,54 +273,51 @@ impl FileBuffer {
 
     /// Makes the buffered writes set the modification time to `time`, or returns `false`.
     pub fn set_modification_time(&self, time: Timestamp) -> bool {
-        self.0
-            .shard
-            .access_file(self.0.inode, |file| file.set_modification_time(time))
+        self.access_file(|file| file.set_modification_time(time))
     }
 
     /// Returns `None` if every write is committed.
     pub fn get_pending(&self) -> Option<PendingWrites> {
-        self.0
-            .shard
-            .access_file(self.0.inode, |file| file.get_pending())
+        self.access_file(|file| file.get_pending())
     }
 
-    /// Returns the uncommitted bytes in `range`, in issue order, or `None` if appends are pending.
-    pub fn read_pending(&self, range: Range<u64>) -> Option<Vec<(u64, Bytes)>> {
-        self.0
-            .shard
-            .access_file(self.0.inode, |file| file.read_pending(range))
+    /// Returns the uncommitted bytes in `range`, in issue order. Returns `None` if only a commit
+    /// determines them: appends have no offsets yet, and mapped pages may precede `data_version`.
+    pub fn read_pending(&self, range: Range<u64>, data_version: u64) -> Option<Vec<(u64, Bytes)>> {
+        self.access_file(|file| match file.has_stale_pages(&range, data_version) {
+            true => None,
+            false => file.read_pending(range),
+        })
     }
 
     /// Rises with each commit, at the moment when its bytes leave the buffer.
     pub fn get_commit_count(&self) -> u64 {
-        self.0
-            .shard
-            .access_file(self.0.inode, |file| file.commit_count)
+        self.access_file(|file| file.commit_count)
     }
 
-    /// Records the data version after a truncation by this mount.
+    /// Records the data version after a truncation or an `fallocate` by this mount.
     pub fn record_version(&self, version: u64) {
-        (self.0.shard).access_file(self.0.inode, |file| file.record_version(version));
+        self.access_file(|file| file.local_versions.add_version(version));
     }
 
-    pub fn get_local_versions(&self) -> Range<u64> {
-        (self.0.shard).access_file(self.0.inode, |file| file.local_versions.clone())
+    /// Returns the latest data version to which only this mount's changes lead from `version`.
+    pub fn advance_version(&self, version: u64) -> u64 {
+        self.access_file(|file| file.local_versions.advance_version(version))
     }
 
     /// While a lock is held under `session`, fails the writes that another session would commit,
     /// because another mount may hold the lock by then.
     pub fn require_session(&self, session: Option<SessionId>) {
-        self.0
-            .shard
-            .access_file(self.0.inode, |file| file.required_session = session);
+        self.access_file(|file| file.required_session = session);
     }
 
     /// Drops every uncommitted write, and makes `error` the file's sticky error.
     pub fn discard_writes(&self, error: Error) {
-        self.0
-            .shard
-            .access_file(self.0.inode, |file| file.fail_writes(error));
+        self.access_file(|file| file.fail_writes(error));
+    }
+
+    fn access_file<T>(&self, access: impl FnOnce(&mut FileState) -> T) -> T {
+        self.0.shard.access_file(self.0.inode, access)
     }
 
     fn calculate_charge(&self, data: &[u8]) -> u32 {
@@ -302,6 +334,7 @@ impl FileBuffer {
         &self,
         position: WritePosition,
         data: &[u8],
+        stores: Option<Stores>,
         to_bytes: impl FnOnce() -> Bytes,
         permit: OwnedSemaphorePermit,
     ) -> Result<()> {
@@ -316,9 +349,9 @@ impl FileBuffer {
         let chunk_bytes = shard.context.parameters.max_cell_payload_bytes();
         if data.is_empty() {
             Ok(())
-        } else if data.len() < file_state::get_coalescing_limit(chunk_bytes) {
+        } else if stores.is_some() || data.len() < file_state::get_coalescing_limit(chunk_bytes) {
             shard.write_file(*inode, |file| {
-                file.push_small_write(position, data, time, permit, chunk_bytes)
+                file.push_small_write(position, data, stores, time, permit, chunk_bytes)
             })
         } else {
             let data = to_bytes();

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use shinglefs_protocol::drive::IoClass;
 use shinglefs_protocol::file::{CommitWrites, MAX_EXTENT_COUNT};
 use shinglefs_protocol::segment::{Lifetime, Stream};
-use shinglefs_protocol::{Error, InodeId, Result, ShardId};
+use shinglefs_protocol::{Error, FileError, InodeId, Result, ShardId};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
@@ -24,7 +24,7 @@ pub(super) struct ShardBuffer {
     shard: ShardId,
     state: Mutex<State>,
     /// Wakes [`Self::run`].
-    changed: Notify,
+    pub(super) changed: Notify,
 }
 
 #[derive(Default)]
@@ -116,11 +116,21 @@ impl ShardBuffer {
     }
 
     pub(super) async fn flush_file(&self, inode: InodeId) -> Result<()> {
-        let (sequence, progressed) =
-            self.access_file(inode, |file| (file.begin_flush(), file.progressed.clone()));
+        let sequence = self.access_file(inode, FileState::begin_flush);
+        self.wait_for_file(inode, |file| file.poll_flush(sequence))
+            .await
+    }
+
+    /// Calls `poll` now and after each commit or failure, until it returns a value.
+    pub(super) async fn wait_for_file<T>(
+        &self,
+        inode: InodeId,
+        poll: impl Fn(&mut FileState) -> Option<T>,
+    ) -> T {
+        let progressed = self.access_file(inode, |file| file.progressed.clone());
         loop {
             let notified = progressed.notified();
-            if let Some(result) = self.access_file(inode, |file| file.poll_flush(sequence)) {
+            if let Some(result) = self.access_file(inode, &poll) {
                 return result;
             }
             self.changed.notify_one();
@@ -256,11 +266,11 @@ impl ShardBuffer {
         let mut state = self.state.lock();
         state.commit_count -= 1;
         for (inode, update_result) in updated_inodes.into_iter().zip(result.iter().flatten()) {
+            let file = state.get_file(inode);
             match update_result {
-                Ok(attributes) => state
-                    .get_file(inode)
-                    .record_version(attributes.data_version),
-                Err(error) => state.get_file(inode).fail_writes((*error).into()),
+                Ok(attributes) => file.local_versions.add_version(attributes.data_version),
+                Err(FileError::WriteConflict) if file.begin_merge() => {}
+                Err(error) => file.fail_writes((*error).into()),
             }
         }
         for inode in inodes {

@@ -6,10 +6,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use shinglefs_protocol::file::{
     Attributes, ChangeRange, CommitWrites, FileKind, FileUpdate, LIFETIME_XATTR, MAX_EXTENT_COUNT,
-    MAX_FILE_SIZE_BYTES, MAX_NAME_BYTES, MAX_XATTR_BYTES, SetAttributes, SetXattr,
+    MAX_FILE_SIZE_BYTES, MAX_NAME_BYTES, MAX_XATTR_BYTES, Precondition, SetAttributes, SetXattr,
     XattrPrecondition, clear_privilege_bits,
 };
 use shinglefs_protocol::maintenance::{ExtentMove, RelocateExtents};
+use shinglefs_protocol::segment::hash_extents;
 use shinglefs_protocol::{Error, FileError, InodeId, Result, SessionId};
 
 use super::inode::convert_to_nanoseconds;
@@ -53,7 +54,9 @@ impl ShardState {
         request: &SetAttributes,
         is_lease_expired: bool,
     ) -> Result<Attributes, Refusal> {
-        self.get_inode(request.inode)?;
+        let owner = self.get_inode(request.inode)?.uid;
+        let is_permitted = request.required_owner.is_none_or(|uid| uid == owner);
+        check_condition(is_permitted, FileError::NotPermitted)?;
         if !is_lease_expired && self.is_lease_affected(request) {
             return Err(Refusal::Outdated);
         }
@@ -131,7 +134,10 @@ impl ShardState {
         self.validate_extents(session, &request.leases, extents.clone())?;
         let mut conflicting_inodes = BTreeSet::new();
         let results = request.updates.iter().map(|update| {
-            if update.is_exclusive && self.is_overwrite(update) {
+            let is_met = |precondition| self.is_precondition_met(update.inode, precondition);
+            if update.is_exclusive && self.is_overwrite(update)
+                || !update.preconditions.iter().all(is_met)
+            {
                 conflicting_inodes.insert(update.inode);
             }
             check_condition(
@@ -143,6 +149,18 @@ impl ShardState {
         let results = results.collect();
         self.commit_stripes(extents);
         Ok(results)
+    }
+
+    /// It holds for a missing file, whose update fails with another error.
+    fn is_precondition_met(&self, inode: InodeId, precondition: &Precondition) -> bool {
+        (self.get_regular_file(inode).ok()).is_none_or(|file| match precondition {
+            Precondition::DataVersion(version) => file.data_version == *version,
+            Precondition::Extents { range, hash } => {
+                range.start < range.end
+                    && range.end <= file.size_bytes
+                    && hash_extents(self.list_extents(inode, range.clone()), range) == *hash
+            }
+        })
     }
 
     fn is_overwrite(&self, update: &FileUpdate) -> bool {

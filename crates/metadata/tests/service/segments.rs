@@ -76,6 +76,7 @@ async fn write_file(mount: &Mount, name: &str) -> AcquiredSegment {
         }],
         is_append: false,
         is_exclusive: false,
+        preconditions: Vec::new(),
         modification_time: Default::default(),
     };
     let request = CommitWrites {

@@ -2,12 +2,14 @@
 
 use std::fs::{self, File};
 use std::io::{IoSlice, Seek, Write};
+use std::os::unix::fs::FileExt;
 
 use anyhow::Result;
-use rustix::io::{ReadWriteFlags, pwritev2};
+use rustix::io::{Errno, ReadWriteFlags, pwritev2};
 
 use crate::fixture::{
-    MOUNT_COUNT, Workspace, assert_same_bytes, generate_bytes, repeat_during, run_threads,
+    MOUNT_COUNT, Workspace, assert_same_bytes, generate_bytes, get_errno, repeat_during,
+    run_threads, wait_until,
 };
 
 fn open_appending(workspace: &Workspace, mount: usize) -> Result<File> {
@@ -128,6 +130,29 @@ pub fn stat_sees_truncation_by_other_mount_during_appends(workspace: &Workspace)
     repeat_during(append_byte, || {
         workspace.open_writable(1, "a/log")?.set_len(0)?;
         assert!(fs::metadata(workspace.get_path(0, "a/log"))?.len() < OLD_SIZE_BYTES);
+        Ok(())
+    })
+}
+
+/// Each append restores the size from before the truncation in its host's kernel.
+pub fn cached_reader_gets_no_truncated_bytes_during_appends(workspace: &Workspace) -> Result<()> {
+    let truncated_file = workspace.open_writable(1, "a/log")?;
+    truncated_file.set_len(1 << 30)?;
+    let reader = File::open(workspace.get_path(0, "a/log"))?;
+    let mut file = open_appending(workspace, 0)?;
+    let append_byte = || Ok(file.write_all(b"x")?);
+    repeat_during(append_byte, || {
+        wait_until("an append is visible", || {
+            Ok(reader.metadata()?.len() > 1 << 30)
+        })?;
+        truncated_file.set_len(0)?;
+        reader.metadata()?;
+        for _ in 0..3 {
+            match reader.read_at(&mut [0], 1 << 29) {
+                Ok(length_bytes) => assert_eq!(length_bytes, 0),
+                result => assert_eq!(get_errno(result), Some(Errno::STALE)),
+            }
+        }
         Ok(())
     })
 }

@@ -283,3 +283,28 @@ pub fn holes_are_punched_and_found_on_other_mount(workspace: &Workspace) -> Resu
     assert_eq!(buffer, [1, 1, 0, 0]);
     Ok(())
 }
+
+pub fn cached_readers_see_no_zeros_while_file_is_rewritten(workspace: &Workspace) -> Result<()> {
+    const SIZE_BYTES: usize = 30_000;
+    let rewrite_file = |index: usize| {
+        let content = vec![1; SIZE_BYTES - index % 3 * 9000];
+        Ok(fs::write(workspace.get_path(1, "a/file"), content)?)
+    };
+    rewrite_file(0)?;
+    let file = File::open(workspace.get_path(0, "a/file"))?;
+    let read_file = || {
+        rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
+        let mut buffer = [1; SIZE_BYTES];
+        let length_bytes = file.read_at(&mut buffer, 0)?;
+        ensure!(
+            !buffer.contains(&0),
+            "a read of {length_bytes} bytes returned zeros"
+        );
+        Ok(())
+    };
+    let read_size = || Ok(file.metadata().map(drop)?);
+    let rewrite_repeatedly = || (0..500).try_for_each(rewrite_file);
+    repeat_during(read_size, || {
+        repeat_during(read_size, || repeat_during(read_file, rewrite_repeatedly))
+    })
+}

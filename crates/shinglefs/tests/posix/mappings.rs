@@ -2,13 +2,17 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
+use std::sync::Mutex;
 use std::time::Duration;
 
 use anyhow::Result;
+use memmap2::MmapMut;
 use rustix::fs::{FallocateFlags, fallocate};
+use rustix::io::Errno;
 
 use crate::fixture::{
-    MOUNT_COUNT, Workspace, assert_same_bytes, generate_bytes, map_shared, repeat_during,
+    MOUNT_COUNT, Workspace, assert_same_bytes, generate_bytes, get_errno, map_shared,
+    repeat_during, run_threads,
 };
 
 pub fn write_back_keeps_concurrent_changes_of_its_page(workspace: &Workspace) -> Result<()> {
@@ -117,4 +121,97 @@ pub fn mounts_fill_unaligned_ranges_of_new_file(workspace: &Workspace) -> Result
         );
     }
     Ok(())
+}
+
+/// Returns one mapping on each mount, whose pages are all cached.
+fn map_on_all_mounts(workspace: &Workspace, path: &str) -> Result<Vec<MmapMut>> {
+    let map_file = |mount| {
+        let mapping = map_shared(&workspace.open_writable(mount, path)?)?;
+        std::hint::black_box(mapping.to_vec());
+        Ok(mapping)
+    };
+    (0..MOUNT_COUNT).map(map_file).collect()
+}
+
+/// All mounts store their rows of `content` at once, and each syncs after every `sync_row_count` rows.
+fn store_rows(
+    workspace: &Workspace,
+    path: &str,
+    content: &[u8],
+    row_bytes: usize,
+    sync_row_count: usize,
+) -> Result<()> {
+    let mappings = Mutex::new(map_on_all_mounts(workspace, path)?);
+    run_threads(MOUNT_COUNT, |index| {
+        let mut mapping = mappings.lock().unwrap().pop().unwrap();
+        let rows = (0..).step_by(row_bytes).zip(content.chunks(row_bytes));
+        for (count, (offset, row)) in (1..).zip(rows.skip(index).step_by(MOUNT_COUNT)) {
+            mapping[offset..][..row.len()].copy_from_slice(row);
+            if count % sync_row_count == 0 {
+                mapping.flush()?;
+            }
+        }
+        Ok(mapping.flush()?)
+    })?;
+    assert_same_bytes(&fs::read(workspace.get_path(0, path))?, content);
+    Ok(())
+}
+
+pub fn mounts_fill_interleaved_rows_of_new_file(workspace: &Workspace) -> Result<()> {
+    for row_bytes in [1, 100, 3001] {
+        let (path, content) = (format!("a/{row_bytes}"), generate_bytes(3, 600 * row_bytes));
+        (workspace.open_writable(0, &path)?).set_len(content.len() as u64)?;
+        store_rows(workspace, &path, &content, row_bytes, 30)?;
+    }
+    Ok(fs::remove_dir_all(workspace.get_path(0, "a"))?)
+}
+
+pub fn mounts_overwrite_unaligned_ranges(workspace: &Workspace) -> Result<()> {
+    for (row_bytes, row_count) in [(4097, 60), (300_001, MOUNT_COUNT)] {
+        let (path, length_bytes) = (format!("a/{row_bytes}"), row_bytes * row_count);
+        fs::write(
+            workspace.get_path(0, &path),
+            generate_bytes(4, length_bytes),
+        )?;
+        store_rows(
+            workspace,
+            &path,
+            &generate_bytes(5, length_bytes),
+            row_bytes,
+            7,
+        )?;
+    }
+    Ok(fs::remove_dir_all(workspace.get_path(0, "a"))?)
+}
+
+pub fn write_back_keeps_writes_and_truncation_of_other_mount(workspace: &Workspace) -> Result<()> {
+    fs::write(workspace.get_path(0, "a/file"), [b'.'; 10_000])?;
+    let mut mapping = map_shared(&workspace.open_writable(0, "a/file")?)?;
+    let other_file = workspace.open_writable(1, "a/file")?;
+    mapping[0] = b'a';
+    other_file.write_all_at(b"b", 2)?;
+    other_file.sync_data()?;
+    // This open writes the page back.
+    assert_eq!(fs::read(workspace.get_path(0, "a/file"))?[..4], *b"a.b.");
+    (mapping[1], mapping[9000]) = (b'c', b'd');
+    other_file.set_len(4)?;
+    mapping.flush()?;
+    assert_eq!(fs::read(workspace.get_path(2, "a/file"))?, b"acb.");
+    Ok(())
+}
+
+pub fn page_that_cannot_be_merged_fails_sync(workspace: &Workspace) -> Result<()> {
+    let mut expected = vec![1; 8192];
+    fs::write(workspace.get_path(0, "a/file"), &expected)?;
+    let mut mappings = map_on_all_mounts(workspace, "a/file")?;
+    (mappings[0][0], mappings[0][2]) = (2, 2);
+    (mappings[1][1], mappings[1][4096]) = (3, 3);
+    mappings[0].flush()?;
+    assert_eq!(get_errno(mappings[1].flush()), Some(Errno::STALE));
+    drop(mappings);
+    let [source, target] = ["a/file", "a/target"].map(|path| workspace.get_path(1, path));
+    assert_eq!(get_errno(fs::rename(&source, target)), Some(Errno::STALE));
+    (expected[0], expected[2], expected[4096]) = (2, 2, 3);
+    assert_same_bytes(&fs::read(workspace.get_path(2, "a/file"))?, &expected);
+    Ok(fs::write(source, [])?)
 }

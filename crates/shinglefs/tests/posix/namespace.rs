@@ -300,6 +300,11 @@ pub fn permissions_apply_on_other_mount(workspace: &Workspace) -> Result<()> {
     assert_eq!(run_as_user(&append)?, Some(Errno::ACCESS));
     let read_file = || fs::read(get_path("a/file")).map(drop);
     assert_eq!(run_as_user(&read_file)?, None);
+    let directory = File::open(get_path("a/own"))?;
+    let change_mode = || directory.set_permissions(Permissions::from_mode(0o777));
+    assert_eq!(run_as_user(&change_mode)?, None);
+    chown(workspace.get_path(0, "a/own"), Some(0), None)?;
+    assert_eq!(run_as_user(&change_mode)?, Some(Errno::PERM));
     set_mode("a", 0o700)?;
     assert_eq!(run_as_user(&read_file)?, Some(Errno::ACCESS));
     Ok(())

@@ -7,6 +7,7 @@
 mod append_log;
 mod checkpoint;
 mod locked_file;
+mod mapped_file;
 mod name_race;
 mod namespace;
 
@@ -37,11 +38,12 @@ pub enum WorkloadKind {
     Rename,
     Link,
     NameRace,
+    MappedFile,
 }
 
 impl WorkloadKind {
     /// A kind that is listed twice can race with itself within one client.
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 12] = [
         Self::NameRace,
         Self::NameRace,
         Self::AppendLog,
@@ -53,6 +55,7 @@ impl WorkloadKind {
         Self::LockedFile,
         Self::Rename,
         Self::Link,
+        Self::MappedFile,
     ];
 }
 
@@ -74,6 +77,7 @@ pub struct Model {
     slots: Vec<checkpoint::Slot>,
     logs: Vec<append_log::Log>,
     locked_files: Vec<locked_file::LockedFile>,
+    mapped_file: mapped_file::MappedFile,
     moving_entries: Vec<namespace::MovingEntry>,
 }
 
@@ -131,6 +135,8 @@ impl Model {
             };
             moving_entries.push(namespace::MovingEntry::new(inode, is_directory, path));
         }
+        let inode = create_file(get_path("mapped", 1)).await?;
+        let mapped_file = mapped_file::MappedFile::create(client, inode).await?;
         let slots = (0..profile.slot_count)
             .map(|index| checkpoint::Slot::new(get_path("slot", index)))
             .collect();
@@ -142,6 +148,7 @@ impl Model {
             slots,
             logs,
             locked_files,
+            mapped_file,
             moving_entries,
         }))
     }
@@ -172,6 +179,7 @@ impl Model {
         for file in &self.locked_files {
             application.modify_locked_file(file, 0).await?;
         }
+        self.mapped_file.read_content(&client).await?;
         let entries = list_tree(&client).await?;
         self.moving_entries
             .iter()
@@ -235,6 +243,7 @@ impl Application {
                     Some(WorkloadKind::Rename) => self.run_rename().await,
                     Some(WorkloadKind::Link) => self.run_link().await,
                     Some(WorkloadKind::NameRace) => self.run_name_race().await,
+                    Some(WorkloadKind::MappedFile) => self.run_mapped_file().await,
                     None => self.run_fill().await,
                 }
             };

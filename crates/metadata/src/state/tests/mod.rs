@@ -229,6 +229,7 @@ impl TestShard {
             extents: vec![extent],
             is_append,
             is_exclusive: false,
+            preconditions: Vec::new(),
             modification_time: self.time,
         };
         let request = CommitWrites {

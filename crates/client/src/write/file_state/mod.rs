@@ -1,5 +1,7 @@
 //! One file's uncommitted writes, as a queue of chunks in issue order. It does no I/O.
 
+pub(super) mod stores;
+
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
@@ -8,12 +10,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use shinglefs_protocol::file::{FileUpdate, Timestamp};
 use shinglefs_protocol::segment::{Extent, Lifetime, SegmentLease};
-use shinglefs_protocol::{Error, InodeId, Result, SegmentId, SessionId};
+use shinglefs_protocol::{Error, FileError, InodeId, Result, SegmentId, SessionId};
 use shinglefs_segment::WrittenPiece;
 use tokio::sync::{Notify, OwnedSemaphorePermit};
 use tokio::time::Instant;
 
+use super::local_versions::LocalVersions;
 use super::{PendingWrites, WritePosition};
+use stores::{MergeState, Stores};
 
 /// Returns the size up to which consecutive writes are copied into one chunk.
 pub(super) fn get_coalescing_limit(chunk_bytes: usize) -> usize {
@@ -27,6 +31,8 @@ struct Chunk<Data = Bytes> {
     time: Timestamp,
     permit: OwnedSemaphorePermit,
     written: Option<WrittenPiece>,
+    /// Set if the bytes are mapped pages.
+    stores: Option<Box<Stores>>,
 }
 
 #[derive(Default)]
@@ -36,8 +42,7 @@ pub(super) struct FileState {
     pub(super) lifetime: Lifetime,
     pub(super) required_session: Option<SessionId>,
     pub(super) commit_count: u64,
-    /// Only this mount's changes lead from the start of these data versions to their end.
-    pub(super) local_versions: Range<u64>,
+    pub(super) local_versions: LocalVersions,
     pub(super) error: Option<Error>,
     /// Notified after each commit or failure.
     pub(super) progressed: Arc<Notify>,
@@ -62,6 +67,7 @@ pub(super) struct FileState {
     committing_count: usize,
     end_offset: u64,
     appended_bytes: u64,
+    merge: MergeState,
 }
 
 impl FileState {
@@ -69,19 +75,26 @@ impl FileState {
         &mut self,
         position: WritePosition,
         data: &[u8],
+        stores: Option<Stores>,
         time: Timestamp,
         permit: OwnedSemaphorePermit,
         chunk_bytes: usize,
     ) {
         self.record_write(position, data.len());
+        let get_version = |stores: &Stores| stores.data_version;
         match &mut self.tail {
             Some(tail)
                 if advance_position(tail.position, tail.data.len()) == position
+                    && tail.stores.as_deref().map(get_version)
+                        == stores.as_ref().map(get_version)
                     && tail.data.len() + data.len() <= get_coalescing_limit(chunk_bytes) =>
             {
                 tail.data.extend_from_slice(data);
                 tail.time = time;
                 tail.permit.merge(permit);
+                if let Some((earlier, later)) = tail.stores.as_mut().zip(stores) {
+                    earlier.parts.extend(later.parts);
+                }
             }
             _ => {
                 self.close_tail();
@@ -91,6 +104,7 @@ impl FileState {
                     time,
                     permit,
                     written: None,
+                    stores: stores.map(Box::new),
                 });
             }
         }
@@ -119,6 +133,7 @@ impl FileState {
                 time,
                 permit: permit.split(charge_bytes).expect("the count is bounded"),
                 written: None,
+                stores: None,
             });
         }
     }
@@ -140,6 +155,7 @@ impl FileState {
             time,
             permit,
             written,
+            stores,
         }) = self.tail.take()
         {
             self.push_chunk(Chunk {
@@ -148,6 +164,7 @@ impl FileState {
                 time,
                 permit,
                 written,
+                stores,
             });
         }
     }
@@ -237,7 +254,10 @@ impl FileState {
         }
         (self.first_sequence >= sequence).then(|| {
             self.burst_bytes = self.queued_bytes;
-            Ok(())
+            match self.merge.has_lost_stores {
+                true => Err(FileError::WriteConflict.into()),
+                false => Ok(()),
+            }
         })
     }
 
@@ -287,7 +307,7 @@ impl FileState {
             self.fail_writes(Error::SessionExpired { session });
         }
         let mut chunk_count = 0;
-        for (chunk, written) in self.list_durable_chunks() {
+        for (chunk, written) in (self.list_durable_chunks()).take(self.count_compatible_chunks()) {
             if *extent_allowance == 0 {
                 break;
             }
@@ -302,10 +322,12 @@ impl FileState {
                     is_append,
                     modification_time: chunk.time,
                     is_exclusive,
+                    preconditions: Vec::new(),
                 });
             }
             let update = updates.last_mut().expect("an update was pushed");
             update.modification_time = chunk.time;
+            update.preconditions.extend(self.get_precondition(chunk));
             let append_offset = update.extents.last().map_or(0, Extent::end_offset);
             let offset = chunk.position.get_offset().unwrap_or(append_offset);
             for extent in written.to_extents(offset) {
@@ -331,15 +353,11 @@ impl FileState {
             .map_while(|chunk| Some((chunk, chunk.written.as_ref()?)))
     }
 
-    /// Records the data version that one change by this mount has produced.
-    pub(super) fn record_version(&mut self, version: u64) {
-        if version != self.local_versions.end + 1 {
-            self.local_versions.start = version.saturating_sub(1);
-        }
-        self.local_versions.end = version;
-    }
-
     pub(super) fn finish_commit(&mut self) {
+        self.progressed.notify_waiters();
+        if self.merge.is_conflicting {
+            return;
+        }
         for chunk in self.chunks.drain(..self.committing_count) {
             if chunk.position == WritePosition::Append {
                 self.appended_bytes -= chunk.data.len() as u64;
@@ -350,26 +368,29 @@ impl FileState {
         if self.is_clean() {
             self.end_offset = 0;
         }
-        self.progressed.notify_waiters();
     }
 
     /// Queues the chunks in `lost_segments` for another write.
     pub(super) fn retry_commit(&mut self, lost_segments: &[SegmentId]) {
         self.committing_count = 0;
-        for (sequence, chunk) in (self.first_sequence..).zip(&mut self.chunks) {
-            let is_lost = |written: &mut WrittenPiece| {
-                written
-                    .list_leases()
-                    .any(|lease| lost_segments.contains(&lease.segment))
-            };
-            if chunk.written.take_if(is_lost).is_some() {
-                self.queued_sequences.insert(sequence);
-                self.queued_bytes += chunk.data.len();
-                self.queued_since.get_or_insert_with(Instant::now);
-                // Later chunks cannot commit before this one, so it must not wait for a full stripe.
-                self.flush_sequence = self.flush_sequence.max(sequence + 1);
+        for index in 0..self.chunks.len() {
+            let is_lost = (self.chunks[index].written.iter())
+                .flat_map(WrittenPiece::list_leases)
+                .any(|lease| lost_segments.contains(&lease.segment));
+            if is_lost {
+                self.requeue_chunk(index);
             }
         }
+    }
+
+    fn requeue_chunk(&mut self, index: usize) {
+        let (chunk, sequence) = (&mut self.chunks[index], self.first_sequence + index as u64);
+        chunk.written = None;
+        self.queued_sequences.insert(sequence);
+        self.queued_bytes += chunk.data.len();
+        self.queued_since.get_or_insert_with(Instant::now);
+        // Later chunks cannot commit before this one, so it must not wait for a full stripe.
+        self.flush_sequence = self.flush_sequence.max(sequence + 1);
     }
 
     /// Drops every buffered byte and sets the sticky error.
@@ -411,7 +432,6 @@ fn advance_position(position: WritePosition, length_bytes: usize) -> WritePositi
 
 #[cfg(test)]
 mod tests {
-    use shinglefs_protocol::FileError;
     use tokio::sync::Semaphore;
 
     use super::*;
@@ -429,7 +449,14 @@ mod tests {
             .try_acquire_many_owned(data.len() as u32)
             .unwrap();
         if data.len() < CHUNK_BYTES {
-            file.push_small_write(position, data, Timestamp::default(), permit, CHUNK_BYTES);
+            file.push_small_write(
+                position,
+                data,
+                None,
+                Timestamp::default(),
+                permit,
+                CHUNK_BYTES,
+            );
         } else {
             file.push_large_write(
                 position,

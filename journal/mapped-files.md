@@ -10,18 +10,50 @@ fsx uses a mapping and the other calls in turn. An audit against `fs/fuse` ran t
 | `ftruncate`, map and fill, beside `stat` | The last byte in 7 of 200 rounds | The `stat` saw the size first and [raised the kernel's](growing-files.md) by storing that byte | The store and a truncation exclude each other, and a resize cancels the store |
 | Increments under a lock from two mounts | 10 of 20 | An unlock did not write back | It does |
 | A direct read into a mapping, beside `open` | 512 KiB of 8 MiB | The `open` saw the version of this mount's own commit and dropped the pinned pages | Pages stay if only this mount has changed the file |
-| Mounts fill adjacent ranges of a new file, as with `numpy.memmap` | `AAAA....` instead of `AAAABBBB` | Each wrote back the whole shared page | Write-back omits the zeros at both ends of each range that was cached as a hole |
+| Mounts fill adjacent ranges of a new file, as with `numpy.memmap` | `AAAA....` instead of `AAAABBBB` | Each wrote back the whole shared page | Write-back omits the zeros at both ends of each range that was cached as a hole. The merge below replaced that; commit 8ddb483 has it |
 
 The audit also found that `stat` kept reporting 20 MiB after another mount had truncated a log, as long as this one appended: each reply overlapped an append and
 counted as outdated. Lowering the recorded size for every such reply lost a last byte in 5 of 400 rounds, because the next `stat` raised it again. The mount now
 reports the reply's size and keeps its record.
 
+## One page on two mounts
+
+Omitting zeros left three silent losses: adjacent slices of existing data, interleaved rows of a new file, and a write-back that undid another mount's truncation.
+The mount sees no store, only a fill and a later write-back of the whole page.
+
+| Option | Result |
+|---|---|
+| One owner for each page | A fill looks the same for a load and a store. Hosts that only read through `O_RDWR`, the default of `numpy.memmap`, would take pages from each other |
+| Keep a copy of each filled page | The kernel reports no eviction, so the copies are unbounded. A bounded cache evicts the first page of a slice, which is the one that conflicts |
+| Read the base from its old extents | Their segments are freed once the other mounts have overwritten them |
+| Commit only the changed bytes | Updating an array of floats would make an extent every few bytes |
+| Check for changes before buffering | Ranks write back together after a barrier, so all would pass the check |
+| Commit on a condition, and keep a hash of the base (chosen) | 8 bytes per page. A single mount makes no further request |
+
+The first condition is the file's data version, which needs no read. After a conflict it is the hash of the range's extents, because with many writers the
+version changes again during every merge. The hash of the base was first taken to allow only detection. But if two mounts change different bytes, each byte of the
+base is in one of their pages, so the merge can guess it and verify the guess: zeros wherever the pages differ, or one page up to an offset and the other after it.
+Other patterns have too many candidates, and fail with `ESTALE`. Only that page's stores are dropped, because `munmap` reports no error.
+
+## Zeros after another mount's truncation
+
+A cached read returned zeros in 11 of 9,670 attempts, and always beside a local appender. The kernel ignores the size of a short fill if any other change of the inode
+overlaps it, and keeps the padded page.
+
+| Option | Result |
+|---|---|
+| Fail every such fill | Most readers that race with a rewrite would fail |
+| Hold back the inode's other replies | The mount does not know when the kernel created the fill, or when it applies a reply |
+| Call `statx` on the file until the kernel has the size (chosen) | It needs a descriptor, which the mount takes from the reader's `/proc` directory |
+
+The mount's own `GETATTR` must not raise the size if the file has grown again, because a raise waits for the page of the fill. An append restores the size that it started with,
+so a fill beside one fails with `ESTALE`. The regression test saw zeros in three of three runs with the wait disabled.
+
 ## What remains
 
-Each needs two mounts that use one file at once without a lock, or a call that drops pages during a direct read into them.
+Both were reasoned, and not observed.
 
-| Case | Options, none of them built |
+| Case | Why |
 |---|---|
-| Two mounts change existing data in one page, or interleave their stores there; the later write-back replaces all of it | A merge needs a copy of every filled page, and the kernel reports no eviction. It would also make an extent of every run of changed bytes. Failing the write-back would lose more, because `munmap` reports no error. Ownership of pages across mounts would replace close-to-open consistency |
-| A cached read during another mount's truncation returns zeros, 11 of 9,670 times | The kernel ignores the size of a short read if any reply on that inode overlaps it, and keeps the zero-filled page. Failing every such fill would fail most racing readers, and still miss the last page |
-| A lock, an unlock or a `rename` during a direct read into a mapping of that file | They must drop or write back the pages, and the kernel ignores the read's pins. Reasoned, not observed |
+| A lock, an unlock or a `rename` during a direct read into a mapping of that file | They must drop or write back the pages, and the kernel ignores the read's pins |
+| Zeros for a reader whose descriptors the mount may not list | The mount then takes the file for only mapped |

@@ -24,7 +24,7 @@ The mount sees no store, only a fill and a later write-back of the whole page.
 | Option | Result |
 |---|---|
 | One owner for each page | A fill looks the same for a load and a store. Hosts that only read through `O_RDWR`, the default of `numpy.memmap`, would take pages from each other |
-| Keep a copy of each filled page | The kernel reports no eviction, so the copies are unbounded. A bounded cache evicts the first page of a slice, which is the one that conflicts |
+| Keep a copy of each filled page | The kernel reports no eviction, so the copies are unbounded. By itself, a bounded cache evicts the first page of a slice, which is the one that conflicts |
 | Read the base from its old extents | Their segments are freed once the other mounts have overwritten them |
 | Commit only the changed bytes | Updating an array of floats would make an extent every few bytes |
 | Check for changes before buffering | Ranks write back together after a barrier, so all would pass the check |
@@ -33,7 +33,16 @@ The mount sees no store, only a fill and a later write-back of the whole page.
 The first condition is the file's data version, which needs no read. After a conflict it is the hash of the range's extents, because with many writers the
 version changes again during every merge. The hash of the base was first taken to allow only detection. But if two mounts change different bytes, each byte of the
 base is in one of their pages, so the merge can guess it and verify the guess: zeros wherever the pages differ, or one page up to an offset and the other after it.
-Other patterns have too many candidates, and fail with `ESTALE`. Only that page's stores are dropped, because `munmap` reports no error.
+A page that cannot be merged fails with `ESTALE`. Only its stores are dropped, because `munmap` reports no error.
+
+A review of that first version demonstrated these faults:
+
+| Fault | Fix |
+|---|---|
+| 59 of 90 strided rows over existing data failed, and so did three counters in one page, and a store before an `ftruncate` inside its page | Copies of the last 30 to 60 MiB of pages. The guess remains for older ones |
+| The last case also failed under locks, because 64 pages share a version, which stayed old | A page's version is at least that of the latest invalidation |
+| Storing 1000 and 5 to one integer gave 773 | A byte that both mounts changed fails the merge. 256 and 5 still give 261: a store that changes no byte is invisible |
+| `msync` never ended while another mount kept committing 8 bytes of one of its pages | After a merge, only the changed ranges are committed and checked. That also saves the second write |
 
 ## Zeros after another mount's truncation
 
@@ -46,8 +55,10 @@ overlaps it, and keeps the padded page.
 | Hold back the inode's other replies | The mount does not know when the kernel created the fill, or when it applies a reply |
 | Call `statx` on the file until the kernel has the size (chosen) | It needs a descriptor, which the mount takes from the reader's `/proc` directory |
 
-The mount's own `GETATTR` must not raise the size if the file has grown again, because a raise waits for the page of the fill. An append restores the size that it started with,
-so a fill beside one fails with `ESTALE`. The regression test saw zeros in three of three runs with the wait disabled.
+The mount answers its own `GETATTR` without the shard, and raises no size, because a raise waits for the page of the fill. The regression test saw zeros in three of three runs with the wait disabled.
+
+An append restores the size with which it started. The first version failed a fill beside one, which ended `tail -f` at the 17th rotation of a log. The second waited for the append, which
+waited for the fill's page. Now the append repeats its invalidation if a fill has ended meanwhile, and the mount also calls `chown` with no change, which takes the inode's lock and so runs between two appends.
 
 ## What remains
 

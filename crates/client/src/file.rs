@@ -229,11 +229,17 @@ impl File {
 impl OpenInode {
     pub(crate) async fn flush(&self) -> Result<()> {
         self.confirm_locks().await?;
-        self.buffer.flush().await
+        self.buffer.flush().await?;
+        match self.has_lost_stores.load(Ordering::Relaxed) {
+            true => Err(FileError::WriteConflict.into()),
+            false => Ok(()),
+        }
     }
 
     /// Whether every write has been committed and none has failed.
     pub(crate) fn is_flushed(&self) -> bool {
-        self.buffer.get_pending().is_none() && self.buffer.flush().now_or_never() == Some(Ok(()))
+        self.buffer.get_pending().is_none()
+            && !self.has_lost_stores.load(Ordering::Relaxed)
+            && self.buffer.flush().now_or_never() == Some(Ok(()))
     }
 }

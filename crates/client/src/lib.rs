@@ -4,6 +4,7 @@
 //! cancelled by dropping its future; a cancelled mutation may still take effect.
 
 mod attributes;
+mod byte_cache;
 mod change_clock;
 mod directory;
 mod directory_cache;
@@ -23,8 +24,9 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use shinglefs_cluster::ClusterClient;
-use shinglefs_protocol::Result;
 use shinglefs_protocol::file::Timestamp;
+use shinglefs_protocol::segment::StripeAddress;
+use shinglefs_protocol::{InodeId, Result};
 use shinglefs_segment::{SegmentReader, SegmentWriter, WriterConfig};
 use shinglefs_session::Sessions;
 
@@ -33,20 +35,23 @@ pub use directory::Directory;
 pub use file::{Access, File};
 pub use mapped_pages::PageBase;
 pub use namespace::{Entry, NewInode};
-pub use page_merge::{PAGE_BYTES, hash_page};
+pub use page_merge::PAGE_BYTES;
 pub use read::SeekTarget;
 pub use space::SpaceStatistics;
 pub use write::WritePosition;
 
+use byte_cache::ByteCache;
 use directory_cache::DirectoryCache;
 use file_leases::FileLeases;
 use open_inodes::OpenInodeTable;
-use read::{PrefetchCache, SmallReadCache};
+use read::PrefetchCache;
 use shard_selector::ShardSelector;
 use write::WritePipeline;
 
 /// The small read cache takes this fraction of `ClientConfig::read_buffer_bytes` in addition.
 const SMALL_READ_CACHE_DIVISOR: usize = 64;
+/// Only mappings of files that are open for writing use this memory.
+const PAGE_COPY_BYTES: usize = 64 << 20;
 
 /// The memory budgets of a mount.
 #[derive(Clone, Copy, Debug)]
@@ -94,7 +99,12 @@ struct ClientState {
     pipeline: WritePipeline,
     reader: SegmentReader,
     prefetch_cache: Mutex<PrefetchCache>,
-    small_read_cache: Mutex<SmallReadCache>,
+    /// Recent small reads of files that are open for writing, which bypass the kernel's page cache. A
+    /// database repeats them after each change by another process. The key is a stripe, an offset and
+    /// a length, so no entry is ever stale.
+    small_read_cache: Mutex<ByteCache<(StripeAddress, u32, u32)>>,
+    /// Recently filled or written mapped pages, by their hash.
+    page_copies: Mutex<ByteCache<(InodeId, u64)>>,
     directory_cache: DirectoryCache,
     file_leases: FileLeases,
     open_inodes: Mutex<OpenInodeTable>,
@@ -120,10 +130,11 @@ impl Client {
                 config.read_buffer_bytes as u64,
                 cell_bytes as u64,
             )),
-            small_read_cache: Mutex::new(SmallReadCache::new(
+            small_read_cache: Mutex::new(ByteCache::new(
                 config.read_buffer_bytes / SMALL_READ_CACHE_DIVISOR,
             )),
             directory_cache: DirectoryCache::new(cluster.environment().clone()),
+            page_copies: Mutex::new(ByteCache::new(PAGE_COPY_BYTES)),
             file_leases: FileLeases::start(),
             open_inodes: Mutex::default(),
             shard_selector: Mutex::default(),

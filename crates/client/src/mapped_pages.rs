@@ -1,43 +1,52 @@
 //! Writes back the pages of shared mappings without replacing the bytes of other mounts.
 //!
 //! The kernel sends whole pages, so each commits on the condition that its range is unchanged. After a
-//! conflict it is merged with the committed page. If that is impossible, the committed page stays,
-//! and the file's flushes fail with `WriteConflict`.
+//! conflict, only the ranges in which it differs from its base are committed. If the base is unknown
+//! or the changes overlap, the committed page stays, and the file's flushes fail with `WriteConflict`.
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use shinglefs_protocol::Result;
+use shinglefs_protocol::file::Precondition;
 use shinglefs_protocol::segment::hash_extents;
 use tokio::task::yield_now;
 
 use crate::open_inodes::OpenInode;
-use crate::page_merge::{PAGE_BYTES, hash_page, merge_page, pad_page};
-use crate::write::{ConflictingChunk, PagePart, Stores};
+use crate::page_merge::{PAGE_BYTES, hash_page, list_changed_ranges, pad_page, recover_base};
+use crate::write::{ConflictingChunk, PagePart, PartBase, Stores};
 use crate::{File, WritePosition};
 
 const MAX_CONCURRENT_READ_COUNT: usize = 32;
+/// Each range of a merge costs an extent. Beyond these limits, the other mount's bytes between the
+/// ranges are written too.
+const MIN_BYTES_PER_RANGE: usize = 256;
+const MAX_CHUNK_PART_COUNT: usize = 512;
 
 /// What a mapped page held before its stores.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PageBase {
     /// The page included all changes up to this version.
     pub data_version: u64,
-    /// The result of [`hash_page`].
+    /// The result of [`File::record_page`].
     pub hash: u64,
 }
 
-fn create_part(page: &[u8], range: Range<usize>, base_hash: u64) -> PagePart {
-    PagePart {
-        length_bytes: range.len(),
-        base_hash,
-        surrounding_bytes: [&page[..range.start], &page[range.end..]].map(Bytes::copy_from_slice),
-    }
-}
-
 impl File {
+    /// Returns the hash of a page that has `content` and then zeros, and caches a copy for merges.
+    pub fn record_page(&self, content: &[u8]) -> u64 {
+        let page = pad_page(content);
+        let (hash, copies) = (hash_page(&page), &self.inode.client.state.page_copies);
+        if copies.lock().find_data((self.inode.id, hash)).is_none() {
+            let copy = Bytes::copy_from_slice(&page);
+            copies.lock().insert_data((self.inode.id, hash), copy);
+        }
+        hash
+    }
+
     /// Buffers `range` of the mapped `page` at `page_offset`. It stalls as [`File::write`] does.
     pub async fn write_page(
         &self,
@@ -46,12 +55,21 @@ impl File {
         range: Range<usize>,
         base: PageBase,
     ) -> Result<()> {
-        let position = WritePosition::At(page_offset + range.start as u64);
-        self.prepare_write(position, range.len() as u64).await?;
+        let (offset, length_bytes) = (page_offset + range.start as u64, range.len() as u64);
+        let position = WritePosition::At(offset);
+        self.prepare_write(position, length_bytes).await?;
+        let part = PagePart {
+            range: offset..offset + length_bytes,
+            base: PartBase::Page {
+                hash: base.hash,
+                prefix: Bytes::copy_from_slice(&page[..range.start]),
+                suffix: Bytes::copy_from_slice(&page[range.end..]),
+            },
+        };
         let stores = Stores {
-            parts: vec![create_part(page, range.clone(), base.hash)],
+            parts: vec![part],
             data_version: base.data_version,
-            extents_hash: None,
+            preconditions: None,
         };
         let buffer = &self.inode.buffer;
         buffer.write_stores(position, &page[range], stores).await?;
@@ -87,43 +105,90 @@ impl OpenInode {
         let snapshots = stream::iter(reads).buffered(MAX_CONCURRENT_READ_COUNT);
         let snapshots: Vec<_> = snapshots.try_collect().await?;
         for (chunk, snapshot) in chunks.iter_mut().zip(snapshots) {
-            let max_length_bytes = snapshot.size_bytes.saturating_sub(chunk.offset) as usize;
-            merge_parts(chunk, &snapshot.content, max_length_bytes).await;
-            let range = chunk.offset..chunk.offset + chunk.data.len() as u64;
-            if chunk.has_lost_stores {
-                tracing::error!(inode = %self.id, ?range, "dropping stores to mapped pages that another mount has overwritten");
+            let may_split = chunk.stores.parts.len() < MAX_CHUNK_PART_COUNT;
+            for mut part in std::mem::take(&mut chunk.stores.parts) {
+                let page_index =
+                    part.range.start as usize / PAGE_BYTES - chunk.offset as usize / PAGE_BYTES;
+                let page = (snapshot.content)
+                    .slice(page_index * PAGE_BYTES..(page_index + 1) * PAGE_BYTES);
+                let base = self.find_base(&part, chunk.get_bytes(&part.range), &page);
+                // The file may have been truncated.
+                part.range.end = part.range.end.min(snapshot.size_bytes);
+                let is_merged = part.range.is_empty()
+                    || base.is_some_and(|base| {
+                        merge_range(chunk, &part.range, &base, &page, may_split)
+                    });
+                if !is_merged && !self.has_lost_stores.swap(true, Ordering::Relaxed) {
+                    tracing::error!(inode = %self.id, range = ?part.range, "dropping stores to a mapped page that another mount has overwritten");
+                }
+                // Recovering a base can take a millisecond.
+                yield_now().await;
             }
-            chunk.stores.extents_hash = Some(hash_extents(snapshot.extents, &range));
+            let preconditions = chunk.stores.list_ranges().map(|range| {
+                let hash = hash_extents(snapshot.extents.iter().copied(), &range);
+                Precondition::Extents { range, hash }
+            });
+            chunk.stores.preconditions = Some(preconditions.collect());
         }
         Ok(chunks)
     }
+
+    /// Returns the bytes that `stored` has replaced in the range of `part`.
+    fn find_base(&self, part: &PagePart, stored: Bytes, committed_page: &[u8]) -> Option<Bytes> {
+        let (hash, prefix, suffix) = match &part.base {
+            PartBase::Merged(bytes) => return Some(bytes.clone()),
+            PartBase::Page {
+                hash,
+                prefix,
+                suffix,
+            } => (*hash, prefix, suffix),
+        };
+        let copy = (self.client.state.page_copies.lock()).find_data((self.id, hash));
+        let page = copy.or_else(|| {
+            let stored_page = pad_page(&[&prefix[..], &stored, suffix].concat());
+            let page = recover_base(&stored_page, &pad_page(committed_page), hash)?;
+            Some(Bytes::copy_from_slice(&page))
+        });
+        Some(page?.slice(prefix.len()..prefix.len() + stored.len()))
+    }
 }
 
-/// Merges `chunk` with `content`, the committed pages that it overlaps. Its bytes from
-/// `max_length_bytes` on are dropped, because the file has been truncated there.
-async fn merge_parts(chunk: &mut ConflictingChunk, content: &[u8], max_length_bytes: usize) {
-    let mut data = Vec::with_capacity(chunk.data.len());
-    for part in std::mem::take(&mut chunk.stores.parts) {
-        let length_bytes = part.length_bytes.min(max_length_bytes - data.len());
-        if length_bytes == 0 {
-            break;
-        }
-        let offset = chunk.offset as usize % PAGE_BYTES + data.len();
-        let range = offset % PAGE_BYTES..offset % PAGE_BYTES + length_bytes;
-        let committed = &content.as_chunks().0[offset / PAGE_BYTES];
-        let [prefix, suffix] = &part.surrounding_bytes;
-        let stored = [
-            prefix,
-            &chunk.data[data.len()..][..part.length_bytes],
-            suffix,
-        ]
-        .concat();
-        let merged = merge_page(&pad_page(&stored), committed, part.base_hash);
-        chunk.has_lost_stores |= merged.is_none();
-        data.extend(&merged.as_ref().unwrap_or(committed)[range.clone()]);
-        (chunk.stores.parts).push(create_part(committed, range, hash_page(committed)));
-        // A merge can take a millisecond.
-        yield_now().await;
+/// Adds the parts of `range` that `chunk` must still commit. Returns `false` if the changes overlap.
+fn merge_range(
+    chunk: &mut ConflictingChunk,
+    range: &Range<u64>,
+    base: &[u8],
+    committed_page: &Bytes,
+    may_split: bool,
+) -> bool {
+    let (stored, start) = (chunk.get_bytes(range), range.start as usize % PAGE_BYTES);
+    let (base, committed) = (
+        &base[..stored.len()],
+        committed_page.slice(start..start + stored.len()),
+    );
+    let create_part = |indexes: Range<usize>| PagePart {
+        range: range.start + indexes.start as u64..range.start + indexes.end as u64,
+        base: PartBase::Merged(committed.slice(indexes)),
+    };
+    if committed == base {
+        chunk.stores.parts.push(create_part(0..stored.len()));
+        return true;
     }
-    chunk.data = data.into();
+    let Some(ranges) = list_changed_ranges(base, &stored, &committed) else {
+        return false;
+    };
+    if ranges.len() <= 1 || may_split && ranges.len() * MIN_BYTES_PER_RANGE <= stored.len() {
+        (chunk.stores.parts).extend(ranges.into_iter().map(create_part));
+    } else {
+        let (span, mut data) = (
+            ranges[0].start..ranges[ranges.len() - 1].end,
+            chunk.data.to_vec(),
+        );
+        for index in span.clone().filter(|&index| stored[index] == base[index]) {
+            data[(range.start - chunk.offset) as usize + index] = committed[index];
+        }
+        chunk.data = data.into();
+        chunk.stores.parts.push(create_part(span));
+    }
+    true
 }

@@ -36,6 +36,8 @@ pub(crate) struct OpenInode {
     pub locks: LockState,
     /// Set if this mount created the file and was granted a lease.
     pub creation_lease: OnceLock<LeasedFile>,
+    /// Set if a mapped page could not be merged with another mount's change.
+    pub has_lost_stores: AtomicBool,
     is_writable: AtomicBool,
     /// Keeps the inode alive on its shard after its last link is removed.
     _handle: OpenHandle,
@@ -80,6 +82,7 @@ impl Client {
                 consumer_pace: Mutex::default(),
                 locks: LockState::default(),
                 creation_lease: OnceLock::new(),
+                has_lost_stores: AtomicBool::new(false),
                 is_writable: AtomicBool::new(false),
                 _handle: handle,
             }),

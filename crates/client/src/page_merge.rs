@@ -1,7 +1,6 @@
-//! The three-way merge of a mapped page, of whose base only a hash is known. It does no I/O.
-//!
-//! If two mounts changed different bytes, each byte of the base is in one of their versions. So the
-//! merge tries the combinations that programs produce, until one has the base's hash.
+//! The three-way merge of a mapped page. It does no I/O.
+
+use std::ops::Range;
 
 use twox_hash::XxHash3_64;
 
@@ -16,29 +15,32 @@ pub(crate) fn pad_page(content: &[u8]) -> Page {
     page
 }
 
-/// Hashes `content`, padded with zeros to [`PAGE_BYTES`].
-pub fn hash_page(content: &[u8]) -> u64 {
-    match content.len() {
-        PAGE_BYTES => XxHash3_64::oneshot(content),
-        _ => XxHash3_64::oneshot(&pad_page(content)),
-    }
+pub(crate) fn hash_page(page: &Page) -> u64 {
+    XxHash3_64::oneshot(page)
 }
 
-/// Returns `committed` with the bytes that `stored` has changed, or `None` if those are unknown.
-pub(crate) fn merge_page(stored: &Page, committed: &Page, base_hash: u64) -> Option<Page> {
-    if stored == committed {
-        return Some(*stored);
-    }
-    let base = find_base(stored, committed, base_hash)?;
-    Some(std::array::from_fn(|index| {
-        match stored[index] == base[index] {
-            true => committed[index],
-            false => stored[index],
+/// Returns the fewest ranges that contain every change of `stored` and no other change of
+/// `committed`, or `None` if they gave one byte different values.
+pub(crate) fn list_changed_ranges(
+    base: &[u8],
+    stored: &[u8],
+    committed: &[u8],
+) -> Option<Vec<Range<usize>>> {
+    let (mut ranges, mut is_separated) = (Vec::<Range<usize>>::new(), true);
+    for (index, &base_byte) in base.iter().enumerate() {
+        match (stored[index] != base_byte, committed[index] != base_byte) {
+            (true, true) if stored[index] != committed[index] => return None,
+            (true, _) if std::mem::take(&mut is_separated) => ranges.push(index..index + 1),
+            (true, _) => ranges.last_mut()?.end = index + 1,
+            (false, is_committed) => is_separated |= is_committed,
         }
-    }))
+    }
+    Some(ranges)
 }
 
-fn find_base(stored: &Page, committed: &Page, base_hash: u64) -> Option<Page> {
+/// Recovers a base of which only the hash is left. If two mounts changed different bytes, each byte
+/// of the base is in one of their pages, so this tries the combinations that programs produce.
+pub(crate) fn recover_base(stored: &Page, committed: &Page, base_hash: u64) -> Option<Page> {
     let is_base = |page: &Page| hash_page(page) == base_hash;
     let is_different = |index: &usize| stored[*index] != committed[*index];
     // The base if both mounts replaced only zeros.
@@ -63,23 +65,32 @@ mod tests {
     use super::*;
 
     #[test]
-    fn merge_keeps_both_changes_or_fails() {
-        for (base, stored, committed, expected) in [
-            ("abcd", "aXcd", "abcd", Some("aXcd")),
-            ("abcd", "abcd", "YbcY", Some("YbcY")),
-            ("abcd", "XXcd", "abYY", Some("XXYY")),
-            ("abcd", "abcX", "Ybcd", Some("YbcX")),
-            ("abcd", "XXcd", "XXcd", Some("XXcd")),
-            ("ab", "Xb", "abYY", Some("XbYY")),
-            ("a", "aX\0X", "a\0Y\0Y", Some("aXYXY")),
-            ("", "XX", "\0YY", Some("XXY")),
-            ("abcd", "XbXd", "aYcY", None),
-            ("abcd", "Xbcd", "Ybcd", None),
+    fn changed_ranges_exclude_only_changes_of_other_mount() {
+        let list_ranges = |committed| list_changed_ranges(b"abcdefg", b"aXcXeXg", committed);
+        assert_eq!(list_ranges(b"abcdYfg"), Some(vec![1..4, 5..6]));
+        assert_eq!(list_ranges(b"YXYdefY"), Some(vec![1..2, 3..6]));
+        assert_eq!(list_ranges(b"aYcdefg"), None);
+    }
+
+    #[test]
+    fn base_is_recovered_for_slices_and_for_replaced_zeros() {
+        for (base, stored, committed, is_expected) in [
+            ("abcd", "aXcd", "abcd", true),
+            ("abcd", "abcd", "YbcY", true),
+            ("abcd", "XXcd", "abYY", true),
+            ("abcd", "abcX", "Ybcd", true),
+            ("ab", "Xb", "abYY", true),
+            ("a", "aX\0X", "a\0Y\0Y", true),
+            ("", "XX", "\0XY", true),
+            ("abcd", "XbXd", "aYcY", false),
         ] {
-            let to_page = |text: &str| pad_page(text.as_bytes());
-            let base_hash = hash_page(base.as_bytes());
-            let actual = merge_page(&to_page(stored), &to_page(committed), base_hash);
-            assert!(actual == expected.map(to_page), "{stored:?}, {committed:?}");
+            let [base, first, second] =
+                [base, stored, committed].map(|text| pad_page(text.as_bytes()));
+            let actual = recover_base(&first, &second, hash_page(&base));
+            assert!(
+                actual == is_expected.then_some(base),
+                "{stored:?}, {committed:?}"
+            );
         }
     }
 }

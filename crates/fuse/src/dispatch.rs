@@ -14,7 +14,7 @@ use fuser::{
     ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, RequestId,
 };
 use parking_lot::{Mutex, RwLock};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use shinglefs_client::{Client, Directory};
 use shinglefs_protocol::InodeId;
 use shinglefs_rpc::run_chained;
@@ -28,6 +28,7 @@ use crate::convert::{RequestError, RequestResult};
 use crate::descriptor_holders::DescriptorHolders;
 use crate::directory_nodes::DirectoryNodes;
 use crate::files::OpenFile;
+use crate::fills::EarlyEndReceiver;
 use crate::kernel_files::KernelFiles;
 use crate::lease_expiry::MAX_CONCURRENT_EXPIRY_COUNT;
 use crate::page_cache::SizeLocks;
@@ -50,8 +51,8 @@ pub struct MountState {
     pub size_locks: SizeLocks,
     /// Held by a truncation, and by the last step of raising the kernel's size.
     pub truncation_locks: SizeLocks,
-    /// The mount's own threads that are in `statx` on one of its files.
-    pub refreshing_thread_ids: Mutex<FxHashSet<u32>>,
+    /// By the id of the mount's thread that lowers the kernel's size.
+    pub early_ends: Mutex<FxHashMap<u32, EarlyEndReceiver>>,
     pub descriptor_holders: DescriptorHolders,
     /// Blocking lock requests, which any signal interrupts.
     pub lock_waits: Mutex<FxHashMap<RequestId, CancellationToken>>,
@@ -112,7 +113,7 @@ impl MountState {
             kernel_files: KernelFiles::default(),
             size_locks: SizeLocks::default(),
             truncation_locks: SizeLocks::default(),
-            refreshing_thread_ids: Mutex::default(),
+            early_ends: Mutex::default(),
             descriptor_holders: DescriptorHolders::default(),
             lock_waits: Mutex::default(),
             write_copies: Arc::default(),

@@ -133,6 +133,9 @@ impl MountState {
     }
 
     pub fn get_attributes(self: &Arc<Self>, thread_id: u32, node: INodeNo, reply: ReplyAttr) {
+        if let Some(attributes) = self.report_lowered_size(thread_id) {
+            return send_attributes(reply, attributes);
+        }
         let inode = self.directory_nodes.read().resolve_alias(node);
         let caller = Caller::new(thread_id);
         let operation = move |state: Arc<Self>| async move {
@@ -140,13 +143,7 @@ impl MountState {
             record
                 .lease_expiry
                 .take_if(|_| state.directory_nodes.read().has_alias(inode));
-            if state.refreshing_thread_ids.lock().contains(&thread_id) {
-                // Raising the size would wait for the fill that waits for this reply.
-                state.limit_size_report(caller, &mut record.attributes);
-                record.lease_expiry = None;
-            } else {
-                record.attributes = state.prepare_size_report(caller, record.attributes).await?;
-            }
+            record.attributes = state.prepare_size_report(caller, record.attributes).await?;
             Ok((state, record))
         };
         let respond = move |reply, (state, record): (Arc<Self>, LeasedAttributes)| {

@@ -87,6 +87,9 @@ impl Filesystem for FuseFilesystem {
         &self, request: &Request, inode: INodeNo, changes: SetAttr, handle: Option<FileHandle>,
         is_privilege_cleared: bool, reply: ReplyAttr,
     ) {
+        if let Some(attributes) = self.0.report_lowered_size(request.pid()) {
+            return send_attributes(reply, attributes);
+        }
         let inode = match changes.size {
             Some(_) => self.0.get_inode(inode),
             None => self.0.directory_nodes.read().resolve_alias(inode),

@@ -32,8 +32,10 @@ pub struct KernelFile {
     size_bytes: u64,
     /// The kernel may still have this size, if it exceeds `size_bytes`.
     stale_size_bytes: u64,
-    /// The appends in progress that will restore such a size.
-    pub stale_append_count: u32,
+    /// Whether the pages are invalidated, and the size is about to rise.
+    pub is_in_grace_period: bool,
+    /// Counts the finished appends.
+    pub append_count: u64,
     /// `size_bytes` before the latest report that raised it.
     previous_size_bytes: u64,
     /// The kernel's end offset of the latest append, and its time.
@@ -78,9 +80,10 @@ impl KernelFile {
 
     /// Records that the kernel's size is at most `size_bytes`, unless a write may raise it again.
     pub fn try_limit_size(&mut self, size_bytes: u64) -> bool {
-        let is_stable = self.size_bytes <= size_bytes && self.stale_append_count == 0;
+        let is_stable = self.size_bytes <= size_bytes && !self.is_in_grace_period;
         if is_stable {
             self.stale_size_bytes = size_bytes;
+            self.add_padded_page();
         }
         is_stable
     }
@@ -106,6 +109,12 @@ impl KernelFile {
     /// Whether the mount must raise the kernel's size to `size_bytes` itself.
     pub fn is_raise_due(&self, size_bytes: u64) -> bool {
         self.has_handle() && size_bytes > self.size_bytes
+    }
+
+    /// Records that the thread will apply a size, even if that is out of date by then.
+    pub fn pin_size(&mut self, thread_id: u32) {
+        self.add_thread(thread_id);
+        self.has_pinned_size = true;
     }
 
     pub fn add_thread(&mut self, thread_id: u32) {
@@ -147,6 +156,22 @@ impl KernelFile {
         attributes.size_bytes.max(self.size_bytes)
     }
 
+    /// Does what [`Self::observe_size`] does for a size that no concurrent append explains.
+    pub fn observe_truncation(&mut self, attributes: &Attributes, request_time: Instant) {
+        self.last_append = None;
+        self.observe_size(attributes, request_time);
+    }
+
+    /// Returns the offset from which a write of `range` must retire pages, if it must.
+    pub fn begin_extension(&mut self, range: &Range<u64>, is_append: bool) -> Option<u64> {
+        let append_offset = is_append.then_some(range.start);
+        // No fill has padded a page below a size that the kernel may have.
+        let kernel_size = append_offset.filter(|offset| *offset <= self.get_max_size_bytes());
+        self.add_possible_size(append_offset.unwrap_or(0));
+        (self.is_raise_due(range.end) && (self.padding_count > 0 || self.has_pinned_size))
+            .then(|| kernel_size.unwrap_or(0).max(self.size_bytes))
+    }
+
     pub fn set_reported_size(&mut self, attributes: &Attributes) {
         self.previous_size_bytes = self.size_bytes;
         self.size_bytes = attributes.size_bytes;
@@ -176,6 +201,7 @@ impl KernelFile {
         if is_append {
             self.size_bytes = self.size_bytes.max(range.end);
             self.last_append = Some((range.end, Instant::now()));
+            self.append_count += 1;
             range.start = 0;
         } else if range.end > self.size_bytes {
             (self.size_bytes, self.resize_time) = (range.end, Some(Instant::now()));
@@ -229,7 +255,8 @@ impl KernelFiles {
             cached_handle_count: 0,
             size_bytes: attributes.size_bytes,
             stale_size_bytes: 0,
-            stale_append_count: 0,
+            is_in_grace_period: false,
+            append_count: 0,
             previous_size_bytes: attributes.size_bytes,
             last_append: None,
             write_time: None,

@@ -91,14 +91,6 @@ impl MountState {
         Ok(attributes)
     }
 
-    /// Gives `attributes` the largest size that a reply may report without a raise.
-    pub fn limit_size_report(&self, caller: Caller, attributes: &mut Attributes) {
-        self.kernel_files.access_file(attributes.inode, |file| {
-            let size_bytes = file.observe_size(attributes, caller.request_time);
-            attributes.size_bytes = size_bytes.min(file.size_bytes());
-        });
-    }
-
     /// Raises the kernel's size if `attributes`, which lack the buffered writes, have a larger one.
     pub async fn raise_size_if_due(
         &self, caller: Caller, attributes: Attributes,
@@ -121,10 +113,8 @@ impl MountState {
     ) -> RequestResult<PinnedAttributes> {
         let guard = self.size_locks.lock_inode(attributes.inode).await;
         self.raise_size(caller, &mut attributes).await?;
-        self.kernel_files.access_file(attributes.inode, |file| {
-            file.add_thread(caller.thread_id);
-            file.has_pinned_size = true;
-        });
+        self.kernel_files
+            .access_file(attributes.inode, |file| file.pin_size(caller.thread_id));
         Ok(PinnedAttributes {
             attributes,
             _guard: Some(guard),
@@ -152,34 +142,30 @@ impl MountState {
             return Ok(None);
         }
         let guard = self.size_locks.lock_inode(inode).await;
-        // The kernel's offset of an append can precede another mount's truncation.
-        let stale_count = self.kernel_files.access_file(inode, |file| {
-            let count = u32::from(is_append && range.start > file.size_bytes());
-            file.stale_append_count += count;
-            file.add_possible_size(u64::from(count) * range.end);
-            count
-        });
-        scopeguard::defer! {
-            self.kernel_files.access_file(inode, |file| file.stale_append_count -= stale_count.unwrap_or(0));
-        }
-        let old_size_bytes = self.kernel_files.access_file(inode, |file| {
-            (file.is_raise_due(range.end) && (file.padding_count > 0 || file.has_pinned_size))
-                .then(|| file.size_bytes())
-        });
-        if let Some(old_size_bytes) = old_size_bytes.flatten() {
-            self.retire_pages(inode, old_size_bytes).await?;
-        }
         // Older kernels drop the overwritten pages before the request or not at all, so a cached
         // read could keep the old bytes after the write has returned.
         self.invalidate_range(inode, range.start, range.end - range.start)
             .await?;
-        self.kernel_files.access_file(inode, |file| {
+        let begin_extension = |file: &mut KernelFile| file.begin_extension(&range, is_append);
+        let try_finish_extension = |file: &mut KernelFile| {
+            // A fill has relied on a smaller size meanwhile, which this append undoes.
+            if is_append && range.start > file.get_max_size_bytes() {
+                return false;
+            }
             if file.is_raise_due(range.end) {
                 file.extending_thread_id = Some(thread_id);
             }
-            file.extend_local_size(range, is_append);
-        });
-        Ok(Some(guard))
+            file.extend_local_size(range.clone(), is_append);
+            true
+        };
+        loop {
+            if let Some(Some(offset)) = self.kernel_files.access_file(inode, begin_extension) {
+                self.retire_pages(inode, offset).await?;
+            }
+            if self.kernel_files.access_file(inode, try_finish_extension) != Some(false) {
+                return Ok(Some(guard));
+            }
+        }
     }
 
     /// Corrects an outdated size in `attributes`, and returns whether the kernel may have a smaller one.
@@ -235,7 +221,12 @@ impl MountState {
             Ok(buffers) if buffers.iter().all(|buffer| buffer.is_empty()) => return Ok(()),
             Ok(buffers) => {
                 if is_page_created {
-                    self.record_page_bases(attributes, last_offset..last_offset + 1, &buffers);
+                    self.record_page_bases(
+                        &file,
+                        attributes,
+                        last_offset..last_offset + 1,
+                        &buffers,
+                    );
                 }
                 let (node, byte) = (INodeNo(inode.0), buffers.concat());
                 self.notify_kernel(move |notifier| notifier.store(node, last_offset, &byte))
@@ -262,7 +253,13 @@ impl MountState {
             .access_file(inode, |file| file.padding_count)
             .unwrap_or(0);
         self.invalidate_pages(inode, offset).await?;
-        let thread_ids = files.access_file(inode, |file| file.thread_ids.clone());
+        let thread_ids = files.access_file(inode, |file| {
+            file.is_in_grace_period = true;
+            file.thread_ids.clone()
+        });
+        scopeguard::defer! {
+            files.access_file(inode, |file| file.is_in_grace_period = false);
+        }
         let mut thread_ids = thread_ids.unwrap_or_default();
         if padding_count > 0 {
             thread_ids.extend(self.descriptor_holders.list_threads(inode.0).await);

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use fuser::ReplyWrite;
 use rangemap::RangeSet;
-use shinglefs_client::{File, PAGE_BYTES, PageBase, hash_page};
+use shinglefs_client::{File, PAGE_BYTES, PageBase};
 use shinglefs_protocol::file::Attributes;
 use shinglefs_protocol::{Error, InodeId};
 
@@ -56,16 +56,19 @@ impl MountState {
     ) -> Result<(), Error> {
         let inode = open.file.get_cached_attributes().inode;
         let base = self.access_page_bases(inode, |bases| bases.get_base(offset));
-        let base = base.flatten().unwrap_or(PageBase {
+        let mut base = base.flatten().unwrap_or(PageBase {
             data_version: open.opened_version,
             hash: UNKNOWN_HASH,
         });
+        // A block keeps the version of pages that have been dropped.
+        let page_version = (self.kernel_files).access_file(inode, |file| file.page_version);
+        base.data_version = base.data_version.max(page_version.flatten().unwrap_or(0));
         for part in Vec::from_iter(omitted_ranges.gaps(&(offset..offset + page.len() as u64))) {
             let range = (part.start - offset) as usize..(part.end - offset) as usize;
             open.file.write_page(offset, page, range, base).await?;
         }
         // The kernel's page gains no bytes of other mounts, so it keeps its version.
-        let hashes = [hash_page(page)];
+        let hashes = [open.file.record_page(page)];
         self.access_page_bases(inode, |bases| {
             bases.set_bases(offset, &hashes, base.data_version)
         });
@@ -80,11 +83,17 @@ impl MountState {
     }
 
     /// Records that the pages of `range` enter the kernel's cache, with `buffers` and then zeros.
-    pub fn record_page_bases(&self, attributes: &Attributes, range: Range<u64>, buffers: &[Bytes]) {
+    pub fn record_page_bases(
+        &self, file: &File, attributes: &Attributes, range: Range<u64>, buffers: &[Bytes],
+    ) {
         if self.access_page_bases(attributes.inode, |_| ()).is_some() {
             let mut content = buffers.concat();
             content.resize((range.end - range.start) as usize, 0);
-            let hashes = Vec::from_iter(content.chunks(PAGE_BYTES).map(hash_page));
+            let hashes = Vec::from_iter(
+                content
+                    .chunks(PAGE_BYTES)
+                    .map(|page| file.record_page(page)),
+            );
             self.access_page_bases(attributes.inode, |bases| {
                 bases.set_bases(range.start, &hashes, attributes.data_version)
             });

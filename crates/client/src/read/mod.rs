@@ -9,7 +9,6 @@ mod consumer_pace;
 mod extent_cache;
 mod prefetch_cache;
 mod readahead;
-mod small_read_cache;
 mod snapshot;
 
 use std::convert::Infallible;
@@ -29,18 +28,17 @@ pub(crate) use consumer_pace::ConsumerPace;
 pub(crate) use extent_cache::ExtentCache;
 pub(crate) use prefetch_cache::PrefetchCache;
 pub(crate) use readahead::Readahead;
-pub(crate) use small_read_cache::SmallReadCache;
 
 use crate::File;
 use crate::open_inodes::OpenInode;
 use extent_cache::Page;
 use prefetch_cache::Piece;
-use small_read_cache::MAX_SMALL_READ_BYTES;
 
 /// The most drive reads that one file read has in flight, besides prefetches.
 const MAX_CONCURRENT_PIECE_COUNT: usize = 32;
 /// How often a read refetches its extents because their segment has been freed.
 const MAX_RELOCATION_COUNT: usize = 16;
+const MAX_SMALL_READ_BYTES: u64 = 16 * 1024;
 /// About the time of one cell on a drive.
 const WINDOW_UPDATE_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -220,14 +218,15 @@ impl OpenInode {
             return self.read_page(page, range, output).await;
         };
         let cache = &self.client.state.small_read_cache;
-        if let Some(data) = cache.lock().find_data(&extent) {
+        let key = (extent.stripe, extent.stripe_offset, extent.length_bytes);
+        if let Some(data) = cache.lock().find_data(key) {
             output.push(data);
             return Ok(());
         }
         let mut buffers = Vec::new();
         self.read_page(page, range, &mut buffers).await?;
         // A copy, because a slice would keep a whole chunk or reply in memory.
-        cache.lock().insert_data(&extent, buffers.concat().into());
+        cache.lock().insert_data(key, buffers.concat().into());
         output.extend(buffers);
         Ok(())
     }

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use shinglefs_protocol::Result;
 use shinglefs_protocol::segment::Extent;
 
@@ -11,7 +12,7 @@ use crate::open_inodes::OpenInode;
 #[derive(Default)]
 pub(crate) struct Snapshot {
     /// Beyond the end of the file, it has zeros.
-    pub content: Vec<u8>,
+    pub content: Bytes,
     pub extents: Vec<Extent>,
     pub size_bytes: u64,
 }
@@ -30,7 +31,7 @@ impl OpenInode {
                     .extend(extents.filter_map(|extent| extent.clip_to_range(part.clone())));
                 (snapshot.size_bytes, position) = (page.size_bytes, part.end);
             }
-            snapshot.content = buffers.concat();
+            snapshot.content = buffers.concat().into();
             Ok(snapshot)
         };
         self.follow_relocations(read_range).await

@@ -28,7 +28,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio_util::task::AbortOnDropHandle;
 
 use file_state::FileState;
-pub(crate) use file_state::stores::{ConflictingChunk, PagePart, Stores};
+pub(crate) use file_state::stores::{ConflictingChunk, PagePart, PartBase, Stores};
 use shard_buffer::ShardBuffer;
 
 /// Charged to the budget for each write, to bound the bookkeeping of tiny writes.

@@ -3,13 +3,14 @@
 use std::fs::{self, File};
 use std::io::{IoSlice, Seek, Write};
 use std::os::unix::fs::FileExt;
+use std::time::Duration;
 
 use anyhow::Result;
-use rustix::io::{Errno, ReadWriteFlags, pwritev2};
+use rustix::io::{ReadWriteFlags, pwritev2};
 
 use crate::fixture::{
-    MOUNT_COUNT, Workspace, assert_same_bytes, generate_bytes, get_errno, repeat_during,
-    run_threads, wait_until,
+    MOUNT_COUNT, Workspace, assert_same_bytes, generate_bytes, repeat_during, run_threads,
+    wait_until,
 };
 
 fn open_appending(workspace: &Workspace, mount: usize) -> Result<File> {
@@ -147,12 +148,33 @@ pub fn cached_reader_gets_no_truncated_bytes_during_appends(workspace: &Workspac
         })?;
         truncated_file.set_len(0)?;
         reader.metadata()?;
-        for _ in 0..3 {
-            match reader.read_at(&mut [0], 1 << 29) {
-                Ok(length_bytes) => assert_eq!(length_bytes, 0),
-                result => assert_eq!(get_errno(result), Some(Errno::STALE)),
-            }
+        assert_eq!(reader.read_at(&mut [0], 1 << 29)?, 0);
+        Ok(())
+    })
+}
+
+pub fn cached_reader_follows_log_that_is_truncated(workspace: &Workspace) -> Result<()> {
+    fs::write(workspace.get_path(1, "a/log"), [])?;
+    let reader = File::open(workspace.get_path(0, "a/log"))?;
+    let mut file = open_appending(workspace, 0)?;
+    let append_record = || {
+        std::thread::sleep(Duration::from_millis(2));
+        Ok(file.write_all(&[1; 100])?)
+    };
+    let read_end = || {
+        let mut buffer = [1; 200];
+        reader.read_at(&mut buffer, reader.metadata()?.len().saturating_sub(100))?;
+        assert_eq!(buffer, [1; 200]);
+        Ok(())
+    };
+    let truncate_repeatedly = || {
+        for mount in [0, 1].repeat(40) {
+            std::thread::sleep(Duration::from_millis(50));
+            fs::write(workspace.get_path(mount, "a/log"), [])?;
         }
         Ok(())
+    };
+    repeat_during(append_record, || {
+        repeat_during(read_end, truncate_repeatedly)
     })
 }

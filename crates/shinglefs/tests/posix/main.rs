@@ -61,6 +61,7 @@ fn main() -> ExitCode {
             offset_after_append_under_lock_is_end_of_file,
             stat_sees_truncation_by_other_mount_during_appends,
             cached_reader_gets_no_truncated_bytes_during_appends,
+            cached_reader_follows_log_that_is_truncated,
         ],
         mappings: [
             write_back_keeps_concurrent_changes_of_its_page,
@@ -69,6 +70,7 @@ fn main() -> ExitCode {
             mounts_overwrite_unaligned_ranges,
             write_back_keeps_writes_and_truncation_of_other_mount,
             page_that_cannot_be_merged_fails_sync,
+            store_survives_truncation_inside_its_page,
             stat_during_growth_keeps_stores,
             lock_passes_stores_to_next_holder,
             open_keeps_pages_that_direct_read_fills,

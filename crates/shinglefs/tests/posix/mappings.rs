@@ -167,7 +167,7 @@ pub fn mounts_fill_interleaved_rows_of_new_file(workspace: &Workspace) -> Result
 }
 
 pub fn mounts_overwrite_unaligned_ranges(workspace: &Workspace) -> Result<()> {
-    for (row_bytes, row_count) in [(4097, 60), (300_001, MOUNT_COUNT)] {
+    for (row_bytes, row_count) in [(8, 90), (512, 90), (4097, 60), (300_001, MOUNT_COUNT)] {
         let (path, length_bytes) = (format!("a/{row_bytes}"), row_bytes * row_count);
         fs::write(
             workspace.get_path(0, &path),
@@ -205,7 +205,7 @@ pub fn page_that_cannot_be_merged_fails_sync(workspace: &Workspace) -> Result<()
     fs::write(workspace.get_path(0, "a/file"), &expected)?;
     let mut mappings = map_on_all_mounts(workspace, "a/file")?;
     (mappings[0][0], mappings[0][2]) = (2, 2);
-    (mappings[1][1], mappings[1][4096]) = (3, 3);
+    (mappings[1][2], mappings[1][4096]) = (3, 3);
     mappings[0].flush()?;
     assert_eq!(get_errno(mappings[1].flush()), Some(Errno::STALE));
     drop(mappings);
@@ -214,4 +214,16 @@ pub fn page_that_cannot_be_merged_fails_sync(workspace: &Workspace) -> Result<()
     (expected[0], expected[2], expected[4096]) = (2, 2, 3);
     assert_same_bytes(&fs::read(workspace.get_path(2, "a/file"))?, &expected);
     Ok(fs::write(source, [])?)
+}
+
+pub fn store_survives_truncation_inside_its_page(workspace: &Workspace) -> Result<()> {
+    fs::write(workspace.get_path(0, "a/file"), [b'.'; 10_000])?;
+    let file = workspace.open_writable(0, "a/file")?;
+    let mut mapping = map_shared(&file)?;
+    mapping[0] = b'a';
+    (workspace.open_writable(1, "a/file")?).write_all_at(b"b", 9000)?;
+    file.set_len(3)?;
+    file.sync_all()?;
+    assert_eq!(fs::read(workspace.get_path(2, "a/file"))?, b"a..");
+    Ok(())
 }

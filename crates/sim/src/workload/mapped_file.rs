@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use parking_lot::Mutex;
 use rand::Rng;
-use shinglefs_client::{Access, Client, File, PAGE_BYTES, PageBase, WritePosition, hash_page};
+use shinglefs_client::{Access, Client, File, PAGE_BYTES, PageBase, WritePosition};
 use shinglefs_protocol::file::SetAttributes;
 use shinglefs_protocol::{InodeId, Result};
 use tokio::time::sleep;
@@ -88,7 +88,7 @@ impl Application {
             let page = &mut content[start..SIZE_BYTES.min(start + PAGE_BYTES)];
             let base = PageBase {
                 data_version,
-                hash: hash_page(page),
+                hash: file.record_page(page),
             };
             page[offset - start] = byte;
             file.write_page(start as u64, page, 0..page.len(), base)

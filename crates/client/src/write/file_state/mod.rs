@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use shinglefs_protocol::file::{FileUpdate, Timestamp};
 use shinglefs_protocol::segment::{Extent, Lifetime, SegmentLease};
-use shinglefs_protocol::{Error, FileError, InodeId, Result, SegmentId, SessionId};
+use shinglefs_protocol::{Error, InodeId, Result, SegmentId, SessionId};
 use shinglefs_segment::WrittenPiece;
 use tokio::sync::{Notify, OwnedSemaphorePermit};
 use tokio::time::Instant;
@@ -80,7 +80,12 @@ impl FileState {
         permit: OwnedSemaphorePermit,
         chunk_bytes: usize,
     ) {
+        let end_offset = self.end_offset;
         self.record_write(position, data.len());
+        if stores.is_some() {
+            // A page does not extend a file that has been truncated.
+            self.end_offset = end_offset;
+        }
         let get_version = |stores: &Stores| stores.data_version;
         match &mut self.tail {
             Some(tail)
@@ -254,10 +259,7 @@ impl FileState {
         }
         (self.first_sequence >= sequence).then(|| {
             self.burst_bytes = self.queued_bytes;
-            match self.merge.has_lost_stores {
-                true => Err(FileError::WriteConflict.into()),
-                false => Ok(()),
-            }
+            Ok(())
         })
     }
 
@@ -327,10 +329,12 @@ impl FileState {
             }
             let update = updates.last_mut().expect("an update was pushed");
             update.modification_time = chunk.time;
-            update.preconditions.extend(self.get_precondition(chunk));
+            if let Some(stores) = &chunk.stores {
+                update.preconditions.extend(self.list_preconditions(stores));
+            }
             let append_offset = update.extents.last().map_or(0, Extent::end_offset);
             let offset = chunk.position.get_offset().unwrap_or(append_offset);
-            for extent in written.to_extents(offset) {
+            for extent in chunk.clip_extents(written.to_extents(offset)) {
                 if let Some(last) = update.extents.last_mut()
                     && let Some(merged) = last.merge_adjacent(&extent)
                 {
@@ -432,6 +436,7 @@ fn advance_position(position: WritePosition, length_bytes: usize) -> WritePositi
 
 #[cfg(test)]
 mod tests {
+    use shinglefs_protocol::FileError;
     use tokio::sync::Semaphore;
 
     use super::*;

@@ -10,7 +10,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use rangemap::RangeSet;
 use shinglefs_protocol::file::Precondition;
-use shinglefs_segment::WrittenPiece;
+use shinglefs_protocol::segment::Extent;
 
 use super::{Chunk, FileState};
 
@@ -20,20 +20,37 @@ const MAX_CONDITIONAL_CHUNK_COUNT: usize = 256;
 /// The bytes of a chunk that come from one page.
 #[derive(Clone)]
 pub(crate) struct PagePart {
-    pub length_bytes: usize,
-    /// The hash of the page before its stores.
-    pub base_hash: u64,
-    /// The page's bytes before and after this part. Trailing zeros may be omitted.
-    pub surrounding_bytes: [Bytes; 2],
+    pub range: Range<u64>,
+    pub base: PartBase,
+}
+
+/// What a part's bytes replace.
+#[derive(Clone)]
+pub(crate) enum PartBase {
+    /// The hash of the page before its stores, and its present bytes around the part.
+    Page {
+        hash: u64,
+        prefix: Bytes,
+        suffix: Bytes,
+    },
+    /// The bytes that were committed at the latest merge.
+    Merged(Bytes),
 }
 
 #[derive(Clone)]
 pub(crate) struct Stores {
+    /// Only these are committed. Until a merge, they cover the chunk.
     pub parts: Vec<PagePart>,
     /// The pages include all changes up to this version.
     pub data_version: u64,
-    /// The hash of the extents with which the chunk was merged.
-    pub extents_hash: Option<u64>,
+    /// Set by a merge.
+    pub preconditions: Option<Vec<Precondition>>,
+}
+
+impl Stores {
+    pub fn list_ranges(&self) -> impl Iterator<Item = Range<u64>> + use<> {
+        RangeSet::from_iter(self.parts.iter().map(|part| part.range.clone())).into_iter()
+    }
 }
 
 /// A copy of a chunk whose commit was refused.
@@ -41,14 +58,32 @@ pub(crate) struct ConflictingChunk {
     pub offset: u64,
     pub data: Bytes,
     pub stores: Stores,
-    pub has_lost_stores: bool,
+}
+
+impl ConflictingChunk {
+    pub fn get_bytes(&self, file_range: &Range<u64>) -> Bytes {
+        let [start, end] = [file_range.start, file_range.end].map(|offset| offset - self.offset);
+        self.data.slice(start as usize..end as usize)
+    }
 }
 
 #[derive(Default)]
 pub(super) struct MergeState {
     has_task: bool,
     pub(super) is_conflicting: bool,
-    pub(super) has_lost_stores: bool,
+}
+
+impl Chunk {
+    /// Returns the parts of the chunk's `extents` that its commit maps.
+    pub(super) fn clip_extents(&self, extents: Vec<Extent>) -> Vec<Extent> {
+        let Some(stores) = &self.stores else {
+            return extents;
+        };
+        let clip_to_range = |range: Range<u64>| {
+            (extents.iter()).filter_map(move |extent| extent.clip_to_range(range.clone()))
+        };
+        stores.list_ranges().flat_map(clip_to_range).collect()
+    }
 }
 
 impl<Data: AsRef<[u8]>> Chunk<Data> {
@@ -68,7 +103,8 @@ impl FileState {
     /// Whether buffered pages in `range` may lack another mount's changes up to `data_version`.
     pub(crate) fn has_stale_pages(&self, range: &Range<u64>, data_version: u64) -> bool {
         let is_stale = |stores: &Stores| {
-            self.local_versions.advance_version(stores.data_version) < data_version
+            stores.preconditions.is_some()
+                || self.local_versions.advance_version(stores.data_version) < data_version
         };
         self.merge.has_task
             && self.list_ranges().any(|(other, stores)| {
@@ -96,13 +132,10 @@ impl FileState {
             .count()
     }
 
-    pub(super) fn get_precondition(&self, chunk: &Chunk) -> Option<Precondition> {
-        let (stores, range) = (chunk.stores.as_ref()?, chunk.get_range());
+    pub(super) fn list_preconditions(&self, stores: &Stores) -> Vec<Precondition> {
         let data_version = self.local_versions.advance_version(stores.data_version);
-        Some(match stores.extents_hash {
-            Some(hash) => Precondition::Extents { range, hash },
-            None => Precondition::DataVersion(data_version),
-        })
+        (stores.preconditions.clone())
+            .unwrap_or_else(|| vec![Precondition::DataVersion(data_version)])
     }
 
     /// Returns whether the caller must start a task that serves [`Self::poll_conflict`].
@@ -129,7 +162,6 @@ impl FileState {
                 offset: chunk.position.get_offset()?,
                 data: chunk.data.clone(),
                 stores: chunk.stores.as_deref()?.clone(),
-                has_lost_stores: false,
             })
         };
         (self.chunks.range(..self.committing_count))
@@ -142,18 +174,13 @@ impl FileState {
         // After a failure, no chunk is left.
         let indexes = 0..std::mem::take(&mut self.committing_count);
         for (index, merged) in indexes.zip(merged_chunks) {
-            self.merge.has_lost_stores |= merged.has_lost_stores;
             let chunk = &mut self.chunks[index];
-            let old_data = std::mem::replace(&mut chunk.data, merged.data);
             chunk.stores = Some(Box::new(merged.stores));
-            if chunk.data.is_empty() {
-                (chunk.stores, chunk.written) = (None, Some(WrittenPiece::default()));
-            } else if chunk.data != old_data {
+            if chunk.data != merged.data {
+                chunk.data = merged.data;
                 self.requeue_chunk(index);
             }
         }
         self.merge.is_conflicting = false;
-        let end_offsets = self.list_ranges().map(|(range, _)| range.last());
-        self.end_offset = end_offsets.flatten().max().map_or(0, |last| last + 1);
     }
 }

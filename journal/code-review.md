@@ -133,6 +133,18 @@ the latter counts toward `NoSpace` (`leader_with_full_drive_waits_for_silent_vot
 
 `full_drive_refuses_commands_and_loses_nothing` failed in 14 of 300 runs: the leader's drive filled first, it handed over correctly, and the test kept proposing to it. The test now follows the leader.
 
+## A search for other intermittent tests
+
+The other tests were repeated on 18 shared cores, at a load average of 150 to 260. None failed: most unit test binaries in 200 runs, the cluster and metadata
+services in at least 100, the fault test in 30, the POSIX tests in 6 and the end-to-end tests in 4. The last two counts cannot exclude a rare failure.
+Reading the tests gave three suspects:
+
+| Suspect | Result |
+|---|---|
+| Three stages of `.ci/run` install `nftables` at once on a new host | With a mock `apt-get` that takes a lock, two of three calls failed. The calls are now serialized |
+| `waiters_get_lock_in_arrival_order` spaces arrivals by 400 ms, and a waiter keeps its position for 500 ms after a reply | No failure in 40 runs under load, but 7 in 25 while random processes were paused for up to 700 ms. Unchanged. No other test failed under such pauses, in 9 runs of the short end-to-end tests and 2 of most POSIX tests |
+| Later fills of 64 zones must come within 3 points of the first, but earlier measurements span 3.5 | 87 fills ended at 94.1 to 96.3%, at most 1.5 points below the first. Unchanged |
+
 ## Scrub after a downtime
 
 The scrub position follows from the wall clock, so a downtime skipped zones for a whole period. A stored position needs a format change, and neither zone headers nor the cluster map

@@ -53,18 +53,37 @@ overlaps it, and keeps the padded page.
 |---|---|
 | Fail every such fill | Most readers that race with a rewrite would fail |
 | Hold back the inode's other replies | The mount does not know when the kernel created the fill, or when it applies a reply |
-| Call `statx` on the file until the kernel has the size (chosen) | It needs a descriptor, which the mount takes from the reader's `/proc` directory |
+| Call `statx` on the file until the kernel has the size (chosen) | It needs a descriptor: the reader's from `/proc`, or else one from a lookup that only the mount's own thread can make |
 
 The mount answers its own `GETATTR` without the shard, and raises no size, because a raise waits for the page of the fill. The regression test saw zeros in three of three runs with the wait disabled.
 
 An append restores the size with which it started. The first version failed a fill beside one, which ended `tail -f` at the 17th rotation of a log. The second waited for the append, which
 waited for the fill's page. Now the append repeats its invalidation if a fill has ended meanwhile, and the mount also calls `chown` with no change, which takes the inode's lock and so runs between two appends.
 
-## What remains
+Two later checks found more:
 
-Both were reasoned, and not observed.
+- **Appended bytes were committed as zeros** in 21 of 24 runs, by a store to the last page. The fill was repeated while it waited, and so grew, but a call that had set an earlier size
+  zeroed the page from there once the fill ended. The fill now keeps its first end. Before all these changes, the same test lost about 2,400 bytes in each run.
+- **A reader that the mount may not trace** still got zeros, in 41 of 18,844 reads, because the mount found no descriptor. Hence the lookup.
+
+## Cost
+
+Commits 8ddb483 and d38750f, alternately on an idle machine, three runs each, with drives on tmpfs. The mapped file has 512 MiB.
+
+| Seconds | Before | After |
+|---|---|---|
+| Fill a mapping and `msync` | 1.15 to 1.26 | 1.56 to 1.84 |
+| Change 20,000 random pages and `msync` | 0.20 to 0.22 | 0.41 to 0.44 |
+| Load every page through `O_RDWR` on another mount | 0.44 to 0.48 | 0.72 to 0.89 |
+| Write, then read, 1,000 small files | 3.06 to 3.16, 0.76 to 0.85 | 2.88 to 3.23, 0.74 to 0.79 |
+| Worst of six checkpoints on `hdd` | 0.84 to 0.87 | 0.85 to 0.88 |
+
+A mapping of a file that its mount has opened only for reading is neither hashed nor copied.
+
+## What remains
 
 | Case | Why |
 |---|---|
-| A lock, an unlock or a `rename` during a direct read into a mapping of that file | They must drop or write back the pages, and the kernel ignores the read's pins |
-| Zeros for a reader whose descriptors the mount may not list | The mount then takes the file for only mapped |
+| Interleaved overwrites of a large mapping fail with `ESTALE` | Their copies are evicted. Keeping each with its buffered page would double the write buffer |
+| `ESTALE` for an untraceable reader of a truncated file directly in the root, beside opens with `O_CREAT` | The mount's lookup needs the root's lock, whose holder waits for the fill |
+| A lock, an unlock or a `rename` during a direct read into a mapping of that file | They must drop or write back the pages, and the kernel ignores the read's pins. Reasoned, not observed |

@@ -51,7 +51,7 @@ use write::WritePipeline;
 /// The small read cache takes this fraction of `ClientConfig::read_buffer_bytes` in addition.
 const SMALL_READ_CACHE_DIVISOR: usize = 64;
 /// Only mappings of files that are open for writing use this memory.
-const PAGE_COPY_BYTES: usize = 64 << 20;
+const PAGE_COPY_BYTES: [usize; 2] = [8 << 20, 64 << 20];
 
 /// The memory budgets of a mount.
 #[derive(Clone, Copy, Debug)]
@@ -103,8 +103,8 @@ struct ClientState {
     /// database repeats them after each change by another process. The key is a stripe, an offset and
     /// a length, so no entry is ever stale.
     small_read_cache: Mutex<ByteCache<(StripeAddress, u32, u32)>>,
-    /// Recently filled or written mapped pages, by their hash.
-    page_copies: Mutex<ByteCache<(InodeId, u64)>>,
+    /// Recently filled or written mapped pages, by their hash. Small files have their own cache.
+    page_copies: [Mutex<ByteCache<(InodeId, u64)>>; 2],
     directory_cache: DirectoryCache,
     file_leases: FileLeases,
     open_inodes: Mutex<OpenInodeTable>,
@@ -134,7 +134,8 @@ impl Client {
                 config.read_buffer_bytes / SMALL_READ_CACHE_DIVISOR,
             )),
             directory_cache: DirectoryCache::new(cluster.environment().clone()),
-            page_copies: Mutex::new(ByteCache::new(PAGE_COPY_BYTES)),
+            page_copies: PAGE_COPY_BYTES
+                .map(|budget_bytes| Mutex::new(ByteCache::new(budget_bytes))),
             file_leases: FileLeases::start(),
             open_inodes: Mutex::default(),
             shard_selector: Mutex::default(),

@@ -20,6 +20,7 @@ use crate::page_merge::{PAGE_BYTES, hash_page, list_changed_ranges, pad_page, re
 use crate::write::{ConflictingChunk, PagePart, PartBase, Stores};
 use crate::{File, WritePosition};
 
+const MAX_SMALL_FILE_BYTES: u64 = 1 << 20;
 const MAX_CONCURRENT_READ_COUNT: usize = 32;
 /// Each range of a merge costs an extent. Beyond these limits, the other mount's bytes between the
 /// ranges are written too.
@@ -39,7 +40,11 @@ impl File {
     /// Returns the hash of a page that has `content` and then zeros, and caches a copy for merges.
     pub fn record_page(&self, content: &[u8]) -> u64 {
         let page = pad_page(content);
-        let (hash, copies) = (hash_page(&page), &self.inode.client.state.page_copies);
+        let is_large = self.get_cached_attributes().size_bytes > MAX_SMALL_FILE_BYTES;
+        let (hash, copies) = (
+            hash_page(&page),
+            &self.inode.client.state.page_copies[usize::from(is_large)],
+        );
         if copies.lock().find_data((self.inode.id, hash)).is_none() {
             let copy = Bytes::copy_from_slice(&page);
             copies.lock().insert_data((self.inode.id, hash), copy);
@@ -143,7 +148,11 @@ impl OpenInode {
                 suffix,
             } => (*hash, prefix, suffix),
         };
-        let copy = (self.client.state.page_copies.lock()).find_data((self.id, hash));
+        if committed_page[prefix.len()..].starts_with(&stored) {
+            return Some(stored);
+        }
+        let mut caches = self.client.state.page_copies.iter();
+        let copy = caches.find_map(|cache| cache.lock().find_data((self.id, hash)));
         let page = copy.or_else(|| {
             let stored_page = pad_page(&[&prefix[..], &stored, suffix].concat());
             let page = recover_base(&stored_page, &pad_page(committed_page), hash)?;

@@ -2,13 +2,11 @@
 //!
 //! One scan runs at a time, and answers all queries that were made before it started.
 
-use std::ffi::CStr;
 use std::fs::File;
-use std::os::fd::{AsFd, OwnedFd};
 use std::time::Instant;
 
 use futures::StreamExt;
-use rustix::fs::{AtFlags, Dir, Mode, OFlags, StatxFlags, openat, statx};
+use rustix::fs::{AtFlags, Dir, DirEntry, StatxFlags, statx};
 use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
 
@@ -26,17 +24,6 @@ struct Scan {
 pub struct DescriptorHolders(Mutex<Option<Scan>>);
 
 impl DescriptorHolders {
-    /// Returns an `O_PATH` descriptor of a file that any process has open. It tries `thread_id` first.
-    pub async fn open_file(
-        &self, thread_id: u32, device: (u32, u32), inode_number: u64,
-    ) -> Option<OwnedFd> {
-        let identity = (device, inode_number);
-        match reopen_file(vec![thread_id], identity).await {
-            None => reopen_file(self.list_threads(inode_number).await, identity).await,
-            descriptor => descriptor,
-        }
-    }
-
     /// Lists the threads of all processes that hold `inode_number`, of any filesystem.
     pub async fn list_threads(&self, inode_number: u64) -> Vec<u32> {
         let query_time = Instant::now();
@@ -84,39 +71,19 @@ fn list_ids(directory: &str) -> Vec<u32> {
     Vec::from_iter(entries.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok()))
 }
 
-/// Returns the device and the inode number. No filesystem sends a request for them.
-fn identify_file(directory: impl AsFd, name: &CStr) -> Option<((u32, u32), u64)> {
-    let flags = AtFlags::STATX_DONT_SYNC | AtFlags::EMPTY_PATH;
-    let status = statx(directory, name, flags, StatxFlags::INO).ok()?;
-    Some(((status.stx_dev_major, status.stx_dev_minor), status.stx_ino))
-}
-
-/// Calls `inspect` with the directory and the name of each descriptor's link.
-fn inspect_descriptors<T>(
-    thread_id: u32, inspect: impl Fn(&File, &CStr) -> Option<T>,
-) -> Option<impl Iterator<Item = T>> {
-    let directory = File::open(format!("/proc/{thread_id}/fd")).ok()?;
-    let entries = Dir::read_from(&directory).ok()?.map_while(Result::ok);
-    Some(entries.filter_map(move |entry| inspect(&directory, entry.file_name())))
-}
-
-fn list_inode_numbers(process_id: u32) -> Option<Vec<u64>> {
-    let identities =
-        inspect_descriptors(process_id, |directory, name| identify_file(directory, name))?;
-    Some(identities.map(|(_, inode_number)| inode_number).collect())
-}
-
-/// Returns an `O_PATH` descriptor of the file, if one of the threads has it open.
-async fn reopen_file(thread_ids: Vec<u32>, identity: ((u32, u32), u64)) -> Option<OwnedFd> {
-    let open_link = move |directory: &File, name: &CStr| {
-        let flags = OFlags::PATH | OFlags::CLOEXEC;
-        let descriptor = openat(directory, name, flags, Mode::empty()).ok()?;
-        (identify_file(&descriptor, c"")? == identity).then_some(descriptor)
+fn list_inode_numbers(process_id: u32) -> std::io::Result<Vec<u64>> {
+    let directory = File::open(format!("/proc/{process_id}/fd"))?;
+    let get_inode_number = |entry: DirEntry| {
+        // With this flag, no filesystem sends a request.
+        let flags = AtFlags::STATX_DONT_SYNC;
+        Some(
+            statx(&directory, entry.file_name(), flags, StatxFlags::INO)
+                .ok()?
+                .stx_ino,
+        )
     };
-    let search_thread = move |thread_id| inspect_descriptors(thread_id, open_link)?.next();
-    spawn_blocking(move || thread_ids.into_iter().find_map(search_thread))
-        .await
-        .ok()?
+    let entries = Dir::read_from(&directory)?.map_while(Result::ok);
+    Ok(entries.filter_map(get_inode_number).collect())
 }
 
 #[cfg(test)]

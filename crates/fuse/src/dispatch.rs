@@ -28,11 +28,11 @@ use crate::convert::{RequestError, RequestResult};
 use crate::descriptor_holders::DescriptorHolders;
 use crate::directory_nodes::DirectoryNodes;
 use crate::files::OpenFile;
-use crate::fills::EarlyEndReceiver;
 use crate::kernel_files::KernelFiles;
 use crate::lease_expiry::MAX_CONCURRENT_EXPIRY_COUNT;
 use crate::page_cache::SizeLocks;
 use crate::recent_lookups::RecentLookups;
+use crate::size_refresh::{EarlyEnd, MountPoint};
 use crate::stale_retries::StaleRetry;
 use crate::system_calls::SystemCalls;
 use crate::write_copies::WriteCopies;
@@ -41,8 +41,7 @@ pub struct MountState {
     pub client: Client,
     pub runtime: Handle,
     pub notifier: OnceLock<Notifier>,
-    /// The major and minor number of the filesystem.
-    pub device: OnceLock<(u32, u32)>,
+    pub mount_point: OnceLock<MountPoint>,
     pub files: RwLock<FxHashMap<u64, Arc<OpenFile>>>,
     pub directories: Mutex<FxHashMap<u64, Arc<Directory>>>,
     pub next_directory_handle: AtomicU64,
@@ -52,7 +51,7 @@ pub struct MountState {
     /// Held by a truncation, and by the last step of raising the kernel's size.
     pub truncation_locks: SizeLocks,
     /// By the id of the mount's thread that lowers the kernel's size.
-    pub early_ends: Mutex<FxHashMap<u32, EarlyEndReceiver>>,
+    pub early_ends: Mutex<FxHashMap<u32, EarlyEnd>>,
     pub descriptor_holders: DescriptorHolders,
     /// Blocking lock requests, which any signal interrupts.
     pub lock_waits: Mutex<FxHashMap<RequestId, CancellationToken>>,
@@ -105,7 +104,7 @@ impl MountState {
             client,
             runtime,
             notifier: OnceLock::new(),
-            device: OnceLock::new(),
+            mount_point: OnceLock::new(),
             files: RwLock::default(),
             directories: Mutex::default(),
             next_directory_handle: AtomicU64::new(0),

@@ -22,6 +22,9 @@ impl MountState {
     }
 
     pub fn look_up_entry(self: &Arc<Self>, thread_id: u32, location: Location, reply: ReplyEntry) {
+        if let Some(attributes) = self.report_lowered_size(thread_id, None) {
+            return send_new_entry(reply, attributes);
+        }
         let caller = Caller::new(thread_id);
         let operation = move |state: Arc<Self>| async move {
             let parent = state.get_inode(location.0);
@@ -133,7 +136,7 @@ impl MountState {
     }
 
     pub fn get_attributes(self: &Arc<Self>, thread_id: u32, node: INodeNo, reply: ReplyAttr) {
-        if let Some(attributes) = self.report_lowered_size(thread_id) {
+        if let Some(attributes) = self.report_lowered_size(thread_id, Some(node)) {
             return send_attributes(reply, attributes);
         }
         let inode = self.directory_nodes.read().resolve_alias(node);

@@ -87,7 +87,7 @@ impl Filesystem for FuseFilesystem {
         &self, request: &Request, inode: INodeNo, changes: SetAttr, handle: Option<FileHandle>,
         is_privilege_cleared: bool, reply: ReplyAttr,
     ) {
-        if let Some(attributes) = self.0.report_lowered_size(request.pid()) {
+        if let Some(attributes) = self.0.report_lowered_size(request.pid(), Some(inode)) {
             return send_attributes(reply, attributes);
         }
         let inode = match changes.size {

@@ -24,7 +24,7 @@ use crate::write_history::WriteHistory;
 const MIN_PRUNED_THREAD_COUNT: usize = 64;
 
 pub struct KernelFile {
-    lookup_count: u64,
+    pub lookup_count: u64,
     /// `None` once the file has been seen in two directories.
     pub parent: Option<InodeId>,
     handle_count: u32,
@@ -130,12 +130,17 @@ impl KernelFile {
         thread_ids.push(thread_id);
     }
 
+    /// Whether a request that started at `request_time` may have missed a change of the size.
+    pub fn is_report_outdated(&self, attributes: &Attributes, request_time: Instant) -> bool {
+        attributes.data_version < self.size_version
+            || self.truncation_count > 0
+            || self.resize_time.is_some_and(|time| time >= request_time)
+    }
+
     /// Records a truncation by another mount, and returns the size to report. A request that
     /// started at `request_time` can return a smaller size that is only out of date.
     pub fn observe_size(&mut self, attributes: &Attributes, request_time: Instant) -> u64 {
-        let is_outdated = attributes.data_version < self.size_version
-            || self.truncation_count > 0
-            || self.resize_time.is_some_and(|time| time >= request_time);
+        let is_outdated = self.is_report_outdated(attributes, request_time);
         if attributes.size_bytes < self.size_bytes && !is_outdated {
             // After a concurrent append the kernel keeps its size, also if the file was truncated.
             if self

@@ -24,6 +24,7 @@ mod range_change;
 mod recent_lookups;
 mod renames;
 mod replies;
+mod size_refresh;
 mod stale_retries;
 mod system_calls;
 mod truncation;
@@ -135,7 +136,10 @@ pub fn mount(
         StatxFlags::empty(),
     )?;
     let (major, minor) = (status.stx_dev_major, status.stx_dev_minor);
-    state.device.get_or_init(|| (major, minor));
+    let (path, device) = (std::path::absolute(mount_point)?, (major, minor));
+    state
+        .mount_point
+        .get_or_init(|| size_refresh::MountPoint { path, device });
     let run_session = move || {
         let path = format!("/sys/fs/fuse/connections/{minor}/abort");
         match File::options()

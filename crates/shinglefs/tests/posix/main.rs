@@ -71,6 +71,7 @@ fn main() -> ExitCode {
             write_back_keeps_writes_and_truncation_of_other_mount,
             page_that_cannot_be_merged_fails_sync,
             store_survives_truncation_inside_its_page,
+            write_back_keeps_appends_that_follow_truncation,
             stat_during_growth_keeps_stores,
             lock_passes_stores_to_next_holder,
             open_keeps_pages_that_direct_read_fills,
@@ -93,6 +94,7 @@ fn main() -> ExitCode {
             untraced_renames_have_one_winner,
             untraced_open_never_fails_during_rename_over,
             untraced_appends_lose_and_split_no_record,
+            untraced_reader_gets_no_truncated_bytes,
             untraced_lock_passes_data_to_next_holder,
         ],
         scheduling: [

@@ -1,6 +1,7 @@
 //! Stores to shared mappings beside other calls on the same file.
 
 use std::fs::{self, File};
+use std::io::Write;
 use std::os::unix::fs::FileExt;
 use std::sync::Mutex;
 use std::time::Duration;
@@ -225,5 +226,23 @@ pub fn store_survives_truncation_inside_its_page(workspace: &Workspace) -> Resul
     file.set_len(3)?;
     file.sync_all()?;
     assert_eq!(fs::read(workspace.get_path(2, "a/file"))?, b"a..");
+    Ok(())
+}
+
+pub fn write_back_keeps_appends_that_follow_truncation(workspace: &Workspace) -> Result<()> {
+    for index in 0..8 {
+        let path = format!("a/{index}");
+        fs::write(workspace.get_path(0, &path), vec![1; 100_000])?;
+        let mut mapping = map_shared(&workspace.open_writable(0, &path)?)?;
+        let mut file = (File::options().append(true)).open(workspace.get_path(0, &path))?;
+        let append_byte = || Ok(file.write_all(&[2])?);
+        repeat_during(append_byte, || {
+            workspace.open_writable(1, &path)?.set_len(100)?;
+            mapping[0] = 3;
+            Ok(mapping.flush()?)
+        })?;
+        let content = fs::read(workspace.get_path(2, &path))?;
+        assert!(content[0] == 3 && !content.contains(&0));
+    }
     Ok(())
 }

@@ -235,5 +235,6 @@ run_untraced! {
     untraced_renames_have_one_winner = renames::concurrent_renames_of_one_name_have_one_winner;
     untraced_open_never_fails_during_rename_over = namespace::open_never_fails_during_rename_over;
     untraced_appends_lose_and_split_no_record = appends::concurrent_appends_lose_and_split_no_record;
+    untraced_reader_gets_no_truncated_bytes = appends::cached_reader_gets_no_truncated_bytes_during_appends;
     untraced_lock_passes_data_to_next_holder = locks::lock_passes_data_to_next_holder;
 }

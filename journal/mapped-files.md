@@ -64,7 +64,8 @@ Two later checks found more:
 
 - **Appended bytes were committed as zeros** in 21 of 24 runs, by a store to the last page. The fill was repeated while it waited, and so grew, but a call that had set an earlier size
   zeroed the page from there once the fill ended. The fill now keeps its first end. Before all these changes, the same test lost about 2,400 bytes in each run.
-- **A reader that the mount may not trace** still got zeros, in 41 of 18,844 reads, because the mount found no descriptor. Hence the lookup.
+- **A reader that the mount may not trace** still got zeros, in 41 of 18,844 reads, because the mount found no descriptor. Hence the lookup. Its first form
+  timed out, which was wrongly put down to the root's lock: the kernel applied the lookup's size, and so waited for the fill.
 
 ## Cost
 

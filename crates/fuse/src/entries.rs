@@ -23,6 +23,9 @@ impl MountState {
 
     pub fn look_up_entry(self: &Arc<Self>, thread_id: u32, location: Location, reply: ReplyEntry) {
         if let Some(attributes) = self.report_lowered_size(thread_id, None) {
+            // After this invalidation of the attributes alone, the kernel ignores the reply's size.
+            // Applying it would wait for the fill that waits for this lookup.
+            let _ = (self.notifier.wait()).inval_inode(INodeNo(attributes.inode.0), -1, 0);
             return send_new_entry(reply, attributes);
         }
         let caller = Caller::new(thread_id);

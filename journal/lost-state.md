@@ -56,3 +56,14 @@ two campaigns, one entry per leader, and polling that is not atomic. One node re
 With three campaigns the silent and blank cases were safe too (4.9 and 3.3 million states). Two old drives did not finish in 100 s, so the
 model has two campaigns, and the polling rounds of two nodes do not overlap. It omits membership changes, and takes the timeouts'
 guarantees as given. The real code also passed 600 seeds of `random_faults`, each with five rounds of two faults.
+
+## A late commit to an old data drive
+
+The scenario `old-data+old-data` ended with `status` healthy and two columns of one segment short, which only `fsck` reported. Reconciliation checked each zone of a
+restarted drive once, against the length that was committed then. A writer that still held the lease could afterwards commit a stripe that the drive had acknowledged
+before its state was set back. Those bytes had no parity left until a scrub.
+
+| Option | Result |
+|---|---|
+| Check the zone again until the lease ends | The `fsync` would still return with columns missing |
+| Seal the segment before the check (chosen) | The late commit is refused, and the writer writes again. A restart has finished the zone, so the segment took no further stripe anyway |

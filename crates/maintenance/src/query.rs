@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use shinglefs_cluster::ClusterClient;
-use shinglefs_protocol::maintenance::{ListLiveExtents, ListSegments, LiveExtent};
-use shinglefs_protocol::segment::{GetSegment, Segment};
+use shinglefs_protocol::maintenance::{ListLiveExtents, ListSegments, LiveExtent, SealSegment};
+use shinglefs_protocol::segment::{GetSegment, Segment, SegmentState};
 use shinglefs_protocol::session::ShardRequest;
 use shinglefs_protocol::{DriveId, Error, Result, SegmentId, ShardId};
 
@@ -84,4 +84,14 @@ pub async fn find_segment(cluster: &ClusterClient, segment: SegmentId) -> Result
         Err(Error::UnknownSegment { .. }) => Ok(None),
         result => result.map(Some),
     }
+}
+
+/// Returns the segment with its final length (I6).
+pub async fn seal_segment(cluster: &ClusterClient, segment: Segment) -> Result<Segment> {
+    if segment.state == SegmentState::Sealed {
+        return Ok(segment);
+    }
+    let segment = segment.layout.id;
+    query_shard(cluster, SealSegment { segment }).await?;
+    query_shard(cluster, GetSegment { segment }).await
 }

@@ -13,14 +13,14 @@ use futures::{StreamExt, stream};
 use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::drive::{ColumnLocation, FinishZone, ResetZone};
 use shinglefs_protocol::maintenance::FindOrphanZones;
-use shinglefs_protocol::segment::SegmentState;
+use shinglefs_protocol::segment::{Segment, SegmentState};
 use shinglefs_protocol::worker::ColumnReference;
-use shinglefs_protocol::{Result, ShardId, ZoneId};
+use shinglefs_protocol::{Error, Result, ShardId, ZoneId};
 use shinglefs_storage::{DriveService, ZoneState, ZoneSummary};
 use tokio::time::{Instant, sleep};
 
 use super::{create_header, inspect_column, report_damage};
-use crate::query::{list_segments, query_shard};
+use crate::query::{list_segments, query_shard, seal_segment};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
@@ -34,9 +34,7 @@ const MAX_ORPHAN_BATCH_LENGTH: usize = 1024;
 
 struct ListedColumn {
     reference: ColumnReference,
-    is_sealed: bool,
-    is_damaged: bool,
-    creation_seconds: i64,
+    segment: Segment,
 }
 
 /// The columns that the shards have on the drive, and the error of a shard that did not answer.
@@ -106,7 +104,7 @@ impl Reconciler {
         }
         listing
             .columns
-            .sort_by_key(|column| std::cmp::Reverse(column.creation_seconds));
+            .sort_by_key(|column| std::cmp::Reverse(column.segment.creation_time.seconds));
         for column in &listing.columns {
             self.check_column(column, zones.get(&column.reference.location.zone))
                 .await?;
@@ -132,16 +130,11 @@ impl Reconciler {
             });
             listing
                 .columns
-                .extend(segments.iter().filter_map(|segment| {
+                .extend(segments.into_iter().filter_map(|segment| {
                     let reference = segment
                         .list_columns()
                         .find(|column| column.location.drive == drive)?;
-                    Some(ListedColumn {
-                        reference,
-                        is_sealed: segment.state == SegmentState::Sealed,
-                        is_damaged: segment.is_column_damaged(reference.column),
-                        creation_seconds: segment.creation_time.seconds,
-                    })
+                    Some(ListedColumn { reference, segment })
                 }));
         }
         listing
@@ -153,19 +146,31 @@ impl Reconciler {
         summary: Option<&ZoneSummary>,
     ) -> Result<()> {
         let location = column.reference.location;
-        if column.is_sealed && summary.is_some_and(|summary| summary.state == ZoneState::Open) {
+        let is_open = summary.is_some_and(|summary| summary.state == ZoneState::Open);
+        if column.segment.state == SegmentState::Sealed && is_open {
             self.drive.finish_zone(FinishZone { location }).await?;
         }
-        let is_as_expected = !self.unverified_zones.contains(&location.zone)
-            && summary.is_some_and(|summary| {
-                summary.state != ZoneState::Offline
-                    && summary.header == Some(create_header(column.reference))
-            });
-        if !is_as_expected
-            && !column.is_damaged
-            && !inspect_column(&self.drive, column.reference).await?
+        let has_header = summary.is_some_and(|summary| {
+            summary.state != ZoneState::Offline
+                && summary.header == Some(create_header(column.reference))
+        });
+        let is_unverified = self.unverified_zones.contains(&location.zone);
+        let mut reference = column.reference;
+        if is_unverified
+            && matches!(column.segment.state, SegmentState::Leased(_))
+            && !(is_open && has_header)
         {
-            report_damage(&self.cluster, column.reference).await?;
+            // Its writer could still commit stripes that the drive acknowledged and has lost since.
+            match seal_segment(&self.cluster, column.segment.clone()).await {
+                Err(Error::UnknownSegment { .. }) => return Ok(()),
+                result => reference.committed_block_count = result?.committed_block_count,
+            }
+        }
+        if (is_unverified || !has_header)
+            && !column.segment.is_column_damaged(reference.column)
+            && !inspect_column(&self.drive, reference).await?
+        {
+            report_damage(&self.cluster, reference).await?;
         }
         self.unverified_zones.remove(&location.zone);
         Ok(())

@@ -7,14 +7,14 @@ use std::time::Duration;
 use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::cluster::NodeLiveness;
 use shinglefs_protocol::drive::IoClass;
-use shinglefs_protocol::maintenance::{AllocateColumn, ReplaceColumn, SealSegment};
-use shinglefs_protocol::segment::{GetSegment, OLDEST_GENERATION, Segment, SegmentState, Stream};
+use shinglefs_protocol::maintenance::{AllocateColumn, ReplaceColumn};
+use shinglefs_protocol::segment::{OLDEST_GENERATION, Segment, SegmentState, Stream};
 use shinglefs_protocol::worker::{CleanSegment, RebuildColumn};
 use shinglefs_protocol::{DriveId, Error, NodeId, Request, Result};
 use tokio_util::sync::DropGuard;
 
 use crate::policy::cleaning::select_generation;
-use crate::query::query_shard;
+use crate::query::{query_shard, seal_segment};
 
 /// Only a lost reply reaches this, because a worker limits each step of a task.
 const TASK_TIMEOUT: Duration = Duration::from_secs(900);
@@ -46,16 +46,6 @@ pub async fn call_worker<R: Request>(
         result = cluster.rpc().call(&address, &request, TASK_TIMEOUT) => result,
         _ = failure => Err(create_error()),
     }
-}
-
-/// Returns the segment with its final length (I6).
-async fn seal_segment(cluster: &ClusterClient, segment: Segment) -> Result<Segment> {
-    if segment.state == SegmentState::Sealed {
-        return Ok(segment);
-    }
-    let segment = segment.layout.id;
-    query_shard(cluster, SealSegment { segment }).await?;
-    query_shard(cluster, GetSegment { segment }).await
 }
 
 pub async fn clean_segment(

@@ -77,7 +77,8 @@ because the file of a lost host is gone.
 ## A blank machine, and a user other than root
 
 `scripts/demo` and `scripts/test` ran in a minimal Debian 12 root, the tests on two cores of a loaded host. The download of rustup could not be
-tested there, so Rust 1.95 was copied in. As root, all 510 tests of commit 6f245ac passed in 27 minutes. As another user, several failed at first:
+tested there, so Rust 1.95 was copied in. As root, all 510 tests of commit 6f245ac passed in 27 minutes. In a new root with 32 shared cores, commit 393c0f9
+passed the demo in 4 minutes and all 631 tests in 14, builds included. As another user, several tests of the first commit failed at first:
 
 | Cause | Change |
 |---|---|

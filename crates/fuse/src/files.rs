@@ -35,7 +35,7 @@ pub struct OpenFile {
     pub split_append: Mutex<Option<SplitAppend>>,
     /// Whether a write has failed since the last truncation through this handle.
     pub has_failed_write: AtomicBool,
-    /// The size at the open.
+    /// A size that the kernel has reached by the end of the open.
     pub opened_size_bytes: u64,
     handle: CountedHandle,
     pub opened_version: u64,
@@ -186,11 +186,14 @@ impl MountState {
                 .access_history(attributes.inode, |history| history.has_truncation = true);
         }
         self.advance_page_version(&file, attributes).await;
+        // The kernel does not get the open's size if the file has been truncated since.
+        let raised_size_bytes =
+            (self.kernel_files).access_file(attributes.inode, |file| file.size_bytes());
         Ok(OpenFile {
             file,
             split_append: Mutex::default(),
             has_failed_write: AtomicBool::new(false),
-            opened_size_bytes: attributes.size_bytes,
+            opened_size_bytes: attributes.size_bytes.min(raised_size_bytes.unwrap_or(0)),
             handle,
             opened_version: attributes.data_version,
             is_version_recorded: AtomicBool::new(false),

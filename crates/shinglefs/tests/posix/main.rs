@@ -91,6 +91,7 @@ fn main() -> ExitCode {
             failed_asynchronous_write_keeps_bytes_of_other_mount,
             untraced_writes_never_conflict_on_one_mount,
             untraced_calls_work_on_file_that_other_mount_moved,
+            append_succeeds_after_open_that_overlaps_truncation,
             untraced_renames_have_one_winner,
             untraced_open_never_fails_during_rename_over,
             untraced_appends_lose_and_split_no_record,

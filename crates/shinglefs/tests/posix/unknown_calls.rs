@@ -6,6 +6,7 @@ use std::io::{self, IoSlice, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::Result;
 use rustix::io::{Errno, ReadWriteFlags, pwritev2};
@@ -219,6 +220,35 @@ pub fn untraced_calls_work_on_file_that_other_mount_moved(workspace: &Workspace)
     }
     assert_eq!(fs::read_dir(workspace.get_path(1, "a"))?.count(), 0);
     Ok(())
+}
+
+pub fn append_succeeds_after_open_that_overlaps_truncation(workspace: &Workspace) -> Result<()> {
+    let run_round = |index: usize| {
+        let name = format!("a/{index}");
+        let remote_file = workspace.open_writable(1, &name)?;
+        remote_file.set_len(1)?;
+        let path = workspace.get_path(0, name);
+        let reader = File::open(&path)?;
+        reader.read_at(&mut [0], 0)?;
+        let mut files = Vec::new();
+        let open_file = || {
+            if files.len() < 500 {
+                files.push(File::options().append(true).open(&path)?);
+            }
+            Ok(())
+        };
+        repeat_during(open_file, || {
+            // A change of a leased file suspends its leases, so that each open asks the shard.
+            for size_bytes in [1, 1 << 20, 1] {
+                std::thread::sleep(Duration::from_millis(3));
+                remote_file.set_len(size_bytes)?;
+            }
+            Ok(reader.metadata().map(drop)?)
+        })?;
+        (files.iter()).try_for_each(|file| Ok(write_untraced(file, b"x", u64::MAX, 0).map(drop)?))
+    };
+    // A running thread makes the mount wait before it raises the kernel's size.
+    repeat_during(|| Ok(()), || (0..40).try_for_each(run_round))
 }
 
 /// Defines tests that run another test while no mount may trace this process.

@@ -111,7 +111,8 @@ No node or mount exited by itself or panicked. The logs of the three destroyed m
 - **A plain `write` with `O_APPEND` failed with `EOPNOTSUPP`**, in one of the 5,420 appends beside truncations. Its mount lacked `CAP_SYS_PTRACE`, and took the call for `RWF_NOAPPEND`.
   It needs no fault: open the file beside a cached reader while another mount appends to it and truncates it. On a local cluster that failed in 7 of 2,876 rounds, each time for the next write too,
   and in none of 1,198 on a mount that may trace. By reading the code, `raise_size` leaves the kernel's size alone if the file has been truncated since the `open`, but `opened_size_bytes`
-  keeps the larger size, so `is_below_kernel_size` holds. Commit 393c0f9 has this defect.
+  keeps the larger size, so `is_below_kernel_size` holds. Commit 229130b fixes it: its regression test failed 6 of 6 runs before and none of 18 after, and the
+  reproducer none of 2,625 rounds. The check on separate machines was not repeated on that commit.
 - **A refused write can change the modification time.** After an asynchronous `RWF_NOAPPEND` write beyond the end of the file has failed with `EOPNOTSUPP`, the kernel truncates the file to its
   old size, which sets that time. The bytes and the size stay right. The third check found it. No promise covers it, and it is not fixed.
 - **A mount without `CAP_SYS_PTRACE` returned zeros** to a cached reader beside truncations, in a rehearsal on commit d38750f: 41 of 18,844 reads. [mapped-files.md](mapped-files.md) has the fix.

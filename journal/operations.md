@@ -88,3 +88,9 @@ passed the demo in 4 minutes and all 631 tests in 14, builds included. As anothe
 | `fusermount3` needs `/etc/mtab`, which a root that never booted lacks | None; the link was created |
 
 Then commit 5005f3e passed 516 tests as that user, in 23 minutes.
+
+## An abort at exit
+
+One of 36,000 runs of `shinglefs status` printed its result and then died with `SIGABRT` and no message. The first guess was a task that panics while the runtime shuts down.
+The source of AWS-LC shows another cause: its destructor frees the global random generator, and a thread that then makes its first TLS handshake aborts. Commands abandon
+their connections, so the process now exits without running the destructors of C libraries.

@@ -76,6 +76,7 @@ Each seed ran once. A binary was built from the named commit.
 | 100000 to 109999 | 6dfa8e1 | None |
 | 200000 to 209999 | dd14e08 | 200303 and 202286, both [mistakes of the injector](final-check.md#the-earlier-checks) |
 | 210000 to 219999 | f552376, which changes only the injector | None |
+| 610000 to 619999 | 393c0f9, with the workload of mapped pages. Without the check of their extents, 4 of 30 seeds failed | None |
 
 Seeds 4839 and 11435 were attributed to a bug by the same cycle of requests in their traces. A failed seed takes another path after
 any change, so each fix of the system has a test. Those of bugs 9 and 10 failed without their fix, and

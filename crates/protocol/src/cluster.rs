@@ -181,6 +181,19 @@ pub struct ShardReport {
     pub repair_bytes_written: u64,
     /// Filled in by the maintenance planner of the shard.
     pub maintenance: MaintenanceReport,
+    pub allocation: AllocationReport,
+}
+
+/// The writers to which a shard cannot grant a stripe.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct AllocationReport {
+    /// Requests of mounts that wait because no segment can be opened.
+    pub waiting_request_count: u64,
+    pub longest_wait: Duration,
+    /// Whether a request has failed with `FileError::NoSpace` in the last 10 s.
+    pub has_refused_writes: bool,
+    /// Whether a request waits for an open-zone slot, which any shard can free.
+    pub lacks_open_zones: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use shinglefs_protocol::cluster::{
     ClusterParameters, ClusterUpdate, GroupReport, LeaderHint, ShardReport,
 };
-use shinglefs_protocol::drive::DriveReport;
+use shinglefs_protocol::drive::{DriveReport, DriveSlot};
 use shinglefs_protocol::{Address, ClusterId, GroupId, NodeId, define_requests};
 
 /// What the other layers of a node contribute to its heartbeat.
@@ -12,6 +12,8 @@ use shinglefs_protocol::{Address, ClusterId, GroupId, NodeId, define_requests};
 pub struct NodeReport {
     /// Every data drive of the node. A drive that is missing here has failed.
     pub drives: Vec<DriveReport>,
+    /// The metadata drive, then the data drives of the configuration.
+    pub drive_slots: Vec<DriveSlot>,
     /// The shards that the node leads.
     pub shards: Vec<ShardReport>,
 }

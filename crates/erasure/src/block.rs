@@ -12,10 +12,13 @@ use twox_hash::XxHash3_64;
 pub(crate) type Block = [u8; BLOCK_SIZE_BYTES];
 
 /// The payload and its hash. The outer trailer follows.
-const CODED_BYTES: usize = BLOCK_PAYLOAD_BYTES + size_of::<u64>();
+pub(crate) const CODED_BYTES: usize = BLOCK_PAYLOAD_BYTES + size_of::<u64>();
 const CRC_OFFSET: usize = BLOCK_SIZE_BYTES - size_of::<u32>();
 /// The format version and two reserved bytes.
 const VERSION_FIELD: [u8; CRC_OFFSET - CODED_BYTES] = (FORMAT_VERSION as u32).to_le_bytes();
+
+/// The start of a placeholder, which is otherwise zero and has the complement of its hash.
+const PLACEHOLDER_MAGIC: &[u8; 8] = b"SHGLLOST";
 
 /// The identity of a block. Both checksums depend on it, so a misdirected block is detected.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,13 +71,52 @@ pub(crate) fn write_outer_trailer(address: BlockAddress, block: &mut Block) {
     block[CRC_OFFSET..].copy_from_slice(&crc);
 }
 
+/// Sets the format version and the outer CRC of each of `blocks`, which start at `first`.
+pub fn add_outer_trailers(first: BlockAddress, mut blocks: Vec<u8>) -> Bytes {
+    for (block, bytes) in (first.block..).zip(blocks.as_chunks_mut().0) {
+        write_outer_trailer(BlockAddress { block, ..first }, bytes);
+    }
+    blocks.into()
+}
+
+fn verify_outer_trailer(address: BlockAddress, block: &Block) -> bool {
+    block[CODED_BYTES..CRC_OFFSET] == VERSION_FIELD
+        && block[CRC_OFFSET..] == compute_crc(address, block)
+}
+
+/// Returns the index of the first of `blocks`, which start at `first`, that fails its outer CRC.
+pub fn find_crc_failure(first: BlockAddress, blocks: &[u8]) -> Option<u32> {
+    let mut blocks = (first.block..).zip(blocks.as_chunks().0);
+    let failure = blocks
+        .find(|&(block, bytes)| !verify_outer_trailer(BlockAddress { block, ..first }, bytes));
+    failure.map(|(block, _)| block)
+}
+
 /// Checks the length, format version and outer CRC of `block`, and on a data column its hash.
+/// A placeholder fails.
 pub fn verify_block(address: BlockAddress, data_column_count: u8, block: &[u8]) -> bool {
     <&Block>::try_from(block).is_ok_and(|block| {
-        block[CODED_BYTES..CRC_OFFSET] == VERSION_FIELD
-            && block[CRC_OFFSET..] == compute_crc(address, block)
-            && (address.column >= data_column_count || verify_hash(address, block))
+        verify_outer_trailer(address, block)
+            && match address.column < data_column_count {
+                true => verify_hash(address, block),
+                false => !is_placeholder(address, block),
+            }
     })
+}
+
+/// Returns what a rebuilt column stores for a block that cannot be decoded. It passes the outer
+/// CRC, but neither it nor a block that is decoded from it passes a hash.
+pub fn create_placeholder(address: BlockAddress) -> [u8; BLOCK_SIZE_BYTES] {
+    let mut block = [0; BLOCK_SIZE_BYTES];
+    block[..PLACEHOLDER_MAGIC.len()].copy_from_slice(PLACEHOLDER_MAGIC);
+    let wrong_hash = compute_hash(address, &block).map(|byte| !byte);
+    block[BLOCK_PAYLOAD_BYTES..CODED_BYTES].copy_from_slice(&wrong_hash);
+    write_outer_trailer(address, &mut block);
+    block
+}
+
+pub fn is_placeholder(address: BlockAddress, block: &[u8]) -> bool {
+    block.starts_with(PLACEHOLDER_MAGIC) && block == create_placeholder(address)
 }
 
 /// Fails if one of `blocks`, which start at `first`, has another format version and a valid outer

@@ -46,9 +46,13 @@ impl Code {
         Self { coder, plans }
     }
 
-    pub(crate) fn compute_parity(&self, data: &[&[u8]], parity: &mut [Block; PARITY_COLUMN_COUNT]) {
+    pub(crate) fn compute_parity<const LENGTH: usize>(
+        &self,
+        data: &[&[u8]],
+        parity: &mut [[u8; LENGTH]; PARITY_COLUMN_COUNT],
+    ) {
         let [p, q] = parity;
-        (self.coder.encode(data, &mut [p, q])).expect("data holds k whole blocks");
+        (self.coder.encode(data, &mut [p, q])).expect("data holds k slices of LENGTH bytes");
     }
 
     /// Decodes data column `target` from each available subset of k other columns of `codeword`,

@@ -9,12 +9,14 @@
 
 mod block;
 mod code;
+mod digest;
 mod encode;
 mod reconstruct;
 
 pub use block::{
-    BlockAddress, CorruptBlock, check_block_versions, convert_to_payload, extract_payload,
-    verify_block,
+    BlockAddress, CorruptBlock, add_outer_trailers, check_block_versions, convert_to_payload,
+    create_placeholder, extract_payload, find_crc_failure, is_placeholder, verify_block,
 };
+pub use digest::{ColumnDigest, DIGEST_BYTES, find_wrong_parity};
 pub use encode::encode_stripe;
 pub use reconstruct::reconstruct_column;

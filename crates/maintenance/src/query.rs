@@ -91,7 +91,10 @@ pub async fn seal_segment(cluster: &ClusterClient, segment: Segment) -> Result<S
     if segment.state == SegmentState::Sealed {
         return Ok(segment);
     }
-    let segment = segment.layout.id;
+    seal_open_segment(cluster, segment.layout.id).await
+}
+
+pub async fn seal_open_segment(cluster: &ClusterClient, segment: SegmentId) -> Result<Segment> {
     query_shard(cluster, SealSegment { segment }).await?;
     query_shard(cluster, GetSegment { segment }).await
 }

@@ -14,7 +14,7 @@ use shinglefs_protocol::worker::{
 };
 use shinglefs_protocol::{DriveId, Error, NodeId, Request, Result, ShardId};
 use shinglefs_rpc::Router;
-use shinglefs_storage::StorageService;
+use shinglefs_storage::{DriveService, StorageService};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::drive::inspect_column;
@@ -59,6 +59,7 @@ struct RunningPlanner {
 }
 
 struct DriveChecks {
+    drive: Arc<DriveService>,
     scrubber: Arc<Scrubber>,
     _tasks: [AbortOnDropHandle<()>; 2],
 }
@@ -204,7 +205,11 @@ impl MaintenanceService {
     }
 
     fn start_drive_checks(&self, cluster: &ClusterClient) {
-        for drive in self.storage.list_drives() {
+        let drives = self.storage.list_drives();
+        // A failed drive's device closes only when its checks have ended.
+        (self.drive_checks.lock())
+            .retain(|_, checks| drives.iter().any(|drive| Arc::ptr_eq(drive, &checks.drive)));
+        for drive in drives {
             self.drive_checks
                 .lock()
                 .entry(drive.id())
@@ -216,9 +221,10 @@ impl MaintenanceService {
                                 .clone()
                                 .run_periodic_scrubs(self.config.scrub_period),
                         ),
-                        tokio::spawn(run_reconciliation(cluster.clone(), drive)),
+                        tokio::spawn(run_reconciliation(cluster.clone(), drive.clone())),
                     ];
                     DriveChecks {
+                        drive,
                         scrubber,
                         _tasks: tasks.map(AbortOnDropHandle::new),
                     }

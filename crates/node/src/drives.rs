@@ -3,7 +3,8 @@
 //! Invariants:
 //! - All labels are checked before any drive is written, so a refused start changes nothing.
 //! - The label decides which drive holds the metadata. The order matters only for blank drives.
-//! - An unusable data drive is tried again until it is served.
+//! - An unusable data drive is tried again until it is served. So is a physical drive that stays
+//!   failed, because the kernel makes a new device for a drive that returns to the bus.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use shinglefs_environment::Environment;
+use shinglefs_protocol::drive::{DriveHardware, DriveSlot};
 use shinglefs_protocol::{ClusterId, DriveId};
 use shinglefs_storage::{DriveConfig, DriveService, StorageService};
 use shinglefs_zone::{
@@ -20,6 +22,7 @@ use shinglefs_zone::{
     load_or_create_label, read_label,
 };
 use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
 
 use crate::admin::DriveDescription;
 use crate::{NodeOptions, StartError};
@@ -29,6 +32,7 @@ const MIN_SHARED_RESERVE_DRIVE_COUNT: usize = 4;
 /// A drive that needs longer to return its label or to recover its zones is unusable.
 const START_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_INTERVAL: Duration = Duration::from_secs(10);
+const ABSENCE_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 type DriveOpener =
     Box<dyn Fn() -> BoxFuture<'static, Result<OpenedDevice, ZoneError>> + Send + Sync>;
@@ -51,6 +55,7 @@ impl NodeDrive {
 
 pub(crate) struct StartedDrives {
     pub metadata_name: String,
+    metadata_hardware: DriveHardware,
     pub metadata_device: Arc<dyn ZonedDevice>,
     pub metadata_emulator: Option<Emulator>,
     /// In the order of the configuration.
@@ -61,6 +66,47 @@ pub(crate) struct StartedDrives {
 pub(crate) struct DataDrive {
     pub description: DriveDescription,
     pub emulator: Option<Emulator>,
+    /// Of the drive that was last opened, so that `status` can name it after it has vanished.
+    hardware: DriveHardware,
+    last_id: Option<DriveId>,
+}
+
+impl DataDrive {
+    fn set_result(&mut self, result: Result<DriveId, String>) {
+        let name = &self.description.name;
+        match &result {
+            Ok(drive) => self.last_id = Some(*drive),
+            Err(_) if result == self.description.drive => {}
+            Err(reason) => tracing::error!(name, reason, "continuing without a data drive"),
+        }
+        self.description.drive = result;
+    }
+}
+
+impl StartedDrives {
+    /// Lists the metadata drive, then the data drives.
+    pub fn list_slots(&self) -> Vec<DriveSlot> {
+        let metadata_slot = DriveSlot {
+            path: self.metadata_name.clone(),
+            hardware: self.metadata_hardware.clone(),
+            ..DriveSlot::default()
+        };
+        let data_slots = self.data_drives.iter().map(|drive| {
+            let drive = drive.lock();
+            let failure = match &drive.description.drive {
+                Ok(id) => (self.storage.get_drive(*id).ok())
+                    .and_then(|service| service.get_failure_reason()),
+                Err(reason) => Some(reason.clone()),
+            };
+            DriveSlot {
+                path: drive.description.name.clone(),
+                hardware: drive.hardware.clone(),
+                drive: drive.last_id,
+                failure,
+            }
+        });
+        std::iter::once(metadata_slot).chain(data_slots).collect()
+    }
 }
 
 struct InspectedDrive {
@@ -68,6 +114,7 @@ struct InspectedDrive {
     open: DriveOpener,
     label: Option<DriveLabel>,
     emulator: Option<Emulator>,
+    hardware: DriveHardware,
     /// The error says why the drive is unusable.
     device: Result<Arc<dyn ZonedDevice>, String>,
 }
@@ -99,9 +146,30 @@ async fn run_with_timeout<T, E: ToString>(
     }
 }
 
-async fn inspect_drive(drive: NodeDrive, cluster: ClusterId) -> Result<InspectedDrive, StartError> {
+/// Waits up to `wait_duration` for an absent drive, since drives spin up in turns at boot.
+async fn inspect_drive(
+    drive: NodeDrive,
+    cluster: ClusterId,
+    wait_duration: Duration,
+) -> Result<InspectedDrive, StartError> {
     let NodeDrive { name, open } = drive;
-    let (device, label, emulator) = match open().await {
+    let start_time = Instant::now();
+    let mut result = open().await;
+    let is_awaited = |result: &Result<_, _>| {
+        result.as_ref().is_err_and(ZoneError::is_absence) && start_time.elapsed() < wait_duration
+    };
+    if is_awaited(&result) {
+        tracing::warn!(name, ?wait_duration, "waiting for an absent drive");
+    }
+    while is_awaited(&result) {
+        sleep(ABSENCE_POLL_INTERVAL).await;
+        result = open().await;
+    }
+    let hardware = (result.as_ref().map(|opened| opened.hardware.clone())).unwrap_or_default();
+    if hardware.is_write_cache_disabled {
+        tracing::warn!(name, "the drive's write cache is disabled");
+    }
+    let (device, label, emulator) = match result {
         Err(ZoneError::InUse { .. }) => return Err(create_refusal(&name, "the drive is in use")),
         Err(error) => (Err(error.to_string()), None, None),
         Ok(opened) => match run_with_timeout(read_label(&*opened.device)).await {
@@ -121,6 +189,7 @@ async fn inspect_drive(drive: NodeDrive, cluster: ClusterId) -> Result<Inspected
         open,
         label,
         emulator,
+        hardware,
         device,
     })
 }
@@ -182,27 +251,51 @@ impl DriveStarter {
 
     /// A physical drive is closed between attempts, so that it can be erased or exchanged. An
     /// emulated one stays open, because it holds its injected faults.
-    async fn retry_drive(self: Arc<Self>, open: DriveOpener, drive: Arc<Mutex<DataDrive>>) {
-        let name = drive.lock().description.name.clone();
-        while drive.lock().description.drive.is_err() {
-            tokio::time::sleep(RETRY_INTERVAL).await;
-            let attempt = async {
-                let emulator = drive.lock().emulator.clone();
-                let opened = match emulator {
-                    Some(emulator) => emulator.into(),
-                    None => open().await.map_err(|error| error.to_string())?,
-                };
-                drive.lock().emulator = opened.emulator;
-                let _guard = self.retry_lock.lock().await;
-                self.serve_drive(&name, opened.device).await
+    async fn supervise_drive(self: Arc<Self>, open: DriveOpener, drive: Arc<Mutex<DataDrive>>) {
+        let mut was_failed = false;
+        loop {
+            sleep(RETRY_INTERVAL).await;
+            let Ok(id) = drive.lock().description.drive else {
+                let result = self.reopen_drive(&open, &drive).await;
+                drive.lock().set_result(result);
+                continue;
             };
-            let result = attempt.await;
-            drive.lock().description.drive = result;
+            let failure = (self.storage.get_drive(id).ok())
+                .filter(|_| drive.lock().emulator.is_none())
+                .and_then(|service| service.get_failure_reason());
+            was_failed = match failure {
+                Some(reason) if was_failed => {
+                    drive.lock().set_result(Err(reason));
+                    self.storage.remove_drive(id);
+                    false
+                }
+                failure => failure.is_some(),
+            };
         }
+    }
+
+    async fn reopen_drive(
+        &self,
+        open: &DriveOpener,
+        drive: &Mutex<DataDrive>,
+    ) -> Result<DriveId, String> {
+        let emulator = drive.lock().emulator.clone();
+        let device = match emulator {
+            Some(emulator) => Arc::new(emulator),
+            None => {
+                let opened = open().await.map_err(|error| error.to_string())?;
+                let drive = &mut *drive.lock();
+                (drive.emulator, drive.hardware) = (opened.emulator, opened.hardware);
+                opened.device
+            }
+        };
+        let name = drive.lock().description.name.clone();
+        let _guard = self.retry_lock.lock().await;
+        self.serve_drive(&name, device).await
     }
 }
 
-/// Also returns the tasks that retry the unusable data drives.
+/// Also returns the tasks that supervise the data drives.
 pub(crate) async fn start_drives(
     options: &NodeOptions,
     metadata_drive: NodeDrive,
@@ -211,7 +304,8 @@ pub(crate) async fn start_drives(
 ) -> Result<(StartedDrives, JoinSet<()>), StartError> {
     let cluster = options.cluster.cluster;
     let drives = std::iter::once(metadata_drive).chain(data_drives);
-    let inspections = join_all(drives.map(|drive| inspect_drive(drive, cluster))).await;
+    let inspections =
+        join_all(drives.map(|drive| inspect_drive(drive, cluster, options.drive_wait))).await;
     let mut drives = inspections.into_iter().collect::<Result<Vec<_>, _>>()?;
     arrange_drives(&mut drives)?;
 
@@ -245,29 +339,28 @@ pub(crate) async fn start_drives(
     });
     let results = join_all(starts).await;
     let (mut data_drives, mut retries) = (Vec::new(), JoinSet::new());
-    for (
-        InspectedDrive {
-            name,
-            open,
-            emulator,
-            ..
-        },
-        drive,
-    ) in drives.into_iter().zip(results)
-    {
-        if let Err(reason) = &drive {
-            tracing::error!(name, reason, "continuing without a data drive");
-        }
-        let description = DriveDescription { name, drive };
-        let drive = Arc::new(Mutex::new(DataDrive {
-            description,
-            emulator,
-        }));
-        retries.spawn(starter.clone().retry_drive(open, drive.clone()));
+    for (inspected, result) in drives.into_iter().zip(results) {
+        let mut drive = DataDrive {
+            description: DriveDescription {
+                name: inspected.name,
+                drive: Err(String::new()),
+            },
+            emulator: inspected.emulator,
+            hardware: inspected.hardware,
+            last_id: inspected.label.map(|label| label.drive),
+        };
+        drive.set_result(result);
+        let drive = Arc::new(Mutex::new(drive));
+        retries.spawn(
+            starter
+                .clone()
+                .supervise_drive(inspected.open, drive.clone()),
+        );
         data_drives.push(drive);
     }
     let drives = StartedDrives {
         metadata_name: metadata.name,
+        metadata_hardware: metadata.hardware,
         metadata_device,
         metadata_emulator: metadata.emulator,
         data_drives,

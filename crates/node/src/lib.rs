@@ -14,6 +14,7 @@ mod drives;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use shinglefs_cluster::{ClusterClient, ClusterConfig, ClusterService, NodeReport};
 use shinglefs_environment::Environment;
@@ -36,6 +37,8 @@ pub struct NodeOptions {
     pub listen_address: Address,
     /// The cluster's zone size. A data drive with another one is not used.
     pub zone_size_bytes: u64,
+    /// How long the start waits for absent drives.
+    pub drive_wait: Duration,
     pub drive: DriveConfig,
     pub replication: ReplicationConfig,
     pub metadata: MetadataConfig,
@@ -49,6 +52,7 @@ impl NodeOptions {
             listen_address: cluster.address.clone(),
             cluster,
             zone_size_bytes,
+            drive_wait: Duration::from_secs(60),
             drive: DriveConfig::default(),
             replication: ReplicationConfig::default(),
             metadata: MetadataConfig::default(),
@@ -135,10 +139,10 @@ impl Node {
         cluster.register_routes(&mut router);
         metadata.register_routes(&mut router);
         maintenance.register_routes(&mut router);
-        admin::register_query_routes(drives, &mut router);
+        admin::register_query_routes(drives.clone(), &mut router);
         cluster.register_relay(&mut router);
 
-        let sources = (storage.clone(), metadata.clone(), maintenance.clone());
+        let sources = (drives, metadata.clone(), maintenance.clone());
         cluster.start_heartbeats(
             move || create_report(&sources.0, &sources.1, &sources.2),
             storage.subscribe(),
@@ -210,7 +214,7 @@ async fn attach_services(
 }
 
 fn create_report(
-    storage: &StorageService,
+    drives: &drives::StartedDrives,
     metadata: &MetadataService,
     maintenance: &MaintenanceService,
 ) -> NodeReport {
@@ -220,7 +224,8 @@ fn create_report(
         ..leader.get_report()
     });
     NodeReport {
-        drives: storage.list_reports(),
+        drives: drives.storage.list_reports(),
+        drive_slots: drives.list_slots(),
         shards: shards.collect(),
     }
 }

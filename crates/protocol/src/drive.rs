@@ -65,6 +65,7 @@ pub struct BindZone {
 
 /// Appends the payload's blocks. The reply means that they, and all before them, are durable.
 ///
+/// It is refused if a block fails its outer CRC.
 /// An append that arrives before its predecessor waits for it for a bounded time.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AppendBlocks {
@@ -157,4 +158,44 @@ pub struct DriveReport {
     /// The part of `repair_bytes` that was written.
     #[serde(default)]
     pub repair_written_bytes: u64,
+    /// Zones that are offline or read-only.
+    pub failed_zone_count: u32,
+    pub read_error_count: u64,
+    pub write_error_count: u64,
+    /// Appends that were refused because a block failed its outer CRC.
+    pub corrupt_append_count: u64,
+    /// How long the current command has taken, if that makes the drive refuse requests; else 0.
+    pub stall_seconds: u32,
+}
+
+/// What the kernel knows of a physical drive.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DriveHardware {
+    pub serial_number: Option<String>,
+    pub is_write_cache_disabled: bool,
+}
+
+/// A drive in a node's configuration, whether or not it works.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DriveSlot {
+    pub path: String,
+    /// Of the drive that this process last saw at `path`, as is `drive`.
+    pub hardware: DriveHardware,
+    pub drive: Option<DriveId>,
+    /// Why the node does not serve the drive.
+    pub failure: Option<String>,
+}
+
+impl std::fmt::Display for DriveSlot {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let path = self.path.escape_debug();
+        match &self.hardware.serial_number {
+            Some(number) => write!(
+                formatter,
+                "{path} (serial number {})",
+                number.escape_debug()
+            ),
+            None => write!(formatter, "{path} (serial number unknown)"),
+        }
+    }
 }

@@ -12,15 +12,13 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use shinglefs_environment::Environment;
 use shinglefs_zone::{
-    DriveKind, Emulator, LabelError, ZoneError, ZonedDevice, erase_drive, load_or_create_label,
-    open_device, read_label,
+    DeviceGeometry, DriveKind, Emulator, LabelError, SIGNATURE_AREA_BYTES, ZoneError, ZonedDevice,
+    erase_conventional_zones, erase_drive, list_unlabelled_zones, load_or_create_label,
+    open_device, read_hardware, read_label,
 };
 
 use crate::config::{ConfigFile, NodeConfig, Size, create_directory};
 use crate::process::print_line;
-
-/// The emulator accepts a conventional block device only if this many leading bytes are zero.
-const BLANK_PREFIX_BYTES: u64 = 2 << 20;
 
 #[derive(clap::Args)]
 pub struct FormatArguments {
@@ -60,6 +58,12 @@ pub async fn run_format(arguments: FormatArguments) -> Result<()> {
         plans.push((path, kind, preparation));
     }
     for (path, kind, preparation) in plans {
+        if read_hardware(path).is_write_cache_disabled {
+            eprintln!(
+                "warning: the write cache of {} is disabled, so each write waits for a revolution",
+                path.display()
+            );
+        }
         if arguments.is_dry_run {
             let action = match preparation {
                 Preparation::Nothing => "labelled",
@@ -70,9 +74,13 @@ pub async fn run_format(arguments: FormatArguments) -> Result<()> {
             continue;
         }
         let format_drive = async {
-            if let Preparation::CreateEmulator = preparation {
-                discard_contents(path)?;
-                create_emulated_drive(&config, path, kind)?;
+            match preparation {
+                Preparation::Nothing => {}
+                Preparation::EraseZones => erase_conventional_zones(path)?,
+                Preparation::CreateEmulator => {
+                    discard_contents(path)?;
+                    create_emulated_drive(&config, path, kind)?;
+                }
             }
             let device = open_device(path, None, environment.clone())?.device;
             if let Preparation::EraseZones = preparation {
@@ -166,6 +174,11 @@ async fn inspect_drive(
                 (!is_blank(path)?).then_some(reason),
             ));
         }
+        Err(ZoneError::ConventionalData { geometry, .. }) => {
+            check_zone_size(config, path, kind, geometry)?;
+            let contents = "in its conventional zones".to_owned();
+            return Ok((Preparation::EraseZones, Some(contents)));
+        }
         result => result?,
     };
     let contents = describe_contents(&*opened.device, config, kind).await;
@@ -176,6 +189,21 @@ async fn inspect_drive(
     {
         return Ok((Preparation::CreateEmulator, contents));
     }
+    check_zone_size(config, path, kind, geometry)?;
+    let preparation = if contents.is_some() {
+        Preparation::EraseZones
+    } else {
+        Preparation::Nothing
+    };
+    Ok((preparation, contents))
+}
+
+fn check_zone_size(
+    config: &NodeConfig,
+    path: &Path,
+    kind: DriveKind,
+    geometry: DeviceGeometry,
+) -> Result<()> {
     ensure!(
         kind == DriveKind::Metadata || geometry.zone_size_bytes == config.cluster.zone_size.0,
         "{} has zones of {}, but the cluster's zone_size is {}",
@@ -183,12 +211,7 @@ async fn inspect_drive(
         Size(geometry.zone_size_bytes),
         config.cluster.zone_size
     );
-    let preparation = if contents.is_some() {
-        Preparation::EraseZones
-    } else {
-        Preparation::Nothing
-    };
-    Ok((preparation, contents))
+    Ok(())
 }
 
 /// Returns `None` for a drive that is blank, or holds nothing but the label that it would get.
@@ -203,11 +226,9 @@ async fn describe_contents(
         Err(LabelError::Device(error)) => return Err(error.into()),
         Err(error) => return Ok(Some(error.to_string())),
     };
-    let reports = device.report_zones().await?;
+    let mut reports = list_unlabelled_zones(device).await?;
     let is_unused = (label.cluster, label.kind) == (config.cluster.id.0, kind)
-        && reports[1..]
-            .iter()
-            .all(|report| report.write_pointer_bytes == 0);
+        && reports.all(|(_, report)| report.write_pointer_bytes == 0);
     Ok((!is_unused).then(|| format!("{:?} {} of {}", label.kind, label.drive, label.cluster)))
 }
 
@@ -216,7 +237,7 @@ fn is_blank(path: &Path) -> Result<bool> {
     use std::io::Read;
     let mut prefix = Vec::new();
     fs::File::open(path)?
-        .take(BLANK_PREFIX_BYTES)
+        .take(SIGNATURE_AREA_BYTES)
         .read_to_end(&mut prefix)?;
     Ok(prefix.is_empty() || (!path.is_file() && prefix.iter().all(|&byte| byte == 0)))
 }
@@ -226,7 +247,7 @@ fn discard_contents(path: &Path) -> Result<()> {
         fs::remove_file(path)?;
     } else if path.exists() {
         let mut device = OpenOptions::new().write(true).open(path)?;
-        device.write_all(&vec![0; BLANK_PREFIX_BYTES as usize])?;
+        device.write_all(&vec![0; SIGNATURE_AREA_BYTES as usize])?;
         device.sync_all()?;
     }
     Ok(())

@@ -4,6 +4,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
 use shinglefs_cluster::ClusterConfig;
@@ -117,6 +118,14 @@ fn create_options(config: &NodeConfig) -> NodeOptions {
     }
     if let Some(size) = settings.shard_memory {
         options.metadata.shard_memory_cap_bytes = size.0;
+    }
+    if let Some(period) = settings.drive_timeout {
+        options.drive.hang_timeout = period.0;
+    }
+    match settings.drive_wait {
+        Some(period) => options.drive_wait = period.0,
+        None if config.emulator.is_some() => options.drive_wait = Duration::ZERO,
+        None => {}
     }
     let budgets = Budgets::new(cluster.zone_size, cluster.scale);
     options.drive.read_cache =

@@ -13,7 +13,7 @@ use shinglefs_node::{Node, NodeDrive, NodeOptions};
 use shinglefs_protocol::cluster::ClusterParameters;
 use shinglefs_protocol::{Address, ClusterId, NodeId, Role};
 use shinglefs_rpc::{MemoryNetwork, RpcClient};
-use shinglefs_zone::{DeviceGeometry, Emulator, OpenedDevice};
+use shinglefs_zone::{DeviceGeometry, Emulator};
 use tokio::task::JoinHandle;
 use tracing::Level;
 use tracing::dispatcher::{DefaultGuard, Dispatch};
@@ -293,14 +293,17 @@ impl Cluster {
         }
         let process = network.process.clone();
         let attach_drive = |(drive_index, drive): (usize, &Arc<SimulatedDrive>)| {
-            let device = drive.attach_process(process.clone());
-            NodeDrive::from_device(
+            let (name, drive, process) = (
                 format!("drive-{drive_index}"),
-                OpenedDevice {
-                    device,
-                    emulator: None,
-                },
-            )
+                drive.clone(),
+                process.clone(),
+            );
+            NodeDrive {
+                name: name.clone(),
+                open: Box::new(move || {
+                    std::future::ready(drive.open_device(&name, process.clone())).boxed()
+                }),
+            }
         };
         let mut drives: Vec<_> = self.hosts[index]
             .drives

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use rand::Rng;
 use shinglefs_environment::Environment;
+use shinglefs_erasure::{BlockAddress, add_outer_trailers};
 use shinglefs_protocol::drive::*;
 use shinglefs_protocol::{AllocationId, BLOCK_SIZE_BYTES, ClusterId, LeaseEpoch, SegmentId};
 use shinglefs_storage::{DriveConfig, DriveService, ReadCache};
@@ -83,8 +84,13 @@ impl Drive {
                     first_block,
                     class: IoClass::Write,
                 };
+                let first = BlockAddress {
+                    segment,
+                    column,
+                    block: first_block,
+                };
                 self.service
-                    .append_blocks(request, payload.clone())
+                    .append_blocks(request, add_outer_trailers(first, payload.to_vec()))
                     .await
                     .expect("append");
             }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::MutexGuard;
+use shinglefs_erasure::{BlockAddress, find_crc_failure};
 use shinglefs_protocol::drive::{
     AllocationClass, AppendBlocks, BindZone, ColumnLocation, DriveReport, FinishZone, HandOverZone,
     IoClass, MAX_READ_SLACK, ReadBlocks, ResetZone,
@@ -24,7 +25,7 @@ use crate::state::{
 };
 use crate::worker::Worker;
 use crate::zones::create_mismatch_error;
-use crate::{ReadCache, ZoneHeader, ZoneState, ZoneSummary};
+use crate::{DriveFindings, ReadCache, ZoneHeader, ZoneState, ZoneSummary};
 
 const MAX_READ_BYTES: u64 = shinglefs_rpc::MAX_PAYLOAD_BYTES as u64;
 /// How long an append waits for the blocks before it.
@@ -36,7 +37,8 @@ pub struct DriveConfig {
     pub read_cache: ReadCache,
     /// The most drive time that [`IoClass::Repair`] gets in any 10 s, between 0.01 and 1.
     pub max_repair_share: f64,
-    /// A command that takes longer marks the drive as failed until it answers again.
+    /// A command that takes longer marks the drive as failed until it answers again. Linux starts
+    /// its own recovery only after 30 s, or 60 s for a flush.
     pub hang_timeout: Duration,
     /// The fewest empty zones that mounts must leave to the cleaner and to repair.
     pub min_reserved_zone_count: u32,
@@ -47,7 +49,7 @@ impl Default for DriveConfig {
         Self {
             read_cache: ReadCache::default(),
             max_repair_share: 0.3,
-            hang_timeout: Duration::from_secs(15),
+            hang_timeout: Duration::from_secs(90),
             min_reserved_zone_count: 2,
         }
     }
@@ -80,9 +82,8 @@ impl DriveService {
             device.geometry(),
             config.min_reserved_zone_count,
         ));
-        let worker = Worker::new(device.clone(), shared.clone(), &config);
-        let result = worker.recover_drive().await;
-        result.map_err(|error| Error::DriveFailed {
+        let result = Worker::start(device.clone(), shared.clone(), &config).await;
+        let worker = result.map_err(|error| Error::DriveFailed {
             drive: label.drive,
             reason: error.to_string(),
         })?;
@@ -121,6 +122,15 @@ impl DriveService {
             busy_seconds: statistics.busy_time.as_secs_f64(),
             ..self.shared.state.lock().create_report()
         }
+    }
+
+    pub fn get_failure_reason(&self) -> Option<String> {
+        self.shared.state.lock().failure_reason.clone()
+    }
+
+    /// Returns the findings since the last call.
+    pub fn take_findings(&self) -> DriveFindings {
+        std::mem::take(&mut self.shared.state.lock().findings)
     }
 
     /// Lists every zone except the label's, in zone order.
@@ -186,6 +196,29 @@ impl DriveService {
             .hand_over(request.epoch, request.expected_block_count)
     }
 
+    fn check_crcs(&self, request: &AppendBlocks, payload: &[u8]) -> Result<()> {
+        let (location, epoch) = (request.location, request.epoch);
+        let header = {
+            let mut state = self.lock_state(location.drive)?;
+            state.get_open_zone(location, epoch)?;
+            state.zones.get_entry(location.zone).header
+        };
+        let ZoneHeader {
+            segment, column, ..
+        } = header.expect("an open zone has a header");
+        let first = BlockAddress {
+            segment,
+            column,
+            block: request.first_block,
+        };
+        let Some(block) = find_crc_failure(first, payload) else {
+            return Ok(());
+        };
+        self.shared.state.lock().corrupt_append_count += 1;
+        let reason = format!("{segment} column {column} block {block} fails its CRC");
+        Err(create_refusal(location, epoch, reason))
+    }
+
     pub async fn append_blocks(&self, request: AppendBlocks, payload: Bytes) -> Result<()> {
         let AppendBlocks {
             location,
@@ -194,6 +227,7 @@ impl DriveService {
             class,
         } = request;
         let range = self.check_block_range(first_block, payload.len() as u64)?;
+        self.check_crcs(&request, &payload)?;
         let block_count = (payload.len() as u64 / BLOCK_BYTES) as u32;
         let deadline = Instant::now() + REORDER_TIMEOUT;
         let (progress, duplicate_payload) = loop {

@@ -3,10 +3,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shinglefs_protocol::{AllocationId, ClusterId, DriveId, Error, Result, SegmentId, ZoneId};
-use shinglefs_zone::DriveLabel;
 use shinglefs_zone::record::{RecordError, decode_record, encode_record};
-
-const HEADER_MAGIC: &[u8; 8] = b"SHGLZONE";
+use shinglefs_zone::{DriveLabel, ZONE_HEADER_MAGIC};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ZoneHeader {
@@ -32,7 +30,7 @@ impl ZoneHeader {
             zone,
             header: self,
         };
-        encode_record(HEADER_MAGIC, &record)
+        encode_record(ZONE_HEADER_MAGIC, &record)
     }
 
     /// Returns `None` if `block` is no header of this zone. A newer format is an error, so that
@@ -42,7 +40,7 @@ impl ZoneHeader {
         zone: ZoneId,
         block: &[u8],
     ) -> Result<Option<Self>> {
-        match decode_record::<HeaderRecord>(HEADER_MAGIC, block) {
+        match decode_record::<HeaderRecord>(ZONE_HEADER_MAGIC, block) {
             Ok(record) => {
                 let location = (record.cluster, record.drive, record.zone);
                 Ok((location == (label.cluster, label.drive, zone)).then_some(record.header))

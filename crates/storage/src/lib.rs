@@ -3,7 +3,7 @@
 //! Invariants:
 //! - The allocation id, the epoch and the offset of an append are checked before the device sees
 //!   it, so no retried, late or misdirected request becomes a non-sequential write (I7, P4).
-//! - An append is acknowledged only after a flush.
+//! - An append is accepted only if its blocks pass their CRCs, and acknowledged only after a flush.
 //! - A zone is reset only on request, and only if it is bound to the request's allocation (I8).
 //! - A restart or a drive failure finishes every partly written zone, so none is resumed (I6).
 //! - The queues and the read cache are bounded (I12).
@@ -12,6 +12,7 @@ mod append;
 mod cache;
 mod drive;
 mod header;
+mod health;
 mod load;
 mod scheduler;
 mod service;
@@ -23,4 +24,5 @@ pub use cache::ReadCache;
 pub use drive::{DriveConfig, DriveService};
 pub use header::ZoneHeader;
 pub use service::StorageService;
+pub use state::DriveFindings;
 pub use zones::{ZoneState, ZoneSummary};

@@ -31,6 +31,11 @@ impl StorageService {
         self.changed.send_replace(());
     }
 
+    pub fn remove_drive(&self, drive: DriveId) {
+        self.drives.write().remove(&drive);
+        self.changed.send_replace(());
+    }
+
     pub fn get_drive(&self, drive: DriveId) -> Result<Arc<DriveService>> {
         let service = self.drives.read().get(&drive).cloned();
         service.ok_or_else(|| Error::DriveFailed {

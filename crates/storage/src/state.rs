@@ -1,6 +1,6 @@
 //! The state that a drive's request handlers share with its worker. Nothing here does I/O.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use shinglefs_protocol::cluster::ClusterParameters;
 use shinglefs_protocol::drive::{ColumnLocation, DriveReport, IoClass};
 use shinglefs_protocol::{BLOCK_SIZE_BYTES, DriveId, Error, LeaseEpoch, Result, ZoneId};
-use shinglefs_zone::{DeviceGeometry, DriveLabel};
+use shinglefs_zone::{DeviceGeometry, DriveLabel, ZoneReport};
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::Instant;
 
@@ -52,6 +52,15 @@ pub(crate) enum Job {
     Mutation(MutationJob),
 }
 
+/// What a drive has noticed that may have damaged its columns.
+#[derive(Debug, Default)]
+pub struct DriveFindings {
+    /// The drive has started or recovered, so any zone may be shorter than it was.
+    pub has_restarted: bool,
+    /// Zones that have failed, or have an unreadable block.
+    pub damaged_zones: BTreeSet<ZoneId>,
+}
+
 pub(crate) struct DriveState {
     drive: DriveId,
     pub zones: ZoneTable,
@@ -60,6 +69,11 @@ pub(crate) struct DriveState {
     pub queues: [VecDeque<Job>; CLASS_COUNT],
     pub load: LoadMeter,
     pub failure_reason: Option<String>,
+    stall_seconds: u32,
+    pub findings: DriveFindings,
+    pub read_error_count: u64,
+    pub write_error_count: u64,
+    pub corrupt_append_count: u64,
     /// Signalled when the empty-zone count or the failure state changes.
     pub changed: watch::Sender<()>,
 }
@@ -94,6 +108,11 @@ impl SharedDrive {
             queues: Default::default(),
             load: LoadMeter::new(parameters.max_cell_payload_bytes(), Instant::now()),
             failure_reason: None,
+            stall_seconds: 0,
+            findings: DriveFindings::default(),
+            read_error_count: 0,
+            write_error_count: 0,
+            corrupt_append_count: 0,
             changed: watch::Sender::default(),
         };
         Self {
@@ -104,6 +123,10 @@ impl SharedDrive {
             job_queued: Notify::new(),
         }
     }
+
+    pub fn is_failed(&self) -> bool {
+        self.state.lock().failure_reason.is_some()
+    }
 }
 
 impl DriveState {
@@ -113,7 +136,38 @@ impl DriveState {
                 drive: self.drive,
                 reason: reason.clone(),
             }),
+            None if self.stall_seconds > 0 => Err(Error::Unavailable {
+                reason: format!(
+                    "a command of {} has taken {} s",
+                    self.drive, self.stall_seconds
+                ),
+            }),
             None => Ok(()),
+        }
+    }
+
+    /// Loads the `reports` of a device that has no partly written zone, and ends any failure.
+    pub fn start_serving(&mut self, reports: &[ZoneReport]) {
+        self.zones.load_reports(reports);
+        self.failure_reason = None;
+        self.findings.has_restarted = true;
+        self.changed.send_replace(());
+    }
+
+    /// A stall fails the queued reads, since other columns can replace them. Zones stay open.
+    pub fn set_stall(&mut self, stall_seconds: u32) {
+        self.stall_seconds = stall_seconds;
+        self.changed.send_replace(());
+        let Err(error) = self.check_alive() else {
+            return;
+        };
+        for queue in &mut self.queues {
+            for job in std::mem::take(queue) {
+                match job {
+                    Job::Read(read) => drop(read.reply.send(Err(error.clone()))),
+                    Job::Mutation(_) => queue.push_back(job),
+                }
+            }
         }
     }
 
@@ -176,7 +230,7 @@ impl DriveState {
     /// Fails every queued request and closes every zone, whose write pointers are now unknown.
     pub fn fail_drive(&mut self, reason: String) -> Error {
         tracing::error!(drive = %self.drive, reason, "drive failed");
-        self.failure_reason = Some(reason.clone());
+        (self.failure_reason, self.stall_seconds) = (Some(reason.clone()), 0);
         let drive = self.drive;
         let error = Error::DriveFailed { drive, reason };
         while let Some(&zone) = self.open_zones.keys().next() {
@@ -199,10 +253,19 @@ impl DriveState {
                 queued_bytes[Direction::Read as usize] += read.range.end - read.range.start;
             }
         }
-        let mut report = self.zones.create_report();
-        report.is_failed = self.failure_reason.is_some();
+        let mut report = DriveReport {
+            is_failed: self.failure_reason.is_some(),
+            stall_seconds: self.stall_seconds,
+            read_error_count: self.read_error_count,
+            write_error_count: self.write_error_count,
+            corrupt_append_count: self.corrupt_append_count,
+            ..self.zones.create_report()
+        };
         self.load
             .fill_report(&mut report, queued_bytes, Instant::now());
+        // A stalled drive has not transferred one block in that time, so it is listed as slow.
+        let stall_cost = f64::from(self.stall_seconds) / BLOCK_BYTES as f64;
+        report.seconds_per_byte = report.seconds_per_byte.max(stall_cost);
         report
     }
 }

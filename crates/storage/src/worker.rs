@@ -1,19 +1,20 @@
 //! The task that issues all of a drive's commands, one batch at a time.
 //!
 //! A batch is one merged read, or the queued mutations of one class followed by one flush.
-//! When the drive fails or hangs, the worker probes it and then recovers as after a restart.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use shinglefs_protocol::drive::IoClass;
-use shinglefs_protocol::{Error, Result, ZoneId};
-use shinglefs_zone::{IDLE_PROBE_INTERVAL, ZoneError, ZonedDevice, probe_drive};
+use shinglefs_protocol::{Result, ZoneId};
+use shinglefs_zone::{IDLE_PROBE_INTERVAL, ZoneError, ZonedDevice};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use crate::health::HealthMonitor;
 use crate::load::Direction;
 use crate::scheduler::{Decision, Scheduler};
 use crate::state::{Job, Mutation, MutationJob, ReadJob, Reply, SharedDrive, get_block_offset};
@@ -22,8 +23,9 @@ use crate::{DriveConfig, ZoneState};
 /// A batch starts no further mutation after this time, so a read never waits long for one batch.
 const MAX_BATCH_TIME: Duration = Duration::from_millis(80);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
-/// The hang timeout elapses in this many steps, so a pause of the process uses up only one.
-const HANG_STEP_COUNT: u32 = 15;
+/// A read that fails after this long has gone through the drive's error recovery.
+const SLOW_FAILURE_DURATION: Duration = Duration::from_secs(1);
+const MAX_SLOW_FAILURE_COUNT: usize = 1024;
 /// Reads are merged across a gap of up to this fraction of the largest transfer: 1 MiB, which
 /// takes less than half the time of a seek.
 const MERGED_GAP_DIVISOR: u64 = 16;
@@ -38,49 +40,36 @@ pub(crate) struct Worker {
     device: Arc<dyn ZonedDevice>,
     shared: Arc<SharedDrive>,
     scheduler: Scheduler,
-    hang_timeout: Duration,
+    health: HealthMonitor,
+    /// The zone, generation and range of reads that failed slowly. They are not repeated, since the
+    /// drive serves nothing else meanwhile.
+    slow_failures: VecDeque<((ZoneId, u32), Range<u64>)>,
 }
 
 impl Worker {
-    pub fn new(
+    /// Prepares the drive, and fails if it does not work.
+    pub async fn start(
         device: Arc<dyn ZonedDevice>,
         shared: Arc<SharedDrive>,
         config: &DriveConfig,
-    ) -> Self {
-        Self {
+    ) -> Result<Self, ZoneError> {
+        let health = HealthMonitor::new(device.clone(), shared.clone(), config.hang_timeout);
+        health.start_drive().await?;
+        Ok(Self {
             device,
             shared,
             scheduler: Scheduler::new(config.max_repair_share, Instant::now()),
-            hang_timeout: config.hang_timeout,
-        }
-    }
-
-    /// Finishes every partly written zone and loads the zone table from the device.
-    pub async fn recover_drive(&self) -> Result<(), ZoneError> {
-        for (zone, report) in (0..).map(ZoneId).zip(self.device.report_zones().await?) {
-            let result = match (report.condition.is_active(), report.write_pointer_bytes) {
-                (false, _) => continue,
-                (true, 0) => self.device.close_zone(zone).await,
-                (true, _) => self.device.finish_zone(zone).await,
-            };
-            if !matches!(result, Err(ZoneError::ZoneFailed { .. })) {
-                result?;
-            }
-        }
-        self.device.flush().await?;
-        let reports = self.device.report_zones().await?;
-        let mut state = self.shared.state.lock();
-        state.zones.load_reports(&reports);
-        state.failure_reason = None;
-        state.changed.send_replace(());
-        Ok(())
+            health,
+            slow_failures: VecDeque::new(),
+        })
     }
 
     pub async fn run(mut self) {
         loop {
-            if self.is_failed() {
+            self.health.run_due_checks().await;
+            if self.shared.is_failed() {
                 sleep(PROBE_INTERVAL).await;
-                if probe_drive(&*self.device).await.is_ok() && self.recover_drive().await.is_ok() {
+                if self.health.recover_drive().await.is_ok() {
                     tracing::info!(drive = %self.shared.label.drive, "drive recovered");
                 }
                 continue;
@@ -91,11 +80,13 @@ impl Worker {
                 let is_queued = |class| !queues[class as usize].is_empty();
                 self.scheduler.choose_class(is_queued, start)
             };
-            let job_queued = self.shared.job_queued.notified();
+            let shared = self.shared.clone();
+            let job_queued = shared.job_queued.notified();
             match decision {
+                Decision::Idle(_) if self.health.is_check_due() => {}
                 Decision::Idle(None) => {
                     if timeout(IDLE_PROBE_INTERVAL, job_queued).await.is_err() {
-                        self.check_command(probe_drive(&*self.device)).await;
+                        self.health.request_probe();
                     }
                 }
                 Decision::Idle(Some(deadline)) => drop(timeout_at(deadline, job_queued).await),
@@ -110,11 +101,7 @@ impl Worker {
         }
     }
 
-    fn is_failed(&self) -> bool {
-        self.shared.state.lock().failure_reason.is_some()
-    }
-
-    async fn execute_batch(&self, class: IoClass, start: Instant) -> Direction {
+    async fn execute_batch(&mut self, class: IoClass, start: Instant) -> Direction {
         let (range, reads) = self.take_reads(class);
         if reads.is_empty() {
             self.execute_mutations(class, start).await;
@@ -123,56 +110,6 @@ impl Worker {
             self.execute_reads(class, range, reads).await;
             Direction::Read
         }
-    }
-
-    /// Awaits a device command, and fails the drive if the command hangs.
-    async fn await_command<T>(
-        &self,
-        command: impl Future<Output = Result<T, ZoneError>>,
-    ) -> Result<T, ZoneError> {
-        // A dropped command could still execute, but before any command of the recovery.
-        let mut command = std::pin::pin!(command);
-        for _ in 0..HANG_STEP_COUNT {
-            if let Ok(result) = timeout(self.hang_timeout / HANG_STEP_COUNT, &mut command).await {
-                return result;
-            }
-        }
-        let reason = format!("a command took longer than {:?}", self.hang_timeout);
-        Err(ZoneError::DriveFailed { reason })
-    }
-
-    /// Returns whether `command` succeeded. If not, the drive has failed.
-    async fn check_command(&self, command: impl Future<Output = Result<(), ZoneError>>) -> bool {
-        let result = self.await_command(command).await;
-        if let Err(error) = &result {
-            self.shared.state.lock().fail_drive(error.to_string());
-        }
-        result.is_ok()
-    }
-
-    /// Applies the consequences of a device error and returns the error for the caller.
-    fn handle_error(&self, zone: ZoneId, error: ZoneError) -> Error {
-        let mut state = self.shared.state.lock();
-        if let ZoneError::DriveFailed { reason } = error {
-            return state.fail_drive(reason);
-        }
-        let drive = self.shared.label.drive;
-        tracing::warn!(%drive, %zone, %error, "device command failed");
-        let reason = error.to_string();
-        let zone_error = Error::ZoneFailed {
-            drive,
-            zone,
-            reason,
-        };
-        if matches!(error, ZoneError::ZoneFailed { .. }) {
-            state.close_zone(zone, Some(zone_error.clone()));
-            state.zones.retire_zone(zone);
-            state.changed.send_replace(());
-            if state.zones.has_lost_slots() {
-                return state.fail_drive("over a quarter of the open zones failed".to_owned());
-            }
-        }
-        zone_error
     }
 
     fn record_transfer(
@@ -219,25 +156,43 @@ impl Worker {
 
     /// Returns `None` for a medium error.
     async fn read_range(
-        &self,
+        &mut self,
         class: IoClass,
         zone: ZoneId,
         range: &Range<u64>,
     ) -> Result<Option<Bytes>> {
         self.shared.state.lock().check_alive()?;
+        let content = (
+            zone,
+            self.shared.state.lock().zones.get_entry(zone).generation,
+        );
+        if self.slow_failures.iter().any(|(failed_content, failed)| {
+            *failed_content == content && range.start <= failed.start && failed.end <= range.end
+        }) {
+            return Ok(None);
+        }
         let (start, length_bytes) = (Instant::now(), range.end - range.start);
         let command = self.device.read(zone, range.start, length_bytes as usize);
-        match self.await_command(command).await {
+        match self.health.await_command(command).await {
             Ok(data) => {
                 self.record_transfer(class, Direction::Read, length_bytes, start);
                 Ok(Some(data))
             }
-            Err(ZoneError::Unreadable { .. }) => Ok(None),
-            Err(error) => Err(self.handle_error(zone, error)),
+            Err(error @ ZoneError::Unreadable { .. }) => {
+                if start.elapsed() >= SLOW_FAILURE_DURATION {
+                    self.slow_failures.push_front((content, range.clone()));
+                    self.slow_failures.truncate(MAX_SLOW_FAILURE_COUNT);
+                }
+                self.health.handle_error(zone, error);
+                // A caller may give up an unreadable block, so a dead medium must not look like one.
+                self.health.run_due_checks().await;
+                self.shared.state.lock().check_alive().map(|()| None)
+            }
+            Err(error) => Err(self.health.handle_error(zone, error)),
         }
     }
 
-    async fn execute_reads(&self, class: IoClass, range: Range<u64>, reads: Vec<ReadJob>) {
+    async fn execute_reads(&mut self, class: IoClass, range: Range<u64>, reads: Vec<ReadJob>) {
         let result = self.read_range(class, reads[0].zone, &range).await;
         for read in reads {
             let own_result = match &result {
@@ -268,7 +223,7 @@ impl Worker {
         }
     }
 
-    async fn execute_mutations(&self, class: IoClass, start: Instant) {
+    async fn execute_mutations(&mut self, class: IoClass, start: Instant) {
         // Jobs that arrive during the batch wait for the next one, or they would delay the flush.
         let mut job_count = self.shared.state.lock().queues[class as usize].len();
         let mut completions = Vec::new();
@@ -280,8 +235,8 @@ impl Worker {
             completions.extend(completion.map(|completion| (zone, generation, completion)));
         }
         if completions.is_empty()
-            || self.is_failed()
-            || !self.check_command(self.device.flush()).await
+            || self.shared.is_failed()
+            || (self.health.check_command(self.device.flush()).await).is_none()
         {
             return;
         }
@@ -292,6 +247,7 @@ impl Worker {
                     if let Some(open_zone) = state.open_zones.get(&zone) {
                         let progress = &open_zone.progress;
                         progress.send_modify(|progress| progress.durable_block_count = block_count);
+                        state.zones.get_entry_mut(zone).durable_block_count = block_count;
                     }
                 }
                 Completion::Reset(reply) => {
@@ -306,7 +262,7 @@ impl Worker {
         }
     }
 
-    async fn execute_mutation(&self, class: IoClass, job: MutationJob) -> Option<Completion> {
+    async fn execute_mutation(&mut self, class: IoClass, job: MutationJob) -> Option<Completion> {
         let zone = job.zone;
         let (entry, has_slot) = {
             let zones = &self.shared.state.lock().zones;
@@ -318,19 +274,23 @@ impl Worker {
             Mutation::Append => return None,
             // It needs no flush, since recovery repeats it.
             Mutation::Finish(reply) if is_current && has_slot => {
-                let result = self
-                    .deactivate_zone(zone, self.device.finish_zone(zone))
-                    .await;
-                (reply, result)
+                (reply, self.finish_zone(zone).await)
             }
             Mutation::Reset(reply) if is_current && !entry.is_written => {
                 return Some(Completion::Reset(reply));
             }
             Mutation::Reset(reply) if is_current => {
-                match self
-                    .deactivate_zone(zone, self.device.reset_zone(zone))
-                    .await
-                {
+                self.shared
+                    .state
+                    .lock()
+                    .zones
+                    .get_entry_mut(zone)
+                    .durable_block_count = 0;
+                let result = self
+                    .health
+                    .await_command(self.device.reset_zone(zone))
+                    .await;
+                match self.complete_zone_command(zone, result) {
                     Ok(()) => return Some(Completion::Reset(reply)),
                     Err(error) => (reply, Err(error)),
                 }
@@ -341,23 +301,32 @@ impl Worker {
         None
     }
 
-    /// Runs a finish or reset and releases the zone's slot. A failed zone needs neither.
-    async fn deactivate_zone(
-        &self,
-        zone: ZoneId,
-        command: impl Future<Output = Result<(), ZoneError>>,
-    ) -> Result<()> {
+    async fn finish_zone(&mut self, zone: ZoneId) -> Result<()> {
+        // A finish erases the write pointer, which is the only cheap evidence of lost writes.
+        self.health.verify_zones(zone.0..zone.0 + 1).await;
+        self.shared.state.lock().check_alive()?;
+        let result = self
+            .health
+            .await_command(self.device.finish_zone(zone))
+            .await;
+        self.complete_zone_command(zone, result)
+    }
+
+    /// Releases the zone's slot after a finish or reset. A failed zone needs neither.
+    fn complete_zone_command(&mut self, zone: ZoneId, result: Result<(), ZoneError>) -> Result<()> {
         self.shared.state.lock().load.record_zone_command();
-        match self.await_command(command).await {
+        match result {
             Ok(()) => self.shared.state.lock().zones.release_slot(zone),
-            Err(error @ ZoneError::ZoneFailed { .. }) => drop(self.handle_error(zone, error)),
-            Err(error) => return Err(self.handle_error(zone, error)),
+            Err(error @ ZoneError::ZoneFailed { .. }) => {
+                drop(self.health.handle_error(zone, error))
+            }
+            Err(error) => return Err(self.health.handle_error(zone, error)),
         }
         Ok(())
     }
 
     /// Writes the next pieces of `zone`, after its header if they are the first.
-    async fn write_pieces(&self, class: IoClass, zone: ZoneId) -> Option<Completion> {
+    async fn write_pieces(&mut self, class: IoClass, zone: ZoneId) -> Option<Completion> {
         let (offset_bytes, buffers, block_count) = {
             let mut state = self.shared.state.lock();
             let open_zone = state.open_zones.get_mut(&zone)?;
@@ -377,9 +346,12 @@ impl Worker {
         };
         let start = Instant::now();
         let command = self.device.write(zone, offset_bytes, buffers);
-        if let Err(error) = self.await_command(command).await {
+        let result = self.health.await_command(command).await;
+        self.health.record_write(&result);
+        if let Err(error) = result {
             // The write pointer is unknown now, so the zone takes no further append.
-            let error = self.handle_error(zone, error);
+            let error = self.health.handle_error(zone, error);
+            self.health.verify_zones(zone.0..zone.0 + 1).await;
             let mut state = self.shared.state.lock();
             if state.open_zones.contains_key(&zone) {
                 state.close_zone(zone, Some(error));

@@ -14,6 +14,7 @@ use shinglefs_protocol::{AllocationId, DriveId, Error, Result, ZoneId};
 use shinglefs_zone::{LABEL_ZONE, ZoneCondition, ZoneReport};
 
 use crate::ZoneHeader;
+use crate::state::get_block_offset;
 
 /// One in this many zones is refused to mounts. Each 1% adds about 0.25 to write amplification.
 const RESERVED_ZONE_DIVISOR: u32 = 384;
@@ -60,6 +61,8 @@ pub(crate) struct ZoneEntry {
     /// Whether the zone may hold data on the device.
     pub is_written: bool,
     pub generation: u32,
+    /// Blocks that were acknowledged since the table was loaded.
+    pub durable_block_count: u32,
 }
 
 impl ZoneEntry {
@@ -70,6 +73,15 @@ impl ZoneEntry {
             is_header_loaded: state == ZoneState::Empty,
             is_written: state != ZoneState::Empty,
             generation,
+            durable_block_count: 0,
+        }
+    }
+
+    /// Returns a lower bound of the write pointer.
+    pub fn get_durable_bytes(&self) -> u64 {
+        match self.durable_block_count {
+            0 => 0,
+            block_count => get_block_offset(block_count),
         }
     }
 
@@ -255,12 +267,14 @@ impl ZoneTable {
     }
 
     /// Takes a failed zone out of use. It keeps its slot, since the device may still count it.
-    pub fn retire_zone(&mut self, zone: ZoneId) {
-        let entry = self.get_entry_mut(zone);
-        if std::mem::replace(&mut entry.state, ZoneState::Offline) != ZoneState::Offline {
-            self.usable_zone_count -= 1;
+    /// Returns whether it was in use.
+    pub fn retire_zone(&mut self, zone: ZoneId) -> bool {
+        let state = std::mem::replace(&mut self.get_entry_mut(zone).state, ZoneState::Offline);
+        if state == ZoneState::Empty {
             self.empty_zones.retain(|&empty_zone| empty_zone != zone);
         }
+        self.usable_zone_count -= u32::from(state != ZoneState::Offline);
+        state != ZoneState::Offline
     }
 
     /// Whether failed zones hold so many slots that the table has to be reloaded from the device.
@@ -286,6 +300,7 @@ impl ZoneTable {
         DriveReport {
             drive: self.drive,
             zone_count: self.usable_zone_count,
+            failed_zone_count: self.entries.len() as u32 - 1 - self.usable_zone_count,
             empty_zone_count: self.empty_zones.len() as u32,
             reserved_zone_count: self.get_reserved_zone_count(AllocationClass::Foreground),
             open_zone_count: self.slot_holders.len() as u32,

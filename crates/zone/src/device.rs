@@ -1,5 +1,6 @@
 //! The command set of a host-managed zoned drive.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -194,8 +195,11 @@ pub trait ZonedDevice: Send + Sync {
 
     fn get_statistics(&self) -> DeviceStatistics;
 
-    /// Returns one report for each zone, in zone order.
+    /// Returns the host's zone table, which was read at open and has followed every command.
     async fn report_zones(&self) -> Result<Vec<ZoneReport>, ZoneError>;
+
+    /// Rereads `zone_indexes` of that table from the drive, which takes about 25 ms per 1,000 zones.
+    async fn refresh_zones(&self, zone_indexes: Range<u32>) -> Result<Vec<ZoneReport>, ZoneError>;
 
     /// Writes the concatenation of `buffers`, a whole number of blocks, at the write pointer.
     async fn write(

@@ -2,6 +2,8 @@
 //!
 //! Invariant: a back end receives only commands that obey the rules (P4).
 
+use std::ops::Range;
+
 use async_trait::async_trait;
 use bytes::Bytes;
 use shinglefs_protocol::ZoneId;
@@ -18,7 +20,8 @@ pub(crate) trait Zones {
 
     fn count_active_zones(&self) -> u32;
 
-    fn report_zones(&mut self) -> Result<Vec<ZoneReport>, ZoneError>;
+    /// Updates the last known state of one or more existing zones.
+    fn refresh_zones(&mut self, zone_indexes: Range<u32>) -> Result<(), ZoneError>;
 
     fn write(
         &mut self,
@@ -68,6 +71,10 @@ pub(crate) fn get_writable_report(
     }
 }
 
+fn list_reports(zones: &impl Zones, zone_indexes: Range<u32>) -> Vec<ZoneReport> {
+    Vec::from_iter(zone_indexes.map(|index| zones.get_report(ZoneId(index))))
+}
+
 /// Checks that `zone` may be opened. The limit counts closed zones too, as ZNS drives do.
 fn check_open_slot(zones: &impl Zones, zone: ZoneId) -> Result<(), ZoneError> {
     let max_open_zone_count = zones.geometry().max_open_zone_count;
@@ -112,7 +119,20 @@ impl<Q: CommandQueue> ZonedDevice for Q {
     }
 
     async fn report_zones(&self) -> Result<Vec<ZoneReport>, ZoneError> {
-        (self.execute(Command::Report, |zones| zones.report_zones())).await
+        let zone_indexes = 0..self.get_geometry().zone_count;
+        let operation = |zones: &mut Q::Zones| Ok(list_reports(zones, zone_indexes));
+        self.execute(Command::Report, operation).await
+    }
+
+    async fn refresh_zones(&self, zone_indexes: Range<u32>) -> Result<Vec<ZoneReport>, ZoneError> {
+        let execution = self.execute(Command::Report, |zones| {
+            if let Some(last_index) = zone_indexes.clone().next_back() {
+                zones.geometry().check_zone(ZoneId(last_index))?;
+                zones.refresh_zones(zone_indexes.clone())?;
+            }
+            Ok(list_reports(zones, zone_indexes))
+        });
+        execution.await
     }
 
     async fn write(

@@ -70,6 +70,11 @@ pub enum ZoneError {
     },
     #[error("{path}: the drive is in use")]
     InUse { path: PathBuf },
+    #[error("{path} has no shinglefs label, but its conventional zones hold data")]
+    ConventionalData {
+        path: PathBuf,
+        geometry: DeviceGeometry,
+    },
     #[error("{path} is not a usable drive: {reason}")]
     InvalidDrive { path: PathBuf, reason: String },
     #[error(
@@ -99,6 +104,11 @@ impl ZoneError {
                 | Self::NonSequentialWrite { .. }
                 | Self::TooManyOpenZones { .. }
         )
+    }
+
+    /// Whether the drive's path does not exist.
+    pub fn is_absence(&self) -> bool {
+        matches!(self, Self::Io { reason, .. } if reason.kind() == io::ErrorKind::NotFound)
     }
 
     pub(crate) fn from_fatal(error: impl std::fmt::Display) -> Self {

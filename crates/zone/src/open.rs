@@ -8,15 +8,20 @@ use std::sync::Arc;
 
 use rustix::fs::OFlags;
 use shinglefs_environment::Environment;
+use shinglefs_protocol::drive::DriveHardware;
 
-use crate::linux::{LinuxDevice, is_zoned_block_device};
+use crate::linux::{LinuxDevice, is_zoned_block_device, read_hardware};
 use crate::{Emulator, TimingModel, ZoneError, ZonedDevice};
+
+/// Filesystems and volume managers keep a superblock within this many leading bytes of a device.
+pub const SIGNATURE_AREA_BYTES: u64 = 2 << 20;
 
 #[derive(Clone)]
 pub struct OpenedDevice {
     pub device: Arc<dyn ZonedDevice>,
     /// The same drive, for fault injection and timing control, if it is emulated.
     pub emulator: Option<Emulator>,
+    pub hardware: DriveHardware,
 }
 
 impl From<Emulator> for OpenedDevice {
@@ -24,6 +29,7 @@ impl From<Emulator> for OpenedDevice {
         Self {
             device: Arc::new(emulator.clone()),
             emulator: Some(emulator),
+            hardware: DriveHardware::default(),
         }
     }
 }
@@ -37,13 +43,18 @@ pub fn open_device(
     environment: Environment,
 ) -> Result<OpenedDevice, ZoneError> {
     let path = path.as_ref();
+    let hardware = read_hardware(path);
     if is_zoned_block_device(path) {
         return Ok(OpenedDevice {
             device: Arc::new(LinuxDevice::open(path)?),
             emulator: None,
+            hardware,
         });
     }
-    Ok(Emulator::open_file(path, timing_model, environment)?.into())
+    Ok(OpenedDevice {
+        hardware,
+        ..Emulator::open_file(path, timing_model, environment)?.into()
+    })
 }
 
 pub(crate) fn is_block_device(path: &Path) -> bool {
@@ -51,13 +62,16 @@ pub(crate) fn is_block_device(path: &Path) -> bool {
         .is_ok_and(|metadata| metadata.file_type().is_block_device())
 }
 
-/// Opens and locks `path`. `O_EXCL` also refuses a block device that is mounted.
+/// Opens `path` and excludes other openers: of a file by `flock`, and of a block device by `O_EXCL`,
+/// which also refuses a mounted one. udev takes `flock` on a block device for each probe.
 pub(crate) fn open_exclusively(path: &Path, flags: OFlags) -> io::Result<File> {
     let file = OpenOptions::new()
         .read(true)
         .write(true)
         .custom_flags((flags | OFlags::EXCL).bits() as i32)
         .open(path)?;
-    file.try_lock()?;
+    if file.metadata()?.is_file() {
+        file.try_lock()?;
+    }
     Ok(file)
 }

@@ -239,6 +239,7 @@ impl TestCluster {
                     _ => None,
                 });
             NodeReport {
+                drive_slots: Vec::new(),
                 drives: script.drives[&index].clone(),
                 shards: led_shards.collect(),
             }

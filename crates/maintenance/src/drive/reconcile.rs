@@ -13,14 +13,14 @@ use futures::{StreamExt, stream};
 use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::drive::{ColumnLocation, FinishZone, ResetZone};
 use shinglefs_protocol::maintenance::FindOrphanZones;
-use shinglefs_protocol::segment::{Segment, SegmentState};
+use shinglefs_protocol::segment::SegmentState;
 use shinglefs_protocol::worker::ColumnReference;
 use shinglefs_protocol::{Error, Result, ShardId, ZoneId};
 use shinglefs_storage::{DriveService, ZoneState, ZoneSummary};
 use tokio::time::{Instant, sleep};
 
 use super::{create_header, inspect_column, report_damage};
-use crate::query::{list_segments, query_shard, seal_segment};
+use crate::query::{list_segments, query_shard, seal_open_segment};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
@@ -34,7 +34,9 @@ const MAX_ORPHAN_BATCH_LENGTH: usize = 1024;
 
 struct ListedColumn {
     reference: ColumnReference,
-    segment: Segment,
+    state: SegmentState,
+    is_damaged: bool,
+    creation_seconds: i64,
 }
 
 /// The columns that the shards have on the drive, and the error of a shard that did not answer.
@@ -48,32 +50,35 @@ struct Reconciler {
     drive: Arc<DriveService>,
     /// Zones that were written before the drive started or returned, and may thus be short.
     unverified_zones: BTreeSet<ZoneId>,
+    /// Zones in which the drive has met an error, and whose columns are not reported yet.
+    damaged_zones: BTreeSet<ZoneId>,
 }
 
-/// Reconciles at once, whenever the drive or its node returns, and periodically.
+/// Reconciles at once, whenever the drive or its node returns, after a medium error, and periodically.
 pub async fn run_reconciliation(cluster: ClusterClient, drive: Arc<DriveService>) {
     let interval = MIN_PASS_INTERVAL.max(PASS_INTERVAL_PER_ZONE * drive.geometry().zone_count);
     let mut reconciler = Reconciler {
         cluster: cluster.clone(),
         drive: drive.clone(),
         unverified_zones: BTreeSet::new(),
+        damaged_zones: BTreeSet::new(),
     };
     let mut pass_time = Instant::now();
-    let mut was_failed = true;
     loop {
-        if drive.get_report().is_failed {
-            was_failed = true;
-        } else if !cluster.get_map().get_drive_health(drive.id()).is_readable() {
-            // Finishes and resets do not reach a drive that the shards consider down.
+        let findings = drive.take_findings();
+        if findings.has_restarted {
+            reconciler.unverified_zones = (1..drive.geometry().zone_count).map(ZoneId).collect();
+        }
+        // Finishes and resets do not reach a drive that the shards consider down.
+        let is_down = drive.get_failure_reason().is_some()
+            || !cluster.get_map().get_drive_health(drive.id()).is_readable();
+        if is_down || findings.has_restarted {
             pass_time = Instant::now();
-        } else if was_failed || pass_time <= Instant::now() {
-            if std::mem::take(&mut was_failed) {
-                reconciler.unverified_zones = drive
-                    .list_zones()
-                    .iter()
-                    .map(|summary| summary.zone)
-                    .collect();
-            }
+        } else if !findings.damaged_zones.is_empty() {
+            pass_time = pass_time.min(Instant::now() + RETRY_INTERVAL);
+        }
+        reconciler.damaged_zones.extend(findings.damaged_zones);
+        if !is_down && pass_time <= Instant::now() {
             let delay = match reconciler.reconcile_drive().await {
                 Ok(()) => {
                     interval.max(PASS_INTERVAL_PER_SHARD * cluster.get_map().shards.len() as u32)
@@ -104,13 +109,14 @@ impl Reconciler {
         }
         listing
             .columns
-            .sort_by_key(|column| std::cmp::Reverse(column.segment.creation_time.seconds));
+            .sort_by_key(|column| std::cmp::Reverse(column.creation_seconds));
         for column in &listing.columns {
             self.check_column(column, zones.get(&column.reference.location.zone))
                 .await?;
         }
         listing.completeness?;
         self.unverified_zones.clear();
+        self.damaged_zones.clear();
         Ok(())
     }
 
@@ -134,7 +140,12 @@ impl Reconciler {
                     let reference = segment
                         .list_columns()
                         .find(|column| column.location.drive == drive)?;
-                    Some(ListedColumn { reference, segment })
+                    Some(ListedColumn {
+                        reference,
+                        state: segment.state,
+                        is_damaged: segment.is_column_damaged(reference.column),
+                        creation_seconds: segment.creation_time.seconds,
+                    })
                 }));
         }
         listing
@@ -147,7 +158,7 @@ impl Reconciler {
     ) -> Result<()> {
         let location = column.reference.location;
         let is_open = summary.is_some_and(|summary| summary.state == ZoneState::Open);
-        if column.segment.state == SegmentState::Sealed && is_open {
+        if column.state == SegmentState::Sealed && is_open {
             self.drive.finish_zone(FinishZone { location }).await?;
         }
         let has_header = summary.is_some_and(|summary| {
@@ -157,18 +168,19 @@ impl Reconciler {
         let is_unverified = self.unverified_zones.contains(&location.zone);
         let mut reference = column.reference;
         if is_unverified
-            && matches!(column.segment.state, SegmentState::Leased(_))
+            && matches!(column.state, SegmentState::Leased(_))
             && !(is_open && has_header)
         {
             // Its writer could still commit stripes that the drive acknowledged and has lost since.
-            match seal_segment(&self.cluster, column.segment.clone()).await {
+            match seal_open_segment(&self.cluster, reference.segment).await {
                 Err(Error::UnknownSegment { .. }) => return Ok(()),
                 result => reference.committed_block_count = result?.committed_block_count,
             }
         }
-        if (is_unverified || !has_header)
-            && !column.segment.is_column_damaged(reference.column)
-            && !inspect_column(&self.drive, reference).await?
+        if !column.is_damaged
+            && (self.damaged_zones.contains(&location.zone)
+                || ((is_unverified || !has_header)
+                    && !inspect_column(&self.drive, reference).await?))
         {
             report_damage(&self.cluster, reference).await?;
         }

@@ -95,6 +95,7 @@ async fn start_node(
     let server = RpcServer::start(endpoint.listen(&address).await.unwrap(), router);
     let services = (storage.clone(), metadata.clone());
     let create_report = move || NodeReport {
+        drive_slots: Vec::new(),
         drives: services.0.list_reports(),
         shards: services
             .1

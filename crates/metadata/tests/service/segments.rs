@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
+use shinglefs_erasure::{BlockAddress, add_outer_trailers};
 use shinglefs_protocol::drive::{AppendBlocks, ColumnLocation, IoClass};
 use shinglefs_protocol::file::{CommitWrites, FileUpdate};
 use shinglefs_protocol::maintenance::{AllocateColumn, FindOrphanZones, ReplaceColumn};
@@ -47,7 +48,13 @@ async fn append_block(
         first_block: segment.committed_block_count,
         class: IoClass::Write,
     };
-    let payload = vec![vec![0; BLOCK_SIZE_BYTES].into()];
+    let column = (segment.layout.columns.iter()).position(|column| *column == location);
+    let first = BlockAddress {
+        segment: segment.layout.id,
+        column: column.unwrap() as u8,
+        block: request.first_block,
+    };
+    let payload = vec![add_outer_trailers(first, vec![0; BLOCK_SIZE_BYTES])];
     mount
         .cluster
         .call_drive(location.drive, &request, payload, Duration::from_secs(5))

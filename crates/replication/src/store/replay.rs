@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use shinglefs_protocol::{BLOCK_SIZE_BYTES, ZoneId};
-use shinglefs_zone::{ZoneCondition, ZoneReport, ZonedDevice};
+use shinglefs_zone::{ZoneCondition, ZoneReport, ZonedDevice, list_unlabelled_zones};
 
 use super::frame::{FrameHeader, FrameKind, FrameReader, Position, decode_header, read_blocks};
 use super::record::{Record, ReplicaLogs, apply_record, decode_record};
@@ -102,7 +102,7 @@ pub async fn replay_log(store: &Store) -> Result<LogWriter, StoreError> {
     let device = store.pool.get_device()?;
     // Frames of the previous process may be readable but not yet durable.
     device.flush().await?;
-    let reports = (0..).map(ZoneId).zip(device.report_zones().await?).skip(1);
+    let reports = list_unlabelled_zones(device).await?;
     let mut zones: BTreeMap<ZoneId, ZoneReport> = reports
         .filter(|(_, report)| report.condition != ZoneCondition::Offline)
         .collect();

@@ -160,6 +160,8 @@ pub struct NodeSettings {
     pub repair_bytes_per_second: Option<Size>,
     pub grace_period: Option<Period>,
     pub scrub_period: Option<Period>,
+    pub drive_timeout: Option<Period>,
+    pub drive_wait: Option<Period>,
 }
 
 /// An absent key means the default.

@@ -15,7 +15,8 @@ use crate::admin::{AdminArguments, call_node};
 use crate::process::print_line;
 
 const ZONES_PER_LINE: usize = 64;
-const FAULT_SYNTAX: &str = "dead, clear, slow:FACTOR, stall:MILLISECONDS, dead-zone:ZONE, \
+const FAULT_SYNTAX: &str = "dead, dead-medium, failed-writes, lost-flush, clear, slow:FACTOR, \
+    stall:MILLISECONDS, dead-head:HEAD:HEAD_COUNT, dead-zone:ZONE, \
     read-only-zone:ZONE, unreadable:ZONE:BLOCK, bit-flip:ZONE:BLOCK:BIT or misdirect:ZONE:BLOCK";
 
 #[derive(clap::Args)]
@@ -121,6 +122,13 @@ fn parse_fault(text: &str) -> Result<Option<Fault>> {
     Ok(Some(match (name, numbers.as_deref()) {
         ("clear", Ok([])) => return Ok(None),
         ("dead", Ok([])) => Fault::DeadDrive,
+        ("dead-medium", Ok([])) => Fault::DeadMedium,
+        ("failed-writes", Ok([])) => Fault::FailedWrites,
+        ("lost-flush", Ok([])) => Fault::LostFlush,
+        ("dead-head", Ok(&[head, head_count])) if head < head_count => Fault::DeadHead {
+            head,
+            head_count: head_count.try_into()?,
+        },
         ("slow", Ok(&[factor])) => {
             let factor = u16::try_from(factor).and_then(NonZeroU16::try_from);
             let factor =

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::pending;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,11 +13,11 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use shinglefs_environment::Environment;
-use shinglefs_protocol::drive::ColumnLocation;
+use shinglefs_protocol::drive::{ColumnLocation, DriveHardware};
 use shinglefs_protocol::{BLOCK_SIZE_BYTES, ZoneId};
 use shinglefs_zone::{
-    DeviceGeometry, DeviceStatistics, DriveImage, Emulator, Fault, LABEL_ZONE, ZoneError,
-    ZoneReport, ZonedDevice,
+    DeviceGeometry, DeviceStatistics, DriveImage, Emulator, Fault, LABEL_ZONE, OpenedDevice,
+    ZoneError, ZoneReport, ZonedDevice,
 };
 use tokio::time::sleep;
 
@@ -53,6 +54,8 @@ pub struct DriveSnapshot(DriveImage, ZoneContents);
 pub struct SimulatedDrive {
     pub emulator: Emulator,
     pub pending_faults: Mutex<PendingFaults>,
+    /// `None` while the drive is off the bus.
+    device_number: Mutex<Option<u64>>,
     node_index: usize,
     max_latency_ms: u64,
     environment: Environment,
@@ -71,6 +74,7 @@ impl SimulatedDrive {
         Arc::new(Self {
             emulator: Emulator::create_in_memory(geometry, None, environment.clone()),
             pending_faults: Mutex::default(),
+            device_number: Mutex::new(Some(0)),
             node_index,
             max_latency_ms,
             environment,
@@ -79,11 +83,37 @@ impl SimulatedDrive {
         })
     }
 
-    pub fn attach_process(self: &Arc<Self>, process: Arc<ProcessState>) -> Arc<dyn ZonedDevice> {
-        Arc::new(AttachedDrive {
-            drive: self.clone(),
-            process,
+    /// Opens the drive as a physical one, whose serial number is `SIM-` and its node's index and `name`.
+    pub fn open_device(
+        self: &Arc<Self>,
+        name: &str,
+        process: Arc<ProcessState>,
+    ) -> Result<OpenedDevice, ZoneError> {
+        let Some(device_number) = *self.device_number.lock() else {
+            return Err(ZoneError::Io {
+                operation: "open",
+                path: name.into(),
+                reason: std::io::ErrorKind::NotFound.into(),
+            });
+        };
+        Ok(OpenedDevice {
+            device: Arc::new(AttachedDrive {
+                drive: self.clone(),
+                process,
+                device_number,
+            }),
+            emulator: None,
+            hardware: DriveHardware {
+                serial_number: Some(format!("SIM-{}-{name}", self.node_index)),
+                is_write_cache_disabled: false,
+            },
         })
+    }
+
+    /// Takes the drive off the bus, or returns it. A device that was open before stays dead.
+    pub fn set_attached(&self, is_attached: bool) {
+        let mut number = self.device_number.lock();
+        *number = is_attached.then(|| number.unwrap_or_else(|| self.environment.generate_u64()));
     }
 
     pub fn inject_fault(&self, fault: Fault) {
@@ -150,6 +180,8 @@ impl SimulatedDrive {
                 "I7: {location:?} was bound and written twice"
             );
             data = data.slice(BLOCK_SIZE_BYTES..);
+        } else if offset_bytes == 0 {
+            contents.columns.remove(&zone);
         }
         if let Some(&location) = contents.columns.get(&zone) {
             contents.unflushed_columns.insert(location);
@@ -185,6 +217,7 @@ impl SimulatedDrive {
 struct AttachedDrive {
     drive: Arc<SimulatedDrive>,
     process: Arc<ProcessState>,
+    device_number: u64,
 }
 
 impl AttachedDrive {
@@ -214,6 +247,10 @@ impl AttachedDrive {
         if process.is_halted() {
             return pending().await;
         }
+        if *drive.device_number.lock() != Some(self.device_number) {
+            let reason = "it has left the bus".to_owned();
+            return Err(ZoneError::DriveFailed { reason });
+        }
         let result = command.await;
         if let Err(error) = &result {
             assert!(
@@ -238,6 +275,11 @@ impl ZonedDevice for AttachedDrive {
 
     async fn report_zones(&self) -> Result<Vec<ZoneReport>, ZoneError> {
         self.execute_command(self.drive.emulator.report_zones())
+            .await
+    }
+
+    async fn refresh_zones(&self, zone_indexes: Range<u32>) -> Result<Vec<ZoneReport>, ZoneError> {
+        self.execute_command(self.drive.emulator.refresh_zones(zone_indexes))
             .await
     }
 

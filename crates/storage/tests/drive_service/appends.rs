@@ -40,6 +40,19 @@ async fn append_is_refused_if_predecessor_never_arrives() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn append_with_corrupt_or_misaddressed_block_is_refused() {
+    let fixture = Fixture::start().await;
+    let location = fixture.bind_column(1);
+    let mut corrupt_blocks = create_expected(location, 0, 4).to_vec();
+    corrupt_blocks[3 * BLOCK + 17] ^= 1;
+    for payload in [corrupt_blocks.into(), create_expected(location, 1, 4)] {
+        assert_refused(fixture.append_payload(location, EPOCH, 0, payload).await);
+    }
+    assert_eq!(fixture.drive.get_report().corrupt_append_count, 2);
+    fixture.append_blocks(location, 0, 4).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn duplicate_is_acknowledged_only_if_content_matches() {
     let fixture = Fixture::start().await;
     let location = fixture.bind_column(1);
@@ -49,7 +62,7 @@ async fn duplicate_is_acknowledged_only_if_content_matches() {
     fixture.append_blocks(location, 1, 2).await.unwrap();
     assert_refused(
         fixture
-            .append_payload(location, EPOCH, 0, create_blocks(0, 4, 99))
+            .append_payload(location, EPOCH, 0, create_blocks(location, 0, 4, 99))
             .await,
     );
     assert_refused(fixture.append_blocks(location, 2, 4).await);

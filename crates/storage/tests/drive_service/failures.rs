@@ -144,17 +144,16 @@ async fn dead_drive_is_noticed_while_idle_and_recovers() {
 async fn hung_drive_fails_queued_requests_until_it_answers() {
     let fixture = Fixture::start().await;
     let location = fixture.write_column(1, 2).await;
-    let duration_ms = 60_000;
-    fixture
-        .device
-        .inject_fault(Fault::Stall { duration_ms })
-        .unwrap();
+    fixture.inject_fault(Fault::Stall {
+        duration_ms: 135_000,
+    });
     let start = Instant::now();
-    let results = tokio::join!(
-        fixture.append_blocks(location, 2, 1),
-        fixture.verify_blocks(location, 0, 1, IoClass::Read),
-    );
-    for result in [results.0, results.1, fixture.reset_column(location).await] {
+    let (append_result, read_result) = tokio::join!(fixture.append_blocks(location, 2, 1), async {
+        sleep(Duration::from_millis(1)).await;
+        fixture.verify_blocks(location, 0, 1, IoClass::Read).await
+    },);
+    assert!(matches!(read_result, Err(Error::Unavailable { .. })));
+    for result in [append_result, fixture.reset_column(location).await] {
         assert!(matches!(result, Err(Error::DriveFailed { .. })));
     }
     assert_eq!(start.elapsed(), DriveConfig::default().hang_timeout);
@@ -170,14 +169,14 @@ async fn hung_drive_fails_queued_requests_until_it_answers() {
 async fn pause_of_process_during_command_does_not_fail_drive() {
     let fixture = Fixture::start().await;
     let location = fixture.write_column(1, 2).await;
-    let duration_ms = 76_000;
+    let duration_ms = 451_000;
     fixture
         .device
         .inject_fault(Fault::Stall { duration_ms })
         .unwrap();
     let pause = async {
         sleep(Duration::from_millis(100)).await;
-        tokio::time::advance(Duration::from_secs(75)).await;
+        tokio::time::advance(Duration::from_secs(450)).await;
     };
     let (result, ()) = tokio::join!(fixture.append_blocks(location, 2, 1), pause);
     assert_eq!(result, Ok(()));

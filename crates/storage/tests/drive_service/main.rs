@@ -2,6 +2,7 @@
 
 mod appends;
 mod failures;
+mod health;
 mod scheduling;
 mod zones;
 
@@ -9,11 +10,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use shinglefs_environment::Environment;
+use shinglefs_erasure::{BlockAddress, add_outer_trailers};
 use shinglefs_protocol::drive::*;
 use shinglefs_protocol::{AllocationId, ClusterId, LeaseEpoch, Result, SegmentId};
 use shinglefs_storage::{DriveConfig, DriveService};
 use shinglefs_zone::{
-    DeviceGeometry, DriveKind, Emulator, TimingModel, ZonedDevice, load_or_create_label,
+    DeviceGeometry, DriveKind, Emulator, Fault, TimingModel, ZonedDevice, load_or_create_label,
 };
 
 const BLOCK: usize = 4096;
@@ -31,15 +33,25 @@ struct Fixture {
     drive: Arc<DriveService>,
 }
 
-/// Returns blocks that are each filled with their own index plus `salt`.
-fn create_blocks(first_block: u32, block_count: u32, salt: u8) -> Bytes {
+/// Returns blocks that are each filled with their own index plus `salt`, and have valid CRCs.
+fn create_blocks(location: ColumnLocation, first_block: u32, block_count: u32, salt: u8) -> Bytes {
     let blocks = first_block..first_block + block_count;
     let blocks = blocks.map(|block| vec![(block as u8).wrapping_add(salt); BLOCK]);
-    blocks.collect::<Vec<_>>().concat().into()
+    let first = BlockAddress {
+        segment: SegmentId(location.allocation.0),
+        column: 3,
+        block: first_block,
+    };
+    add_outer_trailers(first, blocks.collect::<Vec<_>>().concat())
 }
 
 fn create_expected(location: ColumnLocation, first_block: u32, block_count: u32) -> Bytes {
-    create_blocks(first_block, block_count, location.allocation.0 as u8)
+    create_blocks(
+        location,
+        first_block,
+        block_count,
+        location.allocation.0 as u8,
+    )
 }
 
 impl Fixture {
@@ -156,6 +168,10 @@ impl Fixture {
 
     async fn reset_column(&self, location: ColumnLocation) -> Result<()> {
         self.drive.reset_zone(ResetZone { location }).await
+    }
+
+    fn inject_fault(&self, fault: Fault) {
+        self.device.inject_fault(fault).unwrap();
     }
 
     fn assert_no_rejection(&self) {

@@ -1,6 +1,7 @@
 //! The faults that an emulated drive can be given at run time.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
 use shinglefs_protocol::ZoneId;
@@ -31,6 +32,15 @@ pub enum Fault {
     /// After `io_count` more commands the drive loses power during the next one. Every command
     /// then fails until [`simulate_crash`](super::Emulator::simulate_crash).
     CrashAfter { io_count: u32 },
+    /// Every read and write fails. Flushes, reports and zone commands succeed.
+    DeadMedium,
+    /// Every write fails.
+    FailedWrites,
+    /// Each zone whose index is `head` modulo `head_count` goes offline.
+    DeadHead { head: u32, head_count: NonZeroU32 },
+    /// The next flush of writes to a zone that stays open succeeds, but loses them, as after a
+    /// power glitch. The host's zone table still shows them.
+    LostFlush,
 }
 
 /// The faults of the medium that are in effect.
@@ -40,6 +50,9 @@ pub(super) struct MediumFaults {
     pub unreadable_blocks: BTreeSet<(ZoneId, u64)>,
     /// The zone and offset in bytes that the next write goes to.
     pub misdirection: Option<(ZoneId, u64)>,
+    pub are_reads_failing: bool,
+    pub are_writes_failing: bool,
+    pub is_next_flush_lost: bool,
 }
 
 impl MediumFaults {
@@ -55,13 +68,13 @@ impl MediumFaults {
         }
         let first = (zone, offset_bytes / BLOCK_BYTES);
         let end = (zone, (offset_bytes + length_bytes) / BLOCK_BYTES);
-        match self.unreadable_blocks.range(first..end).next() {
-            Some(_) => Err(ZoneError::Unreadable {
+        if self.are_reads_failing || self.unreadable_blocks.range(first..end).next().is_some() {
+            return Err(ZoneError::Unreadable {
                 zone,
                 offset_bytes,
                 length_bytes,
-            }),
-            None => Ok(()),
+            });
         }
+        Ok(())
     }
 }

@@ -6,10 +6,12 @@
 //!   of a write since then. It never leaves more active zones than the limit.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use bytes::Bytes;
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
+use rustix::io::Errno;
 use shinglefs_protocol::{BLOCK_SIZE_BYTES, ZoneId};
 
 use super::backing::{Backing, MemoryBacking, PersistentCounters, ZonePointer};
@@ -33,6 +35,8 @@ struct ZoneTable {
     /// Zones that ceased to be active since the last flush. A crash can reactivate them.
     deactivated_zones: BTreeSet<ZoneId>,
     unflushed_zones: BTreeMap<ZoneId, UnflushedZone>,
+    /// What the host still believes of the zones whose writes a flush has lost.
+    stale_reports: BTreeMap<ZoneId, ZoneReport>,
 }
 
 impl ZoneTable {
@@ -48,6 +52,7 @@ impl ZoneTable {
             active_zones,
             deactivated_zones: BTreeSet::new(),
             unflushed_zones: BTreeMap::new(),
+            stale_reports: BTreeMap::new(),
         }
     }
 
@@ -185,6 +190,18 @@ impl Medium {
         Ok(())
     }
 
+    /// Applies [`Fault::LostFlush`](super::Fault::LostFlush).
+    fn lose_writes_silently(&mut self) {
+        for (zone, unflushed) in self.table.unflushed_zones.clone() {
+            let report = self.get_report(zone);
+            if report.condition.is_active() && !unflushed.was_reset {
+                self.table.stale_reports.insert(zone, report);
+                self.table.pointers[zone.0 as usize] = unflushed.flushed_pointer;
+                self.faults.is_next_flush_lost = false;
+            }
+        }
+    }
+
     fn get_memory_backing(&mut self) -> &mut MemoryBacking {
         self.backing
             .as_memory()
@@ -211,12 +228,16 @@ impl Zones for Medium {
         self.geometry
     }
 
-    fn report_zones(&mut self) -> Result<Vec<ZoneReport>, ZoneError> {
-        let zones = (0..self.geometry.zone_count).map(ZoneId);
-        Ok(zones.map(|zone| self.get_report(zone)).collect())
+    fn refresh_zones(&mut self, zone_indexes: Range<u32>) -> Result<(), ZoneError> {
+        let stale_reports = &mut self.table.stale_reports;
+        stale_reports.retain(|zone, _| !zone_indexes.contains(&zone.0));
+        Ok(())
     }
 
     fn get_report(&self, zone: ZoneId) -> ZoneReport {
+        if let Some(&report) = self.table.stale_reports.get(&zone) {
+            return report;
+        }
         let pointer = self.table.get_pointer(zone);
         let active_condition = self.table.active_zones.get(&zone).copied();
         let (condition, write_pointer_bytes) = match self.faults.failed_zones.get(&zone) {
@@ -247,6 +268,13 @@ impl Zones for Medium {
         offset_bytes: u64,
         buffers: &[Bytes],
     ) -> Result<(), ZoneError> {
+        if self.table.stale_reports.remove(&zone).is_some() || self.faults.are_writes_failing {
+            return Err(ZoneError::from_io(
+                "write",
+                "the medium".as_ref(),
+                Errno::IO,
+            ));
+        }
         let length_bytes = sum_lengths(buffers);
         self.claim_open_slot(zone)?;
         if let Some((target_zone, target_offset_bytes)) = self.faults.misdirection.take() {
@@ -280,6 +308,9 @@ impl Zones for Medium {
     }
 
     fn flush(&mut self) -> Result<(), ZoneError> {
+        if self.faults.is_next_flush_lost {
+            self.lose_writes_silently();
+        }
         let zones = self.table.unflushed_zones.keys();
         let pointers: Vec<_> = zones
             .map(|&zone| (zone, self.table.get_pointer(zone)))
@@ -291,6 +322,7 @@ impl Zones for Medium {
     }
 
     fn change_zone(&mut self, zone: ZoneId, action: ZoneAction) -> Result<(), ZoneError> {
+        self.table.stale_reports.remove(&zone);
         let pointer = self.table.get_pointer(zone);
         match action {
             ZoneAction::Open => {

@@ -29,7 +29,7 @@ pub use self::timing::TimingModel;
 use self::timing::{Cost, VirtualClock};
 use crate::device::{BLOCK_BYTES, Command, ZoneAction};
 use crate::dispatch::CommandQueue;
-use crate::{DeviceGeometry, DeviceStatistics, ZoneCondition, ZoneError};
+use crate::{DeviceGeometry, DeviceStatistics, ZoneCondition, ZoneError, ZoneId};
 
 /// On tmpfs, a transfer up to this size is short enough to save the hop to a blocking thread.
 const MAX_INLINE_TMPFS_BYTES: u64 = 1 << 20;
@@ -189,6 +189,18 @@ impl Emulator {
             Fault::CrashAfter { io_count } => {
                 lock_controller().io_count_until_crash = Some(io_count);
             }
+            Fault::DeadMedium | Fault::FailedWrites => {
+                let faults = &mut self.0.medium.lock().faults;
+                faults.are_writes_failing = true;
+                faults.are_reads_failing |= fault == Fault::DeadMedium;
+            }
+            Fault::DeadHead { head, head_count } => {
+                let failed_zones = &mut lock_medium(ZoneId(head))?.faults.failed_zones;
+                for index in (head..self.0.geometry.zone_count).step_by(head_count.get() as usize) {
+                    failed_zones.insert(ZoneId(index), ZoneCondition::Offline);
+                }
+            }
+            Fault::LostFlush => self.0.medium.lock().faults.is_next_flush_lost = true,
         }
         self.0.controller_changed.notify_waiters();
         Ok(())

@@ -7,17 +7,19 @@
 
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use bytes::{Buf, Bytes, BytesMut};
 use rustix::fs::OFlags;
+use rustix::io::Errno;
 use shinglefs_protocol::{BLOCK_SIZE_BYTES, ZoneId};
 
 use super::kernel::{self, SequentialZone, read_queue_limit};
 use crate::device::{BLOCK_BYTES, FILLER_BYTE, ZoneAction, sum_lengths};
 use crate::dispatch::{Zones, get_writable_report};
-use crate::open::open_exclusively;
+use crate::open::{SIGNATURE_AREA_BYTES, open_exclusively};
 use crate::{DEFAULT_MAX_OPEN_ZONE_COUNT, DeviceGeometry, ZoneCondition, ZoneError, ZoneReport};
 
 /// The 256 pages of one `bio`.
@@ -41,6 +43,23 @@ fn allocate_aligned_buffer(length_bytes: usize) -> BytesMut {
     buffer
 }
 
+/// Returns zeros for the part of the signature area that precedes the sequential `zones`.
+fn allocate_signature_buffer(zones: &[SequentialZone]) -> BytesMut {
+    let conventional_bytes = zones.first().map_or(0, |zone| zone.start_bytes);
+    allocate_aligned_buffer(conventional_bytes.min(SIGNATURE_AREA_BYTES) as usize)
+}
+
+/// Zeroes the superblocks in the conventional zones of `path`, if it is a zoned block device.
+pub fn erase_conventional_zones(path: &Path) -> io::Result<()> {
+    if !kernel::is_zoned_block_device(path) {
+        return Ok(());
+    }
+    let file = open_exclusively(path, OFlags::DIRECT)?;
+    let zones = kernel::report_sequential_zones(&file, 0, 1)?;
+    file.write_all_at(&allocate_signature_buffer(&zones), 0)?;
+    file.sync_data()
+}
+
 impl BlockDrive {
     pub fn open(path: &Path) -> Result<Self, ZoneError> {
         let convert_error = |error| ZoneError::from_io("open", path, error);
@@ -50,7 +69,9 @@ impl BlockDrive {
         };
         let read_limit = |name| read_queue_limit(path, name).map_err(convert_error);
         let file = open_exclusively(path, OFlags::DIRECT).map_err(convert_error)?;
-        let granularity_bytes = read_limit("zone_write_granularity")?;
+        // Linux 5.11 lacks the first attribute.
+        let granularity_bytes =
+            read_limit("zone_write_granularity").or_else(|_| read_limit("physical_block_size"))?;
         if granularity_bytes > BLOCK_BYTES {
             return Err(reject_drive(format!(
                 "zone_write_granularity is {granularity_bytes}, expected at most {BLOCK_BYTES}"
@@ -83,6 +104,14 @@ impl BlockDrive {
                 .map_or(DEFAULT_MAX_OPEN_ZONE_COUNT, |limit| limit as u32),
         };
         geometry.validate()?;
+        if zones[0].report.condition == ZoneCondition::Empty {
+            let mut signatures = allocate_signature_buffer(&zones);
+            (file.read_exact_at(&mut signatures, 0)).map_err(convert_error)?;
+            if signatures.iter().any(|&byte| byte != 0) {
+                let path = path.to_owned();
+                return Err(ZoneError::ConventionalData { path, geometry });
+            }
+        }
         let request_bytes = MAX_REQUEST_BYTES
             .min(read_limit("max_sectors_kb")? * 1024)
             .min(read_limit("max_segments")? * BLOCK_BYTES);
@@ -110,17 +139,6 @@ impl BlockDrive {
         self.active_zone_count -= u32::from(old_report.condition.is_active());
     }
 
-    /// Updates the copy of the zone table from the device.
-    fn refresh_zones(&mut self, first_index: usize, zone_count: usize) -> Result<(), ZoneError> {
-        let start_bytes = self.zones[first_index].start_bytes;
-        let zones = kernel::report_sequential_zones(&self.file, start_bytes, zone_count)
-            .map_err(|error| self.convert_fatal_error("report the zones of", error))?;
-        for (index, zone) in (first_index..).zip(zones) {
-            self.store_report(index, zone.report);
-        }
-        Ok(())
-    }
-
     /// Rereads the state of `zone` after a command, and attributes a failure to it if it failed.
     fn complete_command(
         &mut self,
@@ -128,7 +146,7 @@ impl BlockDrive {
         zone: ZoneId,
         result: io::Result<()>,
     ) -> Result<(), ZoneError> {
-        self.refresh_zones(zone.0 as usize, 1)?;
+        self.refresh_zones(zone.0..zone.0 + 1)?;
         get_writable_report(self, zone)?;
         result.map_err(|error| ZoneError::from_io(operation, &self.path, error))
     }
@@ -164,9 +182,18 @@ impl Zones for BlockDrive {
         self.active_zone_count
     }
 
-    fn report_zones(&mut self) -> Result<Vec<ZoneReport>, ZoneError> {
-        self.refresh_zones(0, self.zones.len())?;
-        Ok(self.zones.iter().map(|zone| zone.report).collect())
+    fn refresh_zones(&mut self, zone_indexes: Range<u32>) -> Result<(), ZoneError> {
+        let start_bytes = self.zones[zone_indexes.start as usize].start_bytes;
+        let zones = kernel::report_sequential_zones(&self.file, start_bytes, zone_indexes.len())
+            .map_err(|error| self.convert_fatal_error("report the zones of", error))?;
+        // The kernel sets the capacity of a removed device to zero.
+        if zones.len() < zone_indexes.len() {
+            return Err(self.convert_fatal_error("report the zones of", Errno::NODEV.into()));
+        }
+        for (index, zone) in zone_indexes.zip(zones) {
+            self.store_report(index as usize, zone.report);
+        }
+        Ok(())
     }
 
     fn write(
@@ -211,7 +238,7 @@ impl Zones for BlockDrive {
         let position = descriptor.start_bytes + offset_bytes;
         let result = self.file.read_exact_at(written_part, position);
         if result.is_err() {
-            self.refresh_zones(zone_index, 1)?;
+            self.refresh_zones(zone.0..zone.0 + 1)?;
         }
         match (result, self.zones[zone_index].report.condition) {
             (_, condition @ ZoneCondition::Offline) => {

@@ -6,6 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use rustix::ioctl::{Opcode, Setter, Updater, ioctl, opcode};
+use shinglefs_protocol::drive::DriveHardware;
 
 use crate::device::ZoneAction;
 use crate::open::is_block_device;
@@ -154,11 +155,32 @@ pub(super) fn change_zone(
     Ok(result?)
 }
 
-fn read_queue_attribute(path: &Path, name: &str) -> io::Result<String> {
+/// Returns the text of a block device's sysfs attribute, after a binary header of `header_bytes`.
+fn read_attribute(path: &Path, name: &str, header_bytes: usize) -> io::Result<String> {
     let device = path.metadata()?.rdev();
     let (major, minor) = (rustix::fs::major(device), rustix::fs::minor(device));
-    let value = std::fs::read_to_string(format!("/sys/dev/block/{major}:{minor}/queue/{name}"))?;
-    Ok(value.trim().to_owned())
+    let value = std::fs::read(format!("/sys/dev/block/{major}:{minor}/{name}"))?;
+    let text = String::from_utf8_lossy(value.get(header_bytes..).unwrap_or_default());
+    Ok(text.trim_matches([' ', '\n', '\0']).to_owned())
+}
+
+fn read_queue_attribute(path: &Path, name: &str) -> io::Result<String> {
+    read_attribute(path, &format!("queue/{name}"), 0)
+}
+
+/// Returns what the kernel remembers of the block device at `path`. It sends no command, so it
+/// works on a dead drive.
+pub fn read_hardware(path: &Path) -> DriveHardware {
+    // SCSI and SATA, NVMe, virtio.
+    let serial_number = [("device/vpd_pg80", 4), ("device/serial", 0), ("serial", 0)]
+        .into_iter()
+        .filter_map(|(name, header_bytes)| read_attribute(path, name, header_bytes).ok())
+        .find(|text| !text.is_empty());
+    let cache_mode = read_queue_attribute(path, "write_cache");
+    DriveHardware {
+        serial_number,
+        is_write_cache_disabled: cache_mode.is_ok_and(|mode| mode == "write through"),
+    }
 }
 
 pub(super) fn read_queue_limit(path: &Path, name: &str) -> io::Result<u64> {

@@ -10,7 +10,9 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use self::drive::BlockDrive;
+pub use self::drive::erase_conventional_zones;
 pub(crate) use self::kernel::is_zoned_block_device;
+pub use self::kernel::read_hardware;
 use crate::device::Command;
 use crate::dispatch::CommandQueue;
 use crate::{DeviceGeometry, DeviceStatistics, ZoneError};

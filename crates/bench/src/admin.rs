@@ -11,6 +11,8 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
 
 const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// A node that is down because its host is busy returns within this time.
+const SWITCH_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The fields of `shinglefs status --json` that benchmarks and tests use.
 #[derive(Clone, Debug, Default, Deserialize)]
@@ -31,6 +33,19 @@ pub struct ClusterStatus {
     pub empty_zone_count: u64,
     pub shards: Vec<ShardStatus>,
     pub drives: Vec<DriveStatus>,
+    pub cluster_map: GroupStatus,
+}
+
+impl ClusterStatus {
+    /// Live data with its parity, as a fraction of the raw capacity.
+    pub fn get_fill(&self) -> f64 {
+        self.live_raw_bytes as f64 / self.raw_capacity_bytes.max(1) as f64
+    }
+}
+
+#[derive(Clone, Debug, Default, Deserialize)]
+pub struct GroupStatus {
+    pub leader: Option<usize>,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -43,6 +58,8 @@ pub struct ShardStatus {
 pub struct DriveStatus {
     pub node: usize,
     pub read_count: u64,
+    pub read_bytes: u64,
+    pub written_bytes: u64,
     pub busy_seconds: f64,
     pub repair_busy_seconds: f64,
     pub repair_bytes: u64,
@@ -117,13 +134,34 @@ impl Admin {
         self.run_subcommand("fsck", &[])
     }
 
-    /// Switches the timing model of the emulated drives on or off.
-    pub fn set_drive_timing(&self, is_enabled: bool) -> Result<()> {
+    /// Switches the timing model on or off on the nodes that are up, and returns their number of
+    /// drives. It repeats that until the number is at least `min_drive_count`.
+    pub fn set_drive_timing(&self, is_enabled: bool, min_drive_count: usize) -> Result<usize> {
         let state = if is_enabled { "on" } else { "off" };
-        self.run_subcommand("drive-model", &[state]).map(drop)
+        let switch_drives = || {
+            let output = self.run_subcommand("drive-model", &[state])?;
+            let count = (output.split_whitespace().find_map(|word| word.parse().ok())).unwrap_or(0);
+            ensure!(
+                count >= min_drive_count,
+                "`drive-model {state}` switched {count} drives, expected {min_drive_count}"
+            );
+            Ok(count)
+        };
+        let deadline = Instant::now() + SWITCH_TIMEOUT;
+        loop {
+            match switch_drives() {
+                Err(_) if Instant::now() < deadline => std::thread::sleep(STATUS_POLL_INTERVAL),
+                result => return result,
+            }
+        }
     }
 
-    pub fn set_drive_fault(&self, node: usize, drive: usize, fault: DriveFault) -> Result<()> {
+    pub fn set_drive_fault(
+        &self,
+        node: usize,
+        drive: impl ToString,
+        fault: DriveFault,
+    ) -> Result<()> {
         let (node, drive, fault) = (node.to_string(), drive.to_string(), fault.to_string());
         (self.run_subcommand("drive-fault", &["--node", &node, "--drive", &drive, &fault]))
             .map(drop)

@@ -1,5 +1,5 @@
 //! The load that runs beside a measurement: paced readers of the corpus, paced and skewed churn,
-//! and the metadata probe.
+//! light writers and the metadata probe.
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -13,6 +13,7 @@ use serde::Serialize;
 use crate::dataset::{ChurnDistribution, Dataset, FileSet};
 use crate::harness::Harness;
 use crate::hosts::HostGroup;
+use crate::light_writers::LightWriters;
 use crate::metadata_probe::{add_probe_to_report, run_probe};
 use crate::parallel::{Pacer, StopFlag, run_threads};
 use crate::report::{Report, format_bytes, format_verdict};
@@ -143,6 +144,19 @@ pub struct Event {
     pub end_seconds: f64,
 }
 
+impl Event {
+    pub fn overlaps(&self, start_seconds: f64, end_seconds: f64) -> bool {
+        self.start_seconds < end_seconds && start_seconds < self.end_seconds
+    }
+}
+
+/// The default describes a run without background load.
+#[derive(Clone, Copy, Default)]
+pub struct BackgroundSummary {
+    pub is_reader_guard_met: bool,
+    pub churn_pace: f64,
+}
+
 /// Lets the foreground wait, record its events, and learn that the background load has failed.
 pub struct Background {
     stop: StopFlag,
@@ -159,13 +173,13 @@ impl Background {
         }
     }
 
-    /// Records that the foreground did `name` during the last `seconds`.
-    pub fn record_event(&self, name: &'static str, seconds: f64) {
-        let end_seconds = self.start.elapsed().as_secs_f64();
+    /// Records that the foreground did `name` for `seconds` from `start`.
+    pub fn record_event(&self, name: &'static str, start: Instant, seconds: f64) {
+        let start_seconds = (start - self.start).as_secs_f64();
         self.events.lock().push(Event {
             name,
-            start_seconds: end_seconds - seconds,
-            end_seconds,
+            start_seconds,
+            end_seconds: start_seconds + seconds,
         });
     }
 
@@ -178,27 +192,46 @@ impl Background {
     }
 }
 
-/// Runs `foreground` beside the readers and the churn, and adds their results to `report`.
+/// Runs `foreground` beside the background load, and adds that load's results to `report`.
 pub fn run_with_background<T>(
     harness: &Harness,
     dataset: Option<&Dataset>,
     report: &mut Report,
     foreground: impl FnOnce(&Background) -> Result<T>,
-) -> Result<T> {
-    let Some(dataset) = dataset else {
-        return foreground(&Background::new(Instant::now()));
-    };
-    let settings = &harness.settings;
-    let hosts = &harness.hosts;
-    let start = hosts.wait_for_start()?.unwrap_or_else(Instant::now);
+) -> Result<(T, BackgroundSummary)> {
+    let light_writers = (harness.settings.light_writer_count > 0)
+        .then(|| LightWriters::start(harness))
+        .transpose()?;
+    let start = harness.hosts.wait_for_start()?.unwrap_or_else(Instant::now);
     let background = Background::new(start);
+    let output = match dataset {
+        Some(dataset) => run_with_dataset_load(harness, dataset, &background, report, foreground)?,
+        None => (foreground(&background)?, BackgroundSummary::default()),
+    };
+    let events = background.events.into_inner();
+    if let Some(writers) = light_writers {
+        writers.finish_run(harness, start, &events, report)?;
+    }
+    report.add_field("events", events);
+    Ok(output)
+}
+
+/// Runs `foreground` beside the readers, the churn and the probe.
+fn run_with_dataset_load<T>(
+    harness: &Harness,
+    dataset: &Dataset,
+    background: &Background,
+    report: &mut Report,
+    foreground: impl FnOnce(&Background) -> Result<T>,
+) -> Result<(T, BackgroundSummary)> {
+    let (settings, hosts, start) = (&harness.settings, &harness.hosts, background.start);
     let stop = &background.stop;
     let (result, duration, readers, probe, churn) = std::thread::scope(|scope| {
         let readers = (settings.has_readers)
             .then(|| scope.spawn(|| run_readers(harness, &dataset.corpus, start, stop)));
         let churn = scope.spawn(|| run_churn(harness, &dataset.tree, start, stop));
         let probe = scope.spawn(|| run_probe(harness, start, stop));
-        let result = foreground(&background);
+        let result = foreground(background);
         let duration = start.elapsed();
         stop.set();
         let readers = readers.map(|readers| readers.join().expect("a reader panicked"));
@@ -215,11 +248,13 @@ pub fn run_with_background<T>(
     let durations = hosts.gather_values(duration)?;
     let duration = durations.iter().sum::<Duration>() / durations.len() as u32;
     let host_count = settings.hosts.host_count as f64;
+    let mut is_reader_guard_met = false;
     if let Some(recorder) = readers {
-        recorder
+        let summary = recorder
             .merge_hosts(hosts)?
-            .build_summary(host_count * settings.reader_bytes_per_second, duration)
-            .add_to_report(report);
+            .build_summary(host_count * settings.reader_bytes_per_second, duration);
+        summary.add_to_report(report);
+        is_reader_guard_met = summary.is_guard_met;
     }
     let churn_bytes: u64 = hosts.gather_values(churn_bytes)?.iter().sum();
     let churn_bytes_per_second = host_count * settings.churn_bytes_per_second;
@@ -234,10 +269,12 @@ pub fn run_with_background<T>(
     );
     report.add_field("churn_pace", churn_pace);
     let rounds: Vec<_> = hosts.gather_values(rounds)?.into_iter().flatten().collect();
-    let events = background.events.into_inner();
-    add_probe_to_report(&rounds, &events, report);
-    report.add_field("events", events);
-    Ok(result)
+    add_probe_to_report(&rounds, &background.events.lock(), report);
+    let summary = BackgroundSummary {
+        is_reader_guard_met,
+        churn_pace,
+    };
+    Ok((result, summary))
 }
 
 /// Each reader has its own pace, so a fast reader cannot compensate for a stalled one.

@@ -1,21 +1,22 @@
-//! Saves, verifies, restores and expires checkpoints: one directory each, one file per rank.
+//! Runs this host's ranks, which save, verify, restore and delete checkpoints.
 
-use std::fs::{self, File};
-use std::io::{self, Read, Write};
+use std::cmp::Reverse;
+use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::{Barrier, OnceLock};
-use std::time::Instant;
+use std::sync::{Arc, Barrier, OnceLock};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use serde::Serialize;
 
-use crate::content::{FileSpec, VerifyingReader, create_directory, mix_bits};
+use crate::checkpoint_files::{Checkpoint, DIRECTORY_NAME, RankId};
+use crate::content::{FileSpec, create_directory, mix_bits};
 use crate::harness::Mounts;
 use crate::hosts::HostGroup;
 use crate::parallel::{Progress, StopFlag, run_threads};
 use crate::settings::Settings;
+use crate::shape::{Shape, Workload};
 
-const DIRECTORY_NAME: &str = "checkpoints";
 const RECENT_COUNT: i64 = 3;
 const MILESTONE_INTERVAL: i64 = 5;
 
@@ -32,63 +33,55 @@ pub fn count_retained(checkpoint_count: usize) -> usize {
         .count()
 }
 
-/// Seconds from the barrier until the slowest rank has finished each step.
-#[derive(Clone, Copy, Debug, Serialize)]
+/// Seconds from the barrier until the last call of each kind has returned.
+#[derive(Clone, Debug, Serialize)]
 pub struct SaveTimes {
     pub create_seconds: f64,
     pub write_seconds: f64,
     pub fsync_seconds: f64,
     /// The checkpoint time.
     pub rename_seconds: f64,
+    /// The part of `rename_seconds` in which rank 0 renamed a directory or a shared file.
+    pub publish_seconds: Option<f64>,
+    /// The time of each job, from its own start.
+    pub job_seconds: Vec<f64>,
 }
 
 /// Seconds from the barrier until the slowest rank has read each file.
-#[derive(Clone, Copy, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize)]
 pub struct RestoreTimes {
-    pub shared_file_seconds: f64,
+    pub shared_file_seconds: Option<f64>,
     /// The restore time.
     pub rank_file_seconds: f64,
+    /// The time of each job, from its own start.
+    pub job_seconds: Vec<f64>,
 }
 
-/// Releases all threads at once, and reports the time at which the first one was released.
-struct StartBarrier {
-    barrier: Barrier,
-    start: OnceLock<Instant>,
-}
-
-impl StartBarrier {
-    fn new(thread_count: usize) -> Self {
-        Self {
-            barrier: Barrier::new(thread_count),
-            start: OnceLock::new(),
-        }
-    }
-
-    fn wait(&self) -> Instant {
-        self.barrier.wait();
-        *self.start.get_or_init(Instant::now)
+fn raise_maxima(maxima: &mut [f64], values: &[f64]) {
+    for (maximum, &value) in maxima.iter_mut().zip(values) {
+        *maximum = maximum.max(value);
     }
 }
 
-fn find_slowest<const STEP_COUNT: usize>(times: &[[f64; STEP_COUNT]]) -> [f64; STEP_COUNT] {
-    std::array::from_fn(|step| times.iter().map(|rank| rank[step]).fold(0.0, f64::max))
-}
+/// Runs beside the ranks and gets the time of their barrier.
+pub type StartHook<'a> = &'a dyn Fn(Instant) -> Result<()>;
 
 pub struct CheckpointStore<'a> {
     settings: &'a Settings,
     mounts: &'a Mounts,
     hosts: &'a HostGroup,
-    /// Makes the content differ from that of earlier runs.
-    run_seed: u64,
-    /// The number of the checkpoint that is saved next, from 1.
-    next_number: i64,
-    /// Oldest first. Numbers below 1 are placeholders for the checkpoints of an earlier job.
-    stored_numbers: Vec<i64>,
-    max_stored_count: usize,
+    /// The checkpoint that is saved next.
+    next: Arc<Checkpoint>,
+    stored: Vec<Arc<Checkpoint>>,
+    /// Of all hosts.
+    max_stored_bytes: u64,
+    /// The checkpoint that has a file that every rank reads.
+    shared_file_number: Option<i64>,
 }
 
 impl<'a> CheckpointStore<'a> {
-    /// Deletes the checkpoints of earlier runs. Retention will keep at most `max_stored_count`.
+    /// Deletes the checkpoints of earlier runs. Retention will keep at most the bytes of
+    /// `max_stored_count` standard checkpoints.
     pub fn create(
         settings: &'a Settings,
         mounts: &'a Mounts,
@@ -103,246 +96,342 @@ impl<'a> CheckpointStore<'a> {
             }
             create_directory(&directory)
         })?;
-        let run_seed = rand::random();
+        let workload = Workload::new(Shape::Standard, settings, 0);
         Ok(Self {
             settings,
             mounts,
             hosts,
-            run_seed,
-            next_number: 1,
-            stored_numbers: Vec::new(),
-            max_stored_count,
+            max_stored_bytes: max_stored_count as u64 * workload.size_bytes(),
+            next: Arc::new(Checkpoint {
+                number: 1,
+                seed: hosts.gather_values(rand::random())?[0],
+                workload,
+            }),
+            stored: Vec::new(),
+            shared_file_number: None,
         })
     }
 
-    /// Occupies the space of all retained checkpoints. Retention deletes one placeholder for each
-    /// checkpoint that it adds, so the fill level is the same from the first checkpoint on.
+    fn set_next(&mut self, number: i64, workload: Workload) {
+        let seed = self.next.seed;
+        self.next = Arc::new(Checkpoint {
+            number,
+            seed,
+            workload,
+        });
+    }
+
+    /// Applies to the following checkpoints. The first workload has the standard shape.
+    pub fn set_workload(&mut self, workload: Workload) {
+        self.set_next(self.next.number, workload);
+    }
+
+    /// Occupies the space of all retained checkpoints. Retention deletes placeholders as it needs
+    /// their space, so the fill level is the same from the first checkpoint on.
     pub fn save_placeholders(&mut self) -> Result<()> {
-        let size_bytes = self.settings.checkpoint_size_bytes();
-        let progress = Progress::new(
-            "write checkpoints",
-            self.max_stored_count as u64 * size_bytes,
-        );
-        self.next_number = 1 - self.max_stored_count as i64;
-        while self.next_number < 1 {
-            self.save_checkpoint(|_| Ok(()))?;
+        let size_bytes = self.next.workload.size_bytes();
+        let progress = Progress::new("write checkpoints", self.max_stored_bytes);
+        let first_number = 1 - (self.max_stored_bytes / size_bytes) as i64;
+        self.set_next(first_number, self.next.workload.clone());
+        while self.next.number < 1 {
+            self.save_checkpoint(&|_| Ok(()))?;
             progress.add_bytes(size_bytes);
         }
         Ok(())
     }
 
-    fn get_directory(root: &Path, number: i64) -> PathBuf {
-        root.join(format!("{DIRECTORY_NAME}/step{number:+05}"))
+    fn get_latest(&self) -> &Checkpoint {
+        (self
+            .stored
+            .iter()
+            .max_by_key(|checkpoint| checkpoint.number))
+        .expect("a checkpoint is stored")
     }
 
-    fn get_spec(&self, root: &Path, number: i64, rank: usize) -> FileSpec {
-        let rank = self.settings.hosts.host_index * self.settings.rank_count + rank;
-        FileSpec {
-            path: Self::get_directory(root, number).join(format!("rank-{rank:05}")),
-            seed: mix_bits(mix_bits(self.run_seed ^ number as u64) ^ rank as u64),
-            size_bytes: self.settings.rank_size_bytes,
+    /// Consecutive mounts are on different hosts.
+    fn get_local_mount(&self, checkpoint: &Checkpoint, id: RankId) -> usize {
+        checkpoint.get_rank(id).mount / self.settings.hosts.host_count
+    }
+
+    fn list_local_ranks(&self, checkpoint: &Checkpoint) -> Vec<RankId> {
+        let hosts = &self.settings.hosts;
+        (checkpoint.list_ranks())
+            .filter(|&id| checkpoint.get_rank(id).mount % hosts.host_count == hosts.host_index)
+            .collect()
+    }
+
+    fn get_writer_root(&self, checkpoint: &Checkpoint, id: RankId) -> &Path {
+        let roots = &self.mounts.savers;
+        &roots[self.get_local_mount(checkpoint, id) % roots.len()]
+    }
+
+    /// A mount that did not write the files of rank `id`.
+    fn get_reader_root(&self, checkpoint: &Checkpoint, id: RankId) -> &Path {
+        match self.mounts.savers.as_slice() {
+            [_] => &self.mounts.churn[0],
+            roots => &roots[(self.get_local_mount(checkpoint, id) + 1) % roots.len()],
         }
     }
 
-    fn get_mount_index(&self, rank: usize) -> usize {
-        rank * self.mounts.ranks.len() / self.settings.rank_count
+    fn run_ranks(
+        &self,
+        checkpoint: &Checkpoint,
+        work: impl Fn(RankId) -> Result<()> + Sync,
+    ) -> Result<()> {
+        let ranks = self.list_local_ranks(checkpoint);
+        run_threads(ranks.len(), &StopFlag::default(), |index| {
+            work(ranks[index])
+        })
+        .map(drop)
     }
 
-    fn get_writer_root(&self, rank: usize) -> &Path {
-        &self.mounts.ranks[self.get_mount_index(rank)]
-    }
-
-    /// A mount that did not write the file of `rank`.
-    fn get_reader_root(&self, rank: usize) -> &Path {
-        match self.mounts.ranks.len() {
-            1 => &self.mounts.churn[0],
-            count => &self.mounts.ranks[(self.get_mount_index(rank) + 1) % count],
-        }
-    }
-
-    fn run_ranks<T: Send>(&self, work: impl Fn(usize) -> Result<T> + Sync) -> Result<Vec<T>> {
-        run_threads(self.settings.rank_count, &StopFlag::default(), work)
-    }
-
-    /// Creates the directory of the next checkpoint.
-    pub fn create_next_directory(&self) -> Result<PathBuf> {
-        let directory = Self::get_directory(&self.mounts.ranks[0], self.next_number);
-        create_directory(&directory).map(|()| directory)
-    }
-
-    /// Saves the next checkpoint. `on_start` runs beside the ranks and gets the barrier's time.
-    pub fn save_checkpoint(
-        &mut self,
-        on_start: impl FnOnce(Instant) -> Result<()>,
-    ) -> Result<SaveTimes> {
-        self.create_next_directory()?;
-        let barrier = StartBarrier::new(self.settings.rank_count + 1);
-        let save_rank = |rank| {
-            let spec = self.get_spec(self.get_writer_root(rank), self.next_number, rank);
-            let content = spec.generate_content();
-            let start = barrier.wait();
-            let times = save_file(&spec.path, &content, self.settings.write_size_bytes, start);
-            // Freeing the content unmaps memory, which would delay the ranks that still write.
-            Ok((
-                times.with_context(|| format!("cannot save {}", spec.path.display()))?,
-                content,
-            ))
+    /// Each rank runs `prepare`, waits for the barrier and its start time, runs `measure`, waits
+    /// for this host's other ranks, and runs `finish`. `measure` returns the seconds from the
+    /// barrier to the end of each step. Returns the maxima of all hosts, and the time of each job.
+    fn measure_ranks<T, const STEP_COUNT: usize>(
+        &self,
+        checkpoint: &Checkpoint,
+        on_start: StartHook,
+        prepare: impl Fn(RankId) -> T + Sync,
+        measure: impl Fn(&mut T, Instant) -> Result<[f64; STEP_COUNT]> + Sync,
+        finish: impl Fn(T) -> Result<()> + Sync,
+    ) -> Result<([f64; STEP_COUNT], Vec<f64>)> {
+        let ranks = self.list_local_ranks(checkpoint);
+        let (start_barrier, end_barrier) =
+            (Barrier::new(ranks.len() + 1), Barrier::new(ranks.len()));
+        let start = OnceLock::<Instant>::new();
+        let run_rank = |index: usize| {
+            let mut state = prepare(ranks[index]);
+            start_barrier.wait();
+            let start = *start.wait();
+            let delay = Duration::from_secs_f64(checkpoint.get_rank(ranks[index]).start_seconds);
+            std::thread::sleep(delay.saturating_sub(start.elapsed()));
+            let times = measure(&mut state, start);
+            // Verifying or unmapping the content would delay the other ranks.
+            end_barrier.wait();
+            times.and_then(|times| finish(state).map(|()| times))
         };
-        let (times, _contents): (Vec<_>, Vec<_>) = std::thread::scope(|scope| {
-            let ranks = scope.spawn(|| self.run_ranks(save_rank));
+        let times = std::thread::scope(|scope| {
+            let threads = scope.spawn(|| run_threads(ranks.len(), &StopFlag::default(), run_rank));
+            start_barrier.wait();
             // Placeholders are not timed.
-            let is_timed = self.next_number >= 1;
-            let agreed_start = is_timed.then(|| self.hosts.wait_for_start()).transpose();
-            if let Ok(Some(Some(start))) = agreed_start {
-                barrier.start.get_or_init(|| start);
-            }
-            let start = barrier.wait();
+            let agreed_start = match checkpoint.number {
+                1.. => self.hosts.wait_for_start(),
+                _ => Ok(None),
+            };
+            let start = *start.get_or_init(|| match agreed_start {
+                Ok(Some(start)) => start,
+                _ => Instant::now(),
+            });
             agreed_start?;
             on_start(start)?;
-            ranks.join().expect("a rank panicked")
-        })?
-        .into_iter()
-        .unzip();
-        self.stored_numbers.push(self.next_number);
-        self.next_number += 1;
-        let times = self.hosts.gather_values(find_slowest(&times))?;
-        let [create_seconds, write_seconds, fsync_seconds, rename_seconds] = find_slowest(&times);
+            threads.join().expect("a rank panicked")
+        })?;
+        let jobs = &checkpoint.workload.jobs;
+        let mut job_times = vec![vec![0.0; STEP_COUNT]; jobs.len()];
+        for (id, times) in ranks.iter().zip(times) {
+            raise_maxima(&mut job_times[id.job], &times);
+        }
+        let (mut step_seconds, mut job_seconds) = ([0.0; STEP_COUNT], vec![0.0_f64; jobs.len()]);
+        for host_times in self.hosts.gather_values(job_times)? {
+            for ((job, times), seconds) in jobs.iter().zip(host_times).zip(&mut job_seconds) {
+                raise_maxima(&mut step_seconds, &times);
+                *seconds = seconds.max(times[STEP_COUNT - 1] - job.start_seconds());
+            }
+        }
+        Ok((step_seconds, job_seconds))
+    }
+
+    /// Creates the directories of the next checkpoint, and returns that of its first job.
+    pub fn create_next_directories(&self) -> Result<PathBuf> {
+        let get_directory = |job| self.next.get_save_directory(&self.mounts.ranks[0], job);
+        (0..self.next.workload.jobs.len())
+            .try_for_each(|job| create_directory(&get_directory(job)))
+            .map(|()| get_directory(0))
+    }
+
+    /// The directory of the latest checkpoint's first job.
+    pub fn get_latest_directory(&self) -> PathBuf {
+        self.get_latest().get_directory(&self.mounts.ranks[0], 0)
+    }
+
+    pub fn save_checkpoint(&mut self, on_start: StartHook) -> Result<SaveTimes> {
+        self.create_next_directories()?;
+        let checkpoint = self.next.clone();
+        let generate_parts = |id: RankId| -> Vec<_> {
+            let directory =
+                checkpoint.get_save_directory(self.get_writer_root(&checkpoint, id), id.job);
+            (checkpoint.list_parts(&directory, id).into_iter())
+                .map(|part| (part.spec.generate_content(), part))
+                .collect()
+        };
+        let ([create_seconds, write_seconds, fsync_seconds, rename_seconds], job_seconds) = self
+            .measure_ranks(
+                &checkpoint,
+                on_start,
+                generate_parts,
+                |parts, start| {
+                    parts.iter().try_fold([0.0; 4], |_, (content, part)| {
+                        (part.save_content(content, self.settings.write_size_bytes, start))
+                            .with_context(|| format!("cannot save {}", part.spec.path.display()))
+                    })
+                },
+                |_| Ok(()),
+            )?;
+        self.stored.push(checkpoint.clone());
+        self.set_next(checkpoint.number + 1, checkpoint.workload.clone());
+        let publish_seconds = (checkpoint.needs_publication())
+            .then(|| self.publish_beside_retention(&checkpoint))
+            .transpose()?;
+        let add_publication = |seconds: f64| seconds + publish_seconds.unwrap_or(0.0);
         Ok(SaveTimes {
             create_seconds,
             write_seconds,
             fsync_seconds,
-            rename_seconds,
+            rename_seconds: add_publication(rename_seconds),
+            publish_seconds,
+            job_seconds: job_seconds.into_iter().map(add_publication).collect(),
         })
+    }
+
+    /// Returns the seconds that the publication took. The ranks' barrier before it is not timed: a
+    /// job has its own network for that, whereas the hosts of a benchmark poll files.
+    fn publish_beside_retention(&mut self, checkpoint: &Checkpoint) -> Result<f64> {
+        let (hosts, root) = (self.hosts, &self.mounts.ranks[0]);
+        let publish_jobs = || {
+            let start = Instant::now();
+            if hosts.is_first_host() {
+                (checkpoint.publish_jobs(root))
+                    .with_context(|| format!("cannot publish checkpoint {}", checkpoint.number))?;
+            }
+            anyhow::Ok(start.elapsed().as_secs_f64())
+        };
+        let seconds = std::thread::scope(|scope| {
+            let publisher = scope.spawn(publish_jobs);
+            self.apply_retention()?;
+            publisher.join().expect("rank 0 panicked")
+        })?;
+        Ok(hosts.gather_values(seconds)?[0])
     }
 
     pub fn verify_latest(&self) -> Result<()> {
-        self.verify_checkpoint(self.next_number - 1)
+        self.verify_checkpoint(self.get_latest())
     }
 
     pub fn verify_stored(&self) -> Result<()> {
-        self.stored_numbers
-            .iter()
-            .try_for_each(|&number| self.verify_checkpoint(number))
+        (self.stored.iter()).try_for_each(|checkpoint| self.verify_checkpoint(checkpoint))
     }
 
-    fn verify_checkpoint(&self, number: i64) -> Result<()> {
-        let verify_rank = |rank| {
-            VerifyingReader::open(self.get_spec(self.get_reader_root(rank), number, rank), 0)?
-                .verify_to_end()
-        };
-        self.run_ranks(verify_rank).map(drop)
-    }
-
-    fn get_shared_spec(&self, root: &Path) -> FileSpec {
-        let spec = self.get_spec(root, self.next_number - 1, self.settings.rank_count);
-        FileSpec {
-            path: root.join(DIRECTORY_NAME).join("shared"),
-            ..spec
-        }
-    }
-
-    /// Replaces the file that every rank reads, through a mount that restores nothing if possible.
-    pub fn save_shared_file(&self) -> Result<()> {
-        let roots = if self.mounts.ranks.len() == 1 {
-            &self.mounts.ranks
-        } else {
-            &self.mounts.churn
-        };
-        self.get_shared_spec(&roots[0]).write_atomically()
-    }
-
-    /// Each rank reads the shared file and its own file, then verifies both outside the timing.
-    pub fn restore_latest(&self) -> Result<RestoreTimes> {
-        let barrier = StartBarrier::new(self.settings.rank_count);
-        let restore_rank = |rank| {
-            let root = self.get_reader_root(rank);
-            let specs = [
-                self.get_shared_spec(root),
-                self.get_spec(root, self.next_number - 1, rank),
-            ];
-            // A nonzero value faults the pages in before the barrier.
-            let mut contents = specs
-                .each_ref()
-                .map(|spec| vec![1; spec.size_bytes as usize + 1]);
-            let start = barrier.wait();
-            let mut times = [0.0; 2];
-            let result = (0..specs.len()).try_for_each(|index| {
-                let path = &specs[index].path;
-                load_file(path, &mut contents[index], self.settings.write_size_bytes)
-                    .with_context(|| format!("cannot read {}", path.display()))?;
-                times[index] = start.elapsed().as_secs_f64();
-                anyhow::Ok(())
-            });
-            barrier.wait();
-            result?;
-            for (spec, content) in specs.iter().zip(&contents) {
-                spec.verify_size(content.len() as u64)?;
-                spec.verify_bytes(0, content)?;
-            }
-            Ok(times)
-        };
-        let [shared_file_seconds, rank_file_seconds] = find_slowest(&self.run_ranks(restore_rank)?);
-        Ok(RestoreTimes {
-            shared_file_seconds,
-            rank_file_seconds,
+    fn verify_checkpoint(&self, checkpoint: &Checkpoint) -> Result<()> {
+        self.run_ranks(checkpoint, |id| {
+            let directory = checkpoint.get_directory(self.get_reader_root(checkpoint, id), id.job);
+            (checkpoint.list_parts(&directory, id).iter())
+                .try_for_each(|part| part.verify_content())
         })
     }
 
-    /// Keeps the last three checkpoints and every fifth, then deletes the oldest beyond the limit.
+    fn get_shared_spec(&self, root: &Path) -> FileSpec {
+        FileSpec {
+            path: root.join(DIRECTORY_NAME).join("shared"),
+            seed: mix_bits(self.next.seed ^ self.next.number as u64),
+            size_bytes: self.settings.rank_size_bytes,
+        }
+    }
+
+    /// Adds a file that every rank reads to the latest checkpoint, through a mount that restores
+    /// nothing if possible.
+    pub fn save_shared_file(&mut self) -> Result<()> {
+        let root = match self.mounts.savers.as_slice() {
+            [root] => root,
+            _ => &self.mounts.churn[0],
+        };
+        self.shared_file_number = Some(self.get_latest().number);
+        (self.hosts).run_once(|| self.get_shared_spec(root).write_atomically())
+    }
+
+    /// Evicts the latest checkpoint from the page caches of its writers, which may restore parts of it.
+    pub fn evict_latest(&self) -> Result<()> {
+        let checkpoint = self.get_latest();
+        self.run_ranks(checkpoint, |id| {
+            let directory = checkpoint.get_directory(self.get_writer_root(checkpoint, id), id.job);
+            (checkpoint.list_parts(&directory, id).iter())
+                .try_for_each(|part| part.spec.open_cold().map(drop))
+        })
+    }
+
+    /// Each rank reads the shared file, if there is one, and its slices. Verification is not timed.
+    pub fn restore_latest(&self, slice_count: usize, on_start: StartHook) -> Result<RestoreTimes> {
+        let checkpoint = self.get_latest();
+        let shared_count = usize::from(self.shared_file_number == Some(checkpoint.number));
+        let allocate_slices = |id| -> Vec<_> {
+            let root = self.get_reader_root(checkpoint, id);
+            let spec = self.get_shared_spec(root);
+            let range = 0..spec.size_bytes;
+            (std::iter::once((spec.into(), range)).take(shared_count))
+                .chain(checkpoint.list_slices(root, id, slice_count))
+                // A nonzero value faults the pages in before the barrier.
+                .map(|(part, range)| {
+                    (
+                        part,
+                        range.start,
+                        vec![1; (range.end - range.start) as usize],
+                    )
+                })
+                .collect()
+        };
+        let ([first_file_seconds, rank_file_seconds], job_seconds) = self.measure_ranks(
+            checkpoint,
+            on_start,
+            allocate_slices,
+            |slices, start| {
+                let mut end_seconds = Vec::new();
+                for (part, start_bytes, content) in slices {
+                    part.load_content(*start_bytes, content, self.settings.write_size_bytes)?;
+                    end_seconds.push(start.elapsed().as_secs_f64());
+                }
+                Ok([end_seconds[0], end_seconds[end_seconds.len() - 1]])
+            },
+            |slices| {
+                slices.iter().try_for_each(|(part, start_bytes, content)| {
+                    part.spec.verify_bytes(*start_bytes, content)?;
+                    part.verify_file_size()
+                })
+            },
+        )?;
+        Ok(RestoreTimes {
+            shared_file_seconds: (shared_count > 0).then_some(first_file_seconds),
+            rank_file_seconds,
+            job_seconds,
+        })
+    }
+
+    /// Keeps what fits of the last three checkpoints and every fifth, then of the placeholders, then
+    /// of the others. One that exceeds the whole limit is deleted at once.
     pub fn apply_retention(&mut self) -> Result<()> {
-        let latest = self.next_number - 1;
-        let (mut retained, mut expired): (Vec<i64>, Vec<i64>) = (self.stored_numbers.iter())
-            .partition(|&&number| number < 1 || is_retained(number, latest));
-        expired.extend(retained.drain(..retained.len().saturating_sub(self.max_stored_count)));
-        self.stored_numbers = retained;
-        for number in expired {
-            self.run_ranks(|rank| {
-                let path = self.get_spec(self.get_writer_root(rank), number, rank).path;
-                fs::remove_file(&path).with_context(|| format!("cannot delete {}", path.display()))
+        let latest = self.next.number - 1;
+        self.stored.sort_by_key(|checkpoint| {
+            let number = checkpoint.number;
+            Reverse((number < 1 || is_retained(number, latest), number))
+        });
+        let mut free_bytes = self.max_stored_bytes;
+        let is_expired = |checkpoint: &mut Arc<Checkpoint>| {
+            let remaining_bytes = free_bytes.checked_sub(checkpoint.workload.size_bytes());
+            free_bytes = remaining_bytes.unwrap_or(free_bytes);
+            remaining_bytes.is_none()
+        };
+        let expired: Vec<_> = self.stored.extract_if(.., is_expired).collect();
+        for checkpoint in expired {
+            self.run_ranks(&checkpoint, |id| {
+                checkpoint.delete_files(self.get_writer_root(&checkpoint, id), id)
             })?;
-            let directory = Self::get_directory(&self.mounts.ranks[0], number);
             self.hosts.run_once(|| {
-                fs::remove_dir(&directory)
-                    .with_context(|| format!("cannot delete {}", directory.display()))
+                (0..checkpoint.workload.jobs.len()).try_for_each(|job| {
+                    let directory = checkpoint.get_directory(&self.mounts.ranks[0], job);
+                    fs::remove_dir(&directory)
+                        .with_context(|| format!("cannot delete {}", directory.display()))
+                })
             })?;
         }
         Ok(())
     }
-}
-
-/// Returns the seconds from `start` to the end of create, write, fsync and rename.
-fn save_file(
-    path: &Path,
-    content: &[u8],
-    write_size_bytes: usize,
-    start: Instant,
-) -> io::Result<[f64; 4]> {
-    let get_seconds = || start.elapsed().as_secs_f64();
-    let temporary_path = path.with_extension("tmp");
-    let mut file = File::create_new(&temporary_path)?;
-    let create_seconds = get_seconds();
-    content
-        .chunks(write_size_bytes)
-        .try_for_each(|chunk| file.write_all(chunk))?;
-    let write_seconds = get_seconds();
-    file.sync_all()?;
-    let fsync_seconds = get_seconds();
-    drop(file);
-    fs::rename(&temporary_path, path)?;
-    Ok([create_seconds, write_seconds, fsync_seconds, get_seconds()])
-}
-
-/// Reads until the end of the file or of `content`, and truncates `content` to the bytes read.
-fn load_file(path: &Path, content: &mut Vec<u8>, read_size_bytes: usize) -> io::Result<()> {
-    let mut file = File::open(path)?;
-    let mut length_bytes = 0;
-    loop {
-        let end = content.len().min(length_bytes + read_size_bytes);
-        match file.read(&mut content[length_bytes..end])? {
-            0 => break,
-            read_bytes => length_bytes += read_bytes,
-        }
-    }
-    content.truncate(length_bytes);
-    Ok(())
 }

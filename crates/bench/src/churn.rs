@@ -6,11 +6,11 @@ use std::time::Instant;
 use anyhow::{Result, ensure};
 use serde::Serialize;
 
-use crate::checkpoint::count_reserved_checkpoints;
 use crate::dataset::ChurnDistribution;
 use crate::harness::Harness;
 use crate::parallel::Progress;
 use crate::report::{Report, format_bytes};
+use crate::rounds::count_reserved_checkpoints;
 use crate::settings::{Profile, Settings, SetupArguments};
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, clap::ValueEnum)]
@@ -86,7 +86,7 @@ pub fn run_churn(arguments: &ChurnArguments) -> Result<Report> {
             Pattern::Uniform => churn_tree(ChurnDistribution::Uniform)?,
             Pattern::Retention => {
                 for _ in 0..round_bytes.div_ceil(settings.checkpoint_size_bytes()) {
-                    store.save_checkpoint(|_| Ok(()))?;
+                    store.save_checkpoint(&|_| Ok(()))?;
                     store.apply_retention()?;
                     progress.add_bytes(settings.checkpoint_size_bytes());
                 }

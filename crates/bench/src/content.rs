@@ -12,7 +12,7 @@ use rustix::fs::{Advice, fadvise};
 
 /// Size of the reads and writes of fill, churn and verification.
 pub const TRANSFER_SIZE_BYTES: usize = 1 << 20;
-const WORD_BYTES: usize = size_of::<u64>();
+pub const WORD_BYTES: usize = size_of::<u64>();
 /// Odd, so the words of one file are distinct.
 const WORD_INCREMENT: u64 = 0xd1b5_4a32_d192_ed03;
 

@@ -13,11 +13,11 @@ use serde::Serialize;
 
 use crate::admin::ClusterStatus;
 use crate::background::ReadRecorder;
-use crate::checkpoint::count_reserved_checkpoints;
 use crate::dataset::FileSet;
 use crate::harness::Harness;
 use crate::parallel::{StopFlag, run_threads};
 use crate::report::{Report, format_bytes};
+use crate::rounds::count_reserved_checkpoints;
 use crate::settings::{
     DEPLOYMENT_DRIVE_COUNT, DRIVE_SEEK_SECONDS, Profile, Settings, SetupArguments, parse_seconds,
 };
@@ -233,7 +233,8 @@ fn measure_pattern(
         p50_seconds: recorder.get_latency_seconds(0.5),
         p99_seconds: recorder.get_latency_seconds(0.99),
         roofline_bytes_per_second: harness
-            .get_drive_bytes_per_second()
+            .get_rates()
+            .map(|rates| rates.cluster)
             .map(|rate| total_bytes / (seek_seconds + total_bytes / rate)),
         drive_time_imbalance: statuses
             .and_then(|(before, after)| compute_imbalance(&before, &after)),

@@ -51,13 +51,13 @@ fn create_settings() -> Result<Settings> {
 }
 
 fn save_checkpoint(store: &mut CheckpointStore, number: usize) -> Result<()> {
-    let seconds = store.save_checkpoint(|_| Ok(()))?.rename_seconds;
+    let seconds = store.save_checkpoint(&|_| Ok(()))?.rename_seconds;
     println!("  checkpoint {number}: written, fsynced and renamed in {seconds:.2} s");
     store.apply_retention()
 }
 
 fn restore_checkpoint(store: &CheckpointStore, number: usize) -> Result<()> {
-    let seconds = store.restore_latest()?.rank_file_seconds;
+    let seconds = store.restore_latest(1, &|_| Ok(()))?.rank_file_seconds;
     println!(
         "  checkpoint {number}: restored through another mount in {seconds:.2} s; every byte matches"
     );

@@ -14,45 +14,71 @@ use crate::admin::{Admin, ClusterStatus, DriveFault};
 use crate::checkpoint_store::CheckpointStore;
 use crate::content::create_directory;
 use crate::dataset::{ChurnDistribution, Dataset, Layout};
-use crate::fault::SLOW_FACTOR;
 use crate::hosts::HostGroup;
 use crate::local_cluster::LocalCluster;
 use crate::parallel::Progress;
 use crate::report::{Report, format_bytes};
-use crate::settings::{DRIVE_BYTES_PER_SECOND, RAW_BYTES_PER_BYTE, Settings, SetupArguments};
+use crate::settings::{LINK_BYTES_PER_SECOND, RAW_BYTES_PER_BYTE, Settings, SetupArguments};
 
 pub const SHARED_MEMORY_DIRECTORY: &str = "/dev/shm";
 /// All files of a benchmark are in this directory of the filesystem under test.
 const ROOT_NAME: &str = "shinglefs-bench";
 const STATUS_TIMEOUT: Duration = Duration::from_secs(30);
+/// After this time the counters in the status include all earlier transfers.
+const STATUS_DELAY: Duration = Duration::from_secs(2);
+/// Of `--slow-drives`.
+const SLOW_FACTOR: u32 = 10;
 const CONVERSION_POLL_INTERVAL: Duration = Duration::from_secs(3);
 
 /// The benchmark's root directory, as each group of clients sees it.
 pub struct Mounts {
+    /// The mounts that fill, age and verify: the same for every shape.
     pub all: Vec<PathBuf>,
+    /// Of the standard shape.
     pub ranks: Vec<PathBuf>,
+    /// `ranks`, followed by the further mounts that other shapes use.
+    pub savers: Vec<PathBuf>,
     pub readers: Vec<PathBuf>,
     pub churn: Vec<PathBuf>,
 }
 
 impl Mounts {
     /// Assigns `paths` to ranks, churn and readers in turn; they are reused if there are too few.
+    /// Those that are left become further savers.
     fn new(settings: &Settings, paths: &[PathBuf]) -> Self {
-        let all: Vec<PathBuf> = paths.iter().map(|path| path.join(ROOT_NAME)).collect();
+        let mut all: Vec<PathBuf> = paths.iter().map(|path| path.join(ROOT_NAME)).collect();
+        let [start, end] = [
+            settings.count_standard_mounts(),
+            settings.cluster.mount_count,
+        ]
+        .map(|count| count.min(all.len()));
+        let further_savers: Vec<_> = all.drain(start..end).collect();
         let mut roots = all.iter().cycle().cloned();
-        let ranks = roots
-            .by_ref()
-            .take(settings.rank_mount_count.min(all.len()))
-            .collect();
-        let churn = roots.by_ref().take(settings.churn_mount_count()).collect();
-        let readers = roots.take(settings.reader_mount_count).collect();
+        let mut take_roots = |count: usize| roots.by_ref().take(count).collect::<Vec<_>>();
+        let ranks = take_roots(settings.rank_mount_count.min(all.len()));
+        let churn = take_roots(settings.churn_mount_count);
+        let readers = match settings.has_readers_on_rank_mounts {
+            true => ranks.clone(),
+            false => take_roots(settings.reader_mount_count),
+        };
         Self {
+            savers: [ranks.clone(), further_savers].concat(),
             all,
             ranks,
             readers,
             churn,
         }
     }
+}
+
+/// The highest transfer rates under the timing model, in bytes per second.
+#[derive(Clone, Copy)]
+pub struct Rates {
+    pub drive: f64,
+    /// Of one mount or node, in each direction.
+    pub link: f64,
+    /// Of all nodes, each limited by its drives and its link.
+    pub cluster: f64,
 }
 
 /// Records what earlier runs left in the root directory.
@@ -132,7 +158,8 @@ impl Harness {
             cluster,
             deletes_root,
         };
-        if let Some(root) = harness.mounts.all.iter().find(|root| !root.is_dir()) {
+        let mut roots = harness.mounts.all.iter().chain(&harness.mounts.savers);
+        if let Some(root) = roots.find(|root| !root.is_dir()) {
             bail!(
                 "{} does not exist; all mounts must show the same filesystem",
                 root.display()
@@ -176,14 +203,20 @@ impl Harness {
     }
 
     fn has_timing_model(&self) -> bool {
-        self.has_profile_drives() && self.settings.cluster.has_timing_model
+        self.has_profile_drives() && self.settings.cluster.has_timing_model()
     }
 
-    /// The transfer rate of all data drives, if they follow the timing model.
-    pub fn get_drive_bytes_per_second(&self) -> Option<f64> {
+    pub fn get_rates(&self) -> Option<Rates> {
         let options = &self.settings.cluster;
-        self.has_timing_model()
-            .then(|| options.drive_count() as f64 * DRIVE_BYTES_PER_SECOND / options.scale as f64)
+        let model = options.drive_model.get_timing_model(options.scale as u32)?;
+        let drive = model.transfer_bytes_per_second;
+        let link = LINK_BYTES_PER_SECOND / options.scale as f64;
+        let cluster = options.node_count as f64 * link.min(options.drives_per_node as f64 * drive);
+        self.has_profile_drives().then_some(Rates {
+            drive,
+            link,
+            cluster,
+        })
     }
 
     /// Runs `work` with the drives' timing model switched off.
@@ -192,9 +225,18 @@ impl Harness {
             return work();
         }
         let admin = self.require_admin()?;
-        self.hosts.run_once(|| admin.set_drive_timing(false))?;
+        let mut drive_count = 0;
+        (self.hosts).run_once(|| {
+            admin
+                .set_drive_timing(false, 1)
+                .map(|count| drive_count = count)
+        })?;
         let result = work()?;
-        self.hosts.run_once(|| admin.set_drive_timing(true))?;
+        self.hosts.run_once(|| {
+            admin.set_drive_timing(true, drive_count)?;
+            std::thread::sleep(STATUS_DELAY);
+            Ok(())
+        })?;
         Ok(result)
     }
 
@@ -365,7 +407,7 @@ impl Harness {
                 rejected_count == 0,
                 "rejected_write_count is {rejected_count}, expected 0"
             );
-            let fill = status.live_raw_bytes as f64 / status.raw_capacity_bytes as f64;
+            let fill = status.get_fill();
             report.add_row(
                 "cluster",
                 format!(

@@ -1,7 +1,7 @@
 //! Benchmarks and the demo; `docs/benchmarks.md` describes the methods.
 //!
 //! This crate uses a cluster as a user does: through the `shinglefs` command line and POSIX calls
-//! on the mounts. It links no server or client code.
+//! on the mounts. It runs no server or client code.
 //!
 //! Invariants:
 //! - Every byte that a workload reads is compared with the content that was written.
@@ -11,6 +11,7 @@
 mod admin;
 mod background;
 mod checkpoint;
+mod checkpoint_files;
 mod checkpoint_store;
 mod churn;
 mod content;
@@ -20,19 +21,25 @@ mod demo;
 mod fault;
 mod harness;
 mod hosts;
+mod light_writers;
 mod local_cluster;
 mod metadata_probe;
 mod parallel;
 mod rebuild;
 mod report;
 mod restore;
+mod rounds;
 mod settings;
+mod shape;
+mod validity;
 
-pub use admin::{Admin, ClusterStatus, DriveFault, DriveStatus, ShardStatus};
+pub use admin::{Admin, ClusterStatus, DriveFault, DriveStatus, GroupStatus, ShardStatus};
 pub use content::{FileSpec, mix_bits};
 pub use demo::{DemoArguments, run_demo};
-pub use local_cluster::{ClusterOptions, LocalCluster};
+pub use light_writers::LightWrite;
+pub use local_cluster::{ClusterOptions, DriveModel, LocalCluster};
 pub use report::Report;
+pub use settings::LINK_BYTES_PER_SECOND;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum BenchCommand {

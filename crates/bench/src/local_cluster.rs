@@ -13,15 +13,39 @@ use std::sync::{Arc, OnceLock, Weak};
 use anyhow::{Context, Result, anyhow, ensure};
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
+use shinglefs_zone::TimingModel;
 
 use crate::admin::{Admin, run_command};
+use crate::report::format_variant;
 
 const ADMIN_CONFIG_NAME: &str = "admin.toml";
 const INTERRUPTED_EXIT_CODE: i32 = 130;
 
 /// The clusters that the signal handler stops.
 static CLUSTERS: Mutex<Vec<Weak<Processes>>> = Mutex::new(Vec::new());
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum DriveModel {
+    /// Commands take as long as the backing file needs
+    #[default]
+    None,
+    /// 200 MB/s, 12 ms per seek and 4 ms per flush; links of 12.5 GB/s
+    Hdd,
+    /// Like hdd, but 260 MB/s in the first zone, 130 MB/s in the last, and 8.3 ms per flush
+    Smr,
+}
+
+impl DriveModel {
+    pub fn get_timing_model(self, scale: u32) -> Option<TimingModel> {
+        match self {
+            Self::None => None,
+            Self::Hdd => Some(TimingModel::for_hard_disk(scale)),
+            Self::Smr => Some(TimingModel::for_shingled_disk(scale)),
+        }
+    }
+}
 
 /// The options of `shinglefs local up`. Sizes are actual sizes, after scaling.
 #[derive(Clone, Debug, Serialize)]
@@ -33,7 +57,7 @@ pub struct ClusterOptions {
     pub metadata_drive_size_bytes: u64,
     pub shard_count: usize,
     pub mount_count: usize,
-    pub has_timing_model: bool,
+    pub drive_model: DriveModel,
     pub scale: u64,
 }
 
@@ -47,13 +71,17 @@ impl Default for ClusterOptions {
             metadata_drive_size_bytes: 512 << 20,
             shard_count: 4,
             mount_count: 2,
-            has_timing_model: false,
+            drive_model: DriveModel::None,
             scale: 1,
         }
     }
 }
 
 impl ClusterOptions {
+    pub fn has_timing_model(&self) -> bool {
+        self.drive_model != DriveModel::None
+    }
+
     pub fn drive_count(&self) -> usize {
         self.node_count * self.drives_per_node
     }
@@ -67,7 +95,6 @@ impl ClusterOptions {
     }
 
     fn to_arguments(&self) -> [String; 9] {
-        let drive_model = if self.has_timing_model { "hdd" } else { "none" };
         [
             format!("--nodes={}", self.node_count),
             format!("--drives-per-node={}", self.drives_per_node),
@@ -79,7 +106,7 @@ impl ClusterOptions {
             ),
             format!("--shards={}", self.shard_count),
             format!("--mounts={}", self.mount_count),
-            format!("--drive-model={drive_model}"),
+            format!("--drive-model={}", format_variant(self.drive_model)),
             format!("--scale={}", self.scale),
         ]
     }

@@ -41,7 +41,7 @@ pub fn run_probe(harness: &Harness, start: Instant, stop: &StopFlag) -> Result<V
     let run_thread = |thread: usize| {
         let name = (harness.settings.hosts).format_private_name(&format!("probe-{thread}"));
         let directory = mounts.ranks[thread % mounts.ranks.len()].join(&name);
-        let remote_directory = mounts.readers[thread % mounts.readers.len()].join(&name);
+        let remote_directory = mounts.readers[(thread + 1) % mounts.readers.len()].join(&name);
         create_directory(&directory)?;
         let mut rounds = Vec::new();
         let mut due_time = start + ROUND_INTERVAL * thread as u32 / THREAD_COUNT as u32;
@@ -86,9 +86,7 @@ fn summarize_rounds(rounds: &[ProbeRound], events: &[Event]) -> Vec<ProbeSummary
             let end_seconds = round.start_seconds + round.latencies_seconds.iter().sum::<f64>();
             phase == "all"
                 || events.iter().any(|event| {
-                    event.name == phase
-                        && event.start_seconds < end_seconds
-                        && round.start_seconds < event.end_seconds
+                    event.name == phase && event.overlaps(round.start_seconds, end_seconds)
                 })
         };
         let mut rounds: Vec<_> = rounds.iter().filter(is_in_phase).collect();

@@ -10,11 +10,11 @@ use shinglefs_protocol::MAX_DATA_COLUMN_COUNT;
 
 use crate::admin::{ClusterStatus, DriveFault, DriveStatus};
 use crate::background::{Background, run_with_background};
-use crate::checkpoint::count_reserved_checkpoints;
 use crate::checkpoint_store::CheckpointStore;
 use crate::harness::Harness;
 use crate::parallel::StopFlag;
 use crate::report::{Report, format_bytes, format_verdict};
+use crate::rounds::count_reserved_checkpoints;
 use crate::settings::{DEPLOYMENT_DRIVE_COUNT, Profile, Settings, SetupArguments, parse_seconds};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
@@ -186,7 +186,7 @@ fn sample_rebuild(
             status,
         });
         if has_started && degraded_count == 0 {
-            background.record_event("rebuild", start.elapsed().as_secs_f64());
+            background.record_event("rebuild", start, start.elapsed().as_secs_f64());
             return Ok(samples);
         }
         ensure!(
@@ -212,8 +212,9 @@ fn save_checkpoints(
 ) -> Result<Vec<f64>> {
     let (mut due_time, mut times) = (Instant::now() + interval / 4, Vec::new());
     while stop.sleep_until(due_time) {
-        let seconds = store.save_checkpoint(|_| Ok(()))?.rename_seconds;
-        background.record_event("checkpoint", seconds);
+        let start = Instant::now();
+        let seconds = store.save_checkpoint(&|_| Ok(()))?.rename_seconds;
+        background.record_event("checkpoint", start, seconds);
         times.push(seconds);
         store.apply_retention()?;
         due_time += interval;
@@ -259,7 +260,7 @@ pub fn run_rebuild(arguments: &RebuildArguments) -> Result<Report> {
     )?;
     let (dataset, mut store) = harness.prepare_data(count_reserved_checkpoints(0))?;
     let mut report = harness.create_report("rebuild");
-    let (samples, checkpoint_times) =
+    let ((samples, checkpoint_times), _) =
         run_with_background(&harness, dataset.as_ref(), &mut report, |background| {
             let stop = StopFlag::default();
             std::thread::scope(|scope| {
@@ -330,7 +331,7 @@ pub fn run_rebuild(arguments: &RebuildArguments) -> Result<Report> {
             format_verdict(summary.max_drive_time_share <= REPAIR_BUDGET)
         ),
     );
-    if options.has_timing_model {
+    if options.has_timing_model() {
         let drive_rate = summary.rebuilt_bytes as f64 * options.scale as f64
             / summary.rebuild_seconds
             / surviving_count as f64;

@@ -36,27 +36,22 @@ impl Report {
         displays_json: bool,
     ) -> Self {
         let options = &settings.cluster;
-        let profile = settings
-            .profile
-            .to_possible_value()
-            .expect("no profile is hidden");
-        let is_scale_model = has_profile_drives && options.has_timing_model && options.scale > 1;
-        let mut title = format!("bench {benchmark}, profile {}", profile.get_name());
+        let is_scale_model = has_profile_drives && options.has_timing_model() && options.scale > 1;
+        let mut title = format!(
+            "bench {benchmark}, profile {}",
+            format_variant(settings.profile)
+        );
         if is_scale_model {
             title += &format!(
-                " (scale model: bytes divided by {}, no CPU or network limits)",
+                " (scale model: bytes divided by {}, no CPU limits)",
                 options.scale
             );
         }
         let mut report = Self::with_title(title, displays_json);
         let drives = if has_profile_drives {
-            let timing = if options.has_timing_model {
-                "HDD timing"
-            } else {
-                "no timing"
-            };
+            let timing = format_variant(options.drive_model);
             format!(
-                "{} x {} emulated drives of {} zones of {}, {timing}",
+                "{} x {} emulated drives of {} zones of {}, timing model {timing}",
                 options.node_count,
                 options.drives_per_node,
                 options.zones_per_drive,
@@ -90,6 +85,17 @@ impl Report {
         self.fields.insert(name.to_owned(), value);
     }
 
+    /// Appends the rows of `sections`, and lists their fields under `name`. The fields of a single
+    /// section are also those of this report.
+    pub(crate) fn add_sections(&mut self, name: &str, sections: Vec<Report>) {
+        if let [section] = sections.as_slice() {
+            self.fields.extend(section.fields.clone());
+        }
+        self.add_field(name, sections.iter().map(Self::to_json).collect::<Value>());
+        self.rows
+            .extend(sections.into_iter().flat_map(|section| section.rows));
+    }
+
     /// Adds the worst and median of `seconds`, which is not empty, and the roofline.
     pub(crate) fn add_times(
         &mut self,
@@ -100,10 +106,7 @@ impl Report {
     ) {
         seconds.sort_by(f64::total_cmp);
         let count = seconds.len();
-        let (worst, median) = (
-            seconds[count - 1],
-            (seconds[(count - 1) / 2] + seconds[count / 2]) / 2.0,
-        );
+        let (worst, median) = (seconds[count - 1], compute_median(seconds.clone()));
         let rate = format_bytes(size_bytes as f64 / median);
         self.add_row(
             label,
@@ -116,7 +119,7 @@ impl Report {
             self.add_row(
                 "roofline",
                 format!(
-                    "{roofline:.3} s on idle drives; the worst is {:.1} times that",
+                    "{roofline:.3} s on idle drives and links; the worst is {:.1} times that",
                     worst / roofline
                 ),
             );
@@ -141,6 +144,18 @@ impl fmt::Display for Report {
             .iter()
             .try_for_each(|(label, text)| write!(formatter, "\n  {label:<20}{text}"))
     }
+}
+
+/// `values` is not empty.
+pub fn compute_median(mut values: Vec<f64>) -> f64 {
+    values.sort_by(f64::total_cmp);
+    (values[(values.len() - 1) / 2] + values[values.len() / 2]) / 2.0
+}
+
+/// Returns the name that `value` has on the command line.
+pub fn format_variant(value: impl ValueEnum) -> String {
+    let value = value.to_possible_value().expect("no variant is hidden");
+    value.get_name().to_owned()
 }
 
 /// Formats a byte count in decimal units.

@@ -13,15 +13,20 @@ use serde::Serialize;
 use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, BLOCK_SIZE_BYTES};
 
 use crate::hosts::HostArguments;
-use crate::local_cluster::ClusterOptions;
+use crate::local_cluster::{ClusterOptions, DriveModel, LocalCluster};
+use crate::shape::MAX_MOUNT_FACTOR;
 
 pub const DEPLOYMENT_DRIVE_COUNT: f64 = 1840.0;
-pub const DRIVE_BYTES_PER_SECOND: f64 = 200e6;
+/// 100 GbE.
+pub const LINK_BYTES_PER_SECOND: f64 = 12.5e9;
 pub const DRIVE_SEEK_SECONDS: f64 = 0.012;
 /// Drive bytes per file byte, with 8+2 parity and block trailers.
 pub const RAW_BYTES_PER_BYTE: f64 = 1.25 * BLOCK_SIZE_BYTES as f64 / BLOCK_PAYLOAD_BYTES as f64;
 const RANK_SIZE_BYTES: u64 = 120_000_000_000 / 512;
 const READER_COUNT: f64 = 1436.0;
+const LIGHT_WRITER_COUNT: f64 = 1500.0;
+const ZONE_SIZE_BYTES: u64 = 256 << 20;
+const MAX_SCALE: u64 = 256;
 const READER_BYTES_PER_SECOND: f64 = 100e9;
 const CHURN_BYTES_PER_SECOND: f64 = 2e9;
 const MEAN_FILE_SIZE_BYTES: u64 = 3_000_000;
@@ -42,6 +47,8 @@ pub enum Profile {
     Hdd,
     /// 20 x 6 drives at scale 64, 85% full and aged: 1/16 of the deployment
     ModelSmall,
+    /// Like model-small, but 512 zones per drive at scale 256: many free segments
+    ModelDeep,
     /// 80 x 23 drives at scale 256, 20% full: the whole deployment
     ModelFull,
 }
@@ -81,7 +88,13 @@ pub struct SetupArguments {
     /// Zones on each data drive
     #[arg(long, value_name = "COUNT")]
     pub zones_per_drive: Option<NonZeroU64>,
-    /// Number of ranks
+    /// Divisor of all bulk sizes and rates, in place of the profile's: a power of two up to 256
+    #[arg(long, value_name = "DIVISOR")]
+    pub scale: Option<u64>,
+    /// Timing of the drives and links, in place of the profile's
+    #[arg(long, value_name = "MODEL")]
+    pub drive_model: Option<DriveModel>,
+    /// Number of ranks of the standard shape
     #[arg(long = "ranks", value_name = "COUNT")]
     pub rank_count: Option<NonZeroUsize>,
     /// Number of mounts that ranks use. Readers and churn get further mounts
@@ -102,6 +115,13 @@ pub struct SetupArguments {
     /// Run without the paced readers
     #[arg(long)]
     pub no_readers: bool,
+    /// Run the readers on the mounts of the standard shape's ranks
+    #[arg(long, conflicts_with = "no_readers")]
+    pub readers_on_rank_mounts: bool,
+    /// Add library clients that each fsync a small file every second [default COUNT: the profile's
+    /// share of 1500]
+    #[arg(long = "light-writers", value_name = "COUNT")]
+    pub light_writer_count: Option<Option<u16>>,
     /// Make this many data drives ten times slower once the data is prepared, starting on node 0
     #[arg(
         long = "slow-drives",
@@ -135,10 +155,13 @@ pub struct Settings {
     pub rank_count: usize,
     pub rank_mount_count: usize,
     pub reader_mount_count: usize,
+    pub churn_mount_count: usize,
     pub rank_size_bytes: u64,
     pub write_size_bytes: usize,
     pub reader_count: usize,
     pub has_readers: bool,
+    pub has_readers_on_rank_mounts: bool,
+    pub light_writer_count: usize,
     pub read_size_bytes: usize,
     pub reader_bytes_per_second: f64,
     pub churn_bytes_per_second: f64,
@@ -155,15 +178,24 @@ impl Profile {
             Self::Capacity => (12, 2, 1024, 4, 256),
             Self::Hdd => (12, 2, 32, 4, 1),
             Self::ModelSmall => (20, 6, 64, 4, 64),
+            Self::ModelDeep => (20, 6, 512, 4, 256),
             Self::ModelFull => (80, 23, 64, 64, 256),
         };
         ClusterOptions {
             node_count,
             drives_per_node,
             zones_per_drive,
-            zone_size_bytes: (256 << 20) / scale,
+            zone_size_bytes: ZONE_SIZE_BYTES / scale,
             shard_count,
-            has_timing_model: self != Self::Capacity,
+            drive_model: match self {
+                Self::Capacity => DriveModel::None,
+                _ => DriveModel::Hdd,
+            },
+            // The snapshots of `model-deep` hold eight times the files of `model-small`.
+            metadata_drive_size_bytes: match self {
+                Self::ModelDeep => 2 << 30,
+                _ => base.metadata_drive_size_bytes,
+            },
             scale,
             ..base
         }
@@ -174,12 +206,20 @@ impl Settings {
     pub fn new(arguments: &SetupArguments, default_profile: Profile) -> Result<Self> {
         let profile = arguments.profile.unwrap_or(default_profile);
         let mut cluster = profile.get_cluster_options();
+        cluster.drive_model = arguments.drive_model.unwrap_or(cluster.drive_model);
+        if let Some(scale) = arguments.scale {
+            ensure!(
+                scale.is_power_of_two() && scale <= MAX_SCALE,
+                "--scale is {scale}, expected a power of two up to {MAX_SCALE}"
+            );
+            (cluster.scale, cluster.zone_size_bytes) = (scale, ZONE_SIZE_BYTES / scale);
+        }
         let drive_share = cluster.drive_count() as f64 / DEPLOYMENT_DRIVE_COUNT;
         let (load_share, fill, rank_mount_count, reader_mount_count, churn_mount_count) =
             match profile {
                 Profile::Plain | Profile::Hdd => (drive_share, 0.0, 1, 1, 1),
                 Profile::Capacity => (drive_share, AGED_FILL, 1, 1, 2),
-                Profile::ModelSmall => (1.0 / 16.0, AGED_FILL, 4, 6, 2),
+                Profile::ModelSmall | Profile::ModelDeep => (1.0 / 16.0, AGED_FILL, 4, 6, 2),
                 Profile::ModelFull => (1.0, 0.2, 64, 32, 8),
             };
         let rank_count = arguments
@@ -220,7 +260,19 @@ impl Settings {
         );
         let churn_factor = arguments.churn_factor.map_or(1, NonZeroU8::get);
         let default_thread_count = (16 * std::thread::available_parallelism()?.get()).min(512);
-        Ok(Self {
+        let light_writer_count = arguments.light_writer_count.map_or(0, |count| {
+            count.map_or(
+                (LIGHT_WRITER_COUNT * load_share).round() as usize,
+                usize::from,
+            )
+        });
+        ensure!(
+            light_writer_count == 0
+                || arguments.existing_mounts.is_empty()
+                || arguments.config.is_some(),
+            "--light-writers needs --config with --mount"
+        );
+        let mut settings = Self {
             profile,
             cluster,
             hosts: HostArguments::default(),
@@ -230,10 +282,13 @@ impl Settings {
             rank_count,
             rank_mount_count,
             reader_mount_count,
+            churn_mount_count,
             rank_size_bytes,
             write_size_bytes,
             reader_count: (READER_COUNT * load_share).round() as usize,
             has_readers: !arguments.no_readers,
+            has_readers_on_rank_mounts: arguments.readers_on_rank_mounts,
+            light_writer_count,
             read_size_bytes: (8 << 20) / scale as usize,
             reader_bytes_per_second: READER_BYTES_PER_SECOND * load_share / scale as f64,
             churn_bytes_per_second: f64::from(churn_factor) * CHURN_BYTES_PER_SECOND * load_share
@@ -243,7 +298,13 @@ impl Settings {
             fill_thread_count: arguments
                 .fill_thread_count
                 .map_or(default_thread_count, NonZeroUsize::get),
-        })
+        };
+        // The number of a local cluster's mounts is fixed, and a later run may have any shape.
+        let is_reused = (arguments.directory.as_deref()).is_some_and(LocalCluster::exists);
+        if arguments.existing_mounts.is_empty() && (arguments.keep || is_reused) {
+            settings.reserve_saver_mounts(MAX_MOUNT_FACTOR);
+        }
+        Ok(settings)
     }
 
     /// Returns the share of one of several hosts. Reader and mount counts are rounded up.
@@ -258,12 +319,12 @@ impl Settings {
             "--host-count is {count}, expected a divisor of the {} ranks",
             self.rank_count
         );
-        let churn_mount_count = self.churn_mount_count().div_ceil(count);
+        self.churn_mount_count = self.churn_mount_count.div_ceil(count);
+        self.light_writer_count = self.light_writer_count.div_ceil(count);
         self.rank_count /= count;
         self.rank_mount_count = self.rank_mount_count.div_ceil(count);
         self.reader_mount_count = self.reader_mount_count.div_ceil(count);
-        self.cluster.mount_count =
-            self.rank_mount_count + self.reader_mount_count + churn_mount_count;
+        self.cluster.mount_count = self.count_standard_mounts();
         self.reader_count = self.reader_count.div_ceil(count);
         self.reader_bytes_per_second /= count as f64;
         self.churn_bytes_per_second /= count as f64;
@@ -271,8 +332,14 @@ impl Settings {
         Ok(self)
     }
 
-    pub fn churn_mount_count(&self) -> usize {
-        self.cluster.mount_count - self.rank_mount_count - self.reader_mount_count
+    pub fn count_standard_mounts(&self) -> usize {
+        self.rank_mount_count + self.reader_mount_count + self.churn_mount_count
+    }
+
+    /// Adds mounts, so that ranks can use `factor` times those of the standard shape.
+    pub fn reserve_saver_mounts(&mut self, factor: usize) {
+        let count = self.count_standard_mounts() + (factor - 1) * self.rank_mount_count;
+        self.cluster.mount_count = self.cluster.mount_count.max(count);
     }
 
     pub fn checkpoint_size_bytes(&self) -> u64 {
@@ -281,7 +348,11 @@ impl Settings {
 
     /// The default time between the starts of two checkpoints.
     pub fn get_default_interval(&self) -> Duration {
-        Duration::from_secs(if self.cluster.has_timing_model { 20 } else { 2 })
+        Duration::from_secs(if self.cluster.has_timing_model() {
+            20
+        } else {
+            2
+        })
     }
 
     pub fn require_fill(&self) -> Result<()> {

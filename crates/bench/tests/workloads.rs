@@ -34,6 +34,18 @@ fn run_on_directory(arguments: &str, directory: &Path) -> anyhow::Result<Value> 
     )
 }
 
+fn run_on_two_hosts(arguments: &str, directory: &Path) -> [Value; 2] {
+    let run_host = |index: usize| {
+        let arguments =
+            format!("{arguments} --interval 0 --host-count 2 --host-index {index} --run-id 1");
+        run_on_directory(&arguments, directory).unwrap()
+    };
+    std::thread::scope(|scope| {
+        let other = scope.spawn(|| run_host(1));
+        [run_host(0), other.join().unwrap()]
+    })
+}
+
 fn list_names(directory: &Path) -> Vec<String> {
     let entries = fs::read_dir(directory).unwrap();
     let mut names: Vec<_> = entries
@@ -72,16 +84,7 @@ fn checkpoint_applies_retention_and_holds_fill_level() {
 #[test]
 fn hosts_share_checkpoints_fill_level_and_report() {
     let directory = tempfile::tempdir().unwrap();
-    let run_host = |index: usize| {
-        let arguments = format!(
-            "checkpoint --checkpoints 1 --interval 0 --host-count 2 --host-index {index} --run-id 1"
-        );
-        run_on_directory(&arguments, directory.path()).unwrap()
-    };
-    let reports = std::thread::scope(|scope| {
-        let other = scope.spawn(|| run_host(1));
-        [run_host(0), other.join().unwrap()]
-    });
+    let reports = run_on_two_hosts("checkpoint --checkpoints 1", directory.path());
     for field in ["checkpoints", "readers", "churn_pace"] {
         assert_eq!(reports[0][field], reports[1][field], "{field}");
     }
@@ -90,6 +93,59 @@ fn hosts_share_checkpoints_fill_level_and_report() {
     assert_eq!(list_names(&root.join("checkpoints/step+0001")), expected);
     let fill = sum_file_sizes(&root) as f64 * 1.25 * 4096.0 / 4080.0 / 8e6;
     assert!((fill - 0.85).abs() < 0.02, "fill={fill}");
+}
+
+const ALL_SHAPES: &str = "large,jobs,random,wide,narrow,standard,many-files,shared-file,directory";
+
+#[test]
+fn every_shape_is_saved_within_the_fill_level() {
+    let directory = tempfile::tempdir().unwrap();
+    let arguments =
+        format!("checkpoint --checkpoints 1 --interval 0 --keep --seed 1 --shape {ALL_SHAPES}");
+    let report = run_on_directory(&arguments, directory.path()).unwrap();
+    let shapes = report["shapes"].as_array().unwrap();
+    let names: Vec<_> = shapes
+        .iter()
+        .map(|shape| shape["shape"].as_str().unwrap())
+        .collect();
+    assert_eq!(names.join(","), ALL_SHAPES);
+    assert_eq!(shapes[0]["checkpoints"][0]["size_bytes"], 11 * 4 * 20001);
+    assert_eq!(shapes[1]["worst_job_seconds"].as_array().unwrap().len(), 4);
+
+    let checkpoints = directory.path().join("shinglefs-bench/checkpoints");
+    assert_eq!(list_names(&checkpoints.join("step+0007")).len(), 4 * 16);
+    assert_eq!(list_names(&checkpoints.join("step+0008")), ["all-ranks"]);
+    let link = checkpoints.join("latest");
+    assert_eq!(fs::read_link(&link).unwrap(), Path::new("step+0009"));
+    fs::remove_file(link).unwrap();
+    assert!(sum_file_sizes(&checkpoints) <= 6 * 4 * 20001);
+}
+
+#[test]
+fn every_shape_is_restored_in_slices() {
+    let directory = tempfile::tempdir().unwrap();
+    let arguments =
+        format!("restore --restores 2 --interval 0 --slices 3 --seed 1 --shape {ALL_SHAPES}");
+    let report = run_on_directory(&arguments, directory.path()).unwrap();
+    for shape in report["shapes"].as_array().unwrap() {
+        let restore = &shape["restores"][1];
+        assert!(restore["rank_file_seconds"].as_f64().unwrap() > 0.0);
+        assert_eq!(
+            restore["shared_file_seconds"].is_f64(),
+            shape["shape"] == "standard"
+        );
+    }
+}
+
+#[test]
+fn hosts_restore_slices_that_other_hosts_wrote() {
+    let directory = tempfile::tempdir().unwrap();
+    let reports = run_on_two_hosts(
+        "restore --restores 1 --slices 2 --shape shared-file",
+        directory.path(),
+    );
+    assert_eq!(reports[0]["restores"], reports[1]["restores"]);
+    assert_eq!(reports[0]["restores"][0]["size_bytes"], 4 * 20001);
 }
 
 #[test]
@@ -118,7 +174,7 @@ fn reused_directory_is_verified_and_must_match_options() {
 fn restore_and_corpus_report_results_and_delete_only_their_files() {
     let directory = tempfile::tempdir().unwrap();
     fs::write(directory.path().join("unrelated"), "content").unwrap();
-    let report = run_on_directory("restore --restores 2", directory.path()).unwrap();
+    let report = run_on_directory("restore --restores 2 --interval 0", directory.path()).unwrap();
     assert_eq!(report["restores"].as_array().unwrap().len(), 2);
     let report = run_on_directory("corpus --duration 1 --threads 2", directory.path()).unwrap();
     let patterns = report["patterns"].as_array().unwrap();
@@ -137,6 +193,11 @@ fn invalid_options_fail_before_any_file_is_created() {
     let path = directory.path().join("cluster");
     for (arguments, expected) in [
         ("checkpoint --fill 85", "--fill is 85"),
+        ("checkpoint --scale 100", "--scale is 100"),
+        (
+            "restore --fault flap --fault-period 0",
+            "--fault-period is 0",
+        ),
         ("checkpoint --rank-size 0", "--rank-size is 0"),
         (
             "checkpoint --fault kill --checkpoints 1",

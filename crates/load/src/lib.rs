@@ -7,6 +7,7 @@
 
 mod fill;
 mod latency;
+mod light_writers;
 mod list;
 mod observer;
 mod operations;
@@ -24,6 +25,7 @@ use shinglefs_environment::Environment;
 use shinglefs_protocol::Address;
 use shinglefs_rpc::{Network, RpcClient};
 
+pub use light_writers::{LightWriterArguments, run_light_writers};
 use observer::Observer;
 use tree::Tree;
 

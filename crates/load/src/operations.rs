@@ -86,7 +86,7 @@ pub fn query_with_mount(operation: Operation, path: PathBuf, index: u32) -> Resu
     verify_attributes(index, metadata.uid(), metadata.len())
 }
 
-fn verify_content(path: PathBuf, index: u32, content: &[u8]) -> Result<()> {
+pub fn verify_content(path: PathBuf, index: u32, content: &[u8]) -> Result<()> {
     let spec = create_file_spec(path, index);
     spec.verify_size(content.len() as u64)?;
     spec.verify_bytes(0, content)
@@ -116,16 +116,25 @@ pub async fn mutate_with_library(
                 create_new_inode(parent, temporary_name.clone(), index),
             )
             .await?;
-            let request = RenameEntry {
-                source_parent: parent,
-                source_name: temporary_name.into(),
-                target_parent: parent,
-                target_name: name.into(),
-                mode: RenameMode::Replace,
-            };
-            Ok(client.rename_entry(request).await?)
+            rename_file(client, parent, temporary_name, name).await
         }
     }
+}
+
+pub async fn rename_file(
+    client: &Client,
+    parent: InodeId,
+    source_name: String,
+    target_name: String,
+) -> Result<()> {
+    let request = RenameEntry {
+        source_parent: parent,
+        source_name: source_name.into(),
+        target_parent: parent,
+        target_name: target_name.into(),
+        mode: RenameMode::Replace,
+    };
+    Ok(client.rename_entry(request).await?)
 }
 
 pub fn mutate_with_mount(operation: Operation, directory: &Path, index: u32) -> Result<()> {

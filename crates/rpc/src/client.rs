@@ -31,6 +31,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::frame::{
     Batch, Frame, FrameKind, FrameReader, create_protocol_error, exchange_versions,
 };
+use crate::link::RateLimit;
 use crate::relay::{RelayTable, relay_call};
 use crate::{ChainedTask, Connection, Network, spawn_chained};
 
@@ -408,11 +409,12 @@ async fn run_connection(
     let connection = tokio::time::timeout(CONNECT_TIMEOUT, connect(network, address))
         .await
         .map_err(|_| io::Error::other(format!("no connection within {CONNECT_TIMEOUT:?}")))??;
+    let link = connection.link.clone();
     connection
         .run(|reader, writer| {
             (
-                receive_responses(reader, calls),
-                send_requests(writer, calls),
+                receive_responses(reader, link.incoming, calls),
+                send_requests(writer, link.outgoing, calls),
             )
         })
         .await
@@ -432,22 +434,26 @@ async fn connect(network: &dyn Network, address: &str) -> io::Result<Connection>
 
 async fn send_requests(
     mut writer: impl AsyncWrite + Unpin,
+    limit: RateLimit,
     calls: &CallTable,
 ) -> io::Result<Infallible> {
     loop {
-        calls.wait_for_batch().await.write_to(&mut writer).await?;
+        let batch = calls.wait_for_batch().await;
+        batch.write_to(&mut writer, &limit).await?;
     }
 }
 
 async fn receive_responses(
     reader: impl AsyncRead + Unpin,
+    limit: RateLimit,
     calls: &CallTable,
 ) -> io::Result<Infallible> {
-    let mut reader = FrameReader::new(InspectReader::new(reader, |bytes: &[u8]| {
+    let reader = InspectReader::new(reader, |bytes: &[u8]| {
         calls
             .received_bytes
             .fetch_add(bytes.len() as u64, Ordering::Relaxed);
-    }));
+    });
+    let mut reader = FrameReader::new(reader, limit);
     loop {
         let header = reader.read_header().await?;
         let (body, payload) = reader.read_content(&header).await?;

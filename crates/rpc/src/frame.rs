@@ -15,6 +15,7 @@ use shinglefs_protocol::{Error, PROTOCOL_VERSION, Result, codec};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 
 use crate::Stream;
+use crate::link::RateLimit;
 
 /// Limit of the encoded size of a request or response.
 pub const MAX_BODY_BYTES: usize = 16 << 20;
@@ -154,6 +155,7 @@ impl Frame {
 pub(crate) struct Batch {
     buffers: Vec<Bytes>,
     size_bytes: usize,
+    payload_bytes: usize,
 }
 
 impl Batch {
@@ -168,12 +170,18 @@ impl Batch {
     pub fn push(&mut self, mut frame: Frame) {
         frame.header.encode(&mut frame.prefix);
         self.size_bytes += HEADER_BYTES + frame.header.content_bytes();
+        self.payload_bytes += frame.header.payload_bytes;
         self.buffers.push(frame.prefix.into());
         self.buffers
             .extend(frame.payload.into_iter().filter(|piece| !piece.is_empty()));
     }
 
-    pub async fn write_to(self, writer: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
+    pub async fn write_to(
+        self,
+        writer: &mut (impl AsyncWrite + Unpin),
+        limit: &RateLimit,
+    ) -> io::Result<()> {
+        limit.wait_for_turn(self.payload_bytes).await;
         let mut slices: Vec<_> = self
             .buffers
             .iter()
@@ -190,28 +198,33 @@ impl Batch {
     }
 }
 
-pub(crate) struct FrameReader<R>(BufReader<R>);
+pub(crate) struct FrameReader<R> {
+    reader: BufReader<R>,
+    limit: RateLimit,
+}
 
 impl<R: AsyncRead + Unpin> FrameReader<R> {
-    pub fn new(reader: R) -> Self {
-        Self(BufReader::with_capacity(READ_BUFFER_BYTES, reader))
+    pub fn new(reader: R, limit: RateLimit) -> Self {
+        let reader = BufReader::with_capacity(READ_BUFFER_BYTES, reader);
+        Self { reader, limit }
     }
 
     pub async fn read_header(&mut self) -> io::Result<Header> {
         let mut bytes = [0; HEADER_BYTES];
-        self.0.read_exact(&mut bytes).await?;
+        self.reader.read_exact(&mut bytes).await?;
         Header::decode(&bytes)
     }
 
     /// Returns the body and the payload that follow `header`.
     pub async fn read_content(&mut self, header: &Header) -> io::Result<(Bytes, Bytes)> {
+        self.limit.wait_for_turn(header.payload_bytes).await;
         let body = self.read_bytes(header.body_bytes).await?;
         Ok((body, self.read_bytes(header.payload_bytes).await?))
     }
 
     /// Discards the body and the payload that follow `header`, without allocating.
     pub async fn skip_content(&mut self, header: &Header) -> io::Result<()> {
-        let mut content = (&mut self.0).take(header.content_bytes() as u64);
+        let mut content = (&mut self.reader).take(header.content_bytes() as u64);
         tokio::io::copy_buf(&mut content, &mut tokio::io::sink()).await?;
         if content.limit() > 0 {
             return Err(io::ErrorKind::UnexpectedEof.into());
@@ -222,7 +235,7 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
     async fn read_bytes(&mut self, length_bytes: usize) -> io::Result<Bytes> {
         let mut buffer = Vec::with_capacity(length_bytes).limit(length_bytes);
         while buffer.has_remaining_mut() {
-            if self.0.read_buf(&mut buffer).await? == 0 {
+            if self.reader.read_buf(&mut buffer).await? == 0 {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
         }

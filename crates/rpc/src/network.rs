@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 use shinglefs_protocol::{Address, Role};
 use tokio::io::{AsyncRead, AsyncWrite, ReadHalf, WriteHalf};
 
+use crate::Link;
+
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
@@ -46,6 +48,8 @@ pub struct Peer {
 pub struct Connection {
     pub stream: Box<dyn Stream>,
     pub peer: Peer,
+    /// The link of this end.
+    pub link: Link,
     /// Completes when the peer's certificate is revoked. The connection must then be closed.
     pub revocation: BoxFuture<'static, io::Error>,
 }

@@ -24,6 +24,7 @@ use crate::admission::{ConnectionBudgets, Reservation, ServerBudgets};
 use crate::frame::{
     Batch, Frame, FrameKind, FrameReader, Header, create_protocol_error, exchange_versions,
 };
+use crate::link::RateLimit;
 use crate::{Handshake, Listener, Router};
 
 const MAX_CONNECTION_COUNT: usize = 16_384;
@@ -121,11 +122,12 @@ async fn run_connection(
         responses: sender,
         handlers,
     };
+    let link = connection.link.clone();
     connection
         .run(|reader, writer| {
             (
-                dispatcher.receive_requests(reader),
-                send_responses(writer, receiver),
+                dispatcher.receive_requests(FrameReader::new(reader, link.incoming)),
+                send_responses(writer, link.outgoing, receiver),
             )
         })
         .await
@@ -141,8 +143,10 @@ struct Dispatcher<'a> {
 }
 
 impl Dispatcher<'_> {
-    async fn receive_requests(mut self, reader: impl AsyncRead + Unpin) -> io::Result<Infallible> {
-        let mut reader = FrameReader::new(reader);
+    async fn receive_requests(
+        mut self,
+        mut reader: FrameReader<impl AsyncRead + Unpin>,
+    ) -> io::Result<Infallible> {
         loop {
             let header = reader.read_header().await?;
             if header.kind != FrameKind::Request {
@@ -213,6 +217,7 @@ async fn queue_response(
 
 async fn send_responses(
     mut writer: impl AsyncWrite + Unpin,
+    limit: RateLimit,
     mut responses: mpsc::Receiver<QueuedResponse>,
 ) -> io::Result<Infallible> {
     let mut reservations = Vec::new();
@@ -228,7 +233,7 @@ async fn send_responses(
                 responses.try_recv().ok()
             };
         }
-        timeout(FRAME_TIMEOUT, batch.write_to(&mut writer)).await??;
+        timeout(FRAME_TIMEOUT, batch.write_to(&mut writer, &limit)).await??;
         reservations.clear();
     }
 }

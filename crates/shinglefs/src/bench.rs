@@ -1,10 +1,11 @@
 //! `bench`: the benchmarks that use mounts, and the metadata load that uses the client library.
 
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Result;
 use shinglefs_environment::Environment;
-use shinglefs_load::{Connector, LoadArguments, run_load};
+use shinglefs_load::{Connector, LightWriterArguments, LoadArguments, run_light_writers, run_load};
 use shinglefs_protocol::Role;
 
 use crate::config::{AdminConfig, ConfigFile};
@@ -13,7 +14,7 @@ use crate::process::{count_cores, print_line, run_on_workers};
 #[derive(clap::Subcommand)]
 pub enum BenchCommand {
     #[command(flatten)]
-    Mounted(shinglefs_bench::BenchCommand),
+    Mounted(Box<shinglefs_bench::BenchCommand>),
     /// Load the metadata shards of a running cluster from many clients
     Metadata {
         /// Threads that run the library clients [default: one per core]
@@ -22,21 +23,44 @@ pub enum BenchCommand {
         #[command(flatten)]
         arguments: LoadArguments,
     },
+    /// The process behind --light-writers; it runs until stdin closes
+    #[command(hide = true)]
+    LightWriters(LightWriterArguments),
+}
+
+fn create_connector(config_path: &Path) -> Result<Connector> {
+    let mut access = AdminConfig::load(config_path)?.cluster;
+    // The clients of one process stand for as many hosts, which share no link.
+    access.emulated_link = false;
+    Ok(Connector {
+        network: Arc::new(access.create_network(Role::Admin)?),
+        seeds: access.list_seeds(),
+        environment: Environment::from_system(),
+    })
+}
+
+async fn wait_for_end_of_input() {
+    let read_input = || std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
+    // An error ends the input too.
+    let _ = tokio::task::spawn_blocking(read_input).await;
 }
 
 pub fn run_bench(command: BenchCommand) -> Result<()> {
     match command {
-        BenchCommand::Mounted(command) => shinglefs_bench::run_bench(command),
+        BenchCommand::Mounted(command) => shinglefs_bench::run_bench(*command),
+        BenchCommand::LightWriters(arguments) => {
+            let connector = create_connector(&arguments.config)?;
+            run_on_workers(count_cores(), async {
+                let (on_start, stop) = (|| print_line("started"), wait_for_end_of_input());
+                let writes = run_light_writers(&arguments, connector, on_start, stop).await?;
+                print_line(serde_json::to_string(&writes)?)
+            })
+        }
         BenchCommand::Metadata {
             thread_count,
             arguments,
         } => {
-            let access = AdminConfig::load(&arguments.config)?.cluster;
-            let connector = Connector {
-                network: Arc::new(access.create_network(Role::Admin)?),
-                seeds: access.list_seeds(),
-                environment: Environment::from_system(),
-            };
+            let connector = create_connector(&arguments.config)?;
             let thread_count = thread_count.map_or(count_cores(), |count| count.get().into());
             run_on_workers(thread_count, async {
                 print_line(run_load(&arguments, connector).await?)

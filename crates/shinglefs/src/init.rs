@@ -111,6 +111,8 @@ pub fn write_cluster_files(definition: &ClusterDefinition, directory: &Path) -> 
             zone_size: definition.zone_size,
             scale: definition.scale,
             encryption: definition.encryption,
+            emulated_link: (definition.emulator.as_ref())
+                .is_some_and(|emulator| emulator.drive_model != crate::config::DriveModel::None),
             credentials: path.file_name().unwrap_or_default().into(),
             seeds: definition
                 .nodes

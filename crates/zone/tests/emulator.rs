@@ -195,6 +195,21 @@ async fn stall_and_slowdown_delay_commands() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn shingled_model_halves_the_rate_in_the_last_zone() {
+    let model = Some(TimingModel::for_shingled_disk(260));
+    let drive = Emulator::create_in_memory(GEOMETRY, model, Environment::from_seed(0));
+    for (zone, transfer_us) in [(0, 409_600), (GEOMETRY.zone_count - 1, 819_200)] {
+        let start = Instant::now();
+        write_blocks(&drive, ZoneId(zone), 0, &[1; 100])
+            .await
+            .unwrap();
+        drive.flush().await.unwrap();
+        let expected = Duration::from_micros(12_000 + transfer_us + 8_300);
+        assert!(start.elapsed().abs_diff(expected) <= Duration::from_millis(1));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn timing_model_charges_seeks_transfers_and_flushes() {
     let drive = create_timed_drive(64);
     let start = Instant::now();

@@ -208,6 +208,7 @@ impl MemoryHost {
         }
         let (outbound, inbound) = (state.create_pipe(outbound), state.create_pipe(inbound));
         let create_end = |incoming, outgoing, peer| Connection {
+            link: crate::Link::default(),
             stream: Box::new(MemoryStream::new(
                 incoming,
                 outgoing,

@@ -33,7 +33,7 @@ use self::record::convert_error;
 use self::stream::RecordStream;
 use crate::credentials::SERVER_NAME;
 use crate::{
-    CertificateInfo, CertificateSerial, Connection, Credentials, CredentialsError, Handshake,
+    CertificateInfo, CertificateSerial, Connection, Credentials, CredentialsError, Handshake, Link,
     Listener, Network, Stream,
 };
 
@@ -58,6 +58,7 @@ pub enum Encryption {
 #[derive(Clone)]
 pub struct TlsNetwork {
     encryption: Encryption,
+    link: Link,
     configs: Arc<Mutex<TlsConfigs>>,
     revoked_serials: watch::Sender<BTreeSet<CertificateSerial>>,
 }
@@ -122,9 +123,15 @@ impl TlsNetwork {
     ) -> Result<Self, CredentialsError> {
         Ok(Self {
             encryption,
+            link: Link::default(),
             configs: Arc::new(Mutex::new(TlsConfigs::new(credentials, encryption)?)),
             revoked_serials: watch::Sender::default(),
         })
+    }
+
+    /// Sends and receives all payloads through `link`.
+    pub fn with_link(self, link: Link) -> Self {
+        Self { link, ..self }
     }
 
     pub fn get_info(&self) -> CertificateInfo {
@@ -202,6 +209,7 @@ impl TlsNetwork {
         Ok(Connection {
             stream,
             peer,
+            link: self.link.clone(),
             revocation: revocation.boxed(),
         })
     }

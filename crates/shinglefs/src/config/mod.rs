@@ -19,9 +19,8 @@ pub use settings::{
     Budget, Budgets, ClusterAccess, DEFAULT_METADATA_DRIVE_SIZE, EmulatorSettings, MountSettings,
     NodeSettings,
 };
-pub use values::{
-    DriveModel, Endpoint, HexClusterId, Period, Size, ZoneSize, format_hex_id, parse_hex_id,
-};
+pub use shinglefs_bench::DriveModel;
+pub use values::{Endpoint, HexClusterId, Period, Size, ZoneSize, format_hex_id, parse_hex_id};
 
 pub const DEFAULT_SHARD_COUNT: u16 = 4;
 const DEFAULT_STATUS_ADDRESS: &str = "127.0.0.1:7480";

@@ -5,11 +5,12 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
+use shinglefs_bench::LINK_BYTES_PER_SECOND;
 use shinglefs_client::ClientConfig;
 use shinglefs_maintenance::MaintenanceConfig;
 use shinglefs_protocol::Address;
 use shinglefs_protocol::cluster::ClusterParameters;
-use shinglefs_rpc::{Credentials, Encryption, TlsNetwork};
+use shinglefs_rpc::{Credentials, Encryption, Link, TlsNetwork};
 use shinglefs_zone::{DEFAULT_MAX_OPEN_ZONE_COUNT, DeviceGeometry, DriveKind, TimingModel};
 
 use super::{DriveModel, Endpoint, HexClusterId, KeyError, Period, Size, ZoneSize, ensure_key};
@@ -40,6 +41,9 @@ pub struct ClusterAccess {
     pub scale: NonZeroU32,
     #[serde(default = "get_true")]
     pub encryption: bool,
+    /// Limits the process to the link rate of the drive models, divided by `scale`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub emulated_link: bool,
     pub credentials: PathBuf,
     pub seeds: Vec<Endpoint>,
 }
@@ -84,7 +88,11 @@ impl ClusterAccess {
         } else {
             Encryption::AuthenticateOnly
         };
-        Ok(TlsNetwork::new(&credentials, encryption)?)
+        let link = match self.emulated_link {
+            true => Link::new(LINK_BYTES_PER_SECOND / f64::from(self.scale.get())),
+            false => Link::default(),
+        };
+        Ok(TlsNetwork::new(&credentials, encryption)?.with_link(link))
     }
 }
 
@@ -144,7 +152,7 @@ impl EmulatorSettings {
         } else {
             1
         };
-        (self.drive_model == DriveModel::Hdd).then(|| TimingModel::for_hard_disk(scale))
+        self.drive_model.get_timing_model(scale)
     }
 }
 

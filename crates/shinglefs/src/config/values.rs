@@ -212,16 +212,6 @@ impl fmt::Display for HexClusterId {
     }
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
-#[serde(rename_all = "lowercase")]
-pub enum DriveModel {
-    /// Commands take as long as the backing file needs
-    #[default]
-    None,
-    /// 200 MB/s, 12 ms per seek and 4 ms per flush
-    Hdd,
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -147,7 +147,7 @@ fn drive_model_switches_every_drive_that_has_a_timing_model() {
     let cluster = TestCluster::start_with_options(shinglefs_bench::ClusterOptions {
         node_count: 5,
         mount_count: 0,
-        has_timing_model: true,
+        drive_model: shinglefs_bench::DriveModel::Smr,
         ..Default::default()
     });
     let text = cluster

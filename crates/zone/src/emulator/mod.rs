@@ -272,6 +272,8 @@ impl Drive {
                         position_bytes: u64::from(zone.0) * self.geometry.zone_size_bytes
                             + offset_bytes,
                         length_bytes,
+                        zone_fraction: f64::from(zone.0)
+                            / f64::from(self.geometry.zone_count.max(2) - 1),
                     },
                     Err(_) => Cost::Free,
                 }

@@ -12,7 +12,10 @@ const MAX_LATENESS_CREDIT: Duration = Duration::from_millis(4);
 /// The service times of a drive that executes one command at a time.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct TimingModel {
+    /// In the first zone.
     pub transfer_bytes_per_second: f64,
+    /// The rate in the last zone, as a fraction of that in the first. It is linear in between.
+    pub last_zone_rate_fraction: f64,
     /// Cost of a transfer that does not start where the previous one ended.
     pub seek_time: Duration,
     /// Cost of a flush, finish or reset.
@@ -24,8 +27,20 @@ impl TimingModel {
     pub fn for_hard_disk(scale: u32) -> Self {
         Self {
             transfer_bytes_per_second: 200e6 / f64::from(scale.max(1)),
+            last_zone_rate_fraction: 1.0,
             seek_time: Duration::from_millis(12),
             command_time: Duration::from_millis(4),
+        }
+    }
+
+    /// A drive whose rate falls from 260 to 130 MB/s, divided by `scale`, and whose commands take
+    /// one revolution at 7,200 rpm.
+    pub fn for_shingled_disk(scale: u32) -> Self {
+        Self {
+            transfer_bytes_per_second: 260e6 / f64::from(scale.max(1)),
+            last_zone_rate_fraction: 0.5,
+            command_time: Duration::from_micros(8300),
+            ..Self::for_hard_disk(scale)
         }
     }
 }
@@ -39,6 +54,8 @@ pub(super) enum Cost {
     Transfer {
         position_bytes: u64,
         length_bytes: u64,
+        /// From 0 in the first zone to 1 in the last.
+        zone_fraction: f64,
     },
 }
 
@@ -70,14 +87,15 @@ impl VirtualClock {
                 Cost::Transfer {
                     position_bytes,
                     length_bytes,
+                    zone_fraction,
                 } => {
+                    let bytes_per_second = model.transfer_bytes_per_second
+                        * (1.0 - zone_fraction * (1.0 - model.last_zone_rate_fraction));
                     let end_bytes = position_bytes.saturating_add(length_bytes);
                     let is_seek =
                         self.head_position_bytes.replace(end_bytes) != Some(position_bytes);
                     model.seek_time * u32::from(is_seek)
-                        + Duration::from_secs_f64(
-                            length_bytes as f64 / model.transfer_bytes_per_second,
-                        )
+                        + Duration::from_secs_f64(length_bytes as f64 / bytes_per_second)
                 }
             };
         let start = match (self.busy_until, self.last_return) {

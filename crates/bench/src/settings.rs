@@ -324,7 +324,9 @@ impl Settings {
         self.rank_count /= count;
         self.rank_mount_count = self.rank_mount_count.div_ceil(count);
         self.reader_mount_count = self.reader_mount_count.div_ceil(count);
-        self.cluster.mount_count = self.count_standard_mounts();
+        if count > 1 {
+            self.cluster.mount_count = self.count_standard_mounts();
+        }
         self.reader_count = self.reader_count.div_ceil(count);
         self.reader_bytes_per_second /= count as f64;
         self.churn_bytes_per_second /= count as f64;
@@ -377,6 +379,19 @@ pub fn parse_seconds(text: &str) -> Result<Duration> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn kept_cluster_has_mounts_for_every_shape() {
+        let arguments = SetupArguments {
+            keep: true,
+            ..SetupArguments::default()
+        };
+        let settings = Settings::new(&arguments, Profile::ModelSmall).unwrap();
+        let settings = settings
+            .divide_between_hosts(&HostArguments::default())
+            .unwrap();
+        assert_eq!(settings.cluster.mount_count, 16 + 6 + 2);
+    }
 
     #[test]
     fn model_full_equals_deployment_divided_by_scale() {

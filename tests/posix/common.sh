@@ -2,7 +2,7 @@
 # Functions for the scripts that run third-party programs on a temporary local cluster.
 #
 # SHINGLEFS selects a binary instead of a release build. SHINGLEFS_TOOLS selects the directory in
-# which the programs are installed.
+# which the programs are installed. The mounts in SHINGLEFS_ISOLATED_MOUNTS get their own pid namespaces.
 
 repository=$(realpath "$(dirname "${BASH_SOURCE[0]}")/../..")
 tools_directory=${SHINGLEFS_TOOLS:-$repository/target/tools}
@@ -33,6 +33,7 @@ start_cluster() {
     chmod 755 "$cluster_directory"
     trap stop_cluster EXIT
     "$SHINGLEFS" local up --dir "$cluster_directory" --mounts=2 --drive-model=none "$@" >/dev/null
+    xargs "$repository/tests/posix/isolate-mounts" "$SHINGLEFS" "$cluster_directory" <<<"${SHINGLEFS_ISOLATED_MOUNTS:-}"
 }
 
 stop_cluster() {

@@ -35,8 +35,7 @@ impl From<Attributes> for LeasedAttributes {
 
 impl Client {
     pub async fn get_attributes(&self, inode: InodeId) -> Result<LeasedAttributes> {
-        let cache = &self.state.directory_cache;
-        if let Some(record) = cache.get_attributes(inode) {
+        if let Some(record) = self.state.directory_cache.get_attributes(inode) {
             return Ok(record);
         }
         if let Some(file) = self.find_leased_inode(inode) {
@@ -45,6 +44,12 @@ impl Client {
         if let Some(attributes) = self.find_created_attributes(inode) {
             return Ok(attributes.into());
         }
+        self.fetch_attributes(inode).await
+    }
+
+    /// Asks the shard also for a leased directory, whose lease does not cover its times and link count.
+    pub async fn fetch_attributes(&self, inode: InodeId) -> Result<LeasedAttributes> {
+        let cache = &self.state.directory_cache;
         let pending = self.sample_pending_writes(inode).await;
         let lease_request = cache.begin_request();
         let response = self

@@ -60,6 +60,11 @@ impl Client {
         Ok(file)
     }
 
+    /// Keeps the regular file `inode` alive, also without a link, until the result is dropped.
+    pub async fn hold_file(&self, inode: InodeId) -> Result<OpenHandle> {
+        Ok(self.state.sessions.open_file(inode).await?.0)
+    }
+
     /// Creates and opens a regular file. Fails with `AlreadyExists` if the name exists.
     /// An empty name creates a file with no link, to which [`Client::create_link`] can add one.
     pub async fn create_file(&self, new_inode: NewInode, access: Access) -> Result<File> {
@@ -229,6 +234,10 @@ impl File {
 impl OpenInode {
     pub(crate) async fn flush(&self) -> Result<()> {
         self.confirm_locks().await?;
+        self.flush_buffer().await
+    }
+
+    async fn flush_buffer(&self) -> Result<()> {
         self.buffer.flush().await?;
         match self.has_lost_stores.load(Ordering::Relaxed) {
             true => Err(FileError::WriteConflict.into()),
@@ -238,8 +247,6 @@ impl OpenInode {
 
     /// Whether every write has been committed and none has failed.
     pub(crate) fn is_flushed(&self) -> bool {
-        self.buffer.get_pending().is_none()
-            && !self.has_lost_stores.load(Ordering::Relaxed)
-            && self.buffer.flush().now_or_never() == Some(Ok(()))
+        self.buffer.get_pending().is_none() && self.flush_buffer().now_or_never() == Some(Ok(()))
     }
 }

@@ -220,6 +220,14 @@ impl File {
         holder.is_some_and(|holder| !holder.ranges.is_empty())
     }
 
+    /// Whether [`File::close`] would release a lock.
+    pub fn has_locks(&self) -> bool {
+        let held = self.inode.locks.held.lock();
+        held.holders
+            .values()
+            .any(|holder| holder.file_id == self.id)
+    }
+
     /// Releases all `fcntl` locks of `owner` on the inode, as closing any descriptor must.
     pub async fn release_owner_locks(&self, owner: u64) -> Result<()> {
         let locks = &self.inode.locks;

@@ -19,6 +19,7 @@ use tokio::time::Instant;
 use crate::change_clock::ChangeClock;
 use crate::file_leases::LeasedFile;
 use crate::locks::LockState;
+use crate::mapped_pages::MappedPages;
 use crate::read::{ConsumerPace, ExtentCache, Readahead};
 use crate::write::FileBuffer;
 use crate::{Access, Client};
@@ -34,6 +35,7 @@ pub(crate) struct OpenInode {
     pub readahead: Mutex<Readahead>,
     pub consumer_pace: Mutex<ConsumerPace>,
     pub locks: LockState,
+    pub mapped_pages: MappedPages,
     /// Set if this mount created the file and was granted a lease.
     pub creation_lease: OnceLock<LeasedFile>,
     /// Set if a mapped page could not be merged with another mount's change.
@@ -81,6 +83,7 @@ impl Client {
                 readahead: Mutex::default(),
                 consumer_pace: Mutex::default(),
                 locks: LockState::default(),
+                mapped_pages: MappedPages::default(),
                 creation_lease: OnceLock::new(),
                 has_lost_stores: AtomicBool::new(false),
                 is_writable: AtomicBool::new(false),

@@ -2,25 +2,38 @@
 
 use std::io;
 
-use fuser::{InitFlags, KernelConfig};
+use fuser::{InitFlags, KernelConfig, Version};
 
 use crate::convert::MAX_REQUEST_BYTES;
 
-const MAX_BACKGROUND_REQUEST_COUNT: u16 = 1024;
-/// Without these, locks would be local to the host, truncating opens would lose atomicity, and a short
-/// read through `io_uring` would repeat its bytes.
+/// Further write-backs would wait outside the queue that the request barrier covers.
+const MAX_BACKGROUND_REQUEST_COUNT: u16 = u16::MAX;
+/// The kernel starts no readahead while this many background requests are unanswered.
+const CONGESTION_REQUEST_COUNT: u16 = 768;
+const LINUX_6_16_VERSION: Version = Version(7, 44);
+/// Without these, locks would be local to the host, and a short read through `io_uring` would repeat
+/// its bytes. `FUSE_ATOMIC_O_TRUNC` is absent, because with it a truncation does not exclude appends.
 const REQUIRED_CAPABILITIES: InitFlags = InitFlags::FUSE_POSIX_LOCKS
     .union(InitFlags::FUSE_FLOCK_LOCKS)
-    .union(InitFlags::FUSE_ATOMIC_O_TRUNC)
     .union(InitFlags::FUSE_ASYNC_DIO)
     .union(InitFlags::FUSE_PARALLEL_DIROPS)
     .union(InitFlags::FUSE_CACHE_SYMLINKS)
     .union(InitFlags::FUSE_HANDLE_KILLPRIV_V2);
-/// Shared mappings of writable files need Linux 6.6, and `syncfs` needs FUSE 7.47.
-const OPTIONAL_CAPABILITIES: InitFlags =
-    InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP.union(InitFlags::FUSE_HAS_SYNCFS);
+/// An NFS export is refused, because its file handles would go stale when the kernel forgets an inode.
+const OPTIONAL_CAPABILITIES: InitFlags = InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP
+    .union(InitFlags::FUSE_HAS_SYNCFS)
+    .union(InitFlags::FUSE_NO_EXPORT_SUPPORT);
 
-pub fn request_capabilities(config: &mut KernelConfig) -> io::Result<()> {
+/// The differences between kernels for which the mount compensates.
+#[derive(Clone, Copy)]
+pub struct KernelFeatures {
+    /// Whether a handle that bypasses the page cache allows shared mappings (Linux 6.6).
+    pub is_direct_handle_mappable: bool,
+    /// Whether an invalidation waits for the write-backs that are in progress (Linux 6.16).
+    pub is_write_back_awaited: bool,
+}
+
+pub fn request_capabilities(config: &mut KernelConfig) -> io::Result<KernelFeatures> {
     let capabilities = REQUIRED_CAPABILITIES | OPTIONAL_CAPABILITIES & config.capabilities();
     config.add_capabilities(capabilities).map_err(|missing| {
         io::Error::other(format!(
@@ -33,5 +46,11 @@ pub fn request_capabilities(config: &mut KernelConfig) -> io::Result<()> {
     config
         .set_max_background(MAX_BACKGROUND_REQUEST_COUNT)
         .expect("max_background is positive");
-    Ok(())
+    config
+        .set_congestion_threshold(CONGESTION_REQUEST_COUNT)
+        .expect("congestion_threshold is positive");
+    Ok(KernelFeatures {
+        is_direct_handle_mappable: capabilities.contains(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP),
+        is_write_back_awaited: config.kernel_abi() >= LINUX_6_16_VERSION,
+    })
 }

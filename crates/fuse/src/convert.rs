@@ -2,11 +2,13 @@
 //! client errors.
 
 use std::ffi::OsStr;
+use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::time::Duration;
 
 use bytes::Bytes;
-use fuser::{Errno, FileAttr, FileType, INodeNo, LockType, Mode, Owner};
+use fuser::{Errno, FileAttr, FileType, INodeNo, LockType, Mode, OpenFlags, Owner};
+use rustix::fs::OFlags;
 use shinglefs_client::NewInode;
 use shinglefs_protocol::file::{Attributes, FileKind, LockMode};
 use shinglefs_protocol::{Error, FileError, InodeId};
@@ -14,8 +16,6 @@ use tokio::time::Instant;
 
 /// The largest read or write request. Also `st_blksize`, by which libraries size their buffers.
 pub const MAX_REQUEST_BYTES: u32 = 1 << 20;
-
-pub const MIN_PAGE_BYTES: usize = 4096;
 
 /// An errno value that `?` can produce from a client error.
 #[derive(Clone, Copy, Debug)]
@@ -26,6 +26,12 @@ pub type RequestResult<T> = Result<T, RequestError>;
 impl From<Errno> for RequestError {
     fn from(errno: Errno) -> Self {
         Self(errno)
+    }
+}
+
+impl From<io::Error> for RequestError {
+    fn from(error: io::Error) -> Self {
+        Self(error.into())
     }
 }
 
@@ -59,6 +65,27 @@ impl From<Error> for RequestError {
             FileError::OffsetBeyondEnd => Errno::ENXIO,
         })
     }
+}
+
+/// Converts the error of a request on a directory's entries. A removed directory has none.
+pub fn to_entry_error(error: Error) -> RequestError {
+    match error {
+        Error::File(FileError::StaleInode) => Errno::ENOENT.into(),
+        error => error.into(),
+    }
+}
+
+/// Runs a blocking system call on its own thread.
+pub async fn run_blocking<T: Send + 'static>(
+    call: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> RequestResult<T> {
+    Ok(tokio::task::spawn_blocking(call)
+        .await
+        .map_err(|_| Errno::EIO)??)
+}
+
+pub fn has_flag(flags: OpenFlags, flag: OFlags) -> bool {
+    flags.0 as u32 & flag.bits() != 0
 }
 
 pub fn to_bytes(name: &OsStr) -> Bytes {

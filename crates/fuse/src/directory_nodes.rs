@@ -8,10 +8,13 @@
 //! Invariant: each node is returned under one parent only, until a rename on this mount moves it.
 //! The table holds only nodes that the kernel has not forgotten.
 
+use std::hash::BuildHasher;
+
 use bytes::Bytes;
 use fuser::INodeNo;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use shinglefs_protocol::InodeId;
+use shinglefs_protocol::file::{Attributes, FileKind};
 
 /// The highest bit of an inode's sequence number, which no shard reaches.
 const ALIAS_BIT: u64 = 1 << 51;
@@ -19,8 +22,15 @@ const ALIAS_BIT: u64 = 1 << 51;
 /// A parent node and a name.
 pub type Location = (INodeNo, Bytes);
 
+pub type LocationHash = u64;
+
+pub fn hash_location(location: &Location) -> LocationHash {
+    FxBuildHasher.hash_one(location)
+}
+
 struct Node {
-    inode: InodeId,
+    /// The latest that the kernel was told.
+    attributes: Attributes,
     location: Location,
     lookup_count: u64,
 }
@@ -50,7 +60,9 @@ impl DirectoryNodes {
     }
 
     pub fn resolve_alias(&self, id: INodeNo) -> InodeId {
-        self.nodes.get(&id).map_or(InodeId(id.0), |node| node.inode)
+        self.nodes
+            .get(&id)
+            .map_or(InodeId(id.0), |node| node.attributes.inode)
     }
 
     /// The kernel must not cache an aliased directory, because a change through one node does not
@@ -60,11 +72,12 @@ impl DirectoryNodes {
     }
 
     /// Counts one lookup that found `inode` at `location`, and returns the node id for the reply.
-    pub fn add_lookup(&mut self, location: Location, inode: InodeId) -> INodeNo {
+    pub fn add_lookup(&mut self, location: Location, attributes: Attributes) -> INodeNo {
+        let inode = attributes.inode;
         let ids = self.ids_by_inode.entry(inode).or_default();
         let known_id = ids
             .iter()
-            .find(|id| self.nodes[id].location.0 == location.0);
+            .rfind(|id| self.nodes[id].location.0 == location.0);
         let id = known_id.copied().unwrap_or_else(|| {
             let mut id = INodeNo(inode.0);
             if ids.contains(&id) {
@@ -74,7 +87,7 @@ impl DirectoryNodes {
             id
         });
         let node = self.nodes.entry(id).or_insert_with(|| Node {
-            inode,
+            attributes,
             location: location.clone(),
             lookup_count: 0,
         });
@@ -84,21 +97,44 @@ impl DirectoryNodes {
     }
 
     /// Counts one lookup under a new node id. The alias of a file serves only one system call.
-    pub fn add_alias(&mut self, location: Location, inode: InodeId, is_directory: bool) -> INodeNo {
+    pub fn add_alias(&mut self, location: Location, attributes: Attributes) -> INodeNo {
         let id = allocate_alias(&mut self.alias_count);
         self.nodes.insert(
             id,
             Node {
-                inode,
+                attributes,
                 location: location.clone(),
                 lookup_count: 1,
             },
         );
-        if is_directory {
-            self.ids_by_inode.entry(inode).or_default().push(id);
+        if attributes.kind == FileKind::Directory {
+            self.ids_by_inode
+                .entry(attributes.inode)
+                .or_default()
+                .push(id);
             self.move_node(id, location);
         }
         id
+    }
+
+    pub fn record_attributes(&mut self, attributes: Attributes) {
+        for id in self
+            .ids_by_inode
+            .get(&attributes.inode)
+            .into_iter()
+            .flatten()
+        {
+            self.nodes.get_mut(id).expect("the node is held").attributes = attributes;
+        }
+    }
+
+    /// Returns `None` unless the kernel holds `inode` as a directory.
+    pub fn find_attributes(&self, inode: InodeId) -> Option<Attributes> {
+        Some(self.nodes[self.ids_by_inode.get(&inode)?.last()?].attributes)
+    }
+
+    pub fn find_location(&self, id: INodeNo) -> Option<&Location> {
+        Some(&self.nodes.get(&id)?.location)
     }
 
     /// Whether `directory` is `ancestor` or below it, if the kernel has exactly one path to it.
@@ -142,7 +178,7 @@ impl DirectoryNodes {
         };
         node.lookup_count = node.lookup_count.saturating_sub(lookup_count);
         if node.lookup_count == 0 {
-            let inode = node.inode;
+            let inode = node.attributes.inode;
             self.remove_location(id);
             self.nodes.remove(&id);
             let ids = self.ids_by_inode.entry(inode).or_default();
@@ -179,14 +215,38 @@ mod tests {
 
     #[test]
     fn only_remote_move_to_other_parent_creates_alias() {
+        let attributes = Attributes {
+            inode: INODE,
+            kind: FileKind::Directory,
+            mode: 0o755,
+            uid: 0,
+            gid: 0,
+            link_count: 2,
+            device_number: 0,
+            size_bytes: 0,
+            allocated_bytes: 0,
+            access_time: Default::default(),
+            modification_time: Default::default(),
+            change_time: Default::default(),
+            data_version: 0,
+        };
         let mut nodes = DirectoryNodes::default();
-        assert_eq!(nodes.add_lookup(create_location(1, "a"), INODE), INodeNo(7));
-        assert_eq!(nodes.add_lookup(create_location(1, "b"), INODE), INodeNo(7));
+        assert_eq!(
+            nodes.add_lookup(create_location(1, "a"), attributes),
+            INodeNo(7)
+        );
+        assert_eq!(
+            nodes.add_lookup(create_location(1, "b"), attributes),
+            INodeNo(7)
+        );
         nodes.record_rename(create_location(1, "b"), create_location(2, "c"), false);
-        assert_eq!(nodes.add_lookup(create_location(2, "c"), INODE), INodeNo(7));
+        assert_eq!(
+            nodes.add_lookup(create_location(2, "c"), attributes),
+            INodeNo(7)
+        );
         assert!(!nodes.has_alias(INODE));
 
-        let alias = nodes.add_lookup(create_location(3, "c"), INODE);
+        let alias = nodes.add_lookup(create_location(3, "c"), attributes);
         assert!(alias != INodeNo(7) && nodes.has_alias(INODE));
         assert_eq!(nodes.get_inode(alias), INODE);
         nodes.forget_lookups(INodeNo(7), 3);

@@ -1,155 +1,120 @@
-//! The state of a mount, and the execution of its requests.
+//! Runs requests, and abandons those whose caller has received a signal.
 //!
-//! Invariants:
-//! - A FUSE thread never waits. It polls a request once, which answers whatever is cached or sends
-//!   its RPC, and otherwise leaves the request to the runtime.
-//! - A request is abandoned with `EINTR` only if its caller is being killed, so no caller that
-//!   lives on sees `EINTR` for a mutation that may take effect.
+//! Invariant: a FUSE thread never waits for the cluster or for another request. It polls a request
+//! once, which answers whatever is cached or sends its RPC, and otherwise leaves it to the runtime.
 
-use std::sync::atomic::AtomicU64;
-use std::sync::{Arc, OnceLock};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
 
-use fuser::{
-    Errno, Notifier, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry,
-    ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, RequestId,
-};
-use parking_lot::{Mutex, RwLock};
-use rustc_hash::FxHashMap;
-use shinglefs_client::{Client, Directory};
-use shinglefs_protocol::InodeId;
+use fuser::{Errno, RequestId};
+use shinglefs_protocol::session::SESSION_TIMEOUT;
 use shinglefs_rpc::run_chained;
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
-use tokio_util::sync::CancellationToken;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
 
-use crate::appends::MAX_ATOMIC_APPEND_BYTES;
-use crate::caller::wait_until_killed;
-use crate::convert::{RequestError, RequestResult};
-use crate::descriptor_holders::DescriptorHolders;
-use crate::directory_nodes::DirectoryNodes;
-use crate::files::OpenFile;
-use crate::kernel_files::KernelFiles;
-use crate::lease_expiry::MAX_CONCURRENT_EXPIRY_COUNT;
-use crate::page_cache::SizeLocks;
-use crate::recent_lookups::RecentLookups;
-use crate::size_refresh::{EarlyEnd, MountPoint};
-use crate::stale_retries::StaleRetry;
-use crate::system_calls::SystemCalls;
-use crate::write_copies::WriteCopies;
+use crate::convert::RequestResult;
 
-pub struct MountState {
-    pub client: Client,
+/// The kernel does not say whether a signal is fatal. So a request outlasts it by the time after which
+/// the cluster, too, gives up on a mount that it cannot reach.
+const INTERRUPT_TIMEOUT: Duration = SESSION_TIMEOUT;
+
+/// Whether the caller may repeat a request that was abandoned.
+#[derive(Clone, Copy)]
+pub enum RequestKind {
+    /// It fails with `EINTR`.
+    Repeatable,
+    /// It may still take effect, and fails with `EIO`.
+    Mutation,
+}
+
+pub struct Dispatcher {
     pub runtime: Handle,
-    pub notifier: OnceLock<Notifier>,
-    pub mount_point: OnceLock<MountPoint>,
-    pub files: RwLock<FxHashMap<u64, Arc<OpenFile>>>,
-    pub directories: Mutex<FxHashMap<u64, Arc<Directory>>>,
-    pub next_directory_handle: AtomicU64,
-    pub directory_nodes: RwLock<DirectoryNodes>,
-    pub kernel_files: KernelFiles,
-    pub size_locks: SizeLocks,
-    /// Held by a truncation, and by the last step of raising the kernel's size.
-    pub truncation_locks: SizeLocks,
-    /// By the id of the mount's thread that lowers the kernel's size.
-    pub early_ends: Mutex<FxHashMap<u32, EarlyEnd>>,
-    pub descriptor_holders: DescriptorHolders,
-    /// Blocking lock requests, which any signal interrupts.
-    pub lock_waits: Mutex<FxHashMap<RequestId, CancellationToken>>,
-    pub write_copies: Arc<WriteCopies>,
-    /// Bytes of appends that are copied from their callers and not buffered yet.
-    pub append_budget: Semaphore,
-    pub system_calls: SystemCalls,
-    pub recent_lookups: RecentLookups,
-    pub expiry_permits: Semaphore,
-    /// Files that have lost stores to a mapping, since their last `fsync` or truncation to 0.
-    pub lost_stores: Mutex<FxHashMap<InodeId, RequestError>>,
-    /// By thread id.
-    pub stale_retries: Mutex<FxHashMap<u32, StaleRetry>>,
+    /// When each recently interrupted request was interrupted.
+    interrupt_times: watch::Sender<BTreeMap<u64, Instant>>,
 }
 
-pub trait ErrorReply: Send + 'static {
-    fn send_error(self, errno: Errno);
-}
-
-macro_rules! implement_error_reply {
-    ($($reply:ty),+) => {$(
-        impl ErrorReply for $reply {
-            fn send_error(self, errno: Errno) {
-                self.error(errno);
-            }
-        }
-    )+};
-}
-
-implement_error_reply!(
-    ReplyAttr,
-    ReplyCreate,
-    ReplyData,
-    ReplyDirectory,
-    ReplyEmpty,
-    ReplyEntry
-);
-implement_error_reply!(
-    ReplyLock,
-    ReplyLseek,
-    ReplyOpen,
-    ReplyStatfs,
-    ReplyWrite,
-    ReplyXattr
-);
-
-impl MountState {
-    pub fn new(client: Client, runtime: Handle) -> Self {
+impl Dispatcher {
+    pub fn new(runtime: Handle) -> Self {
         Self {
-            client,
             runtime,
-            notifier: OnceLock::new(),
-            mount_point: OnceLock::new(),
-            files: RwLock::default(),
-            directories: Mutex::default(),
-            next_directory_handle: AtomicU64::new(0),
-            directory_nodes: RwLock::default(),
-            kernel_files: KernelFiles::default(),
-            size_locks: SizeLocks::default(),
-            truncation_locks: SizeLocks::default(),
-            early_ends: Mutex::default(),
-            descriptor_holders: DescriptorHolders::default(),
-            lock_waits: Mutex::default(),
-            write_copies: Arc::default(),
-            append_budget: Semaphore::new(MAX_ATOMIC_APPEND_BYTES),
-            system_calls: SystemCalls::default(),
-            recent_lookups: RecentLookups::default(),
-            expiry_permits: Semaphore::new(MAX_CONCURRENT_EXPIRY_COUNT),
-            lost_stores: Mutex::default(),
-            stale_retries: Mutex::default(),
+            interrupt_times: watch::Sender::default(),
         }
     }
 
-    /// Runs `operation` for the thread `thread_id`, and passes its success value to `respond`.
-    pub fn dispatch<R: ErrorReply, T, F>(
-        self: &Arc<Self>, thread_id: u32, reply: R, operation: impl FnOnce(Arc<Self>) -> F,
-        respond: impl FnOnce(R, T) + Send + 'static,
-    ) where
-        F: Future<Output = RequestResult<T>> + Send + 'static,
-    {
-        let _context = self.runtime.enter();
-        let send_result = move |state: &Arc<Self>, result: RequestResult<T>| match result {
-            Ok(value) => respond(reply, value),
-            Err(error) => {
-                if error.0 == Errno::ESTALE {
-                    state.begin_stale_retry(thread_id);
-                }
-                reply.send_error(error.0)
-            }
+    pub fn run_request<T>(
+        self: &Arc<Self>, id: RequestId, kind: RequestKind,
+        operation: impl Future<Output = RequestResult<T>> + Send + 'static,
+        respond: impl FnOnce(RequestResult<T>) + Send + 'static,
+    ) {
+        let (_context, dispatcher) = (self.runtime.enter(), self.clone());
+        let errno = match kind {
+            RequestKind::Repeatable => Errno::EINTR,
+            RequestKind::Mutation => Errno::EIO,
         };
-        let (future, state) = (operation(self.clone()), self.clone());
         run_chained(async move {
-            let result = tokio::select! {
-                biased;
-                result = future => result,
-                () = wait_until_killed(thread_id) => Err(Errno::EINTR.into()),
+            let abandonment = async {
+                // Keeps all shorter requests away from the shared table.
+                sleep(INTERRUPT_TIMEOUT).await;
+                let interrupt_time = dispatcher.wait_for_interrupt(id).await;
+                sleep(INTERRUPT_TIMEOUT.saturating_sub(interrupt_time.elapsed())).await;
             };
-            send_result(&state, result);
+            respond(tokio::select! {
+                biased;
+                result = operation => result,
+                () = abandonment => Err(errno.into()),
+            });
         });
+    }
+
+    pub fn record_interrupt(&self, id: RequestId) {
+        self.interrupt_times.send_modify(|times| {
+            while let Some(oldest) = times.first_entry()
+                && oldest.get().elapsed() > 2 * INTERRUPT_TIMEOUT
+            {
+                oldest.remove();
+            }
+            times.entry(id.0).or_insert_with(Instant::now);
+        });
+    }
+
+    /// Returns the time of the interrupt.
+    pub async fn wait_for_interrupt(&self, id: RequestId) -> Instant {
+        let mut receiver = self.interrupt_times.subscribe();
+        let times = receiver.wait_for(|times| times.contains_key(&id.0)).await;
+        times.expect("self has the sender")[&id.0]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn request_is_abandoned_one_timeout_after_its_interrupt() {
+        let dispatcher = Arc::new(Dispatcher::new(Handle::current()));
+        for (id, kind, delay, expected) in [
+            (
+                2,
+                RequestKind::Repeatable,
+                INTERRUPT_TIMEOUT / 2,
+                Errno::EINTR,
+            ),
+            (4, RequestKind::Mutation, INTERRUPT_TIMEOUT * 9, Errno::EIO),
+        ] {
+            let (sender, receiver) = tokio::sync::oneshot::channel::<RequestResult<()>>();
+            let respond = |result| sender.send(result).unwrap();
+            dispatcher.run_request(RequestId(id), kind, std::future::pending(), respond);
+            sleep(delay).await;
+            let interrupt_time = Instant::now();
+            dispatcher.record_interrupt(RequestId(id));
+            let errno = receiver.await.unwrap().unwrap_err().0;
+            assert_eq!(
+                (errno, interrupt_time.elapsed()),
+                (expected, INTERRUPT_TIMEOUT)
+            );
+        }
+        assert_eq!(dispatcher.interrupt_times.borrow().len(), 1);
     }
 }

@@ -1,49 +1,52 @@
-//! Opening, reading and closing files, and the coherence of the kernel's page cache.
-//!
-//! Every close sends a `FLUSH`, because only that request names the owner of the `fcntl` locks that
-//! the close releases.
-//!
-//! Handles that can write bypass the page cache, and the mount invalidates the pages that they
-//! overwrite. Changes by other mounts invalidate it at open and after a lock is taken.
-//!
-//! A read-only handle bypasses it too if the file is open for writing on this mount, which keeps
-//! those writes fast, or if its thread is invisible to the mount, which a grace period needs.
+//! Opens and creates regular files, and holds their handles.
 
-use std::io::IoSlice;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::time::Instant;
 
-use bytes::Bytes;
-use fuser::{Errno, FileHandle, FopenFlags, OpenAccMode, OpenFlags, ReplyData, ReplyEmpty};
-use parking_lot::Mutex;
+use fuser::{Errno, FileHandle, FopenFlags, INodeNo, OpenAccMode, OpenFlags, Request};
+use parking_lot::RwLock;
+use rustc_hash::FxHashMap;
 use rustix::fs::OFlags;
 use scopeguard::ScopeGuard;
-use shinglefs_client::{Access, File, NewInode};
+use shinglefs_client::{Access, Client, File, NewInode};
 use shinglefs_protocol::file::{Attributes, FileKind, SetAttributes};
 use shinglefs_protocol::{Error, FileError, InodeId};
-use shinglefs_rpc::run_chained;
 
-use crate::appends::SplitAppend;
-use crate::convert::RequestResult;
-use crate::dispatch::{ErrorReply, MountState};
-use crate::kernel_files::CountedHandle;
-use crate::page_cache::{Caller, PinnedAttributes};
-use crate::write_history::WriteHistory;
+use crate::attributes::InodeAttributes;
+use crate::cache_state::HandleMode;
+use crate::capabilities::KernelFeatures;
+use crate::convert::{RequestResult, has_flag, to_entry_error};
+use crate::directory_nodes::{Location, hash_location};
+use crate::entries::Entries;
+use crate::nodes::Nodes;
+use crate::open_file::OpenFile;
+use crate::page_cache::WHOLE_FILE;
+use crate::privileges::UnprivilegedCaller;
 
-pub struct OpenFile {
-    pub file: File,
-    pub split_append: Mutex<Option<SplitAppend>>,
-    /// Whether a write has failed since the last truncation through this handle.
-    pub has_failed_write: AtomicBool,
-    /// A size that the kernel has reached by the end of the open.
-    pub opened_size_bytes: u64,
-    handle: CountedHandle,
-    pub opened_version: u64,
-    pub is_version_recorded: AtomicBool,
+#[derive(Clone, Copy)]
+pub struct OpenRequest {
+    flags: OpenFlags,
+    caller: Option<UnprivilegedCaller>,
+    time: Instant,
 }
 
-pub fn has_flag(flags: OpenFlags, flag: OFlags) -> bool {
-    flags.0 as u32 & flag.bits() != 0
+impl OpenRequest {
+    pub fn new(request: &Request, flags: OpenFlags, is_unprivileged: bool) -> Self {
+        Self {
+            flags,
+            caller: UnprivilegedCaller::from_request(request, is_unprivileged),
+            time: Instant::now(),
+        }
+    }
+}
+
+pub struct FileHandles {
+    pub client: Client,
+    pub features: KernelFeatures,
+    pub nodes: Arc<Nodes>,
+    pub entries: Arc<Entries>,
+    pub attributes: Arc<InodeAttributes>,
+    pub files: RwLock<FxHashMap<u64, Arc<OpenFile>>>,
 }
 
 fn get_access(flags: OpenFlags) -> Access {
@@ -67,223 +70,142 @@ fn is_open_permitted(attributes: &Attributes, uid: u32, flags: OpenFlags) -> boo
     uid == 0 || attributes.mode & required_bits == required_bits
 }
 
-impl MountState {
-    /// Does what [`MountState::dispatch`] does, for an operation on the file of `handle`.
-    pub fn dispatch_file<R: ErrorReply, T, F>(
-        self: &Arc<Self>, thread_id: u32, handle: FileHandle, reply: R,
-        operation: impl FnOnce(Arc<Self>, Arc<OpenFile>) -> F,
-        respond: impl FnOnce(R, T) + Send + 'static,
-    ) where
-        F: Future<Output = RequestResult<T>> + Send + 'static,
-    {
-        match self.find_file(handle) {
-            Some(open) => self.dispatch(thread_id, reply, |state| operation(state, open), respond),
-            None => reply.send_error(Errno::EBADF),
-        }
-    }
-
+impl FileHandles {
     pub fn find_file(&self, handle: FileHandle) -> Option<Arc<OpenFile>> {
         self.files.read().get(&handle.0).cloned()
     }
 
-    pub async fn open_file(
-        &self, caller: Caller, inode: InodeId, flags: OpenFlags, is_unprivileged: bool,
-    ) -> RequestResult<(FileHandle, FopenFlags)> {
-        let file = self
-            .open_and_truncate(inode, flags, is_unprivileged)
-            .await?;
-        self.end_stale_retry(caller.thread_id);
-        let open = self.prepare_handle(caller, file, flags).await?;
-        Ok(self.register_handle(open))
+    pub fn remove_file(&self, handle: FileHandle) -> Option<Arc<OpenFile>> {
+        self.files.write().remove(&handle.0)
     }
 
-    async fn open_and_truncate(
-        &self, inode: InodeId, flags: OpenFlags, is_unprivileged: bool,
-    ) -> Result<File, Error> {
+    pub async fn open_file(
+        &self, inode: InodeId, flags: OpenFlags,
+    ) -> RequestResult<(FileHandle, FopenFlags)> {
         let file = self.client.open_file(inode, get_access(flags)).await?;
-        if has_flag(flags, OFlags::TRUNC) {
-            let changes = SetAttributes {
-                inode,
-                is_privilege_cleared: is_unprivileged,
-                ..SetAttributes::default()
-            };
-            self.truncate_file(changes, 0).await?;
-        }
-        Ok(file)
+        self.add_handle(file, flags).await
+    }
+
+    pub async fn create_file(
+        &self, parent: INodeNo, new_inode: NewInode, request: OpenRequest,
+    ) -> RequestResult<(Attributes, (FileHandle, FopenFlags))> {
+        let location = (parent, new_inode.name.clone());
+        let (file, attributes) = self.create_or_open(&location, new_inode, request).await?;
+        self.nodes.add_lookup(&location, &attributes);
+        // The kernel counts no lookup for a request that fails.
+        let forget_lookup = |node| self.nodes.forget_lookups(node, 1);
+        let lookup_guard = scopeguard::guard(INodeNo(attributes.inode.0), forget_lookup);
+        let handle = self.add_handle(file, request.flags).await?;
+        ScopeGuard::into_inner(lookup_guard);
+        Ok((attributes, handle))
     }
 
     /// The kernel found no entry, but another mount may have created or removed one since.
-    pub async fn create_file(
-        &self, caller: Caller, new_inode: NewInode, flags: OpenFlags, is_unprivileged: bool,
-    ) -> RequestResult<(PinnedAttributes, (FileHandle, FopenFlags))> {
+    async fn create_or_open(
+        &self, location: &Location, new_inode: NewInode, request: OpenRequest,
+    ) -> RequestResult<(File, Attributes)> {
+        let (client, flags) = (&self.client, request.flags);
         loop {
-            match self
-                .client
+            match client
                 .create_file(new_inode.clone(), get_access(flags))
                 .await
             {
                 Ok(file) => {
                     let attributes = file.get_cached_attributes();
-                    self.kernel_files.add_lookup(new_inode.parent, &attributes);
-                    let open = self.prepare_handle(caller, file, flags).await?;
-                    return Ok((attributes.into(), self.register_handle(open)));
+                    return Ok((file, attributes));
                 }
                 Err(Error::File(FileError::AlreadyExists)) if !has_flag(flags, OFlags::EXCL) => {}
-                Err(error) => return Err(error.into()),
+                Err(error) => return Err(to_entry_error(error)),
             }
-            let existing = match self
-                .client
+            let existing = match client
                 .look_up(new_inode.parent, new_inode.name.clone())
                 .await
             {
                 Err(Error::File(FileError::NotFound)) => continue,
-                result => result?.target.attributes,
+                result => result.map_err(to_entry_error)?.target.attributes,
             };
             // The kernel checks no permission on a file that it takes for new. `ESTALE` makes it
             // resolve the path again and decide by itself.
             if existing.kind != FileKind::Regular
                 || !is_open_permitted(&existing, new_inode.uid, flags)
             {
+                self.entries
+                    .stale_retries
+                    .expect_retry(hash_location(location));
                 return Err(Errno::ESTALE.into());
             }
-            let file = match self
-                .open_and_truncate(existing.inode, flags, is_unprivileged)
-                .await
-            {
+            let file = match self.open_and_truncate(existing.inode, request).await {
                 Err(Error::File(FileError::StaleInode)) => continue,
                 result => result?,
             };
-            let attributes = self.client.get_attributes(existing.inode).await?.attributes;
-            self.kernel_files.add_lookup(new_inode.parent, &attributes);
-            // The kernel counts no lookup for a request that fails.
-            let forget_lookup = |inode| self.kernel_files.forget_lookups(inode, 1);
-            let lookup_guard = scopeguard::guard(attributes.inode, forget_lookup);
-            let open = self.prepare_handle(caller, file, flags).await?;
-            let pinned = self.pin_size_report(caller, attributes).await?;
-            ScopeGuard::into_inner(lookup_guard);
-            return Ok((pinned, self.register_handle(open)));
+            let mut attributes = client.get_attributes(existing.inode).await?.attributes;
+            self.nodes
+                .prepare_report(&mut attributes, request.time)
+                .await?;
+            return Ok((file, attributes));
         }
     }
 
-    async fn prepare_handle(
-        &self, caller: Caller, file: File, flags: OpenFlags,
-    ) -> RequestResult<OpenFile> {
-        let attributes = file.get_cached_attributes();
-        let handle = self
-            .kernel_files
-            .add_handle(attributes.inode, file.id(), || {
-                caller.thread_id != 0
-                    && !has_flag(flags, OFlags::DIRECT)
-                    && !self.client.is_writable(attributes.inode)
-            });
-        // A cached handle must be able to read up to this size (P3). A writable one must not map the
-        // last byte while a raise may still store it.
-        self.raise_size_if_due(caller, attributes).await?;
-        self.kernel_files
-            .record_known_size(attributes.inode, file.id());
-        if has_flag(flags, OFlags::TRUNC) {
-            self.kernel_files
-                .access_history(attributes.inode, |history| history.has_truncation = true);
+    async fn open_and_truncate(&self, inode: InodeId, request: OpenRequest) -> Result<File, Error> {
+        let file = self
+            .client
+            .open_file(inode, get_access(request.flags))
+            .await?;
+        if has_flag(request.flags, OFlags::TRUNC) {
+            let changes = SetAttributes {
+                inode,
+                size_bytes: Some(0),
+                ..SetAttributes::default()
+            };
+            self.attributes
+                .commit_changes(changes, request.caller)
+                .await?;
         }
-        self.advance_page_version(&file, attributes).await;
-        // The kernel does not get the open's size if the file has been truncated since.
-        let raised_size_bytes =
-            (self.kernel_files).access_file(attributes.inode, |file| file.size_bytes());
-        Ok(OpenFile {
-            file,
-            split_append: Mutex::default(),
-            has_failed_write: AtomicBool::new(false),
-            opened_size_bytes: attributes.size_bytes.min(raised_size_bytes.unwrap_or(0)),
-            handle,
-            opened_version: attributes.data_version,
-            is_version_recorded: AtomicBool::new(false),
-        })
+        Ok(file)
     }
 
-    fn register_handle(&self, open: OpenFile) -> (FileHandle, FopenFlags) {
-        let file = &open.file;
-        let is_read_only = file.access() == Access::ReadOnly;
-        let inode = file.get_cached_attributes().inode;
-        let is_cache_current = self.is_page_cache_current(inode, open.opened_version);
-        // The pages that were cached before the first open for writing have no recorded base.
-        let is_first_writer = !is_read_only
-            && self
-                .kernel_files
-                .access_history(inode, WriteHistory::create_page_bases)
-                == Some(true);
-        let is_cache_kept = is_cache_current && !is_first_writer && open.handle.try_keep_pages();
-        let mut fopen_flags = FopenFlags::empty();
-        fopen_flags.set(FopenFlags::FOPEN_KEEP_CACHE, is_cache_kept);
-        fopen_flags.set(
-            FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_PARALLEL_DIRECT_WRITES,
-            !open.handle.is_cached(),
-        );
-        if is_read_only && !is_cache_current {
-            file.prefetch_small_file();
-        }
-        let handle = FileHandle(file.id());
-        self.files.write().insert(handle.0, Arc::new(open));
-        (handle, fopen_flags)
-    }
-
-    pub fn is_page_cache_current(&self, inode: InodeId, data_version: u64) -> bool {
-        let page_version = self
-            .kernel_files
-            .access_file(inode, |file| file.page_version);
-        page_version.flatten() >= Some(data_version)
-    }
-
-    pub fn read_file(
-        self: &Arc<Self>, thread_id: u32, handle: FileHandle, offset: u64, length_bytes: u32,
-        has_lock_owner: bool, reply: ReplyData,
-    ) {
-        let operation = move |state: Arc<Self>, open: Arc<OpenFile>| async move {
-            // A mapping, and `splice` on some kernels, fill the page cache through any handle.
-            // Only the reads that bypass it have a lock owner.
-            if has_lock_owner {
-                return Ok(open.file.read(offset, length_bytes as usize).await?);
-            }
-            state
-                .fill_pages(thread_id, &open, offset..offset + u64::from(length_bytes))
-                .await
+    /// A file that this mount writes bypasses the page cache, so that its writes need no invalidation.
+    /// Where that forbids shared mappings, only the handles that need it do: the kernel would split a
+    /// cached append at a page boundary.
+    fn select_mode(&self, inode: InodeId, flags: OpenFlags) -> HandleMode {
+        let is_direct = match (self.features.is_direct_handle_mappable, flags.acc_mode()) {
+            (true, _) => has_flag(flags, OFlags::DIRECT) || self.client.is_writable(inode),
+            (false, OpenAccMode::O_RDONLY) => false,
+            (false, OpenAccMode::O_WRONLY) => true,
+            (false, OpenAccMode::O_RDWR) => has_flag(flags, OFlags::APPEND),
         };
-        self.dispatch_file(
-            thread_id,
-            handle,
-            reply,
-            operation,
-            |reply, buffers: Vec<Bytes>| {
-                let slices: Vec<IoSlice> =
-                    buffers.iter().map(|buffer| IoSlice::new(buffer)).collect();
-                reply.data_vectored(&slices);
-            },
-        );
-    }
-
-    /// The kernel sends `FSYNC` only after it has reported the failed write-backs.
-    pub async fn sync_file(&self, open: &OpenFile) -> Result<(), Error> {
-        open.file.flush().await?;
-        let inode = open.file.get_cached_attributes().inode;
-        self.lost_stores.lock().remove(&inode);
-        Ok(())
-    }
-
-    /// Replies at once, because an unanswered release occupies one of the kernel's background slots.
-    pub fn release_file(self: &Arc<Self>, handle: FileHandle, reply: ReplyEmpty) {
-        let open = self.files.write().remove(&handle.0);
-        reply.ok();
-        if let Some(open) = open {
-            let inode = open.file.get_cached_attributes().inode;
-            let state = self.clone();
-            let _context = self.runtime.enter();
-            run_chained(async move {
-                if let Err(error) = open.file.close().await {
-                    tracing::warn!(%error, "the last close of {inode} failed");
-                    if state.may_have_stores(inode) {
-                        state.record_lost_stores(inode, error);
-                    }
-                }
-            });
+        HandleMode {
+            is_cached: !is_direct,
+            is_mappable: flags.acc_mode() == OpenAccMode::O_RDWR,
         }
+    }
+
+    async fn add_handle(
+        &self, file: File, flags: OpenFlags,
+    ) -> RequestResult<(FileHandle, FopenFlags)> {
+        let (handle, inode) = (FileHandle(file.id()), file.get_cached_attributes().inode);
+        let cache = self.nodes.find_cache(inode).ok_or(Errno::ESTALE)?;
+        let mode = self.select_mode(inode, flags);
+        let had_mappable_handle = cache.state.lock().is_mappable();
+        let open = OpenFile::new(file, cache, mode);
+        // Older pages have no base for a merge. The kernel drops them when it maps a direct handle.
+        if mode.is_mappable && mode.is_cached && !had_mappable_handle {
+            open.cache.drop_pages(WHOLE_FILE).await?;
+        }
+        open.revalidate_cache().await?;
+        let mut reply_flags = FopenFlags::empty();
+        reply_flags.set(
+            FopenFlags::FOPEN_KEEP_CACHE,
+            !has_flag(flags, OFlags::TRUNC),
+        );
+        reply_flags.set(
+            FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_PARALLEL_DIRECT_WRITES,
+            !mode.is_cached,
+        );
+        if open.file.access() == Access::ReadOnly && !open.cache.state.lock().has_pages() {
+            open.file.prefetch_small_file();
+        }
+        self.files.write().insert(handle.0, Arc::new(open));
+        Ok((handle, reply_flags))
     }
 }

@@ -1,9 +1,10 @@
-//! Translates each FUSE request into a call of the module that serves it.
+//! Translates each FUSE request into a call of the service that answers it.
 
 use std::ffi::OsStr;
 use std::io;
+use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use fuser::{
@@ -13,107 +14,228 @@ use fuser::{
     ReplyWrite, ReplyXattr, Request, RequestId, SecurityContext, SetAttr, Whence, WriteFlags,
     XattrFlags,
 };
-use shinglefs_client::{Access, SeekTarget};
+use rustix::fs::OFlags;
+use shinglefs_client::SeekTarget;
 use shinglefs_protocol::InodeId;
-use shinglefs_protocol::file::{CreateLink, RenameMode};
+use shinglefs_protocol::file::{Attributes, FileLock, RemoveEntry, RenameMode};
+use shinglefs_rpc::run_chained;
 
-use crate::capabilities::request_capabilities;
-use crate::convert::{to_bytes, to_file_kind, to_new_inode};
-use crate::dispatch::MountState;
-use crate::locks::{create_flock, create_range_lock, send_conflict};
-use crate::page_cache::{Caller, PinnedAttributes};
-use crate::replies::{
-    send_attributes, send_created_file, send_empty, send_new_entry, send_statistics,
+use crate::attributes::AttributeChange;
+use crate::capabilities::{KernelFeatures, request_capabilities};
+use crate::convert::{
+    RequestResult, has_flag, to_bytes, to_entry_error, to_file_kind, to_new_inode,
 };
+use crate::dispatch::RequestKind::{Mutation, Repeatable};
+use crate::entries::NewContent;
+use crate::files::OpenRequest;
+use crate::locks::{create_flock, create_range_lock, send_conflict, set_lock};
+use crate::privileges::UnprivilegedCaller;
+use crate::replies::{
+    MIN_DIRECTORY_ENTRY_BYTES, send_attributes, send_buffers, send_created_file, send_empty,
+    send_entry, send_listing, send_statistics, send_xattr,
+};
+use crate::request_barrier::MARKER_NAME;
+use crate::services::Services;
+use crate::writes::WriteRequest;
+use crate::xattrs::{Xattrs, is_xattr_supported};
 
-pub struct FuseFilesystem(pub Arc<MountState>);
+/// `FUSE_INIT` sets `features`. The caller then sets `services`, before the session runs.
+#[derive(Clone, Default)]
+pub struct FuseFilesystem {
+    pub features: Arc<OnceLock<KernelFeatures>>,
+    pub services: Arc<OnceLock<Arc<Services>>>,
+}
 
-/// Dispatches `$operation`, a `Result` expression that may await, with `$state` (and `$open`, the
-/// file of `$handle`) in scope.
+/// Runs `$operation`, an expression that may await and use `?`, for a request on `$node`. Then calls
+/// `$respond` with `$reply` and the value, or sends the error.
 macro_rules! dispatch {
-    ($self:ident, $request:ident, $reply:ident, |$state:ident| $operation:expr, $respond:expr) => {
-        $self.0.dispatch(
-            $request.pid(),
-            $reply,
-            |$state| async move { Ok($operation?) },
-            $respond,
+    (($self:ident, $request:ident, $kind:expr, $node:expr, $reply:ident), |$services:ident| $operation:expr, $respond:expr) => {{
+        let $services = $self.get_services().clone();
+        let entries = $services.entries.clone();
+        $self.get_services().dispatcher.run_request(
+            $request.request_id(),
+            $kind,
+            async move {
+                let value = $operation;
+                RequestResult::Ok(value)
+            },
+            move |result| match result {
+                Ok(value) => $respond($reply, value),
+                Err(error) => {
+                    if error.0 == Errno::ESTALE {
+                        entries.expect_retry($node);
+                    }
+                    $reply.error(error.0)
+                }
+            },
         )
+    }};
+}
+
+/// Returns the file of `$handle`, or answers `$reply` and returns from the function.
+macro_rules! find_file {
+    ($self:ident, $handle:ident, $reply:ident) => {
+        match $self.get_services().files.find_file($handle) {
+            Some(open) => open,
+            None => return $reply.error(Errno::EBADF),
+        }
     };
-    ($self:ident, $request:ident, $handle:ident, $reply:ident, |$open:ident| $operation:expr, $respond:expr) => {
-        $self.0.dispatch_file(
-            $request.pid(),
-            $handle,
-            $reply,
-            |_, $open| async move { Ok($operation?) },
-            $respond,
-        )
-    };
+}
+
+impl FuseFilesystem {
+    fn get_services(&self) -> &Arc<Services> {
+        self.services
+            .get()
+            .expect("the services are set before the session runs")
+    }
+
+    fn create_entry(
+        &self, request: &Request, (parent, name): (INodeNo, &OsStr), mode: Mode, owner: Owner,
+        content: NewContent, reply: ReplyEntry,
+    ) {
+        let new_inode = to_new_inode(
+            self.get_services().nodes.get_inode(parent),
+            name,
+            mode,
+            owner,
+        );
+        dispatch!(
+            (self, request, Mutation, parent, reply),
+            |services| services
+                .entries
+                .create_entry(parent, new_inode, content)
+                .await?,
+            send_entry
+        );
+    }
+
+    fn remove_entry(
+        &self, request: &Request, parent: INodeNo, name: &OsStr, is_directory: bool,
+        reply: ReplyEmpty,
+    ) {
+        let removal = RemoveEntry {
+            parent: self.get_services().nodes.get_inode(parent),
+            name: to_bytes(name),
+            is_directory,
+        };
+        dispatch!(
+            (self, request, Mutation, parent, reply),
+            |services| services
+                .client
+                .remove_entry(removal)
+                .await
+                .map_err(to_entry_error)?,
+            send_empty
+        );
+    }
+
+    fn change_xattr(
+        &self, request: &Request, node: INodeNo, name: &OsStr, value: Option<&[u8]>,
+        flags: XattrFlags, reply: ReplyEmpty,
+    ) {
+        let (name, value) = (to_bytes(name), value.map(Bytes::copy_from_slice));
+        dispatch!(
+            (self, request, Mutation, node, reply),
+            |services| Xattrs::new(&services.client, &services.nodes, node)
+                .set_value(name, value, flags)
+                .await?,
+            send_empty
+        );
+    }
+
+    fn change_lock(
+        &self, request: &Request, node: INodeNo, handle: FileHandle, lock: FileLock,
+        is_blocking: bool, reply: ReplyEmpty,
+    ) {
+        let (open, id) = (find_file!(self, handle, reply), request.request_id());
+        dispatch!(
+            (self, request, Repeatable, node, reply),
+            |services| set_lock(
+                &open,
+                lock,
+                is_blocking.then(|| services.dispatcher.wait_for_interrupt(id))
+            )
+            .await?,
+            send_empty
+        );
+    }
 }
 
 impl Filesystem for FuseFilesystem {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
-        request_capabilities(config)
+        let features = request_capabilities(config)?;
+        self.features.get_or_init(|| features);
+        Ok(())
     }
 
-    /// A lock wait registers itself before its handler returns, and fuser repeats an interrupt
-    /// that arrived earlier.
     fn interrupt(&self, _: &Request, request_id: RequestId) -> Result<(), Errno> {
-        if let Some(interrupt) = self.0.lock_waits.lock().get(&request_id) {
-            interrupt.cancel();
-        }
+        self.get_services().dispatcher.record_interrupt(request_id);
         Ok(())
     }
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        let location = (parent, to_bytes(name));
-        self.0.look_up_entry(request.pid(), location, reply);
-    }
-
-    fn forget(&self, _: &Request, node: INodeNo, lookup_count: u64) {
-        self.0
-            .kernel_files
-            .forget_lookups(InodeId(node.0), lookup_count);
-        self.0
-            .directory_nodes
-            .write()
-            .forget_lookups(node, lookup_count);
-    }
-
-    fn getattr(&self, request: &Request, node: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        self.0.get_attributes(request.pid(), node, reply);
-    }
-
-    fn setattr(
-        &self, request: &Request, inode: INodeNo, changes: SetAttr, handle: Option<FileHandle>,
-        is_privilege_cleared: bool, reply: ReplyAttr,
-    ) {
-        if let Some(attributes) = self.0.report_lowered_size(request.pid(), Some(inode)) {
-            return send_attributes(reply, attributes);
-        }
-        let inode = match changes.size {
-            Some(_) => self.0.get_inode(inode),
-            None => self.0.directory_nodes.read().resolve_alias(inode),
-        };
-        let (caller, uid) = (Caller::new(request.pid()), request.uid());
+        let (thread_id, location) = (request.pid(), (parent, to_bytes(name)));
         dispatch!(
-            self,
-            request,
-            reply,
-            |state| state
-                .set_attributes(caller, uid, inode, changes, handle, is_privilege_cleared)
-                .await,
-            |reply, pinned: PinnedAttributes| send_attributes(reply, pinned.attributes)
+            (self, request, Repeatable, parent, reply),
+            |services| services.entries.look_up_entry(thread_id, location).await?,
+            send_entry
         );
     }
 
-    fn readlink(&self, request: &Request, inode: INodeNo, reply: ReplyData) {
-        let respond = |reply: ReplyData, target: Bytes| reply.data(&target);
+    fn forget(&self, _: &Request, node: INodeNo, lookup_count: u64) {
+        self.get_services().nodes.forget_lookups(node, lookup_count);
+    }
+
+    fn getattr(&self, request: &Request, node: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+        self.get_services().entries.record_node_use(node);
         dispatch!(
-            self,
-            request,
-            reply,
-            |state| state.client.read_symlink(InodeId(inode.0)).await,
-            respond
+            (self, request, Repeatable, node, reply),
+            |services| services.attributes.get_attributes(node).await?,
+            send_attributes
+        );
+    }
+
+    fn setattr(
+        &self, request: &Request, node: INodeNo, values: SetAttr, handle: Option<FileHandle>,
+        is_privilege_cleared: bool, reply: ReplyAttr,
+    ) {
+        let truncated_file = values
+            .size
+            .and(handle)
+            .and_then(|handle| self.get_services().files.find_file(handle));
+        let uid = request.uid().filter(|uid| *uid != 0);
+        // A change of owner has the flag whatever its caller's capabilities are.
+        let is_unprivileged = is_privilege_cleared && (uid.is_some() || values.size.is_some());
+        let caller = UnprivilegedCaller::from_request(request, is_unprivileged);
+        let change = AttributeChange {
+            node,
+            values,
+            is_privilege_cleared,
+            uid,
+            caller,
+        };
+        dispatch!(
+            (self, request, Mutation, node, reply),
+            |services| {
+                if let Some(open) = truncated_file {
+                    open.check_truncation(&services.client).await?;
+                }
+                services.attributes.set_attributes(change).await?
+            },
+            send_attributes
+        );
+    }
+
+    fn readlink(&self, request: &Request, node: INodeNo, reply: ReplyData) {
+        dispatch!(
+            (self, request, Repeatable, node, reply),
+            |services| vec![
+                services
+                    .client
+                    .read_symlink(services.nodes.resolve_alias(node))
+                    .await?
+            ],
+            send_buffers
         );
     }
 
@@ -121,47 +243,45 @@ impl Filesystem for FuseFilesystem {
         &self, request: &Request, parent: INodeNo, name: &OsStr, file_type: FileType, mode: Mode,
         _: Mode, device_number: u32, owner: Owner, _: &[SecurityContext<'_>], reply: ReplyEntry,
     ) {
-        let new_inode = to_new_inode(self.0.get_inode(parent), name, mode, owner);
-        let kind = to_file_kind(file_type);
-        self.0
-            .create_node(request.pid(), new_inode, kind, device_number, reply);
+        let content = NewContent::Node(to_file_kind(file_type), device_number);
+        self.create_entry(request, (parent, name), mode, owner, content, reply);
     }
 
     fn mkdir(
         &self, request: &Request, parent: INodeNo, name: &OsStr, mode: Mode, _: Mode, owner: Owner,
         _: &[SecurityContext<'_>], reply: ReplyEntry,
     ) {
-        let new_inode = to_new_inode(self.0.get_inode(parent), name, mode, owner);
-        self.0
-            .create_directory(request.pid(), parent, new_inode, reply);
-    }
-
-    fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        self.0.remove_entry(request, parent, name, false, reply);
-    }
-
-    fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        self.0.remove_entry(request, parent, name, true, reply);
+        self.create_entry(
+            request,
+            (parent, name),
+            mode,
+            owner,
+            NewContent::Directory,
+            reply,
+        );
     }
 
     fn symlink(
         &self, request: &Request, parent: INodeNo, name: &OsStr, target: &Path, owner: Owner,
         _: &[SecurityContext<'_>], reply: ReplyEntry,
     ) {
-        let new_inode = to_new_inode(
-            self.0.get_inode(parent),
-            name,
+        let content = NewContent::Symlink(to_bytes(target.as_os_str()));
+        self.create_entry(
+            request,
+            (parent, name),
             Mode::from_bits_truncate(0o777),
             owner,
-        );
-        let target = to_bytes(target.as_os_str());
-        dispatch!(
-            self,
-            request,
+            content,
             reply,
-            |state| state.client.create_symlink(new_inode, target).await,
-            send_new_entry
         );
+    }
+
+    fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        self.remove_entry(request, parent, name, false, reply);
+    }
+
+    fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        self.remove_entry(request, parent, name, true, reply);
     }
 
     fn rename(
@@ -178,43 +298,31 @@ impl Filesystem for FuseFilesystem {
         let source = (source_parent, to_bytes(source_name));
         let target = (target_parent, to_bytes(target_name));
         dispatch!(
-            self,
-            request,
-            reply,
-            |state| state.rename_entry(source, target, mode).await,
+            (self, request, Mutation, source_parent, reply),
+            |services| services
+                .publisher
+                .rename_entry(source, target, mode)
+                .await?,
             send_empty
         );
     }
 
     fn link(
-        &self, request: &Request, inode: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry,
+        &self, request: &Request, node: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry,
     ) {
-        let caller = Caller::new(request.pid());
-        let link = CreateLink {
-            parent: self.0.get_inode(parent),
-            name: to_bytes(name),
-            inode: self.0.get_inode(inode),
-        };
+        let location = (parent, to_bytes(name));
         dispatch!(
-            self,
-            request,
-            reply,
-            |state| state.create_link(caller, link).await,
-            send_new_entry
+            (self, request, Mutation, node, reply),
+            |services| services.publisher.create_link(node, location).await?,
+            send_entry
         );
     }
 
-    fn open(
-        &self, request: &Request, inode: INodeNo, flags: OpenFlags, is_unprivileged: bool,
-        reply: ReplyOpen,
-    ) {
-        let (inode, caller) = (InodeId(inode.0), Caller::new(request.pid()));
+    fn open(&self, request: &Request, node: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
         let respond = |reply: ReplyOpen, (handle, flags)| reply.opened(handle, flags);
         dispatch!(
-            self,
-            request,
-            reply,
-            |state| state.open_file(caller, inode, flags, is_unprivileged).await,
+            (self, request, Repeatable, node, reply),
+            |services| services.files.open_file(InodeId(node.0), flags).await?,
             respond
         );
     }
@@ -224,15 +332,16 @@ impl Filesystem for FuseFilesystem {
         flags: OpenFlags, is_unprivileged: bool, owner: Owner, _: &[SecurityContext<'_>],
         reply: ReplyCreate,
     ) {
-        let new_inode = to_new_inode(self.0.get_inode(parent), name, mode, owner);
-        let caller = Caller::new(request.pid());
+        let new_inode = to_new_inode(
+            self.get_services().nodes.get_inode(parent),
+            name,
+            mode,
+            owner,
+        );
+        let open = OpenRequest::new(request, flags, is_unprivileged);
         dispatch!(
-            self,
-            request,
-            reply,
-            |state| state
-                .create_file(caller, new_inode, flags, is_unprivileged)
-                .await,
+            (self, request, Mutation, parent, reply),
+            |services| services.files.create_file(parent, new_inode, open).await?,
             send_created_file
         );
     }
@@ -241,109 +350,178 @@ impl Filesystem for FuseFilesystem {
         &self, request: &Request, parent: INodeNo, mode: Mode, _: Mode, flags: OpenFlags, _: bool,
         owner: Owner, _: &[SecurityContext<'_>], reply: ReplyCreate,
     ) {
-        let new_inode = to_new_inode(self.0.get_inode(parent), OsStr::new(""), mode, owner);
+        let new_inode = to_new_inode(
+            self.get_services().nodes.get_inode(parent),
+            OsStr::new(""),
+            mode,
+            owner,
+        );
+        let open = OpenRequest::new(request, flags, false);
         // The kernel decrements the link count of this reply.
-        let respond = |reply, (mut pinned, handle): (PinnedAttributes, _)| {
-            pinned.attributes.link_count = 1;
-            send_created_file(reply, (pinned, handle));
+        let respond = |reply, (attributes, handle)| {
+            send_created_file(
+                reply,
+                (
+                    Attributes {
+                        link_count: 1,
+                        ..attributes
+                    },
+                    handle,
+                ),
+            );
         };
-        let caller = Caller::new(request.pid());
         dispatch!(
-            self,
-            request,
-            reply,
-            |state| state.create_file(caller, new_inode, flags, false).await,
+            (self, request, Mutation, parent, reply),
+            |services| services.files.create_file(parent, new_inode, open).await?,
             respond
         );
     }
 
+    /// A mapping, and `splice` on some kernels, fill the page cache through any handle. Only the reads
+    /// and writes that bypass it have a lock owner.
     fn read(
-        &self, request: &Request, _: INodeNo, handle: FileHandle, offset: u64, length_bytes: u32,
-        _: OpenFlags, owner: Option<LockOwner>, reply: ReplyData,
+        &self, request: &Request, node: INodeNo, handle: FileHandle, offset: u64,
+        length_bytes: u32, _: OpenFlags, owner: Option<LockOwner>, reply: ReplyData,
     ) {
-        self.0.read_file(
-            request.pid(),
-            handle,
-            offset,
-            length_bytes,
-            owner.is_some(),
-            reply,
+        let (open, range) = (
+            find_file!(self, handle, reply),
+            offset..offset + u64::from(length_bytes),
+        );
+        dispatch!(
+            (self, request, Repeatable, node, reply),
+            |services| match owner {
+                Some(_) => open.read_directly(range, services.kernel.features).await?,
+                None => open.fill_pages(range).await?,
+            },
+            send_buffers
         );
     }
 
     fn write(
-        &self, request: &Request, _: INodeNo, handle: FileHandle, offset: u64, data: &[u8],
-        write_flags: WriteFlags, flags: OpenFlags, _: Option<LockOwner>, reply: ReplyWrite,
+        &self, request: &Request, node: INodeNo, handle: FileHandle, offset: u64, data: &[u8],
+        write_flags: WriteFlags, flags: OpenFlags, owner: Option<LockOwner>, reply: ReplyWrite,
     ) {
-        self.0
-            .write_file(request, handle, offset, data, (write_flags, flags), reply);
+        let (open, length_bytes) = (find_file!(self, handle, reply), data.len() as u32);
+        let respond = move |reply: ReplyWrite, ()| reply.written(length_bytes);
+        let Services {
+            writer, dispatcher, ..
+        } = &**self.get_services();
+        let _context = dispatcher.runtime.enter();
+        if write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
+            let (write_back, data) = (
+                open.file.begin_write_back(),
+                writer.stalled_writes.hold_data(data),
+            );
+            return dispatch!(
+                (self, request, Mutation, node, reply),
+                |services| services
+                    .writer
+                    .write_back_pages(&open, write_back, offset, data)
+                    .await?,
+                respond
+            );
+        }
+        let is_unprivileged = write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID);
+        let write = WriteRequest {
+            range: offset..offset + u64::from(length_bytes),
+            is_append: has_flag(flags, OFlags::APPEND),
+            // The bits of `O_SYNC` include that of `O_DSYNC`.
+            is_synchronous: has_flag(flags, OFlags::SYNC),
+            is_cached: owner.is_none(),
+            caller: UnprivilegedCaller::from_request(request, is_unprivileged),
+        };
+        let Some(write) = writer.begin_write(&open, write, data) else {
+            return reply.written(length_bytes);
+        };
+        dispatch!(
+            (self, request, Mutation, node, reply),
+            |services| services.writer.finish_write(&open, write).await?,
+            respond
+        );
     }
 
+    /// Programs take `EINTR` from `close` for success.
     fn flush(
-        &self, request: &Request, _: INodeNo, handle: FileHandle, owner: LockOwner,
+        &self, request: &Request, node: INodeNo, handle: FileHandle, owner: LockOwner,
         reply: ReplyEmpty,
     ) {
+        let open = find_file!(self, handle, reply);
         dispatch!(
-            self,
-            request,
-            handle,
-            reply,
-            |open| {
-                let flush_result = match open.file.access() {
-                    Access::ReadWrite => open.file.flush().await,
-                    Access::ReadOnly => Ok(()),
-                };
-                flush_result.and(open.file.release_owner_locks(owner.0).await)
-            },
+            (self, request, Mutation, node, reply),
+            |services| open.flush_descriptor(owner).await?,
             send_empty
         );
     }
 
+    /// Replies at once, because an unanswered release occupies one of the kernel's background slots.
     fn release(
         &self, _: &Request, _: INodeNo, handle: FileHandle, _: OpenFlags, _: Option<LockOwner>,
         _: bool, reply: ReplyEmpty,
     ) {
-        self.0.release_file(handle, reply);
+        let services = self.get_services();
+        let open = services.files.remove_file(handle);
+        reply.ok();
+        if let Some(open) = open {
+            let (_context, lost_stores) = (
+                services.dispatcher.runtime.enter(),
+                services.lost_stores.clone(),
+            );
+            run_chained(async move { open.close_file(&lost_stores).await });
+        }
     }
 
-    fn fsync(&self, request: &Request, _: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
-        let state = self.0.clone();
+    fn fsync(
+        &self, request: &Request, node: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty,
+    ) {
+        let open = find_file!(self, handle, reply);
         dispatch!(
-            self,
-            request,
-            handle,
-            reply,
-            |open| state.sync_file(&open).await,
+            (self, request, Repeatable, node, reply),
+            |services| open.sync_file(&services.lost_stores).await?,
             send_empty
         );
     }
 
-    fn syncfs(&self, request: &Request, _: INodeNo, reply: ReplyEmpty) {
+    fn syncfs(&self, request: &Request, node: INodeNo, reply: ReplyEmpty) {
         dispatch!(
-            self,
-            request,
-            reply,
-            |state| state.client.flush_all().await,
+            (self, request, Repeatable, node, reply),
+            |services| services.client.flush_all().await?,
             send_empty
         );
     }
 
-    fn opendir(&self, _: &Request, inode: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        reply.opened(self.0.open_directory(inode), FopenFlags::empty());
+    fn opendir(&self, request: &Request, node: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+        let respond = |reply: ReplyOpen, handle| reply.opened(handle, FopenFlags::empty());
+        dispatch!(
+            (self, request, Repeatable, node, reply),
+            |services| services
+                .directories
+                .open_directory(node, services.nodes.get_inode(node))
+                .await?,
+            respond
+        );
     }
 
     fn readdir(
-        &self, request: &Request, inode: INodeNo, handle: FileHandle, after_cookie: u64,
+        &self, request: &Request, node: INodeNo, handle: FileHandle, after_cookie: u64,
         reply: ReplyDirectory,
     ) {
-        self.0
-            .read_directory(request.pid(), inode, handle, after_cookie, reply);
+        let max_count = reply.remaining_capacity() / MIN_DIRECTORY_ENTRY_BYTES;
+        let inode = self.get_services().nodes.get_inode(node);
+        let respond = move |reply, listing| send_listing(reply, inode, after_cookie, listing);
+        dispatch!(
+            (self, request, Repeatable, node, reply),
+            |services| services
+                .directories
+                .list_entries(handle, after_cookie, max_count)
+                .await?,
+            respond
+        );
     }
 
     fn releasedir(
         &self, _: &Request, _: INodeNo, handle: FileHandle, _: OpenFlags, reply: ReplyEmpty,
     ) {
-        self.0.directories.lock().remove(&handle.0);
+        self.get_services().directories.release_directory(handle);
         reply.ok();
     }
 
@@ -352,93 +530,120 @@ impl Filesystem for FuseFilesystem {
         reply.ok();
     }
 
-    fn statfs(&self, request: &Request, _: INodeNo, reply: ReplyStatfs) {
-        let operation =
-            |state: Arc<MountState>| async move { Ok(state.client.get_space_statistics().await) };
-        self.0
-            .dispatch(request.pid(), reply, operation, send_statistics);
+    fn statfs(&self, request: &Request, node: INodeNo, reply: ReplyStatfs) {
+        dispatch!(
+            (self, request, Repeatable, node, reply),
+            |services| services.client.get_space_statistics().await,
+            send_statistics
+        );
     }
 
     fn setxattr(
-        &self, request: &Request, inode: INodeNo, name: &OsStr, value: &[u8], flags: XattrFlags,
+        &self, request: &Request, node: INodeNo, name: &OsStr, value: &[u8], flags: XattrFlags,
         _: u32, _: bool, reply: ReplyEmpty,
     ) {
-        self.0
-            .change_xattr(request, inode, name, Some(value), flags, reply);
+        self.change_xattr(request, node, name, Some(value), flags, reply);
     }
 
-    fn removexattr(&self, request: &Request, inode: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        let flags = XattrFlags::XATTR_REPLACE;
-        self.0
-            .change_xattr(request, inode, name, None, flags, reply);
+    fn removexattr(&self, request: &Request, node: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        self.change_xattr(request, node, name, None, XattrFlags::XATTR_REPLACE, reply);
     }
 
     fn getxattr(
-        &self, request: &Request, inode: INodeNo, name: &OsStr, capacity_bytes: u32,
+        &self, request: &Request, node: INodeNo, name: &OsStr, capacity_bytes: u32,
         reply: ReplyXattr,
     ) {
-        self.0
-            .get_xattr(request, inode, name, capacity_bytes, reply);
+        if name == MARKER_NAME {
+            self.get_services().kernel.barrier.record_marker();
+        }
+        if !is_xattr_supported(name.as_bytes()) {
+            return reply.error(Errno::EOPNOTSUPP);
+        }
+        let name = to_bytes(name);
+        let respond = move |reply, value| send_xattr(reply, value, capacity_bytes);
+        dispatch!(
+            (self, request, Repeatable, node, reply),
+            |services| Xattrs::new(&services.client, &services.nodes, node)
+                .get_value(name)
+                .await?,
+            respond
+        );
     }
 
-    fn listxattr(&self, request: &Request, inode: INodeNo, capacity_bytes: u32, reply: ReplyXattr) {
-        self.0.list_xattrs(request, inode, capacity_bytes, reply);
+    fn listxattr(&self, request: &Request, node: INodeNo, capacity_bytes: u32, reply: ReplyXattr) {
+        let is_root = request.uid() == Some(0);
+        let respond = move |reply, names| send_xattr(reply, names, capacity_bytes);
+        dispatch!(
+            (self, request, Repeatable, node, reply),
+            |services| Xattrs::new(&services.client, &services.nodes, node)
+                .list_names(is_root)
+                .await?,
+            respond
+        );
     }
 
     fn getlk(
-        &self, request: &Request, _: INodeNo, handle: FileHandle, owner: LockOwner,
+        &self, request: &Request, node: INodeNo, handle: FileHandle, owner: LockOwner,
         first_offset: u64, last_offset: u64, lock_type: LockType, reply: ReplyLock,
     ) {
+        let open = find_file!(self, handle, reply);
         let lock = create_range_lock(owner, first_offset, last_offset, lock_type, 0);
         dispatch!(
-            self,
-            request,
-            handle,
-            reply,
-            |open| open.file.find_lock_conflict(lock).await,
+            (self, request, Repeatable, node, reply),
+            |services| open.file.find_lock_conflict(lock).await?,
             send_conflict
         );
     }
 
     fn setlk(
-        &self, request: &Request, _: INodeNo, handle: FileHandle, owner: LockOwner,
+        &self, request: &Request, node: INodeNo, handle: FileHandle, owner: LockOwner,
         first_offset: u64, last_offset: u64, lock_type: LockType, pid: u32, is_blocking: bool,
         reply: ReplyEmpty,
     ) {
         let lock = create_range_lock(owner, first_offset, last_offset, lock_type, pid);
-        self.0.set_lock(request, handle, lock, is_blocking, reply);
+        self.change_lock(request, node, handle, lock, is_blocking, reply);
     }
 
     fn flock(
-        &self, request: &Request, _: INodeNo, handle: FileHandle, _: LockOwner,
+        &self, request: &Request, node: INodeNo, handle: FileHandle, _: LockOwner,
         lock_type: LockType, pid: u32, is_blocking: bool, reply: ReplyEmpty,
     ) {
         let lock = create_flock(handle, lock_type, pid);
-        self.0.set_lock(request, handle, lock, is_blocking, reply);
+        self.change_lock(request, node, handle, lock, is_blocking, reply);
     }
 
     fn fallocate(
-        &self, request: &Request, _: INodeNo, handle: FileHandle, offset: u64, length_bytes: u64,
-        flags: FallocateFlags, reply: ReplyEmpty,
+        &self, request: &Request, node: INodeNo, handle: FileHandle, offset: u64,
+        length_bytes: u64, flags: FallocateFlags, reply: ReplyEmpty,
     ) {
-        self.0
-            .allocate_range(request, handle, offset, length_bytes, flags, reply);
+        let (open, range) = (
+            find_file!(self, handle, reply),
+            offset..offset + length_bytes,
+        );
+        // This request has no flag for the caller's capability.
+        let caller = UnprivilegedCaller::from_request(request, request.uid() != Some(0));
+        dispatch!(
+            (self, request, Mutation, node, reply),
+            |services| services
+                .writer
+                .allocate_range(&open, range, flags, caller)
+                .await?,
+            send_empty
+        );
     }
 
     fn lseek(
-        &self, request: &Request, _: INodeNo, handle: FileHandle, offset: u64, whence: Whence,
+        &self, request: &Request, node: INodeNo, handle: FileHandle, offset: u64, whence: Whence,
         reply: ReplyLseek,
     ) {
+        let open = find_file!(self, handle, reply);
         let target = match whence {
             Whence::Data => SeekTarget::Data,
             Whence::Hole => SeekTarget::Hole,
         };
         dispatch!(
-            self,
-            request,
-            handle,
-            reply,
-            |open| open.file.seek(offset, target).await,
+            (self, request, Repeatable, node, reply),
+            |services| open.seek_file(offset, target).await?,
             ReplyLseek::offset
         );
     }

@@ -1,43 +1,42 @@
 //! Mounts a [`Client`] through FUSE.
 //!
 //! The kernel checks permissions. It caches directory entries and attributes only for the rest of
-//! their lease, and file data only while the data version is unchanged.
+//! their lease, and file data only while it is unchanged at each open. A result depends only on the
+//! request and on the cluster: the mount neither inspects other processes nor waits for them.
 
-mod appends;
-mod caller;
+mod append_order;
+mod attributes;
+mod cache_state;
 mod capabilities;
 mod convert;
-mod descriptor_holders;
+mod directories;
 mod directory_nodes;
 mod dispatch;
 mod entries;
 mod files;
 mod filesystem;
-mod fills;
-mod kernel_files;
-mod lease_expiry;
+mod kernel;
 mod locks;
-mod metadata;
-mod page_bases;
+mod lost_stores;
+mod nodes;
+mod open_file;
 mod page_cache;
-mod range_change;
+mod privileges;
 mod recent_lookups;
 mod renames;
 mod replies;
-mod size_refresh;
+mod request_barrier;
+mod services;
 mod stale_retries;
-mod system_calls;
-mod truncation;
+mod stalled_writes;
 mod watchdog;
-mod write_back;
-mod write_copies;
-mod write_history;
 mod writes;
 mod xattrs;
 
 use std::fs::File;
 use std::io;
-use std::path::Path;
+use std::os::fd::AsFd;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use fuser::{Config, MountOption, Session, SessionACL, SessionUnmounter};
@@ -47,8 +46,10 @@ use shinglefs_client::Client;
 use tokio::runtime::Handle;
 use tokio::sync::SetOnce;
 
-use dispatch::MountState;
 use filesystem::FuseFilesystem;
+use kernel::Kernel;
+use request_barrier::RequestBarrier;
+use services::Services;
 
 #[derive(Clone, Debug)]
 pub struct MountOptions {
@@ -56,6 +57,10 @@ pub struct MountOptions {
     pub thread_count: usize,
     /// The kernel's readahead for read-only opens. Only root can raise it above 128 KiB.
     pub readahead_bytes: usize,
+    /// The memory for the data of writes that wait for the write buffer.
+    pub stalled_write_bytes: usize,
+    /// Where such data waits above `stalled_write_bytes`, in unnamed files.
+    pub spill_directory: PathBuf,
     /// Whether setuid bits and device nodes take effect. Off, because whoever controls any mount
     /// can create them; turn it on if all hosts with a mount are trusted.
     pub is_privileged_content_allowed: bool,
@@ -71,6 +76,11 @@ impl Default for MountOptions {
             thread_count: std::thread::available_parallelism()
                 .map_or(2, |count| count.get().clamp(2, 8)),
             readahead_bytes: 2 << 20,
+            stalled_write_bytes: 64 << 20,
+            // `/tmp` is often in memory.
+            spill_directory: std::env::var_os("TMPDIR")
+                .unwrap_or("/var/tmp".into())
+                .into(),
             is_privileged_content_allowed: false,
             is_read_only: false,
             is_execution_denied: false,
@@ -95,7 +105,7 @@ pub fn mount(
     let is_root = rustix::process::geteuid().is_root();
     let mut config = Config::default();
     config.mount_options = vec![
-        MountOption::FSName(options.source),
+        MountOption::FSName(options.source.clone()),
         MountOption::Subtype("shinglefs".into()),
         MountOption::DefaultPermissions,
         MountOption::NoAtime,
@@ -121,9 +131,21 @@ pub fn mount(
     config.n_threads = Some(options.thread_count);
     config.clone_fd = true;
 
-    let state = Arc::new(MountState::new(client, runtime));
-    let mut session = Session::new(FuseFilesystem(state.clone()), mount_point, &config)?;
-    state.notifier.get_or_init(|| session.notifier());
+    let barrier = RequestBarrier::new(mount_point.canonicalize()?, options.thread_count);
+    let filesystem = FuseFilesystem::default();
+    let mut session = Session::new(filesystem.clone(), mount_point, &config)?;
+    let kernel = Arc::new(Kernel {
+        features: *filesystem
+            .features
+            .get()
+            .expect("a new session has answered FUSE_INIT"),
+        barrier,
+        notifier: session.notifier(),
+        device: session.as_fd().try_clone_to_owned()?,
+    });
+    filesystem
+        .services
+        .get_or_init(|| Arc::new(Services::new(client, kernel, &options, runtime)));
     let mount = Mount {
         unmounter: Mutex::new(session.unmount_callable()),
         session_result: Arc::new(SetOnce::new()),
@@ -136,10 +158,6 @@ pub fn mount(
         StatxFlags::empty(),
     )?;
     let (major, minor) = (status.stx_dev_major, status.stx_dev_minor);
-    let (path, device) = (std::path::absolute(mount_point)?, (major, minor));
-    state
-        .mount_point
-        .get_or_init(|| size_refresh::MountPoint { path, device });
     let run_session = move || {
         let path = format!("/sys/fs/fuse/connections/{minor}/abort");
         match File::options()

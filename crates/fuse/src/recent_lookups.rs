@@ -1,64 +1,99 @@
-//! The latest `LOOKUP` of each thread that has sent one recently. It does no I/O.
+//! Detects that another mount has moved an inode between the two lookups of a `rename`. It does no I/O.
+//!
+//! If both return one node, the kernel reports success without a request.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use shinglefs_protocol::InodeId;
+use shinglefs_protocol::session::SESSION_TIMEOUT;
 
-use crate::directory_nodes::Location;
+use crate::directory_nodes::LocationHash;
 
-/// From this count on, old records are removed before the table grows.
-const MIN_PRUNED_RECORD_COUNT: usize = 1024;
-const RECORD_LIFETIME: Duration = Duration::from_secs(60);
+/// A full generation replaces the older one.
+const MAX_GENERATION_RECORD_COUNT: usize = 16 * 1024;
 
 struct Lookup {
-    location: Location,
-    inode: Option<InodeId>,
-    reply_time: Instant,
+    location: LocationHash,
+    /// One bit for each thread, by its id modulo 64. All threads outside the mount's pid namespace
+    /// have the id 0. A shared bit can only cause a needless alias.
+    thread_mask: u64,
+    time: Instant,
 }
 
 #[derive(Default)]
-pub struct RecentLookups(Mutex<FxHashMap<u32, Lookup>>);
+struct Generation {
+    lookups: FxHashMap<InodeId, Lookup>,
+    inodes: FxHashMap<LocationHash, InodeId>,
+}
+
+/// Where each inode was last found. The newer generation is the first.
+#[derive(Default)]
+pub struct RecentLookups(Mutex<[Generation; 2]>);
 
 impl RecentLookups {
-    pub fn record_lookup(&self, thread_id: u32, location: Location, inode: Option<InodeId>) {
-        let (reply_time, mut lookups) = (Instant::now(), self.0.lock());
-        if lookups.len() == lookups.capacity() && lookups.len() >= MIN_PRUNED_RECORD_COUNT {
-            lookups.retain(|_, lookup| reply_time - lookup.reply_time < RECORD_LIFETIME);
-            let record_count = lookups.len();
-            lookups.reserve(record_count);
+    /// Returns `false`, and records nothing, if the thread may have just found `inode` elsewhere.
+    pub fn try_record_lookup(
+        &self, thread_id: u32, location: LocationHash, inode: InodeId,
+    ) -> bool {
+        let (mut thread_mask, time) = (1 << (thread_id % u64::BITS), Instant::now());
+        let [newer, older] = &mut *self.0.lock();
+        let previous = newer.lookups.get(&inode).or(older.lookups.get(&inode));
+        if let Some(previous) = previous.filter(|lookup| time - lookup.time < SESSION_TIMEOUT) {
+            if previous.location == location {
+                thread_mask |= previous.thread_mask;
+            } else if previous.thread_mask & thread_mask != 0 {
+                return false;
+            }
         }
-        // All threads outside the mount's pid namespace have the id 0.
-        if thread_id != 0 {
-            let lookup = Lookup {
+        if newer.lookups.len().max(newer.inodes.len()) >= MAX_GENERATION_RECORD_COUNT {
+            *older = std::mem::take(newer);
+        }
+        newer.lookups.insert(
+            inode,
+            Lookup {
                 location,
-                inode,
-                reply_time,
-            };
-            lookups.insert(thread_id, lookup);
+                thread_mask,
+                time,
+            },
+        );
+        newer.inodes.insert(location, inode);
+        true
+    }
+
+    pub fn forget_inode(&self, inode: InodeId) {
+        for generation in &mut *self.0.lock() {
+            generation.lookups.remove(&inode);
         }
-    }
-
-    /// Whether the thread's latest lookup found `inode` at another location.
-    pub fn has_moved(&self, thread_id: u32, location: &Location, inode: InodeId) -> bool {
-        (self.0.lock().get(&thread_id))
-            .is_some_and(|lookup| lookup.inode == Some(inode) && lookup.location != *location)
-    }
-
-    pub fn has_lookup_after(&self, thread_id: u32, time: Instant) -> bool {
-        (self.0.lock().get(&thread_id)).is_some_and(|lookup| lookup.reply_time > time)
-    }
-
-    pub fn forget_thread(&self, thread_id: u32) {
-        self.0.lock().remove(&thread_id);
     }
 
     /// Call it after a rename on this mount, which the kernel knows.
-    pub fn forget_locations(&self, locations: [&Location; 2]) {
-        let now = Instant::now();
-        (self.0.lock()).retain(|_, lookup| {
-            now - lookup.reply_time < RECORD_LIFETIME && !locations.contains(&&lookup.location)
-        });
+    pub fn forget_location(&self, location: LocationHash) {
+        let inode = self
+            .0
+            .lock()
+            .iter()
+            .find_map(|generation| generation.inodes.get(&location).copied());
+        if let Some(inode) = inode {
+            self.forget_inode(inode);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_move_by_other_mount_is_detected() {
+        let (lookups, inode) = (RecentLookups::default(), InodeId(7));
+        assert!(
+            lookups.try_record_lookup(0, 100, inode) && lookups.try_record_lookup(5, 100, inode)
+        );
+        assert!(lookups.try_record_lookup(0, 300, InodeId(8)));
+        assert!(!lookups.try_record_lookup(0, 200, inode));
+        lookups.forget_location(100);
+        assert!(lookups.try_record_lookup(0, 200, inode));
     }
 }

@@ -3,25 +3,44 @@
 //! Invariant: a name is published only after this mount's writes and stores to the file, or to the
 //! files that it has opened below the directory, are committed. If any were lost, the request fails.
 
+use std::sync::Arc;
+use std::time::Instant;
+
 use fuser::INodeNo;
+use shinglefs_client::Client;
 use shinglefs_protocol::InodeId;
 use shinglefs_protocol::file::{CreateLink, DIRECTORY_LEASE_DURATION, RenameEntry, RenameMode};
 
-use crate::convert::RequestResult;
-use crate::directory_nodes::Location;
-use crate::dispatch::MountState;
-use crate::page_cache::{Caller, PinnedAttributes};
+use crate::convert::{RequestResult, to_entry_error};
+use crate::directory_nodes::{Location, hash_location};
+use crate::entries::{Entries, NodeEntry};
+use crate::lost_stores::LostStores;
+use crate::nodes::Nodes;
+use crate::page_cache::WHOLE_FILE;
 
-impl MountState {
-    pub async fn create_link(
-        &self, caller: Caller, link: CreateLink,
-    ) -> RequestResult<PinnedAttributes> {
-        let parent = link.parent;
-        self.commit_file(link.inode).await?;
-        let attributes = self.client.create_link(link).await?;
-        let pinned = self.pin_size_report(caller, attributes).await?;
-        self.kernel_files.add_lookup(parent, &pinned.attributes);
-        Ok(pinned)
+pub struct Publisher {
+    pub client: Client,
+    pub nodes: Arc<Nodes>,
+    pub entries: Arc<Entries>,
+    pub lost_stores: Arc<LostStores>,
+}
+
+impl Publisher {
+    pub async fn create_link(&self, node: INodeNo, location: Location) -> RequestResult<NodeEntry> {
+        let (request_time, inode) = (Instant::now(), self.nodes.get_inode(node));
+        let link = CreateLink {
+            parent: self.nodes.get_inode(location.0),
+            name: location.1.clone(),
+            inode,
+        };
+        self.commit_file(inode).await?;
+        let mut attributes = self.client.create_link(link).await?;
+        self.nodes
+            .prepare_report(&mut attributes, request_time)
+            .await?;
+        // After an unlink of the old name, the new one must not pass for a move.
+        self.entries.recent_lookups.forget_inode(inode);
+        Ok(self.entries.add_new_entry(location, attributes))
     }
 
     pub async fn rename_entry(
@@ -31,7 +50,7 @@ impl MountState {
         let moves = [(&source, &target), (&target, &source)];
         let mut directories = Vec::new();
         for (origin, destination) in moves.into_iter().take(1 + usize::from(is_exchange)) {
-            let directory = self.directory_nodes.read().find_inode(origin);
+            let directory = self.nodes.directories.read().find_inode(origin);
             match directory {
                 Some(directory) => {
                     self.commit_tree(directory).await?;
@@ -41,19 +60,27 @@ impl MountState {
             }
         }
         let rename = RenameEntry {
-            source_parent: self.get_inode(source.0),
+            source_parent: self.nodes.get_inode(source.0),
             source_name: source.1.clone(),
-            target_parent: self.get_inode(target.0),
+            target_parent: self.nodes.get_inode(target.0),
             target_name: target.1.clone(),
             mode,
         };
         let may_contain = |directory, file| self.is_below(file, directory) != Some(false);
-        self.client.rename_entry_with(rename, may_contain).await?;
+        self.client
+            .rename_entry_with(rename, may_contain)
+            .await
+            .map_err(to_entry_error)?;
         for (directory, location) in directories {
             self.lease_moved_entry(directory, location).await;
         }
-        self.recent_lookups.forget_locations([&source, &target]);
-        self.directory_nodes
+        for location in [&source, &target] {
+            self.entries
+                .recent_lookups
+                .forget_location(hash_location(location));
+        }
+        self.nodes
+            .directories
             .write()
             .record_rename(source, target, is_exchange);
         Ok(())
@@ -64,7 +91,7 @@ impl MountState {
     async fn lease_moved_entry(&self, directory: InodeId, (parent, name): &Location) {
         let result = self
             .client
-            .look_up(self.get_inode(*parent), name.clone())
+            .look_up(self.nodes.get_inode(*parent), name.clone())
             .await;
         if !result.is_ok_and(|entry| {
             entry.lease_expiry.is_some() && entry.target.attributes.inode == directory
@@ -75,18 +102,16 @@ impl MountState {
 
     /// Makes the kernel write back the stores to shared mappings, and commits all writes.
     async fn commit_file(&self, inode: InodeId) -> RequestResult<()> {
-        self.collect_stores(inode).await?;
+        if let Some(cache) = self.nodes.find_cache(inode) {
+            cache.collect_stores(WHOLE_FILE).await?;
+        }
         self.client.flush_inode(inode).await?;
-        self.lost_stores
-            .lock()
-            .get(&inode)
-            .copied()
-            .map_or(Ok(()), Err)
+        self.lost_stores.check_file(inode)
     }
 
     fn list_written_files(&self) -> Vec<InodeId> {
         let mut inodes = self.client.list_writable_inode_ids();
-        inodes.extend(self.lost_stores.lock().keys());
+        inodes.extend(self.lost_stores.list_files());
         inodes
     }
 
@@ -97,18 +122,24 @@ impl MountState {
     ) -> RequestResult<()> {
         let is_affected = |inode| {
             *parent != new_parent
-                || self.may_have_stores(inode)
-                || self.lost_stores.lock().contains_key(&inode)
+                || self
+                    .nodes
+                    .find_cache(inode)
+                    .is_some_and(|cache| cache.may_have_stores())
+                || self.lost_stores.check_file(inode).is_err()
         };
         if !self.list_written_files().into_iter().any(is_affected) {
             return Ok(());
         }
-        let entry = self.client.look_up(self.get_inode(*parent), name.clone());
+        let entry = self
+            .client
+            .look_up(self.nodes.get_inode(*parent), name.clone());
         let (inode, new_parent) = (
-            entry.await?.target.attributes.inode,
-            self.get_inode(new_parent),
+            entry.await.map_err(to_entry_error)?.target.attributes.inode,
+            self.nodes.get_inode(new_parent),
         );
-        (self.kernel_files).access_file(inode, |file| file.add_parent(new_parent));
+        self.nodes
+            .access_node(inode, |node| node.add_parent(new_parent));
         self.commit_file(inode).await
     }
 
@@ -128,7 +159,7 @@ impl MountState {
 
     /// Returns `None` if the kernel has held `file`, or a directory above it, under several parents.
     fn is_below(&self, file: InodeId, directory: InodeId) -> Option<bool> {
-        let parent = self.kernel_files.access_file(file, |file| file.parent)??;
-        self.directory_nodes.read().is_within(parent, directory)
+        let parent = self.nodes.access_node(file, |node| node.parent)??;
+        self.nodes.directories.read().is_within(parent, directory)
     }
 }

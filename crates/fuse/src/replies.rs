@@ -1,19 +1,26 @@
 //! Sends the results of successful requests to the kernel.
 
+use std::ffi::OsStr;
+use std::io::IoSlice;
+use std::os::unix::ffi::OsStrExt;
 use std::time::Duration;
 
+use bytes::Bytes;
 use fuser::{
-    FileHandle, FopenFlags, Generation, ReplyAttr, ReplyCreate, ReplyEmpty, ReplyEntry, ReplyStatfs,
+    Errno, FileAttr, FileHandle, FileType, FopenFlags, Generation, INodeNo, ReplyAttr, ReplyCreate,
+    ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyStatfs, ReplyXattr,
 };
 use shinglefs_client::{LeasedAttributes, SpaceStatistics};
-use shinglefs_protocol::BLOCK_SIZE_BYTES;
-use shinglefs_protocol::file::MAX_NAME_BYTES;
+use shinglefs_protocol::file::{Attributes, DirectoryEntry, MAX_NAME_BYTES};
+use shinglefs_protocol::{BLOCK_SIZE_BYTES, InodeId};
 
-use crate::convert::{to_file_attr, to_ttl};
-use crate::page_cache::PinnedAttributes;
+use crate::convert::{to_file_attr, to_file_type, to_ttl};
+use crate::entries::NodeEntry;
 
+/// The size of the shortest entry in a `READDIR` reply.
+pub const MIN_DIRECTORY_ENTRY_BYTES: usize = 32;
 /// Inode ids are never reused.
-pub const GENERATION: Generation = Generation(0);
+const GENERATION: Generation = Generation(0);
 /// Inodes are limited by the shards' memory, not by a count.
 const REPORTED_FREE_INODE_COUNT: u64 = 1 << 32;
 
@@ -21,13 +28,54 @@ pub fn send_empty(reply: ReplyEmpty, (): ()) {
     reply.ok();
 }
 
-pub fn send_new_entry(reply: ReplyEntry, pinned: impl Into<PinnedAttributes>) {
-    let pinned = pinned.into();
-    reply.entry(
-        &Duration::ZERO,
-        &to_file_attr(&pinned.attributes),
-        GENERATION,
-    );
+/// fuser sends the node id as the inode number too. The attributes of an alias expire at once, so
+/// `stat` gets the true number from a `GETATTR`.
+pub fn send_entry(reply: ReplyEntry, (ino, entry): NodeEntry) {
+    let ttls = [entry.target.lease_expiry, entry.lease_expiry].map(to_ttl);
+    let file_attr = FileAttr {
+        ino,
+        ..to_file_attr(&entry.target.attributes)
+    };
+    reply.entry_with_ttls(&ttls[0], &ttls[1], &file_attr, GENERATION);
+}
+
+pub fn send_buffers(reply: ReplyData, buffers: Vec<Bytes>) {
+    reply.data_vectored(&Vec::from_iter(
+        buffers.iter().map(|buffer| IoSlice::new(buffer)),
+    ));
+}
+
+/// A `capacity_bytes` of 0 asks for the size of `value`.
+pub fn send_xattr(reply: ReplyXattr, value: Bytes, capacity_bytes: u32) {
+    if capacity_bytes == 0 {
+        reply.size(value.len() as u32);
+    } else if value.len() > capacity_bytes as usize {
+        reply.error(Errno::ERANGE);
+    } else {
+        reply.data(&value);
+    }
+}
+
+/// `.` and `..` have the cookies 1 and 2, which no stored entry has.
+pub fn send_listing(
+    mut reply: ReplyDirectory, directory: InodeId, after_cookie: u64,
+    (parent, entries): (InodeId, Vec<DirectoryEntry>),
+) {
+    let dot_entries = [(INodeNo(directory.0), 1, "."), (INodeNo(parent.0), 2, "..")]
+        .map(|(inode, cookie, name)| (inode, cookie, FileType::Directory, OsStr::new(name)));
+    let stored_entries = entries.iter().map(|entry| {
+        let (inode, kind) = (
+            INodeNo(entry.target.inode.0),
+            to_file_type(entry.target.kind),
+        );
+        (inode, entry.cookie, kind, OsStr::from_bytes(&entry.name))
+    });
+    for (inode, cookie, kind, name) in dot_entries.into_iter().chain(stored_entries) {
+        if cookie > after_cookie && reply.add(inode, cookie, kind, name) {
+            break;
+        }
+    }
+    reply.ok();
 }
 
 pub fn send_attributes(reply: ReplyAttr, record: impl Into<LeasedAttributes>) {
@@ -54,11 +102,11 @@ pub fn send_statistics(reply: ReplyStatfs, statistics: SpaceStatistics) {
 }
 
 pub fn send_created_file(
-    reply: ReplyCreate, (pinned, (handle, flags)): (PinnedAttributes, (FileHandle, FopenFlags)),
+    reply: ReplyCreate, (attributes, (handle, flags)): (Attributes, (FileHandle, FopenFlags)),
 ) {
     reply.created(
         &Duration::ZERO,
-        &to_file_attr(&pinned.attributes),
+        &to_file_attr(&attributes),
         GENERATION,
         handle,
         flags,

@@ -1,70 +1,38 @@
-//! Makes the kernel's retry of a path succeed after `ESTALE`.
+//! The names that the kernel may be resolving again after `ESTALE`. It does no I/O.
 //!
 //! A file can be replaced and deleted between the `LOOKUP` and the `OPEN` of one system call. The
-//! kernel then resolves the path again, but only once. So after a thread has received `ESTALE`, its
-//! lookups hold the file that they return open, until the thread's next open or a timeout.
+//! kernel then resolves the path again, but only once. So a lookup of such a name holds its file.
 
-use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-use bytes::Bytes;
-use shinglefs_client::{Access, Entry, File};
-use shinglefs_protocol::file::FileKind;
+use parking_lot::RwLock;
+use rustc_hash::FxHashMap;
 use shinglefs_protocol::session::SESSION_TIMEOUT;
-use shinglefs_protocol::{Error, FileError, InodeId};
-use tokio_util::task::AbortOnDropHandle;
 
-use crate::dispatch::MountState;
+use crate::directory_nodes::LocationHash;
 
-pub struct StaleRetry {
-    held_file: Option<File>,
-    _expiry: AbortOnDropHandle<()>,
-}
+/// If the mount stalls for longer, its session ends and holds no file.
+pub const RETRY_TIMEOUT: Duration = SESSION_TIMEOUT;
 
-impl MountState {
-    pub fn begin_stale_retry(self: &Arc<Self>, thread_id: u32) {
-        // The retry must not get an alias again.
-        self.recent_lookups.forget_thread(thread_id);
-        let state = Arc::downgrade(self);
-        let expiry = self.runtime.spawn(async move {
-            tokio::time::sleep(SESSION_TIMEOUT).await;
-            if let Some(state) = state.upgrade() {
-                state.end_stale_retry(thread_id);
-            }
-        });
-        let retry = StaleRetry {
-            held_file: None,
-            _expiry: AbortOnDropHandle::new(expiry),
-        };
-        self.stale_retries.lock().insert(thread_id, retry);
-    }
+/// The time of the latest `ESTALE` for the file at each location.
+#[derive(Default)]
+pub struct StaleRetries(RwLock<FxHashMap<LocationHash, Instant>>);
 
-    pub fn end_stale_retry(&self, thread_id: u32) {
-        self.stale_retries.lock().remove(&thread_id);
-    }
-
-    pub async fn look_up_and_hold(
-        &self, thread_id: u32, parent: InodeId, name: Bytes,
-    ) -> Result<Entry, Error> {
-        loop {
-            let entry = self.client.look_up(parent, name.clone()).await?;
-            let attributes = entry.target.attributes;
-            if attributes.kind != FileKind::Regular
-                || !self.stale_retries.lock().contains_key(&thread_id)
-            {
-                return Ok(entry);
-            }
-            let file = match self
-                .client
-                .open_file(attributes.inode, Access::ReadOnly)
-                .await
-            {
-                Err(Error::File(FileError::StaleInode)) => continue,
-                result => result?,
-            };
-            if let Some(retry) = self.stale_retries.lock().get_mut(&thread_id) {
-                retry.held_file = Some(file);
-            }
-            return Ok(entry);
+impl StaleRetries {
+    pub fn expect_retry(&self, location: LocationHash) {
+        let mut times = self.0.write();
+        if times.len() == times.capacity() {
+            times.retain(|_, time| time.elapsed() < RETRY_TIMEOUT);
+            let record_count = times.len();
+            times.reserve(record_count);
         }
+        times.insert(location, Instant::now());
+    }
+
+    pub fn is_retry_expected(&self, location: LocationHash) -> bool {
+        self.0
+            .read()
+            .get(&location)
+            .is_some_and(|time| time.elapsed() < RETRY_TIMEOUT)
     }
 }

@@ -1,139 +1,219 @@
 //! `WRITE` and `FALLOCATE`.
+//!
+//! A write appends if its descriptor has `O_APPEND`, and each request is one record.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use fuser::{
-    Errno, FallocateFlags, FileHandle, OpenFlags, ReplyEmpty, ReplyWrite, Request, WriteFlags,
-};
-use rustix::fs::OFlags;
-use scopeguard::ScopeGuard;
-use shinglefs_client::WritePosition;
-use shinglefs_protocol::file::{Attributes, SetAttributes, clear_privilege_bits};
-use shinglefs_protocol::{Error, InodeId};
+use fuser::FallocateFlags;
+use shinglefs_client::{Client, RangeChange, WriteBack, WritePosition};
 
-use crate::appends::WriteRequest;
-use crate::dispatch::MountState;
-use crate::files::{OpenFile, has_flag};
+use crate::convert::RequestResult;
+use crate::lost_stores::LostStores;
+use crate::open_file::OpenFile;
+use crate::privileges::UnprivilegedCaller;
+use crate::stalled_writes::{StalledData, StalledWrites};
 
-/// The bits of `O_SYNC`, which include the bit of `O_DSYNC`.
-const SYNC_FLAGS: OFlags = OFlags::SYNC;
-
-fn has_privilege_bits(attributes: &Attributes) -> bool {
-    clear_privilege_bits(attributes.mode) != attributes.mode
+pub struct WriteRequest {
+    /// An append starts at the kernel's size, which need not be its offset in the file.
+    pub range: Range<u64>,
+    pub is_append: bool,
+    pub is_synchronous: bool,
+    /// Whether the kernel has copied the data into its pages, of which it may have locked one.
+    pub is_cached: bool,
+    pub caller: Option<UnprivilegedCaller>,
 }
 
-impl MountState {
-    pub fn write_file(
-        self: &Arc<Self>, request: &Request, handle: FileHandle, offset: u64, data: &[u8],
-        (write_flags, flags): (WriteFlags, OpenFlags), reply: ReplyWrite,
-    ) {
-        let Some(open) = self.find_file(handle) else {
-            return reply.error(Errno::EBADF);
-        };
-        let _context = self.runtime.enter();
-        if write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
-            return self.write_back_pages(open, offset, data, reply);
+/// A write that must wait for something before its reply.
+pub struct UnfinishedWrite {
+    request: WriteRequest,
+    change: RangeChange,
+    /// `None` if the data is in the write buffer.
+    data: RequestResult<Option<StalledData>>,
+}
+
+pub struct FileWriter {
+    pub client: Client,
+    pub stalled_writes: StalledWrites,
+    pub lost_stores: Arc<LostStores>,
+}
+
+impl WriteRequest {
+    fn get_position(&self) -> WritePosition {
+        match self.is_append {
+            true => WritePosition::Append,
+            false => WritePosition::At(self.range.start),
         }
+    }
+}
+
+/// Returns `caller` if its change clears a bit of the file's mode.
+fn filter_caller(
+    open: &OpenFile, caller: Option<UnprivilegedCaller>,
+) -> Option<UnprivilegedCaller> {
+    caller.filter(|caller| {
         let attributes = open.file.get_cached_attributes();
-        let is_synchronous = has_flag(flags, SYNC_FLAGS);
-        let is_privilege_cleared = write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID)
-            && has_privilege_bits(&attributes);
-        let (thread_id, length_bytes) = (request.pid(), data.len() as u32);
-        let (inode, range) = (attributes.inode, offset..offset + u64::from(length_bytes));
-        let request = WriteRequest {
-            thread_id,
-            is_append_mode: has_flag(flags, OFlags::APPEND),
-            change: self
-                .kernel_files
-                .begin_change(inode, handle.0, range.clone()),
-        };
-        let may_follow_write_back = request.change.may_follow_write_back;
-        let fast_position = match is_synchronous || is_privilege_cleared || may_follow_write_back {
-            true => None,
-            false => self.find_position(&open, &request),
-        };
-        let mut is_append = fast_position == Some(WritePosition::Append);
-        let attempt = fast_position.and_then(|position| open.file.try_write(position, data));
-        if attempt == Some(Ok(())) && self.try_extend_size(inode, range.clone(), is_append) {
-            drop(request);
-            return reply.written(length_bytes);
-        }
-        let attempt = attempt.ok_or_else(|| self.write_copies.copy_data(data));
-        let operation = move |state: Arc<Self>| async move {
-            let failure_guard = scopeguard::guard(&open.has_failed_write, |has_failed_write| {
-                has_failed_write.store(true, Ordering::Relaxed)
-            });
-            state.wait_for_write_backs(&request.change).await?;
-            if is_privilege_cleared {
-                state.remove_privilege_bits(inode).await?;
-            }
-            match attempt {
-                Ok(result) => result?,
-                Err((data, _guard)) => {
-                    is_append = state.buffer_request(&open, &request, data).await?
-                }
-            }
-            if is_synchronous {
-                open.file.flush().await?;
-            }
-            let size_guard = state
-                .prepare_local_change(thread_id, inode, range, is_append)
-                .await?;
-            ScopeGuard::into_inner(failure_guard);
-            Ok(size_guard)
-        };
-        self.dispatch(thread_id, reply, operation, move |reply, _guard| {
-            reply.written(length_bytes)
+        caller.get_cleared_mode(&attributes) != attributes.mode
+    })
+}
+
+/// Call it once reads return the new bytes of `range`. Older kernels drop the overwritten pages before
+/// the request or not at all, so a cached read could keep the old bytes after the write has returned.
+async fn drop_written_pages(
+    open: &OpenFile, range: &Range<u64>, is_append: bool,
+) -> RequestResult<()> {
+    open.cache
+        .state
+        .lock()
+        .record_write_end(range.end, is_append);
+    let affected_range = open.cache.state.lock().get_affected_range(range);
+    open.cache.drop_pages(affected_range).await?;
+    open.cache.state.lock().finish_write(range.end, is_append);
+    Ok(())
+}
+
+impl FileWriter {
+    /// Does all of a write that needs no wait. Returns `None` if that completes it.
+    pub fn begin_write(
+        &self, open: &OpenFile, mut request: WriteRequest, data: &[u8],
+    ) -> Option<UnfinishedWrite> {
+        request.caller = filter_caller(open, request.caller);
+        let range = &request.range;
+        // A write-back of a page that already has the new bytes must not omit later stores to them.
+        let change = open.file.begin_change(if request.is_cached {
+            0..0
+        } else {
+            range.clone()
         });
-    }
-
-    async fn remove_privilege_bits(&self, inode: InodeId) -> Result<(), Error> {
-        let changes = SetAttributes {
-            inode,
-            is_privilege_cleared: true,
-            ..SetAttributes::default()
+        let is_ready = request.caller.is_none()
+            && !change.follows_write_back
+            && !request.is_cached
+            && (!request.is_append || open.append_order.is_next(&open.cache, range.start));
+        let attempt = is_ready.then(|| open.file.try_write(request.get_position(), data));
+        let data = match attempt.flatten() {
+            Some(Ok(())) => {
+                let mut state = open.cache.state.lock();
+                let invalidation = state.begin_invalidation(state.get_affected_range(range));
+                if invalidation.is_none() && !request.is_synchronous {
+                    state.finish_write(range.end, request.is_append);
+                    return None;
+                }
+                Ok(None)
+            }
+            Some(Err(error)) => Err(error.into()),
+            None => self.stalled_writes.hold_data(data).map(Some),
         };
-        self.client.set_attributes(changes).await.map(drop)
+        Some(UnfinishedWrite {
+            request,
+            change,
+            data,
+        })
     }
 
-    pub fn allocate_range(
-        self: &Arc<Self>, request: &Request, handle: FileHandle, offset: u64, length_bytes: u64,
-        flags: FallocateFlags, reply: ReplyEmpty,
-    ) {
-        let (thread_id, is_root) = (request.pid(), request.uid() == Some(0));
+    pub async fn finish_write(
+        &self, open: &Arc<OpenFile>, write: UnfinishedWrite,
+    ) -> RequestResult<()> {
+        let UnfinishedWrite {
+            request,
+            change,
+            data,
+        } = write;
+        let (range, cache) = (&request.range, &open.cache);
+        let failure_guard = scopeguard::guard((), |()| {
+            open.has_failed_write.store(true, Ordering::Relaxed)
+        });
+        if let Some(data) = data? {
+            let _append_guard = match request.is_append {
+                true => Some(
+                    open.append_order
+                        .wait_for_predecessors(cache, range.start)
+                        .await,
+                ),
+                false => None,
+            };
+            self.prepare_change(open, &change, request.caller).await?;
+            let (data, _permit) = data.load_data().await?;
+            if request.is_cached {
+                cache.state.lock().add_pages(range.end);
+                open.file.record_cached_write(range.start, &data);
+                open.retire_page_bases();
+            }
+            open.file.write_owned(request.get_position(), data).await?;
+            cache
+                .state
+                .lock()
+                .record_write_end(range.end, request.is_append);
+        }
+        if !request.is_cached {
+            drop_written_pages(open, range, request.is_append).await?;
+        }
+        drop(change);
+        if request.is_synchronous {
+            open.file.flush().await?;
+        }
+        scopeguard::ScopeGuard::into_inner(failure_guard);
+        Ok(())
+    }
+
+    /// Buffers mapped pages. The request has no caller, and no effect on the kernel's size.
+    pub async fn write_back_pages(
+        &self, open: &OpenFile, write_back: WriteBack, offset: u64,
+        data: RequestResult<StalledData>,
+    ) -> RequestResult<()> {
+        let result: RequestResult<()> = async {
+            let (pages, _permit) = data?.load_data().await?;
+            Ok(open.file.write_pages(&write_back, offset, pages).await?)
+        }
+        .await;
+        result.inspect_err(|error| {
+            open.cache.state.lock().fingerprint = None;
+            self.lost_stores.record_error(open.cache.inode, *error);
+        })
+    }
+
+    pub async fn allocate_range(
+        &self, open: &OpenFile, range: Range<u64>, flags: FallocateFlags,
+        caller: Option<UnprivilegedCaller>,
+    ) -> RequestResult<()> {
         let is_hole_punched = flags.intersects(
             FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE,
         );
         let is_size_extended = !flags.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE);
-        let operation = move |state: Arc<Self>, open: Arc<OpenFile>| async move {
-            let (file, attributes) = (&open.file, open.file.get_cached_attributes());
-            // The kernel leaves this to the mount, but has no flag for it in this request.
-            if !is_root && has_privilege_bits(&attributes) {
-                state.remove_privilege_bits(attributes.inode).await?;
-            }
-            let (inode, range) = (attributes.inode, offset..offset + length_bytes);
-            let change = is_hole_punched.then(|| {
-                state
-                    .kernel_files
-                    .begin_change(inode, handle.0, range.clone())
-            });
-            if let Some(change) = &change {
-                state.wait_for_write_backs(change).await?;
-            }
-            file.change_range(offset, length_bytes, is_hole_punched, is_size_extended)
-                .await?;
-            if is_size_extended {
-                return state
-                    .prepare_local_change(thread_id, inode, range, false)
-                    .await;
-            } else if is_hole_punched {
-                state.invalidate_range(inode, offset, length_bytes).await?;
-            }
-            Ok(None)
+        let changed_range = if is_hole_punched {
+            range.clone()
+        } else {
+            range.end..range.end
         };
-        self.dispatch_file(thread_id, handle, reply, operation, |reply, _guard| {
-            reply.ok()
-        });
+        let change = open.file.begin_change(changed_range.clone());
+        self.prepare_change(open, &change, filter_caller(open, caller))
+            .await?;
+        open.file
+            .change_range(
+                range.start,
+                range.end - range.start,
+                is_hole_punched,
+                is_size_extended,
+            )
+            .await?;
+        match is_size_extended {
+            true => drop_written_pages(open, &changed_range, false).await,
+            false => open.cache.drop_pages(changed_range).await,
+        }
+    }
+
+    async fn prepare_change(
+        &self, open: &OpenFile, change: &RangeChange, caller: Option<UnprivilegedCaller>,
+    ) -> RequestResult<()> {
+        if change.follows_write_back {
+            self.client.wait_for_write_backs(open.cache.inode).await;
+        }
+        if let Some(caller) = caller {
+            let mode = open.file.get_cached_attributes().mode;
+            caller
+                .clear_bits(&self.client, open.cache.inode, mode)
+                .await?;
+        }
+        Ok(())
     }
 }

@@ -1,30 +1,24 @@
 //! Requests on extended attributes.
 
-use std::ffi::OsStr;
-use std::sync::Arc;
-
 use bytes::Bytes;
-use fuser::{Errno, INodeNo, ReplyEmpty, ReplyXattr, Request, XattrFlags};
+use fuser::{Errno, XattrFlags};
+use shinglefs_client::Client;
 use shinglefs_protocol::file::{SetXattr, XattrPrecondition};
+use shinglefs_protocol::{Error, FileError, InodeId};
 
-use crate::convert::to_bytes;
-use crate::dispatch::MountState;
-use crate::replies::send_empty;
+use crate::convert::RequestResult;
+use crate::nodes::Nodes;
 
-/// ACLs and security labels are not stored, so the kernel's queries for them need no RPC.
-fn is_xattr_supported(name: &[u8]) -> bool {
-    name.starts_with(b"user.") || name.starts_with(b"trusted.")
+/// The extended attributes of one inode.
+pub struct Xattrs<'a> {
+    client: &'a Client,
+    inode: InodeId,
+    is_directory: bool,
 }
 
-/// A `capacity_bytes` of 0 asks for the size of `value`.
-fn send_xattr(reply: ReplyXattr, value: &[u8], capacity_bytes: u32) {
-    if capacity_bytes == 0 {
-        reply.size(value.len() as u32);
-    } else if value.len() > capacity_bytes as usize {
-        reply.error(Errno::ERANGE);
-    } else {
-        reply.data(value);
-    }
+/// ACLs and security labels are not stored, so the kernel's queries for them need no RPC.
+pub fn is_xattr_supported(name: &[u8]) -> bool {
+    name.starts_with(b"user.") || name.starts_with(b"trusted.")
 }
 
 /// Returns the NUL-terminated names that the caller may see.
@@ -36,60 +30,60 @@ fn join_xattr_names(xattrs: &[(Bytes, Bytes)], is_root: bool) -> Vec<u8> {
         .collect()
 }
 
-impl MountState {
+impl<'a> Xattrs<'a> {
+    pub fn new(client: &'a Client, nodes: &Nodes, node: fuser::INodeNo) -> Self {
+        let inode = nodes.resolve_alias(node);
+        let is_directory = nodes.directories.read().find_attributes(inode).is_some();
+        Self {
+            client,
+            inode,
+            is_directory,
+        }
+    }
+
     /// A `value` of `None` removes the attribute.
-    pub fn change_xattr(
-        self: &Arc<Self>, request: &Request, node: INodeNo, name: &OsStr, value: Option<&[u8]>,
-        flags: XattrFlags, reply: ReplyEmpty,
-    ) {
+    pub async fn set_value(
+        &self, name: Bytes, value: Option<Bytes>, flags: XattrFlags,
+    ) -> RequestResult<()> {
         let precondition = match flags {
             XattrFlags::XATTR_CREATE => XattrPrecondition::Absent,
             XattrFlags::XATTR_REPLACE => XattrPrecondition::Present,
             _ if flags.is_empty() => XattrPrecondition::None,
-            _ => return reply.error(Errno::EINVAL),
+            _ => return Err(Errno::EINVAL.into()),
         };
-        let change = SetXattr {
-            inode: self.get_inode(node),
-            name: to_bytes(name),
-            value: value.map(Bytes::copy_from_slice),
-            precondition,
-        };
-        if !is_xattr_supported(&change.name) {
-            return reply.error(Errno::EOPNOTSUPP);
-        }
-        let operation = |state: Arc<Self>| async move { Ok(state.client.set_xattr(change).await?) };
-        self.dispatch(request.pid(), reply, operation, send_empty);
-    }
-
-    pub fn get_xattr(
-        self: &Arc<Self>, request: &Request, node: INodeNo, name: &OsStr, capacity_bytes: u32,
-        reply: ReplyXattr,
-    ) {
-        let name = to_bytes(name);
         if !is_xattr_supported(&name) {
-            return reply.error(Errno::EOPNOTSUPP);
+            return Err(Errno::EOPNOTSUPP.into());
         }
-        let operation = move |state: Arc<Self>| async move {
-            let xattrs = state.client.get_xattrs(state.get_inode(node)).await?;
-            let xattr = xattrs.into_iter().find(|xattr| xattr.0 == name);
-            Ok(xattr.ok_or(Errno::ENODATA)?.1)
-        };
-        self.dispatch(request.pid(), reply, operation, move |reply, value| {
-            send_xattr(reply, &value, capacity_bytes)
-        });
+        Ok(self
+            .client
+            .set_xattr(SetXattr {
+                inode: self.inode,
+                name,
+                value,
+                precondition,
+            })
+            .await?)
     }
 
-    pub fn list_xattrs(
-        self: &Arc<Self>, request: &Request, node: INodeNo, capacity_bytes: u32, reply: ReplyXattr,
-    ) {
-        let is_root = request.uid() == Some(0);
-        let operation = move |state: Arc<Self>| async move {
-            let xattrs = state.client.get_xattrs(state.get_inode(node)).await?;
-            Ok(join_xattr_names(&xattrs, is_root))
-        };
-        self.dispatch(request.pid(), reply, operation, move |reply, names| {
-            send_xattr(reply, &names, capacity_bytes)
-        });
+    pub async fn get_value(&self, name: Bytes) -> RequestResult<Bytes> {
+        let xattr = self
+            .fetch_xattrs()
+            .await?
+            .into_iter()
+            .find(|xattr| xattr.0 == name);
+        Ok(xattr.ok_or(Errno::ENODATA)?.1)
+    }
+
+    pub async fn list_names(&self, is_root: bool) -> RequestResult<Bytes> {
+        Ok(join_xattr_names(&self.fetch_xattrs().await?, is_root).into())
+    }
+
+    /// A removed directory has none.
+    async fn fetch_xattrs(&self) -> Result<Vec<(Bytes, Bytes)>, Error> {
+        match self.client.get_xattrs(self.inode).await {
+            Err(Error::File(FileError::StaleInode)) if self.is_directory => Ok(Vec::new()),
+            result => result,
+        }
     }
 }
 

@@ -20,7 +20,7 @@ pub struct Page {
     pub size_bytes: u64,
     extents: Vec<Extent>,
     layouts: FxHashMap<SegmentId, Arc<SegmentLayout>>,
-    data_version: u64,
+    pub data_version: u64,
     commit_count: u64,
 }
 

@@ -7,6 +7,7 @@
 
 mod consumer_pace;
 mod extent_cache;
+mod fingerprint;
 mod prefetch_cache;
 mod readahead;
 mod snapshot;
@@ -26,6 +27,7 @@ use tokio::time::sleep;
 
 pub(crate) use consumer_pace::ConsumerPace;
 pub(crate) use extent_cache::ExtentCache;
+pub use fingerprint::Fingerprint;
 pub(crate) use prefetch_cache::PrefetchCache;
 pub(crate) use readahead::Readahead;
 
@@ -76,7 +78,7 @@ impl File {
     }
 
     /// Shortens a read that starts inside the known size to end there, so that it needs no RPC.
-    pub fn clamp_to_known_size(&self, offset: u64, length_bytes: u64) -> u64 {
+    pub(crate) fn clamp_to_known_size(&self, offset: u64, length_bytes: u64) -> u64 {
         let is_clean = self.inode.buffer.get_pending().is_none();
         match self.inode.find_page(offset) {
             Some(page) if is_clean && offset < page.size_bytes => {

@@ -2,11 +2,11 @@
 
 use std::fs::{self, File};
 use std::io::{IoSlice, Seek, Write};
-use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use anyhow::Result;
-use rustix::io::{ReadWriteFlags, pwritev2};
+use memmap2::Mmap;
+use rustix::io::{Errno, ReadWriteFlags, pwritev2};
 
 use crate::fixture::{
     MOUNT_COUNT, Workspace, assert_same_bytes, generate_bytes, repeat_during, run_threads,
@@ -66,51 +66,6 @@ pub fn concurrent_appends_lose_and_split_no_record(workspace: &Workspace) -> Res
     check_records(workspace, WRITER_COUNT, RECORD_COUNT, create_record)
 }
 
-/// With `O_DSYNC`, the mount commits after each request of a call.
-pub fn appends_of_several_requests_are_not_split(workspace: &Workspace) -> Result<()> {
-    const LENGTHS_BYTES: [usize; 6] = [5_000_001, 3000, 1 << 20, 2_500_000, 100, 300];
-    let create_record = |writer, index| generate_record(writer, index, LENGTHS_BYTES[index]);
-    run_threads(MOUNT_COUNT, |writer| {
-        let file = open_appending(workspace, writer)?;
-        for (index, length_bytes) in LENGTHS_BYTES.into_iter().enumerate() {
-            let record = create_record(writer, index);
-            let written_bytes = if index % 2 == 0 {
-                (&file).write(&record)?
-            } else {
-                let slices = Vec::from_iter(record.chunks(length_bytes / 300).map(IoSlice::new));
-                pwritev2(&file, &slices, 0, ReadWriteFlags::DSYNC)?
-            };
-            assert_eq!(written_bytes, length_bytes);
-        }
-        Ok(())
-    })?;
-    check_records(workspace, MOUNT_COUNT, LENGTHS_BYTES.len(), create_record)
-}
-
-pub fn flags_of_pwritev2_override_append_mode(workspace: &Workspace) -> Result<()> {
-    const NOAPPEND: ReadWriteFlags = ReadWriteFlags::from_bits_retain(libc::RWF_NOAPPEND as u32);
-    let files = [0, 1].map(|mount| workspace.open_writable(mount, "a/log"));
-    let files = files.into_iter().collect::<Result<Vec<_>, _>>()?;
-    for (index, letter) in b"abcdef".chunks(1).enumerate() {
-        let file = &files[index % 2];
-        pwritev2(file, &[IoSlice::new(letter)], 0, ReadWriteFlags::APPEND)?;
-        file.sync_data()?;
-    }
-    assert_eq!(fs::read(workspace.get_path(2, "a/log"))?, b"abcdef");
-    match pwritev2(
-        open_appending(workspace, 0)?,
-        &[IoSlice::new(b"X")],
-        1,
-        NOAPPEND,
-    ) {
-        // The flag needs Linux 6.9.
-        Err(rustix::io::Errno::OPNOTSUPP) => return Ok(()),
-        result => result?,
-    };
-    assert_eq!(fs::read(workspace.get_path(2, "a/log"))?, b"aXcdef");
-    Ok(())
-}
-
 pub fn offset_after_append_under_lock_is_end_of_file(workspace: &Workspace) -> Result<()> {
     let files = [open_appending(workspace, 0)?, open_appending(workspace, 1)?];
     for count in 1..=6 {
@@ -148,7 +103,8 @@ pub fn cached_reader_gets_no_truncated_bytes_during_appends(workspace: &Workspac
         })?;
         truncated_file.set_len(0)?;
         reader.metadata()?;
-        assert_eq!(reader.read_at(&mut [0], 1 << 29)?, 0);
+        let actual = rustix::io::pread(&reader, &mut [0], 1 << 29);
+        assert!([Ok(0), Err(Errno::INTR)].contains(&actual), "{actual:?}");
         Ok(())
     })
 }
@@ -163,7 +119,8 @@ pub fn cached_reader_follows_log_that_is_truncated(workspace: &Workspace) -> Res
     };
     let read_end = || {
         let mut buffer = [1; 200];
-        reader.read_at(&mut buffer, reader.metadata()?.len().saturating_sub(100))?;
+        let offset = reader.metadata()?.len().saturating_sub(100);
+        rustix::io::retry_on_intr(|| rustix::io::pread(&reader, &mut buffer, offset))?;
         assert_eq!(buffer, [1; 200]);
         Ok(())
     };
@@ -177,4 +134,65 @@ pub fn cached_reader_follows_log_that_is_truncated(workspace: &Workspace) -> Res
     repeat_during(append_record, || {
         repeat_during(read_end, truncate_repeatedly)
     })
+}
+
+/// The kernel sends each call in several requests, between which other mounts can append.
+pub fn appends_of_several_requests_lose_and_reorder_no_byte(workspace: &Workspace) -> Result<()> {
+    const WRITER_MASK: u8 = 3;
+    let create_content = |writer: usize| {
+        let bytes = generate_bytes(writer as u64, 5_000_001).into_iter();
+        Vec::from_iter(bytes.map(|byte| byte & !WRITER_MASK | writer as u8))
+    };
+    run_threads(MOUNT_COUNT, |writer| {
+        let (mut file, content) = (open_appending(workspace, writer)?, create_content(writer));
+        let (first, second) = content.split_at(3000);
+        let slices = Vec::from_iter(first.chunks(10).map(IoSlice::new));
+        assert_eq!(
+            pwritev2(&file, &slices, 0, ReadWriteFlags::DSYNC)?,
+            first.len()
+        );
+        assert_eq!(file.write(second)?, second.len());
+        Ok(())
+    })?;
+    let content = fs::read(workspace.get_path(1, "a/log"))?;
+    for writer in 0..MOUNT_COUNT {
+        let bytes = content
+            .iter()
+            .copied()
+            .filter(|byte| byte & WRITER_MASK == writer as u8);
+        assert_same_bytes(&Vec::from_iter(bytes), &create_content(writer));
+    }
+    Ok(fs::remove_file(workspace.get_path(0, "a/log"))?)
+}
+
+/// A round fails if the kernel reclaims a page by itself.
+pub fn append_keeps_other_cached_pages(workspace: &Workspace) -> Result<()> {
+    const WHOLE_PAGE_BYTES: usize = 1 << 20;
+    let path = workspace.get_path(0, "a/log");
+    for (mount, is_reader_open) in [(0, true), (0, false), (1, true), (1, false)] {
+        wait_until("an append leaves all whole pages cached", || {
+            let mut expected = generate_bytes(6, WHOLE_PAGE_BYTES + 100);
+            fs::write(workspace.get_path(2, "a/log"), &expected)?;
+            assert_same_bytes(&fs::read(&path)?, &expected);
+            let reader = is_reader_open.then(|| File::open(&path)).transpose()?;
+            open_appending(workspace, mount)?.write_all(b"line\n")?;
+            expected.extend(b"line\n");
+            reader.map(|reader| reader.metadata()).transpose()?;
+            // Lets the mount release the writer, beside which a mapping would drop the pages.
+            std::thread::sleep(Duration::from_millis(50));
+            let mut states = vec![0; WHOLE_PAGE_BYTES / rustix::param::page_size()];
+            // SAFETY: the file does not change any more, and `states` has one byte for each page.
+            let mapping = unsafe {
+                let mapping = Mmap::map(&File::open(&path)?)?;
+                assert_eq!(
+                    libc::mincore(mapping.as_ptr() as _, WHOLE_PAGE_BYTES, states.as_mut_ptr()),
+                    0
+                );
+                mapping
+            };
+            assert_same_bytes(&mapping, &expected);
+            Ok(states.iter().all(|state| state & 1 == 1))
+        })?;
+    }
+    Ok(())
 }

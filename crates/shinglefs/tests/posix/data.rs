@@ -284,27 +284,37 @@ pub fn holes_are_punched_and_found_on_other_mount(workspace: &Workspace) -> Resu
     Ok(())
 }
 
-pub fn cached_readers_see_no_zeros_while_file_is_rewritten(workspace: &Workspace) -> Result<()> {
+/// The reads that race with the truncations may leave padding in the cache.
+pub fn open_sees_no_zeros_after_reads_that_raced_with_rewrite(workspace: &Workspace) -> Result<()> {
     const SIZE_BYTES: usize = 30_000;
-    let rewrite_file = |index: usize| {
-        let content = vec![1; SIZE_BYTES - index % 3 * 9000];
-        Ok(fs::write(workspace.get_path(1, "a/file"), content)?)
-    };
-    rewrite_file(0)?;
+    fs::write(workspace.get_path(1, "a/file"), [])?;
     let file = File::open(workspace.get_path(0, "a/file"))?;
     let read_file = || {
         rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
-        let mut buffer = [1; SIZE_BYTES];
-        let length_bytes = file.read_at(&mut buffer, 0)?;
-        ensure!(
-            !buffer.contains(&0),
-            "a read of {length_bytes} bytes returned zeros"
-        );
-        Ok(())
+        Ok(file.read_at(&mut [0; SIZE_BYTES], 0).map(drop)?)
     };
     let read_size = || Ok(file.metadata().map(drop)?);
-    let rewrite_repeatedly = || (0..500).try_for_each(rewrite_file);
-    repeat_during(read_size, || {
-        repeat_during(read_size, || repeat_during(read_file, rewrite_repeatedly))
-    })
+    for index in 0..100 {
+        let content = vec![1; SIZE_BYTES - index / 2 % 3 * 9000];
+        let rewrite_file = || Ok(fs::write(workspace.get_path(1, "a/file"), &content)?);
+        repeat_during(read_size, || {
+            repeat_during(read_size, || repeat_during(read_file, rewrite_file))
+        })?;
+        assert_same_bytes(&fs::read(workspace.get_path(0, "a/file"))?, &content);
+    }
+    Ok(())
+}
+
+/// The kernel keeps the old size until a read, and reads ahead with several requests.
+pub fn lock_lets_cached_reader_see_shorter_file(workspace: &Workspace) -> Result<()> {
+    for seed in 0..20 {
+        workspace.open_writable(1, "a/file")?.set_len(16 << 20)?;
+        let reader = File::open(workspace.get_path(0, "a/file"))?;
+        let (content, mut buffer) = (generate_bytes(seed, 70_000), vec![0; 16 << 20]);
+        fs::write(workspace.get_path(1, "a/file"), &content)?;
+        reader.lock_shared()?;
+        let length_bytes = reader.read_at(&mut buffer, 0)?;
+        assert_same_bytes(&buffer[..length_bytes], &content);
+    }
+    Ok(())
 }

@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
@@ -12,9 +13,6 @@ use memmap2::MmapMut;
 use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rustix::io::Errno;
-use rustix::thread::{
-    CapabilitySet, capabilities, remove_capability_from_bounding_set, set_capabilities,
-};
 use shinglefs_bench::{ClusterOptions, LocalCluster};
 use shinglefs_protocol::InodeId;
 
@@ -33,20 +31,22 @@ pub struct Workspace<'a> {
     name: &'a str,
 }
 
-/// Makes root's mounts, too, depend on this process's consent to be traced.
-fn drop_tracing_capability() -> Result<()> {
-    let mut sets = capabilities(None)?;
-    if sets.permitted.contains(CapabilitySet::SYS_PTRACE) {
-        remove_capability_from_bounding_set(CapabilitySet::SYS_PTRACE)?;
-    }
-    for set in [
-        &mut sets.effective,
-        &mut sets.permitted,
-        &mut sets.inheritable,
-    ] {
-        set.remove(CapabilitySet::SYS_PTRACE);
-    }
-    Ok(set_capabilities(None, sets)?)
+/// Gives each mount in `SHINGLEFS_ISOLATED_MOUNTS` its own pid namespace. Root's default is mount 1.
+fn isolate_mounts(binary: &Path, directory: &Path) -> Result<()> {
+    let default = if rustix::process::geteuid().is_root() {
+        "1"
+    } else {
+        ""
+    };
+    let mounts = std::env::var("SHINGLEFS_ISOLATED_MOUNTS").unwrap_or(default.into());
+    let script = include_str!("../../../../tests/posix/isolate-mounts");
+    let mut command = Command::new("sh");
+    command
+        .args(["-c", script, "isolate-mounts"])
+        .args([binary, directory]);
+    let status = command.args(mounts.split_whitespace()).status()?;
+    ensure!(status.success(), "isolate-mounts {mounts} failed: {status}");
+    Ok(())
 }
 
 impl Fixture {
@@ -58,13 +58,11 @@ impl Fixture {
             mount_count: MOUNT_COUNT,
             ..ClusterOptions::default()
         };
-        // Lets the mounts read this process's system calls. It fails if Yama is absent.
-        let _ = rustix::process::set_ptracer(rustix::process::PTracer::Any);
-        drop_tracing_capability()?;
         let directory = tempfile::tempdir()?.keep();
         fs::set_permissions(&directory, fs::Permissions::from_mode(0o755))?;
         let binary = Path::new(env!("CARGO_BIN_EXE_shinglefs"));
         let cluster = LocalCluster::start(binary, &directory, options)?;
+        isolate_mounts(binary, cluster.directory())?;
         Ok(Self { cluster })
     }
 

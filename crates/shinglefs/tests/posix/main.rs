@@ -12,7 +12,8 @@ mod model;
 mod namespace;
 mod renames;
 mod scheduling;
-mod unknown_calls;
+mod stalls;
+mod writes;
 
 use std::process::ExitCode;
 use std::sync::{Arc, OnceLock};
@@ -24,11 +25,10 @@ use fixture::{Fixture, Workspace};
 type TestFunction = fn(&Workspace) -> anyhow::Result<()>;
 
 /// These act as other users or use the real-time scheduling policy, so only root can run them.
-const ROOT_TESTS: [&str; 4] = [
+const ROOT_TESTS: [&str; 3] = [
     "namespace::permissions_apply_on_other_mount",
-    "scheduling::directory_lease_ends_although_its_thread_resumes_late",
     "scheduling::seek_to_end_sees_growth_although_older_reply_is_applied_late",
-    "scheduling::growth_waits_for_preempted_thread_that_only_splices",
+    "scheduling::growth_does_not_wait_for_preempted_reader",
 ];
 
 macro_rules! list_tests {
@@ -47,7 +47,8 @@ fn main() -> ExitCode {
             path_descriptor_sees_size_after_truncation_on_other_mount,
             open_sees_size_of_other_mount_during_local_writes,
             cached_reader_sees_each_write_of_its_mount,
-            cached_readers_see_no_zeros_while_file_is_rewritten,
+            open_sees_no_zeros_after_reads_that_raced_with_rewrite,
+            lock_lets_cached_reader_see_shorter_file,
             unaligned_writers_keep_each_others_bytes,
             late_flush_keeps_explicit_modification_time,
             synchronous_and_direct_writes_reach_other_mount,
@@ -56,8 +57,8 @@ fn main() -> ExitCode {
         ],
         appends: [
             concurrent_appends_lose_and_split_no_record,
-            appends_of_several_requests_are_not_split,
-            flags_of_pwritev2_override_append_mode,
+            appends_of_several_requests_lose_and_reorder_no_byte,
+            append_keeps_other_cached_pages,
             offset_after_append_under_lock_is_end_of_file,
             stat_sees_truncation_by_other_mount_during_appends,
             cached_reader_gets_no_truncated_bytes_during_appends,
@@ -74,6 +75,8 @@ fn main() -> ExitCode {
             write_back_keeps_appends_that_follow_truncation,
             stat_during_growth_keeps_stores,
             lock_passes_stores_to_next_holder,
+            lock_passes_unmapped_stores_to_next_holder,
+            every_view_of_sparse_file_includes_its_stores,
             open_keeps_pages_that_direct_read_fills,
         ],
         renames: [
@@ -82,26 +85,19 @@ fn main() -> ExitCode {
             directory_rename_leaves_other_files_buffered,
             rename_and_link_publish_stores_to_mapping,
             concurrent_renames_of_one_name_have_one_winner,
+            calls_work_on_file_that_other_mount_moved,
         ],
-        unknown_calls: [
-            append_at_outdated_size_fails_instead_of_overwriting,
+        writes: [
+            writes_onto_unseen_bytes_of_other_mount_succeed,
             disjoint_and_synchronized_writes_do_not_conflict,
-            positional_write_in_append_mode_is_refused,
             large_asynchronous_append_keeps_its_order,
             failed_asynchronous_write_keeps_bytes_of_other_mount,
-            untraced_writes_never_conflict_on_one_mount,
-            untraced_calls_work_on_file_that_other_mount_moved,
+            writes_never_conflict_on_one_mount,
             append_succeeds_after_open_that_overlaps_truncation,
-            untraced_renames_have_one_winner,
-            untraced_open_never_fails_during_rename_over,
-            untraced_appends_lose_and_split_no_record,
-            untraced_reader_gets_no_truncated_bytes,
-            untraced_lock_passes_data_to_next_holder,
         ],
         scheduling: [
-            directory_lease_ends_although_its_thread_resumes_late,
             seek_to_end_sees_growth_although_older_reply_is_applied_late,
-            growth_waits_for_preempted_thread_that_only_splices,
+            growth_does_not_wait_for_preempted_reader,
         ],
         namespace: [
             open_never_fails_during_rename_over,
@@ -112,6 +108,8 @@ fn main() -> ExitCode {
             exclusive_create_has_one_winner,
             listing_returns_surviving_entries_once,
             directory_stream_seeks_and_rewinds,
+            open_directory_has_times_of_completed_changes,
+            open_directory_outlives_its_removal,
             attributes_and_byte_names_reach_other_mount,
             permissions_apply_on_other_mount,
         ],
@@ -124,6 +122,7 @@ fn main() -> ExitCode {
             locks_are_released_when_holder_is_killed,
             session_expiry_releases_locks_and_fails_buffered_writes,
         ],
+        stalls: [stalled_writers_delay_no_reader_and_stay_within_memory],
         limits: [
             oversized_requests_fail_with_documented_errno,
             full_filesystem_reports_enospc_and_recovers,

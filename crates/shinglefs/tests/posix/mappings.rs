@@ -2,17 +2,17 @@
 
 use std::fs::{self, File};
 use std::io::Write;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::Mutex;
 use std::time::Duration;
 
 use anyhow::Result;
-use memmap2::MmapMut;
-use rustix::fs::{FallocateFlags, fallocate};
+use memmap2::{Mmap, MmapMut};
+use rustix::fs::{FallocateFlags, SeekFrom, fallocate, seek};
 use rustix::io::Errno;
 
 use crate::fixture::{
-    MOUNT_COUNT, Workspace, assert_same_bytes, generate_bytes, get_errno, map_shared,
+    MOUNT_COUNT, Workspace, assert_same_bytes, generate_bytes, get_errno, map_shared, read_all,
     repeat_during, run_threads,
 };
 
@@ -243,6 +243,58 @@ pub fn write_back_keeps_appends_that_follow_truncation(workspace: &Workspace) ->
         })?;
         let content = fs::read(workspace.get_path(2, &path))?;
         assert!(content[0] == 3 && !content.contains(&0));
+    }
+    Ok(())
+}
+
+/// Before Linux 6.16, `munmap` returns while its write-back is still queued.
+pub fn lock_passes_unmapped_stores_to_next_holder(workspace: &Workspace) -> Result<()> {
+    const SIZE_BYTES: usize = 1 << 20;
+    let files = [
+        workspace.open_writable(0, "a/counters")?,
+        workspace.open_writable(1, "a/counters")?,
+    ];
+    files[0].set_len(SIZE_BYTES as u64)?;
+    for mount in [0, 1].repeat(5) {
+        files[mount].lock()?;
+        map_shared(&files[mount])?
+            .iter_mut()
+            .rev()
+            .for_each(|byte| *byte += 1);
+        files[mount].unlock()?;
+    }
+    assert_same_bytes(
+        &fs::read(workspace.get_path(2, "a/counters"))?,
+        &vec![10; SIZE_BYTES],
+    );
+    Ok(())
+}
+
+pub fn every_view_of_sparse_file_includes_its_stores(workspace: &Workspace) -> Result<()> {
+    const SIZE_BYTES: usize = 8192;
+    let checks: [fn(&File, &Workspace) -> Result<bool>; 6] = [
+        |file, _| Ok(seek(file, SeekFrom::Data(0)) == Ok(0)),
+        |file, _| Ok(seek(file, SeekFrom::Hole(0))? == SIZE_BYTES as u64),
+        |file, _| Ok(file.metadata()?.blocks() * 512 >= SIZE_BYTES as u64),
+        |file, _| Ok(read_all(file)? == [1; SIZE_BYTES]),
+        // SAFETY: the file does not change any more.
+        |file, _| Ok(unsafe { Mmap::map(file) }?[..] == [1; SIZE_BYTES]),
+        |file, workspace| {
+            let copy = File::create(workspace.get_path(0, "b/copy"))?;
+            rustix::fs::copy_file_range(file, None, copy, None, SIZE_BYTES)?;
+            Ok(fs::read(workspace.get_path(1, "b/copy"))? == [1; SIZE_BYTES])
+        },
+    ];
+    for (index, check_view) in checks.into_iter().enumerate() {
+        let path = format!("a/{index}");
+        let writer = workspace.open_writable(0, &path)?;
+        writer.set_len(SIZE_BYTES as u64)?;
+        let mut mapping = map_shared(&writer)?;
+        mapping.fill(1);
+        assert!(
+            check_view(&File::open(workspace.get_path(0, path))?, workspace)?,
+            "check {index}"
+        );
     }
     Ok(())
 }

@@ -291,10 +291,17 @@ pub fn permissions_apply_on_other_mount(workspace: &Workspace) -> Result<()> {
     };
     let truncate = || File::create(get_path("a/file")).map(drop);
     for change_data in [&append as &(dyn Fn() -> _ + Sync), &allocate, &truncate] {
-        set_mode("a/file", 0o4777)?;
-        assert_eq!(run_as_user(change_data)?, None);
-        let mode = fs::metadata(workspace.get_path(2, "a/file"))?.mode();
-        assert_eq!(mode & 0o7777, 0o777);
+        for (group, mode, expected) in [
+            (GROUP_ID, 0o4777, 0o777),
+            (USER_ID, 0o6666, 0o2666),
+            (GROUP_ID, 0o2666, 0o666),
+        ] {
+            chown(workspace.get_path(0, "a/file"), None, Some(group))?;
+            set_mode("a/file", mode)?;
+            assert_eq!(run_as_user(change_data)?, None);
+            let actual = fs::metadata(workspace.get_path(2, "a/file"))?.mode();
+            assert_eq!(actual & 0o7777, expected);
+        }
     }
     set_mode("a/file", 0o644)?;
     assert_eq!(run_as_user(&append)?, Some(Errno::ACCESS));
@@ -307,5 +314,46 @@ pub fn permissions_apply_on_other_mount(workspace: &Workspace) -> Result<()> {
     assert_eq!(run_as_user(&change_mode)?, Some(Errno::PERM));
     set_mode("a", 0o700)?;
     assert_eq!(run_as_user(&read_file)?, Some(Errno::ACCESS));
+    Ok(())
+}
+
+/// `tar` compares the change time after its `open` with that after its last read.
+pub fn open_directory_has_times_of_completed_changes(workspace: &Workspace) -> Result<()> {
+    for index in 0..5 {
+        fs::metadata(workspace.get_path(0, "a"))?;
+        fs::write(workspace.get_path(1, format!("a/{index}")), "")?;
+        let actual = File::open(workspace.get_path(0, "a"))?.metadata()?;
+        let expected = fs::metadata(workspace.get_path(1, "a"))?;
+        assert_eq!(
+            (actual.ctime(), actual.ctime_nsec()),
+            (expected.ctime(), expected.ctime_nsec())
+        );
+    }
+    Ok(())
+}
+
+pub fn open_directory_outlives_its_removal(workspace: &Workspace) -> Result<()> {
+    for mount in [0, 1] {
+        fs::create_dir(workspace.get_path(0, "a/removed"))?;
+        let directory = File::open(workspace.get_path(0, "a/removed"))?;
+        fs::remove_dir(workspace.get_path(mount, "a/removed"))?;
+        assert_eq!(directory.metadata()?.nlink(), 0);
+        directory.set_permissions(Permissions::from_mode(0o711))?;
+        assert_eq!(directory.metadata()?.mode(), 0o40_711);
+        directory.sync_all()?;
+        Dir::new(directory.try_clone()?)?.try_for_each(|entry| entry.map(drop))?;
+        assert_eq!(rustix::fs::flistxattr(&directory, &mut [0_u8; 8]), Ok(0));
+        let actual = [
+            get_errno(rustix::fs::statat(&directory, "name", AtFlags::empty())),
+            get_errno(rustix::fs::openat(
+                &directory,
+                "name",
+                OFlags::CREATE,
+                Mode::RWXU,
+            )),
+            get_errno(rustix::fs::mkdirat(&directory, "name", Mode::RWXU)),
+        ];
+        assert_eq!(actual, [Some(Errno::NOENT); 3]);
+    }
     Ok(())
 }

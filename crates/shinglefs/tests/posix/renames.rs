@@ -1,8 +1,10 @@
 //! What `rename` and `link` publish.
 
-use std::fs::{self, File};
-use std::io::Write;
-use std::os::unix::fs::MetadataExt;
+use std::fs::{self, File, Permissions};
+use std::io::{self, Write};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
+use std::path::Path;
 use std::sync::Barrier;
 
 use anyhow::Result;
@@ -141,5 +143,38 @@ pub fn concurrent_renames_of_one_name_have_one_winner(workspace: &Workspace) -> 
         let actual = [None, Some(Errno::NOENT)].map(count_results);
         assert_eq!(actual, [1, MOUNT_COUNT - 1], "round {round}");
     }
+    Ok(())
+}
+
+/// Each call looks the file up under its old name last, as the first half of a `rename` does.
+pub fn calls_work_on_file_that_other_mount_moved(workspace: &Workspace) -> Result<()> {
+    let calls: [fn(&Path) -> io::Result<()>; 7] = [
+        // This is how glibc implements `lchmod`.
+        |path| {
+            let file = File::options()
+                .read(true)
+                .custom_flags(libc::O_PATH)
+                .open(path)?;
+            let descriptor_path = format!("/proc/thread-self/fd/{}", file.as_raw_fd());
+            fs::set_permissions(descriptor_path, Permissions::from_mode(0o700))
+        },
+        |path| fs::write(path, "content"),
+        |path| fs::read(path).map(|content| assert_eq!(content, b"content")),
+        |path| fs::set_permissions(path, Permissions::from_mode(0o600)),
+        |path| fs::metadata(path).map(|file| assert_eq!(file.permissions().mode(), 0o100_600)),
+        |path| {
+            let link_path = path.with_extension("link");
+            fs::hard_link(path, &link_path).and_then(|()| fs::remove_file(link_path))
+        },
+        |path| fs::remove_file(path),
+    ];
+    let get_path = |mount, index| workspace.get_path(mount, format!("a/{index}"));
+    fs::write(get_path(1, 0), "")?;
+    for (index, call) in calls.into_iter().enumerate() {
+        fs::metadata(get_path(0, index))?;
+        fs::rename(get_path(1, index), get_path(1, index + 1))?;
+        call(&get_path(0, index + 1))?;
+    }
+    assert_eq!(fs::read_dir(workspace.get_path(1, "a"))?.count(), 0);
     Ok(())
 }

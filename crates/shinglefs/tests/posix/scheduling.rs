@@ -1,7 +1,7 @@
 //! Threads that wait for a CPU inside a system call. These tests need two CPUs, and the
 //! permission to use the real-time policy.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
 use std::sync::Barrier;
@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 
-use crate::fixture::{Workspace, run_threads};
+use crate::fixture::{Workspace, run_threads, wait_until};
 
 /// Below the time after which the kernel gives other threads a share of the CPU.
 const STARVATION_DURATION: Duration = Duration::from_millis(600);
@@ -48,32 +48,6 @@ fn occupy_cpu(cpu_index: usize, start: impl FnOnce() -> Result<()>) -> Result<In
         std::hint::spin_loop();
     }
     Ok(end_time)
-}
-
-/// The mount is paused until the thread that looks the directory up has lost its CPU.
-pub fn directory_lease_ends_although_its_thread_resumes_late(workspace: &Workspace) -> Result<()> {
-    let (cpu_index, barrier) = (sched_getcpu(), Barrier::new(2));
-    fs::create_dir(workspace.get_path(1, "a/old"))?;
-    let parent = File::open(workspace.get_path(0, "a"))?;
-    let look_up = || rustix::fs::openat(&parent, "old", rustix::fs::OFlags::PATH, 0.into());
-    // Renews the parent's attributes, so that the lookup is the thread's first request.
-    std::thread::sleep(Duration::from_millis(1100));
-    parent.metadata()?;
-    workspace.cluster.pause_mount(0)?;
-    run_threads(2, |index| {
-        if index == 0 {
-            pin_thread(cpu_index)?;
-            barrier.wait();
-            return Ok(look_up().map(drop)?);
-        }
-        barrier.wait();
-        std::thread::sleep(Duration::from_millis(100));
-        occupy_cpu(cpu_index, || workspace.cluster.resume_mount(0)).map(drop)
-    })?;
-    let [old_path, new_path] = ["a/old", "a/new"].map(|name| workspace.get_path(1, name));
-    fs::rename(old_path, new_path)?;
-    assert_eq!(look_up().err(), Some(rustix::io::Errno::NOENT));
-    Ok(())
 }
 
 /// The kernel ignores the size in a reply if it has applied another since the request. Here a thread
@@ -119,11 +93,17 @@ pub fn seek_to_end_sees_growth_although_older_reply_is_applied_late(
     Ok(())
 }
 
-/// A thread that splices cached pages sends no request, and could be preempted between taking the
-/// padded last page and loading the size. So the size must not rise while it waits for a CPU.
-pub fn growth_waits_for_preempted_thread_that_only_splices(workspace: &Workspace) -> Result<()> {
+/// A round fails if the host is too slow to finish the calls during the starvation.
+pub fn growth_does_not_wait_for_preempted_reader(workspace: &Workspace) -> Result<()> {
+    wait_until("the file grows while its reader has no CPU", || {
+        grow_file_beside_preempted_reader(workspace)
+    })
+}
+
+/// Returns whether the file grew, by both mounts' writes, before the reader got its CPU back.
+fn grow_file_beside_preempted_reader(workspace: &Workspace) -> Result<bool> {
     let (cpu_index, barrier) = (sched_getcpu(), Barrier::new(2));
-    let writer = workspace.open_writable(0, "a/log")?;
+    let writer = File::create(workspace.get_path(0, "a/log"))?;
     writer.write_all_at(b"one", 0)?;
     writer.sync_data()?;
     let reader = File::open(workspace.get_path(1, "a/log"))?;
@@ -139,33 +119,35 @@ pub fn growth_waits_for_preempted_thread_that_only_splices(workspace: &Workspace
         1 => {
             avoid_cpu(cpu_index)?;
             barrier.wait();
-            let (metadata, report_time) = (reader.metadata(), Instant::now());
+            let metadata = reader.metadata();
+            let local_writer = File::options()
+                .write(true)
+                .open(workspace.get_path(1, "a/log"));
+            let result = local_writer.and_then(|file| file.write_all_at(b"six", 6));
+            let report_time = Instant::now();
             is_finished.store(true, Ordering::SeqCst);
+            result?;
             ensure!(metadata?.len() == 6, "fstat returned the old size");
             Ok(report_time)
         }
         _ => {
             pin_thread(cpu_index)?;
-            let ((mut output, input), mut buffer) = (io::pipe()?, [0; 6]);
+            let ((mut output, input), mut buffer) = (io::pipe()?, [0; 9]);
             loop {
                 let is_last_round = is_finished.load(Ordering::SeqCst);
                 let length_bytes = rustix::fs::sendfile(&input, &reader, Some(&mut 0), 4096)?;
                 let actual = &mut buffer[..length_bytes];
                 output.read_exact(actual)?;
                 ensure!(
-                    b"onetwo".starts_with(actual),
+                    b"onetwosix".starts_with(actual),
                     "sendfile returned {actual:?}"
                 );
                 if is_last_round {
-                    ensure!(length_bytes == 6, "sendfile ended before the reported size");
+                    ensure!(length_bytes == 9, "sendfile ended before the reported size");
                     return Ok(Instant::now());
                 }
             }
         }
     })?;
-    ensure!(
-        times[1] >= times[0],
-        "the size rose while the thread was preempted"
-    );
-    Ok(())
+    Ok(times[1] < times[0])
 }

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use parking_lot::Mutex;
 use rand::Rng;
-use shinglefs_client::{Access, Client, File, PAGE_BYTES, PageBase, WritePosition};
+use shinglefs_client::{Access, Client, File, PAGE_BYTES, WritePosition};
 use shinglefs_protocol::file::SetAttributes;
 use shinglefs_protocol::{InodeId, Result};
 use tokio::time::sleep;
@@ -42,12 +42,11 @@ impl MappedFile {
         Ok(Self { inode, state })
     }
 
-    /// Opens the file, and returns its verified content with a version that this includes.
-    pub async fn read_content(&self, client: &Client) -> Result<(File, Vec<u8>, u64)> {
+    /// Opens the file, and returns the verified content of its pages.
+    pub async fn read_content(&self, client: &Client) -> Result<(File, Vec<u8>)> {
         let (inode, durable_offsets) = (self.inode, self.state.lock().durable_offsets.clone());
         let file = client.open_file(inode, Access::ReadWrite).await?;
-        let data_version = file.get_cached_attributes().data_version;
-        let content = file.read(0, 2 * SIZE_BYTES).await?.concat();
+        let content = file.fill_pages(0..2 * PAGE_BYTES as u64, 0).await?.concat();
         assert_eq!(content.len(), SIZE_BYTES, "{inode} changed its size");
         let state = self.state.lock();
         for (offset, &byte) in content.iter().enumerate() {
@@ -60,7 +59,7 @@ impl MappedFile {
                 "P1, P3 or P5: {inode} has {byte} at offset {offset}"
             );
         }
-        Ok((file, content, data_version))
+        Ok((file, content))
     }
 }
 
@@ -69,7 +68,7 @@ impl Application {
     pub(super) async fn run_mapped_file(&mut self) -> Result<()> {
         let model = self.model.clone();
         let mapped = &model.mapped_file;
-        let (file, mut content, data_version) = mapped.read_content(&self.client).await?;
+        let (file, mut content) = mapped.read_content(&self.client).await?;
         let mut offsets = Vec::new();
         for remaining_count in (0..self.generator.random_range(1..=5)).rev() {
             let offset = self.generator.random_range(0..SIZE_BYTES);
@@ -81,17 +80,17 @@ impl Application {
             let (byte, start) = (get_stored_byte(offset), offset / PAGE_BYTES * PAGE_BYTES);
             // A kernel drops the page of a `write`, so no store follows one.
             if remaining_count == 0 && self.generator.random_bool(0.3) {
+                let _change = file.begin_change(offset as u64..offset as u64 + 1);
                 file.write(WritePosition::At(offset as u64), &[byte])
+                    .await?;
+                // Before that, it may write the page back with the old byte.
+                file.write_pages(&file.begin_write_back(), 0, content.into())
                     .await?;
                 break;
             }
             let page = &mut content[start..SIZE_BYTES.min(start + PAGE_BYTES)];
-            let base = PageBase {
-                data_version,
-                hash: file.record_page(page),
-            };
             page[offset - start] = byte;
-            file.write_page(start as u64, page, 0..page.len(), base)
+            file.write_pages(&file.begin_write_back(), start as u64, page.to_vec().into())
                 .await?;
             if self.generator.random_bool(0.3) {
                 file.flush().await?;

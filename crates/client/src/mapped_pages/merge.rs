@@ -7,21 +7,21 @@ use twox_hash::XxHash3_64;
 /// The unit of a merge. Every kernel's page size is a multiple of it.
 pub const PAGE_BYTES: usize = 4096;
 
-pub(crate) type Page = [u8; PAGE_BYTES];
+pub(super) type Page = [u8; PAGE_BYTES];
 
-pub(crate) fn pad_page(content: &[u8]) -> Page {
+pub(super) fn pad_page(content: &[u8]) -> Page {
     let mut page = [0; PAGE_BYTES];
     page[..content.len()].copy_from_slice(content);
     page
 }
 
-pub(crate) fn hash_page(page: &Page) -> u64 {
+pub(super) fn hash_page(page: &Page) -> u64 {
     XxHash3_64::oneshot(page)
 }
 
 /// Returns the fewest ranges that contain every change of `stored` and no other change of
 /// `committed`, or `None` if they gave one byte different values.
-pub(crate) fn list_changed_ranges(
+pub(super) fn list_changed_ranges(
     base: &[u8],
     stored: &[u8],
     committed: &[u8],
@@ -40,7 +40,7 @@ pub(crate) fn list_changed_ranges(
 
 /// Recovers a base of which only the hash is left. If two mounts changed different bytes, each byte
 /// of the base is in one of their pages, so this tries the combinations that programs produce.
-pub(crate) fn recover_base(stored: &Page, committed: &Page, base_hash: u64) -> Option<Page> {
+pub(super) fn recover_base(stored: &Page, committed: &Page, base_hash: u64) -> Option<Page> {
     let is_base = |page: &Page| hash_page(page) == base_hash;
     let is_different = |index: &usize| stored[*index] != committed[*index];
     // The base if both mounts replaced only zeros.

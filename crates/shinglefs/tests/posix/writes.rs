@@ -1,32 +1,20 @@
-//! Calls whose arguments a mount cannot read: asynchronous writes, and all calls of a process that
-//! it may not trace.
+//! Unlocked, asynchronous and stalled writes.
 
-use std::fs::{self, File, Permissions};
+use std::fs::{self, File};
 use std::io::{self, IoSlice, Write};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
-use std::path::Path;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::time::Duration;
 
 use anyhow::Result;
 use rustix::io::{Errno, ReadWriteFlags, pwritev2};
-use rustix::process::{DumpableBehavior, set_dumpable_behavior};
 use shinglefs_protocol::file::MAX_FILE_SIZE_BYTES;
 
 use crate::fixture::{
     Workspace, assert_same_bytes, generate_bytes, get_errno, repeat_during, run_threads,
 };
-use crate::{appends, locks, namespace, renames};
 
-/// No mount of the fixture may trace this process until the result is dropped.
-fn forbid_tracing() -> impl Drop {
-    let set_behavior = |behavior| set_dumpable_behavior(behavior).expect("the value is valid");
-    set_behavior(DumpableBehavior::NotDumpable);
-    scopeguard::guard(DumpableBehavior::Dumpable, set_behavior)
-}
-
-fn write_untraced(file: &File, data: &[u8], offset: u64, flags: i32) -> io::Result<usize> {
-    let _guard = forbid_tracing();
+fn write_synchronously(file: &File, data: &[u8], offset: u64, flags: i32) -> io::Result<usize> {
     let flags = ReadWriteFlags::from_bits_retain(flags as u32);
     Ok(pwritev2(file, &[IoSlice::new(data)], offset, flags)?)
 }
@@ -64,7 +52,7 @@ fn write_asynchronously(file: &File, data: &[u8], offset: u64, flags: i32) -> io
 type WriteFunction = fn(&File, &[u8], u64, i32) -> io::Result<usize>;
 const WRITE_FUNCTIONS: [(&str, WriteFunction); 2] = [
     ("a/asynchronous", write_asynchronously),
-    ("a/untraced", write_untraced),
+    ("a/synchronous", write_synchronously),
 ];
 
 /// Opens a new file on mount 0, and then writes `remote` at `offset` on mount 1.
@@ -74,27 +62,6 @@ fn open_before_remote_write(workspace: &Workspace, path: &str, offset: u64) -> R
     rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT)?;
     (workspace.open_writable(1, path)?).write_all_at(b"remote", offset)?;
     Ok(file)
-}
-
-pub fn append_at_outdated_size_fails_instead_of_overwriting(workspace: &Workspace) -> Result<()> {
-    for (path, write_data) in WRITE_FUNCTIONS {
-        let file = open_before_remote_write(workspace, path, 0)?;
-        write_data(&file, b"log", 0, libc::RWF_APPEND)?;
-        let result = (file.write_all_at(b"later", 100)).and_then(|()| file.sync_data());
-        assert_eq!(fs::read(workspace.get_path(2, path))?, b"remote");
-        assert_eq!(get_errno(result), Some(Errno::STALE));
-
-        // Only the third request of this append reaches the other mount's bytes. The fourth can precede it.
-        let path = format!("{path}-large");
-        let file = open_before_remote_write(workspace, &path, 2 << 20)?;
-        let result = write_data(&file, &vec![1; 3 << 20], 0, libc::RWF_APPEND);
-        assert_eq!(get_errno(result.and(file.sync_data())), Some(Errno::STALE));
-        assert_eq!(
-            &fs::read(workspace.get_path(2, path))?[2 << 20..][..6],
-            b"remote"
-        );
-    }
-    Ok(())
 }
 
 pub fn disjoint_and_synchronized_writes_do_not_conflict(workspace: &Workspace) -> Result<()> {
@@ -111,18 +78,6 @@ pub fn disjoint_and_synchronized_writes_do_not_conflict(workspace: &Workspace) -
         write_data(&file, b"z", 0, libc::RWF_APPEND)?;
         file.unlock()?;
         assert_eq!(fs::read(workspace.get_path(2, path))?, b"ABcdRemoteXyz");
-    }
-    Ok(())
-}
-
-pub fn positional_write_in_append_mode_is_refused(workspace: &Workspace) -> Result<()> {
-    for (path, write_data) in WRITE_FUNCTIONS {
-        let path = workspace.get_path(0, path);
-        let file = File::options().append(true).create(true).open(&path)?;
-        write_data(&file, b"abc", 1, 0)?;
-        let result = write_data(&file, b"X", 1, libc::RWF_NOAPPEND);
-        assert_eq!(fs::read(path)?, b"abc");
-        assert_eq!(get_errno(result), Some(Errno::OPNOTSUPP));
     }
     Ok(())
 }
@@ -170,56 +125,20 @@ pub fn failed_asynchronous_write_keeps_bytes_of_other_mount(workspace: &Workspac
     // A program's own truncation after a failed write succeeds.
     for size_bytes in [3, 1] {
         file.write_all_at(b"abc", 0)?;
-        assert!(write_untraced(&file, b"x", MAX_FILE_SIZE_BYTES, 0).is_err());
+        assert!(write_synchronously(&file, b"x", MAX_FILE_SIZE_BYTES, 0).is_err());
         file.set_len(size_bytes)?;
         assert_eq!(file.metadata()?.len(), size_bytes);
     }
     Ok(())
 }
 
-/// `O_TRUNC` does not exclude writes, so the mount cannot know which size the kernel has afterwards.
-pub fn untraced_writes_never_conflict_on_one_mount(workspace: &Workspace) -> Result<()> {
-    let _guard = forbid_tracing();
+pub fn writes_never_conflict_on_one_mount(workspace: &Workspace) -> Result<()> {
     let path = workspace.get_path(0, "a/file");
     let mut log = File::options().append(true).create(true).open(&path)?;
     let rewrite_file = |_| (0..50).try_for_each(|_| Ok(fs::write(&path, "content")?));
     run_threads(4, rewrite_file)?;
     repeat_during(|| Ok(log.write_all(b"x")?), || rewrite_file(0))?;
     Ok(log.sync_data()?)
-}
-
-/// Each call looks the file up under its old name last, as the first half of a `rename` does.
-pub fn untraced_calls_work_on_file_that_other_mount_moved(workspace: &Workspace) -> Result<()> {
-    let _guard = forbid_tracing();
-    let calls: [fn(&Path) -> io::Result<()>; 7] = [
-        // This is how glibc implements `lchmod`.
-        |path| {
-            let file = File::options()
-                .read(true)
-                .custom_flags(libc::O_PATH)
-                .open(path)?;
-            let descriptor_path = format!("/proc/thread-self/fd/{}", file.as_raw_fd());
-            fs::set_permissions(descriptor_path, Permissions::from_mode(0o700))
-        },
-        |path| fs::write(path, "content"),
-        |path| fs::read(path).map(|content| assert_eq!(content, b"content")),
-        |path| fs::set_permissions(path, Permissions::from_mode(0o600)),
-        |path| fs::metadata(path).map(|file| assert_eq!(file.permissions().mode(), 0o100_600)),
-        |path| {
-            let link_path = path.with_extension("link");
-            fs::hard_link(path, &link_path).and_then(|()| fs::remove_file(link_path))
-        },
-        |path| fs::remove_file(path),
-    ];
-    let get_path = |mount, index| workspace.get_path(mount, format!("a/{index}"));
-    fs::write(get_path(1, 0), "")?;
-    for (index, call) in calls.into_iter().enumerate() {
-        fs::metadata(get_path(0, index))?;
-        fs::rename(get_path(1, index), get_path(1, index + 1))?;
-        call(&get_path(0, index + 1))?;
-    }
-    assert_eq!(fs::read_dir(workspace.get_path(1, "a"))?.count(), 0);
-    Ok(())
 }
 
 pub fn append_succeeds_after_open_that_overlaps_truncation(workspace: &Workspace) -> Result<()> {
@@ -245,26 +164,26 @@ pub fn append_succeeds_after_open_that_overlaps_truncation(workspace: &Workspace
             }
             Ok(reader.metadata().map(drop)?)
         })?;
-        (files.iter()).try_for_each(|file| Ok(write_untraced(file, b"x", u64::MAX, 0).map(drop)?))
+        (files.iter())
+            .try_for_each(|file| Ok(write_synchronously(file, b"x", u64::MAX, 0).map(drop)?))
     };
-    // A running thread makes the mount wait before it raises the kernel's size.
-    repeat_during(|| Ok(()), || (0..40).try_for_each(run_round))
+    (0..40).try_for_each(run_round)
 }
 
-/// Defines tests that run another test while no mount may trace this process.
-macro_rules! run_untraced {
-    ($($name:ident = $test:path;)+) => {$(
-        pub fn $name(workspace: &Workspace) -> Result<()> {
-            let _guard = forbid_tracing();
-            $test(workspace)
-        }
-    )+};
-}
-
-run_untraced! {
-    untraced_renames_have_one_winner = renames::concurrent_renames_of_one_name_have_one_winner;
-    untraced_open_never_fails_during_rename_over = namespace::open_never_fails_during_rename_over;
-    untraced_appends_lose_and_split_no_record = appends::concurrent_appends_lose_and_split_no_record;
-    untraced_reader_gets_no_truncated_bytes = appends::cached_reader_gets_no_truncated_bytes_during_appends;
-    untraced_lock_passes_data_to_next_holder = locks::lock_passes_data_to_next_holder;
+pub fn writes_onto_unseen_bytes_of_other_mount_succeed(workspace: &Workspace) -> Result<()> {
+    for (first, second) in [(0, 1), (1, 0)] {
+        let get_path = |mount| workspace.get_path(mount, format!("a/config-{first}"));
+        let mut file = File::create(get_path(first))?;
+        fs::write(get_path(second), "{}")?;
+        file.write_all(b"{}")?;
+        file.sync_data()?;
+        assert_eq!(fs::read(get_path(2))?, b"{}");
+    }
+    for (path, write_data) in WRITE_FUNCTIONS {
+        let file = open_before_remote_write(workspace, path, 0)?;
+        write_data(&file, b"MO", 2, 0)?;
+        file.sync_data()?;
+        assert_eq!(fs::read(workspace.get_path(2, path))?, b"reMOte");
+    }
+    Ok(())
 }

@@ -4,13 +4,21 @@
 //! the mount invalidates the file's pages, and then forgets those blocks.
 
 use rustc_hash::FxHashMap;
-use shinglefs_client::{PAGE_BYTES, PageBase};
+
+use super::PAGE_BYTES;
 
 const BLOCK_PAGE_COUNT: usize = 64;
 /// They describe 32 GiB, in 68 MiB.
 const MAX_BLOCK_COUNT: usize = 128 << 10;
 /// No merge finds a base with this hash.
-pub const UNKNOWN_HASH: u64 = 0;
+const UNKNOWN_HASH: u64 = 0;
+
+/// What a mapped page held before its stores.
+pub struct PageBase {
+    /// The page included all changes up to this version.
+    pub data_version: u64,
+    pub hash: u64,
+}
 
 struct Block {
     /// The lowest of its pages' versions.
@@ -36,12 +44,13 @@ fn locate_page(offset: u64) -> (u64, usize) {
 }
 
 impl PageBases {
-    pub fn get_base(&self, offset: u64) -> Option<PageBase> {
+    pub fn get_base(&self, offset: u64) -> PageBase {
         let (block_index, index) = locate_page(offset);
-        self.blocks.get(&block_index).map(|block| PageBase {
-            data_version: block.data_version,
-            hash: block.hashes[index],
-        })
+        let block = self.blocks.get(&block_index);
+        PageBase {
+            data_version: block.map_or(0, |block| block.data_version),
+            hash: block.map_or(UNKNOWN_HASH, |block| block.hashes[index]),
+        }
     }
 
     /// Records consecutive pages from `offset` on.
@@ -94,7 +103,7 @@ mod tests {
         let offset = BLOCK_BYTES - PAGE_BYTES as u64;
         bases.set_bases(offset, &[1, 2, 3], 5);
         bases.set_bases(offset, &[4, 5], 6);
-        let get_base = |index| bases.get_base(offset + index * PAGE_BYTES as u64).unwrap();
+        let get_base = |index| bases.get_base(offset + index * PAGE_BYTES as u64);
         let actual = [0, 1, 2, 3]
             .map(get_base)
             .map(|base| (base.hash, base.data_version));

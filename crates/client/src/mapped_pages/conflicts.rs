@@ -1,8 +1,7 @@
-//! Writes back the pages of shared mappings without replacing the bytes of other mounts.
+//! Merges mapped pages whose commit has met another mount's change.
 //!
-//! The kernel sends whole pages, so each commits on the condition that its range is unchanged. After a
-//! conflict, only the ranges in which it differs from its base are committed. If the base is unknown
-//! or the changes overlap, the committed page stays, and the file's flushes fail with `WriteConflict`.
+//! If a page's base is unknown or the changes overlap, the committed page stays, and the file's flushes
+//! fail with `WriteConflict`.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -15,79 +14,19 @@ use shinglefs_protocol::file::Precondition;
 use shinglefs_protocol::segment::hash_extents;
 use tokio::task::yield_now;
 
+use super::merge::{PAGE_BYTES, list_changed_ranges, pad_page, recover_base};
 use crate::open_inodes::OpenInode;
-use crate::page_merge::{PAGE_BYTES, hash_page, list_changed_ranges, pad_page, recover_base};
-use crate::write::{ConflictingChunk, PagePart, PartBase, Stores};
-use crate::{File, WritePosition};
+use crate::write::{ConflictingChunk, PagePart, PartBase};
 
-const MAX_SMALL_FILE_BYTES: u64 = 1 << 20;
 const MAX_CONCURRENT_READ_COUNT: usize = 32;
 /// Each range of a merge costs an extent. Beyond these limits, the other mount's bytes between the
 /// ranges are written too.
 const MIN_BYTES_PER_RANGE: usize = 256;
 const MAX_CHUNK_PART_COUNT: usize = 512;
 
-/// What a mapped page held before its stores.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct PageBase {
-    /// The page included all changes up to this version.
-    pub data_version: u64,
-    /// The result of [`File::record_page`].
-    pub hash: u64,
-}
-
-impl File {
-    /// Returns the hash of a page that has `content` and then zeros, and caches a copy for merges.
-    pub fn record_page(&self, content: &[u8]) -> u64 {
-        let page = pad_page(content);
-        let is_large = self.get_cached_attributes().size_bytes > MAX_SMALL_FILE_BYTES;
-        let (hash, copies) = (
-            hash_page(&page),
-            &self.inode.client.state.page_copies[usize::from(is_large)],
-        );
-        if copies.lock().find_data((self.inode.id, hash)).is_none() {
-            let copy = Bytes::copy_from_slice(&page);
-            copies.lock().insert_data((self.inode.id, hash), copy);
-        }
-        hash
-    }
-
-    /// Buffers `range` of the mapped `page` at `page_offset`. It stalls as [`File::write`] does.
-    pub async fn write_page(
-        &self,
-        page_offset: u64,
-        page: &[u8],
-        range: Range<usize>,
-        base: PageBase,
-    ) -> Result<()> {
-        let (offset, length_bytes) = (page_offset + range.start as u64, range.len() as u64);
-        let position = WritePosition::At(offset);
-        self.prepare_write(position, length_bytes).await?;
-        let part = PagePart {
-            range: offset..offset + length_bytes,
-            base: PartBase::Page {
-                hash: base.hash,
-                prefix: Bytes::copy_from_slice(&page[..range.start]),
-                suffix: Bytes::copy_from_slice(&page[range.end..]),
-            },
-        };
-        let stores = Stores {
-            parts: vec![part],
-            data_version: base.data_version,
-            preconditions: None,
-        };
-        let buffer = &self.inode.buffer;
-        buffer.write_stores(position, &page[range], stores).await?;
-        if buffer.claim_merge_task() {
-            tokio::spawn(self.inode.clone().resolve_conflicts());
-        }
-        Ok(())
-    }
-}
-
 impl OpenInode {
     /// Runs until no mapped page is buffered.
-    async fn resolve_conflicts(self: Arc<Self>) {
+    pub(super) async fn resolve_conflicts(self: Arc<Self>) {
         while let Some(chunks) = self.buffer.wait_for_conflict().await {
             match self.merge_chunks(chunks).await {
                 Ok(chunks) => self.buffer.finish_merge(chunks),
@@ -152,13 +91,14 @@ impl OpenInode {
             return Some(stored);
         }
         let mut caches = self.client.state.page_copies.iter();
-        let copy = caches.find_map(|cache| cache.lock().find_data((self.id, hash)));
-        let page = copy.or_else(|| {
+        let copy = caches.find_map(|cache| cache.lock().peek_data((self.id, hash)));
+        let page = copy.map(|copy| pad_page(&copy)).or_else(|| {
             let stored_page = pad_page(&[&prefix[..], &stored, suffix].concat());
-            let page = recover_base(&stored_page, &pad_page(committed_page), hash)?;
-            Some(Bytes::copy_from_slice(&page))
+            recover_base(&stored_page, &pad_page(committed_page), hash)
         });
-        Some(page?.slice(prefix.len()..prefix.len() + stored.len()))
+        Some(Bytes::copy_from_slice(
+            &page?[prefix.len()..][..stored.len()],
+        ))
     }
 }
 

@@ -1,0 +1,66 @@
+//! The handles of directories, and their listings.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use fuser::{Errno, FileHandle, INodeNo};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use shinglefs_client::{Client, Directory};
+use shinglefs_protocol::file::DirectoryEntry;
+use shinglefs_protocol::{Error, FileError, InodeId};
+
+use crate::convert::{RequestResult, to_entry_error};
+use crate::kernel::Kernel;
+
+pub struct DirectoryHandles {
+    client: Client,
+    kernel: Arc<Kernel>,
+    directories: Mutex<FxHashMap<u64, Arc<Directory>>>,
+    next_handle: AtomicU64,
+}
+
+impl DirectoryHandles {
+    pub fn new(client: Client, kernel: Arc<Kernel>) -> Self {
+        Self {
+            client,
+            kernel,
+            directories: Mutex::default(),
+            next_handle: AtomicU64::new(0),
+        }
+    }
+
+    /// Refreshes the directory's times, by which an archiver detects a change during its listing.
+    pub async fn open_directory(&self, node: INodeNo, inode: InodeId) -> RequestResult<FileHandle> {
+        match self.client.fetch_attributes(inode).await {
+            Ok(_) | Err(Error::File(FileError::StaleInode)) => {
+                self.kernel.invalidate_attributes(node)?
+            }
+            Err(error) => return Err(error.into()),
+        }
+        let handle = self.next_handle.fetch_add(1, Ordering::Relaxed);
+        let directory = Arc::new(self.client.open_directory(inode));
+        self.directories.lock().insert(handle, directory);
+        Ok(FileHandle(handle))
+    }
+
+    /// Returns the directory's parent, and up to `max_count` entries.
+    pub async fn list_entries(
+        &self, handle: FileHandle, after_cookie: u64, max_count: usize,
+    ) -> RequestResult<(InodeId, Vec<DirectoryEntry>)> {
+        let directory = self
+            .directories
+            .lock()
+            .get(&handle.0)
+            .cloned()
+            .ok_or(Errno::EBADF)?;
+        directory
+            .list_entries(after_cookie, max_count)
+            .await
+            .map_err(to_entry_error)
+    }
+
+    pub fn release_directory(&self, handle: FileHandle) {
+        self.directories.lock().remove(&handle.0);
+    }
+}

@@ -1,0 +1,81 @@
+//! The notifications by which the mount changes the kernel's caches.
+//!
+//! One that concerns pages waits for their reads and write-backs, so it must not run on a FUSE thread or
+//! on a worker of the runtime.
+
+use std::io;
+use std::os::fd::{AsRawFd, OwnedFd};
+
+use fuser::{INodeNo, Notifier};
+
+use crate::capabilities::KernelFeatures;
+use crate::request_barrier::RequestBarrier;
+
+const FUSE_NOTIFY_STORE: i32 = 4;
+
+/// `fuse_out_header` and `fuse_notify_store_out`.
+#[repr(C)]
+struct StoreHeader {
+    message_bytes: u32,
+    code: i32,
+    request_id: u64,
+    node: u64,
+    offset: u64,
+    data_bytes: u32,
+    padding: u32,
+}
+
+pub struct Kernel {
+    pub features: KernelFeatures,
+    pub barrier: RequestBarrier,
+    pub notifier: Notifier,
+    /// A descriptor of the session's `/dev/fuse`.
+    pub device: OwnedFd,
+}
+
+impl Kernel {
+    /// It does not block.
+    pub fn invalidate_attributes(&self, node: INodeNo) -> io::Result<()> {
+        self.notifier.inval_inode(node, -1, 0)
+    }
+
+    /// Writes back and drops the pages of a range. A `length_bytes` of 0 extends it to the end.
+    pub fn invalidate_pages(
+        &self, node: INodeNo, offset: u64, length_bytes: u64,
+    ) -> io::Result<()> {
+        self.notifier
+            .inval_inode(node, offset as i64, length_bytes as i64)
+    }
+
+    /// Raises the size of a file to at least `size_bytes`, and makes the kernel ignore the attributes
+    /// in the replies to all earlier requests. Returns `false` if the kernel does not hold `node`.
+    ///
+    /// A store notification raises the size before it copies its data. This one has a null pointer as
+    /// its last byte, so it changes no page: a real byte could replace a store to a mapping.
+    pub fn raise_size(&self, node: INodeNo, size_bytes: u64) -> io::Result<bool> {
+        let mut header = StoreHeader {
+            message_bytes: size_of::<StoreHeader>() as u32 + 1,
+            code: FUSE_NOTIFY_STORE,
+            request_id: 0,
+            node: node.0,
+            offset: size_bytes - 1,
+            data_bytes: 1,
+            padding: 0,
+        };
+        let buffers = [
+            ((&raw mut header).cast(), size_of::<StoreHeader>()),
+            (std::ptr::null_mut(), 1),
+        ]
+        .map(|(iov_base, iov_len)| libc::iovec { iov_base, iov_len });
+        // SAFETY: `buffers` and `header` outlive the call, which only reads and checks each address.
+        if unsafe { libc::writev(self.device.as_raw_fd(), buffers.as_ptr(), 2) } >= 0 {
+            return Ok(true);
+        }
+        let error = io::Error::last_os_error();
+        match error.raw_os_error() {
+            Some(libc::EFAULT) => Ok(true),
+            Some(libc::ENOENT) => Ok(false),
+            _ => Err(error),
+        }
+    }
+}

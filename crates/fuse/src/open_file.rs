@@ -1,0 +1,181 @@
+//! One handle of a regular file, and the requests that read or commit through it.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Instant;
+
+use bytes::Bytes;
+use fuser::{Errno, LockOwner};
+use shinglefs_client::{Access, Client, File, SeekTarget};
+
+use crate::append_order::AppendOrder;
+use crate::cache_state::{HandleMode, REPLY_DELAY};
+use crate::capabilities::KernelFeatures;
+use crate::convert::RequestResult;
+use crate::lost_stores::LostStores;
+use crate::page_cache::{PageCache, WHOLE_FILE};
+
+pub struct OpenFile {
+    pub file: File,
+    pub cache: Arc<PageCache>,
+    pub mode: HandleMode,
+    pub append_order: AppendOrder,
+    /// Whether a write has failed since the last truncation through this handle.
+    pub has_failed_write: AtomicBool,
+    /// The data version at the handle's open, or at its latest lock or refused truncation.
+    known_version: AtomicU64,
+}
+
+impl OpenFile {
+    pub fn new(file: File, cache: Arc<PageCache>, mode: HandleMode) -> Self {
+        cache.state.lock().add_handle(mode);
+        Self {
+            known_version: file.get_cached_attributes().data_version.into(),
+            file,
+            cache,
+            mode,
+            append_order: AppendOrder::default(),
+            has_failed_write: AtomicBool::new(false),
+        }
+    }
+
+    /// Brings the kernel's pages and size up to the version that an open or a lock has returned (P3).
+    pub async fn revalidate_cache(&self) -> RequestResult<()> {
+        let (request_time, attributes) = (Instant::now(), self.file.get_cached_attributes());
+        self.known_version
+            .store(attributes.data_version, Ordering::Relaxed);
+        self.cache.revalidate_pages(&self.file).await?;
+        self.cache.raise_size(&attributes, request_time).await
+    }
+
+    pub async fn read_directly(
+        &self, range: Range<u64>, features: KernelFeatures,
+    ) -> RequestResult<Vec<Bytes>> {
+        // Such a kernel does not write the range back for a handle that bypasses its pages.
+        if !features.is_direct_handle_mappable && !self.mode.is_cached {
+            self.cache.collect_stores(range.clone()).await?;
+        }
+        Ok(self
+            .file
+            .read(range.start, (range.end - range.start) as usize)
+            .await?)
+    }
+
+    /// Bounds the memory of the client's page bases, because the kernel reports no eviction.
+    pub fn retire_page_bases(self: &Arc<Self>) {
+        if self.file.begin_base_retirement() {
+            let open = self.clone();
+            tokio::spawn(async move {
+                // If pages remain without a base, their merge fails and reports that.
+                let _ = open.cache.drop_pages(WHOLE_FILE).await;
+                open.file.finish_base_retirement();
+            });
+        }
+    }
+
+    /// Reads into the kernel's page cache.
+    pub async fn fill_pages(self: &Arc<Self>, range: Range<u64>) -> RequestResult<Vec<Bytes>> {
+        let (start_time, size_bytes, written_size_bytes) = {
+            let mut state = self.cache.state.lock();
+            (
+                Instant::now(),
+                state.add_pages(range.end),
+                state.written_size_bytes,
+            )
+        };
+        let buffers = self.file.fill_pages(range.clone(), size_bytes).await?;
+        self.retire_page_bases();
+        let end_offset = range.start + buffers.iter().map(Bytes::len).sum::<usize>() as u64;
+        if end_offset == range.end {
+            return Ok(buffers);
+        }
+        // After a truncation, the kernel takes its size from a short fill. If anything else has changed
+        // the inode since the request, it returns the padding as data instead.
+        let (is_size_restored, is_truncating) = {
+            let mut state = self.cache.state.lock();
+            state.limit_size(end_offset);
+            (
+                end_offset < written_size_bytes && state.has_append_after(start_time),
+                state.is_truncating(),
+            )
+        };
+        // So only the fill that holds the end of the file may be short. After a failed readahead, the
+        // kernel requests the page that it needs by itself.
+        if end_offset == range.start
+            && range.end - range.start > rustix::param::page_size() as u64
+            && range.start > self.file.get_cached_attributes().size_bytes
+        {
+            return Err(Errno::ENODATA.into());
+        }
+        if self.mode.is_cached && !self.mode.is_mappable {
+            if is_truncating {
+                tokio::time::sleep(REPLY_DELAY).await;
+            } else if is_size_restored {
+                return Err(Errno::EINTR.into());
+            }
+        }
+        Ok(buffers)
+    }
+
+    pub async fn seek_file(&self, offset: u64, target: SeekTarget) -> RequestResult<u64> {
+        self.cache.collect_stores(offset..u64::MAX).await?;
+        Ok(self.file.seek(offset, target).await?)
+    }
+
+    /// After an asynchronous write has failed, the kernel truncates the file to its own size. That
+    /// request is the same as for `ftruncate`, so it fails if it could undo another mount's change.
+    pub async fn check_truncation(&self, client: &Client) -> RequestResult<()> {
+        if self.has_failed_write.swap(false, Ordering::Relaxed) {
+            let version = client
+                .get_attributes(self.cache.inode)
+                .await?
+                .attributes
+                .data_version;
+            let known_version = self.known_version.swap(version, Ordering::Relaxed);
+            if !self.file.is_local_change(known_version, version).await {
+                self.file.flush().await?;
+                return Err(Errno::ESTALE.into());
+            }
+        }
+        Ok(())
+    }
+
+    /// Every close sends a `FLUSH`, the only request that names the owner of its `fcntl` locks.
+    pub async fn flush_descriptor(&self, owner: LockOwner) -> RequestResult<()> {
+        let flush_result = match self.file.access() {
+            Access::ReadWrite => self.file.flush().await,
+            Access::ReadOnly => Ok(()),
+        };
+        Ok(flush_result.and(self.file.release_owner_locks(owner.0).await)?)
+    }
+
+    /// The kernel sends `FSYNC` only after it has reported the failed write-backs.
+    pub async fn sync_file(&self, lost_stores: &LostStores) -> RequestResult<()> {
+        self.file.flush().await?;
+        lost_stores.clear_error(self.cache.inode);
+        Ok(())
+    }
+
+    pub async fn close_file(&self, lost_stores: &LostStores) {
+        let (inode, had_pages) = (self.cache.inode, self.cache.state.lock().has_had_pages());
+        if self.file.has_locks() {
+            // The locks must end also after a failure, which has been logged.
+            let _ = self.cache.collect_stores(WHOLE_FILE).await;
+        }
+        if let Err(error) = self.file.close().await {
+            tracing::warn!(%error, "the last close of {inode} failed");
+            // The cached pages may hold bytes that were never committed.
+            self.cache.state.lock().fingerprint = None;
+            if self.mode.is_mappable && had_pages {
+                lost_stores.record_error(inode, error.into());
+            }
+        }
+    }
+}
+
+impl Drop for OpenFile {
+    fn drop(&mut self) {
+        self.cache.state.lock().remove_handle(self.mode);
+    }
+}

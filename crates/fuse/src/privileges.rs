@@ -1,0 +1,53 @@
+//! Clears the setuid and setgid bits when an unprivileged caller changes a file.
+
+use fuser::Request;
+use shinglefs_client::Client;
+use shinglefs_protocol::file::{Attributes, SetAttributes, clear_privilege_bits};
+use shinglefs_protocol::{InodeId, Result};
+
+const SETGID: u16 = 0o2000;
+
+/// A caller without `CAP_FSETID`. A request names only its primary group.
+#[derive(Clone, Copy)]
+pub struct UnprivilegedCaller {
+    gid: Option<u32>,
+}
+
+impl UnprivilegedCaller {
+    pub fn from_request(request: &Request, is_unprivileged: bool) -> Option<Self> {
+        is_unprivileged.then(|| Self { gid: request.gid() })
+    }
+
+    /// Returns the mode of a file after this caller has changed it.
+    pub fn get_cleared_mode(self, attributes: &Attributes) -> u16 {
+        let mode = clear_privilege_bits(attributes.mode);
+        if self.gid == Some(attributes.gid) {
+            mode
+        } else {
+            mode & !SETGID
+        }
+    }
+
+    /// Makes `changes` clear the bits of a file whose mode was `known_mode` when the kernel last saw it.
+    pub async fn add_changes(
+        self, client: &Client, known_mode: u16, changes: &mut SetAttributes,
+    ) -> Result<()> {
+        changes.is_privilege_cleared = true;
+        // The shard keeps the setgid bit of a file that its group cannot execute.
+        if clear_privilege_bits(known_mode) & SETGID != 0 && changes.mode.is_none() {
+            let attributes = client.get_attributes(changes.inode).await?.attributes;
+            changes.mode = Some(self.get_cleared_mode(&attributes))
+                .filter(|mode| *mode != clear_privilege_bits(attributes.mode));
+        }
+        Ok(())
+    }
+
+    pub async fn clear_bits(self, client: &Client, inode: InodeId, known_mode: u16) -> Result<()> {
+        let mut changes = SetAttributes {
+            inode,
+            ..SetAttributes::default()
+        };
+        self.add_changes(client, known_mode, &mut changes).await?;
+        client.set_attributes(changes).await.map(drop)
+    }
+}

@@ -1,0 +1,85 @@
+//! Connects the parts of a mount.
+
+use std::sync::Arc;
+
+use shinglefs_client::Client;
+use tokio::runtime::Handle;
+
+use crate::MountOptions;
+use crate::attributes::InodeAttributes;
+use crate::directories::DirectoryHandles;
+use crate::dispatch::Dispatcher;
+use crate::entries::Entries;
+use crate::files::FileHandles;
+use crate::kernel::Kernel;
+use crate::lost_stores::LostStores;
+use crate::nodes::Nodes;
+use crate::renames::Publisher;
+use crate::stalled_writes::StalledWrites;
+use crate::writes::FileWriter;
+
+pub struct Services {
+    pub client: Client,
+    pub kernel: Arc<Kernel>,
+    pub dispatcher: Arc<Dispatcher>,
+    pub nodes: Arc<Nodes>,
+    pub lost_stores: Arc<LostStores>,
+    pub entries: Arc<Entries>,
+    pub attributes: Arc<InodeAttributes>,
+    pub files: FileHandles,
+    pub directories: DirectoryHandles,
+    pub writer: FileWriter,
+    pub publisher: Publisher,
+}
+
+impl Services {
+    pub fn new(
+        client: Client, kernel: Arc<Kernel>, options: &MountOptions, runtime: Handle,
+    ) -> Self {
+        let nodes = Arc::new(Nodes::new(client.clone(), kernel.clone()));
+        let lost_stores = Arc::<LostStores>::default();
+        let entries = Arc::new(Entries {
+            client: client.clone(),
+            nodes: nodes.clone(),
+            recent_lookups: Default::default(),
+            stale_retries: Default::default(),
+        });
+        let attributes = Arc::new(InodeAttributes {
+            client: client.clone(),
+            nodes: nodes.clone(),
+            lost_stores: lost_stores.clone(),
+        });
+        Self {
+            dispatcher: Arc::new(Dispatcher::new(runtime)),
+            files: FileHandles {
+                client: client.clone(),
+                features: kernel.features,
+                nodes: nodes.clone(),
+                entries: entries.clone(),
+                attributes: attributes.clone(),
+                files: Default::default(),
+            },
+            directories: DirectoryHandles::new(client.clone(), kernel.clone()),
+            writer: FileWriter {
+                client: client.clone(),
+                stalled_writes: StalledWrites::new(
+                    options.stalled_write_bytes,
+                    options.spill_directory.clone(),
+                ),
+                lost_stores: lost_stores.clone(),
+            },
+            publisher: Publisher {
+                client: client.clone(),
+                nodes: nodes.clone(),
+                entries: entries.clone(),
+                lost_stores: lost_stores.clone(),
+            },
+            client,
+            kernel,
+            nodes,
+            lost_stores,
+            entries,
+            attributes,
+        }
+    }
+}

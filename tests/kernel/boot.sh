@@ -62,7 +62,7 @@ boot_machine() {
     (cd "$root_directory" && find . | cpio --create --format=newc --owner=0:0 --quiet) > "$machine_directory/initrd"
     timeout "$1" qemu-system-x86_64 -accel "${QEMU_ACCELERATOR:-tcg}" -cpu max -smp 4 -m "$2" \
         -nodefaults -display none -no-reboot -serial stdio -kernel "$kernel_image" \
-        -initrd "$machine_directory/initrd" -append 'console=ttyS0 quiet panic=-1' < /dev/null |
+        -initrd "$machine_directory/initrd" -append 'console=ttyS0 quiet panic=-1 tsc=reliable mitigations=off' < /dev/null |
         tee "$machine_directory/console.log"
     grep -q '^kernel tests passed' "$machine_directory/console.log"
 }

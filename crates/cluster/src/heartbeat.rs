@@ -71,10 +71,6 @@ pub(crate) async fn send_heartbeats(
 
 fn create_heartbeat(context: &Context, report: NodeReport) -> Heartbeat {
     let statuses = context.host.list_statuses();
-    let full_status = statuses.iter().find(|status| status.is_out_of_space);
-    let metadata_drive_failure = context.host.get_drive_failure().or_else(|| {
-        full_status.map(|status| format!("the snapshot of the {} does not fit", status.group))
-    });
     let led_groups = statuses
         .into_iter()
         .filter(|status| status.healthy_voter_count > 0)
@@ -84,13 +80,14 @@ fn create_heartbeat(context: &Context, report: NodeReport) -> Heartbeat {
             leader: Some(context.config.node),
             voters: status.voters,
             healthy_voter_count: status.healthy_voter_count,
+            stall_duration: status.stall_duration,
         });
     Heartbeat {
         identity: context.get_identity(),
         known_map_version: context.client.get_map().version,
         report,
         led_groups: led_groups.collect(),
-        metadata_drive_failure,
+        metadata_drive_fault: context.host.find_drive_fault(),
     }
 }
 

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use shinglefs_protocol::cluster::{
-    ClusterParameters, ClusterUpdate, GroupReport, LeaderHint, ShardReport,
+    ClusterParameters, ClusterUpdate, GroupReport, LeaderHint, MetadataDriveFault, ShardReport,
 };
 use shinglefs_protocol::drive::{DriveReport, DriveSlot};
 use shinglefs_protocol::{Address, ClusterId, GroupId, NodeId, define_requests};
@@ -32,8 +32,7 @@ pub(crate) struct Heartbeat {
     pub known_map_version: u64,
     pub report: NodeReport,
     pub led_groups: Vec<GroupReport>,
-    /// Why the metadata drive accepts no writes.
-    pub metadata_drive_failure: Option<String>,
+    pub metadata_drive_fault: Option<MetadataDriveFault>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -136,6 +136,7 @@ impl MaintenanceService {
         });
         self.add_route(router, |service, _: StartScrub| async move {
             service.get_worker()?;
+            service.metadata.replica_host().request_scrub();
             service
                 .drive_checks
                 .lock()
@@ -149,7 +150,7 @@ impl MaintenanceService {
     }
 
     pub fn get_scrub_status(&self) -> ScrubStatus {
-        let mut status = ScrubStatus::default();
+        let mut status = self.metadata.replica_host().get_scrub_status();
         for checks in self.drive_checks.lock().values() {
             checks.scrubber.add_to_status(&mut status);
         }

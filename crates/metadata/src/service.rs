@@ -31,6 +31,7 @@ struct Shared {
 
 pub struct MetadataService {
     shared: Arc<Shared>,
+    host: Arc<ReplicaHost>,
     _supervisor: AbortOnDropHandle<()>,
 }
 
@@ -51,6 +52,7 @@ impl MetadataService {
         let supervisor = AbortOnDropHandle::new(tokio::spawn(supervise_groups(shared.clone())));
         Arc::new(Self {
             shared,
+            host,
             _supervisor: supervisor,
         })
     }
@@ -58,6 +60,10 @@ impl MetadataService {
     /// Only the first call has an effect.
     pub fn attach_cluster(&self, cluster: ClusterClient) {
         let _ = self.shared.cluster.set(cluster);
+    }
+
+    pub fn replica_host(&self) -> &ReplicaHost {
+        &self.host
     }
 
     pub fn list_led_shards(&self) -> Vec<Arc<ShardLeader>> {

@@ -166,6 +166,8 @@ pub struct ShardReport {
     pub inode_count: u64,
     pub extent_count: u64,
     pub memory_bytes: u64,
+    /// Whether it refuses new names, at its memory cap or because most voters' drives are full.
+    pub is_full: bool,
     pub session_count: u64,
     pub segment_count: u64,
     pub open_segment_count: u64,
@@ -343,6 +345,24 @@ pub struct GroupReport {
     pub leader: Option<NodeId>,
     pub voters: Vec<NodeId>,
     pub healthy_voter_count: usize,
+    /// How long the leader has refused or not committed its commands. Zero below a few seconds.
+    pub stall_duration: Duration,
+}
+
+/// What a node reports about its metadata drive.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum MetadataDriveFault {
+    /// The node has stopped its replicas until a restart.
+    #[error("accepts no writes: {reason}")]
+    Failed { reason: String },
+    #[error("has not completed a command for {} s", stall_duration.as_secs())]
+    Hung { stall_duration: Duration },
+    /// Its snapshots must not grow.
+    #[error("is full")]
+    Full,
+    /// Scrub has found invalid blocks, whose content is not written again yet.
+    #[error("has damaged blocks")]
+    Damaged,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -81,6 +81,8 @@ pub struct ScrubStatus {
     pub pending_drive_count: u32,
     pub verified_bytes: u64,
     pub damaged_column_count: u64,
+    /// Damaged logs and snapshots on the metadata drive.
+    pub metadata_damage_count: u64,
 }
 
 define_requests! {

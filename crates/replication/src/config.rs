@@ -5,6 +5,9 @@ use std::time::Duration;
 use openraft::SnapshotPolicy;
 use shinglefs_protocol::{Error, GroupId, Result};
 
+/// Exceeds the flush of a full write cache, and an election.
+pub(crate) const MIN_REPORTED_STALL_DURATION: Duration = Duration::from_secs(4);
+
 /// Every node of a cluster must use the same `leader_lease`.
 #[derive(Clone, Debug)]
 pub struct ReplicationConfig {
@@ -12,21 +15,26 @@ pub struct ReplicationConfig {
     /// four times per lease, and a silent leader is replaced after 1.6 to 2 leases.
     pub leader_lease: Duration,
     /// How long a restarted replica waits for a silent peer before it counts that peer as failed.
+    /// It applies only without a leader, and covers the spread of boot times after a power cut.
     pub recovery_timeout: Duration,
     /// How long a voter may be unreachable before it is replaced.
     pub replacement_grace: Duration,
     /// Log bytes of one group that trigger a snapshot. Limited to 1/64 of the drive, and raised to
     /// 1/12 of the previous snapshot's size.
     pub snapshot_log_bytes: u64,
+    /// The time between two scrubs of the metadata drive.
+    pub scrub_period: Duration,
 }
 
 impl Default for ReplicationConfig {
     fn default() -> Self {
         Self {
             leader_lease: Duration::from_millis(800),
-            recovery_timeout: Duration::from_secs(10),
+            recovery_timeout: Duration::from_secs(180),
             replacement_grace: Duration::from_secs(300),
             snapshot_log_bytes: 16 << 20,
+            // At most 11 TB a year for 30 GB of snapshots.
+            scrub_period: Duration::from_secs(24 * 3600),
         }
     }
 }

@@ -32,6 +32,8 @@ pub(crate) struct Contacts {
     full_times: BTreeMap<ReplicaId, Instant>,
     /// From the last reply of each peer in `term`.
     pub readiness: BTreeMap<ReplicaId, Readiness>,
+    /// From the last reply of each peer in `term`.
+    pub fill_ratios: BTreeMap<ReplicaId, f64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -63,6 +65,7 @@ impl Contacts {
             responses: BTreeMap::new(),
             full_times: BTreeMap::new(),
             readiness: BTreeMap::new(),
+            fill_ratios: BTreeMap::new(),
         }
     }
 
@@ -76,6 +79,7 @@ impl Contacts {
             self.responses.clear();
             self.full_times.clear();
             self.readiness.clear();
+            self.fill_ratios.clear();
         }
         if term == self.term && now < self.term_deadline && resume_time == self.resume_time {
             return Ok(());

@@ -14,7 +14,9 @@ use serde::{Deserialize, Serialize};
 use shinglefs_protocol::{Error, GroupId, NodeId, Result, codec};
 use shinglefs_rpc::MAX_BODY_BYTES;
 use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
 
+use crate::config::MIN_REPORTED_STALL_DURATION;
 use crate::replica::{Replica, convert_raft_error};
 use crate::state_machine::{ErasedState, RaftAdapter, StateMachine};
 use crate::types::{EncodedCommand, Member, Raft};
@@ -24,6 +26,8 @@ const PROPOSAL_OVERHEAD_BYTES: u64 = 256;
 /// Proposals of one node that are inside Raft. More would only lengthen the queues in which
 /// heartbeats and acknowledgements wait, until a follower starts an election.
 const MAX_PROPOSAL_COUNT: u64 = 4096;
+/// About one flush of a follower's drive.
+const REPLICATION_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// One replica's view of its group.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -42,6 +46,8 @@ pub struct GroupStatus {
     pub is_recovering: bool,
     /// Whether the last snapshot did not fit on the metadata drive.
     pub is_out_of_space: bool,
+    /// How long this leader has refused or not committed its commands. Zero below a few seconds.
+    pub stall_duration: Duration,
 }
 
 impl Replica {
@@ -87,6 +93,9 @@ impl Replica {
             snapshot_bytes,
             is_recovering: raft.is_none() || self.floor.lock().is_some(),
             is_out_of_space: self.is_out_of_space.load(Ordering::Relaxed),
+            stall_duration: Some(self.progress_time.lock().elapsed())
+                .filter(|duration| *duration >= MIN_REPORTED_STALL_DURATION)
+                .unwrap_or_default(),
         }
     }
 
@@ -99,12 +108,13 @@ impl Replica {
     }
 
     fn get_leader(&self) -> Option<Member> {
-        let metrics = self.get_raft().ok()?.server_metrics();
+        let (term, metrics) = (
+            self.get_stored_term(),
+            self.get_raft().ok()?.server_metrics(),
+        );
         let metrics = metrics.borrow_watched();
-        metrics
-            .membership_config
-            .get_node(&metrics.current_leader?)
-            .cloned()
+        let leader = (metrics.current_leader).filter(|_| metrics.vote.leader_id.term == term)?;
+        metrics.membership_config.get_node(&leader).cloned()
     }
 }
 
@@ -170,8 +180,7 @@ impl<S: StateMachine> Group<S> {
                 .acquire_many(size_bytes.max(min_charge_bytes) as u32)
                 .await
                 .map_err(convert_raft_error)?;
-            self.replica.check_log_space(size_bytes)?;
-            self.replica.check_quorum_space()?;
+            self.replica.check_command_space(size_bytes)?;
             let result = self.raft.client_write(EncodedCommand(command.into())).await;
             result.map_err(|_| self.replica.create_not_leader_error())
         });
@@ -203,6 +212,58 @@ impl<S: StateMachine> Group<S> {
             Err(self.replica.create_not_leader_error())
         })
         .await
+    }
+
+    /// Returns once every live voter holds the entries that are applied here. Call it before an
+    /// irreversible effect of an entry, which a bare majority can lose beyond the fault tolerance.
+    ///
+    /// A voter is not live if it is silent, full or behind for the term timeout.
+    pub async fn wait_for_live_voters(&self) -> Result<()> {
+        let timeout = self.replica.context.config.get_term_timeout();
+        let deadline = Instant::now() + timeout;
+        let applied = self.adapter.applied.read().meta.last_log_id;
+        self.run_as_leader(|_| async move {
+            loop {
+                let voters = self.replica.list_voters()?;
+                let matched = self
+                    .raft
+                    .data_metrics()
+                    .borrow_watched()
+                    .replication
+                    .clone();
+                let matched = matched.ok_or_else(|| self.replica.create_not_leader_error())?;
+                let is_awaited = |&Member { replica, .. }: &Member| {
+                    (matched.get(&replica).copied().flatten()) < applied
+                        && (replica == self.replica.member.replica
+                            || (self.replica.contacts.lock().get_health(replica))
+                                .is_responsive(timeout))
+                };
+                if Instant::now() >= deadline || !voters.iter().any(is_awaited) {
+                    return Ok(());
+                }
+                sleep(REPLICATION_POLL_INTERVAL).await;
+            }
+        })
+        .await
+    }
+
+    /// Returns the lowest fill ratio of the metadata drives that a majority does not exceed. From 1
+    /// on, the leader must refuse commands that enlarge the state, and should accept all others.
+    pub fn get_fill_ratio(&self) -> f64 {
+        let own_ratio = self.replica.context.store.get_fill_ratio();
+        let membership = self
+            .raft
+            .server_metrics()
+            .borrow_watched()
+            .membership_config
+            .clone();
+        let contacts = self.replica.contacts.lock();
+        let mut ratios = Vec::from_iter(
+            (membership.voter_ids())
+                .map(|voter| *contacts.fill_ratios.get(&voter).unwrap_or(&own_ratio)),
+        );
+        ratios.sort_by(f64::total_cmp);
+        ratios.get(ratios.len() / 2).copied().unwrap_or(own_ratio)
     }
 
     /// Reads the locally applied state. No entry is applied meanwhile, so `read` must be short and

@@ -6,22 +6,26 @@
 //!   after the metadata drive has failed.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use shinglefs_environment::Environment;
+use shinglefs_protocol::cluster::MetadataDriveFault;
+use shinglefs_protocol::worker::ScrubStatus;
 use shinglefs_protocol::{Address, Error, GroupId, NodeId, Request, Result};
 use shinglefs_rpc::{Router, RpcClient};
 use shinglefs_zone::ZonedDevice;
 use tokio::sync::{Semaphore, watch};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::config::ReplicationConfig;
+use crate::config::{MIN_REPORTED_STALL_DURATION, ReplicationConfig};
 use crate::group::{GroupRegistry, GroupSet, GroupStatus};
 use crate::messages::{CreateReplica, Envelope, InitializeGroup, PollReplica, SnapshotStep};
 use crate::replacement::Candidate;
 use crate::replica::Replica;
+use crate::scrub::Scrubber;
 use crate::state_machine::StateMachine;
 use crate::store::{Store, StoreError};
 use crate::supervisor::run_replica;
@@ -37,6 +41,7 @@ pub(crate) struct HostContext {
     pub store: Arc<Store>,
     pub candidates: Mutex<Arc<BTreeMap<NodeId, Candidate>>>,
     pub proposal_bytes: Semaphore,
+    pub scrubber: Scrubber,
 }
 
 impl HostContext {
@@ -72,13 +77,14 @@ pub struct ReplicaHost {
     /// Serializes the creation and deletion of replicas.
     life_cycle_lock: tokio::sync::Mutex<()>,
     _writer: AbortOnDropHandle<()>,
+    _scrub_task: AbortOnDropHandle<()>,
 }
 
 impl ReplicaHost {
     /// Replays the log on `device`, a labelled metadata drive.
     ///
     /// Fails for an invalid `config`, a drive that is too small and an unknown format. A drive whose
-    /// I/O fails yields a host without replicas; see [`Self::get_drive_failure`].
+    /// I/O fails yields a host without replicas; see [`Self::find_drive_fault`].
     pub async fn open(
         device: Arc<dyn ZonedDevice>,
         node: NodeId,
@@ -90,7 +96,7 @@ impl ReplicaHost {
         config.validate()?;
         let (store, writer) = Store::open(device).await?;
         let proposal_bytes = Semaphore::new(store.in_flight_limit_bytes as usize);
-        let context = HostContext {
+        let context = Arc::new(HostContext {
             node,
             address,
             rpc,
@@ -99,9 +105,14 @@ impl ReplicaHost {
             store,
             candidates: Mutex::default(),
             proposal_bytes,
-        };
-        let host = Arc::new(Self {
-            context: Arc::new(context),
+            scrubber: Scrubber::default(),
+        });
+        let host = Arc::new_cyclic(|host| Self {
+            _scrub_task: AbortOnDropHandle::new(tokio::spawn({
+                let (context, host) = (context.clone(), host.clone());
+                async move { context.scrubber.run_passes(&context, host).await }
+            })),
+            context,
             replicas: RwLock::default(),
             services: watch::Sender::default(),
             life_cycle_lock: tokio::sync::Mutex::default(),
@@ -148,13 +159,31 @@ impl ReplicaHost {
         replica.transfer_leadership(node).await
     }
 
-    /// Returns the reason if the metadata drive has failed, which stops every replica until a restart.
-    pub fn get_drive_failure(&self) -> Option<String> {
-        self.context
-            .store
-            .check_failure()
-            .err()
-            .map(|error| error.to_string())
+    /// Returns the most severe fault of the metadata drive.
+    pub fn find_drive_fault(&self) -> Option<MetadataDriveFault> {
+        let store = &self.context.store;
+        let stall_duration = store.get_stall_duration();
+        let is_out_of_space = (self.replicas.read().values())
+            .any(|(replica, _)| replica.is_out_of_space.load(Ordering::Relaxed));
+        if let Err(error) = store.check_failure() {
+            let reason = error.to_string();
+            Some(MetadataDriveFault::Failed { reason })
+        } else if stall_duration >= MIN_REPORTED_STALL_DURATION {
+            Some(MetadataDriveFault::Hung { stall_duration })
+        } else if is_out_of_space || store.get_fill_ratio() >= 1.0 {
+            Some(MetadataDriveFault::Full)
+        } else {
+            (self.context.scrubber.is_damaged()).then_some(MetadataDriveFault::Damaged)
+        }
+    }
+
+    /// Starts a scrub of the metadata drive now.
+    pub fn request_scrub(&self) {
+        self.context.scrubber.request_pass();
+    }
+
+    pub fn get_scrub_status(&self) -> ScrubStatus {
+        self.context.scrubber.get_status()
     }
 
     /// Stops all replicas and all I/O on the drive, even if other handles to the host remain.
@@ -174,7 +203,7 @@ impl ReplicaHost {
             .insert(group, (replica, AbortOnDropHandle::new(task)));
     }
 
-    fn find_replica(&self, group: GroupId) -> Option<Arc<Replica>> {
+    pub(crate) fn find_replica(&self, group: GroupId) -> Option<Arc<Replica>> {
         self.context.store.check_failure().ok()?;
         self.replicas
             .read()

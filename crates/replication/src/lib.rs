@@ -15,6 +15,7 @@ mod network;
 mod recovery;
 mod replacement;
 mod replica;
+mod scrub;
 mod snapshots;
 mod state_machine;
 mod store;

@@ -30,17 +30,21 @@ pub(crate) struct AppendReply {
     pub response: AppendResponse,
     /// Whether the replica's drive is nearly full, or had no space for the latest entries or snapshot.
     pub is_drive_full: bool,
+    /// See [`crate::store::Store::get_fill_ratio`].
+    pub fill_ratio: f64,
     pub readiness: Readiness,
 }
 
 /// Whether a replica could take over as the leader and accept commands.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Readiness {
     Ready,
     /// It has free space, but has restarted and not yet caught up.
     Recovering,
     /// Its drive has no space for commands or for its snapshot.
     OutOfSpace,
+    /// Its drive is stalled.
+    Slow,
 }
 
 /// The serializable form of [`AppendResult`].

@@ -147,6 +147,7 @@ impl PeerConnection {
         let mut contacts = self.replica.contacts.lock();
         contacts.record_drive_state(self.target.replica, reply.is_drive_full);
         (contacts.readiness).insert(self.target.replica, reply.readiness);
+        (contacts.fill_ratios).insert(self.target.replica, reply.fill_ratio);
         Ok(reply.response.into())
     }
 

@@ -16,6 +16,11 @@ use crate::contacts::PeerHealth;
 use crate::replica::{Replica, convert_raft_error};
 use crate::types::{Member, Membership, Raft, ReplicaId, VOTER_COUNT};
 
+/// A node that has just restarted responds shortly before it is reported as available.
+const DRAIN_DELAY: Duration = Duration::from_secs(10);
+/// How long a learner may be silent or full before another node is tried.
+const LEARNER_TIMEOUT: Duration = Duration::from_secs(10);
+
 /// A node that may host a replica.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Candidate {
@@ -197,13 +202,12 @@ impl Replacer<'_> {
             } else if health.is_responsive(config.leader_lease)
                 && candidate.is_some_and(|candidate| !candidate.is_available)
             {
-                // A node that has just restarted responds shortly before it is reported as available.
                 let start_time = previous_draining_times
                     .get(&id)
                     .copied()
                     .unwrap_or_else(Instant::now);
                 self.draining_times.insert(id, start_time);
-                if start_time.elapsed() >= config.recovery_timeout {
+                if start_time.elapsed() >= DRAIN_DELAY {
                     draining.push((member.clone(), false));
                 }
             }
@@ -261,7 +265,7 @@ impl Replacer<'_> {
                 .contacts
                 .lock()
                 .get_health(id)
-                .is_responsive(config.recovery_timeout)
+                .is_responsive(LEARNER_TIMEOUT)
             {
                 *self.failure_counts.entry(node).or_default() += 1;
                 return Err(Error::Unavailable {

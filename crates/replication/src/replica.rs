@@ -41,8 +41,8 @@ pub(crate) struct Replica {
     pub leadership: watch::Sender<Option<u64>>,
     pub incoming_snapshot: tokio::sync::Mutex<Option<IncomingSnapshot>>,
     pub snapshot_request: Notify,
-    /// Signalled when a command was refused for lack of space that other voters have.
-    pub transfer_request: Notify,
+    /// When this replica last applied an entry, had none to commit and refused none, or did not lead.
+    pub progress_time: Mutex<Instant>,
     /// Requests with entries below this index fail, because openraft purges no entry that is in flight.
     pub min_replicated_index: watch::Sender<u64>,
     /// Whether the last snapshot did not fit on the drive.
@@ -84,7 +84,7 @@ impl Replica {
             leadership: watch::Sender::default(),
             incoming_snapshot: tokio::sync::Mutex::default(),
             snapshot_request: Notify::new(),
-            transfer_request: Notify::new(),
+            progress_time: Mutex::new(Instant::now()),
             min_replicated_index: watch::Sender::default(),
             is_out_of_space: AtomicBool::new(false),
             is_drive_full: AtomicBool::new(false),
@@ -105,6 +105,21 @@ impl Replica {
 
     pub fn get_raft(&self) -> Result<Raft> {
         self.read_running(|raft, _| raft.clone())
+    }
+
+    /// Returns the term of the last vote, durable or not. Raft's metrics lag while that is written.
+    pub fn get_stored_term(&self) -> u64 {
+        let vote = (self.context.store).read_log(self.member.replica, |log| log.get_header().vote);
+        vote.ok().flatten().map_or(0, |vote| vote.leader_id.term)
+    }
+
+    pub fn list_voters(&self) -> Result<Vec<Member>> {
+        let metrics = self.get_raft()?.server_metrics();
+        let membership = metrics.borrow_watched().membership_config.clone();
+        let voters = membership.voter_ids();
+        Ok(voters
+            .filter_map(|voter| membership.get_node(&voter).cloned())
+            .collect())
     }
 
     pub fn permits_candidate(&self, last_log_id: Option<LogId>) -> bool {
@@ -183,6 +198,7 @@ impl Replica {
             response: result.into(),
             is_drive_full: self.is_drive_full.load(Ordering::Relaxed)
                 || self.context.store.is_nearly_full(),
+            fill_ratio: self.context.store.get_fill_ratio(),
             readiness: self.get_readiness(),
         })
     }

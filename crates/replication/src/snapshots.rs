@@ -6,7 +6,7 @@ use std::time::Duration;
 use openraft::LogIdOptionExt;
 use openraft::async_runtime::WatchReceiver;
 use shinglefs_protocol::{Error, FileError, Result};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::messages::SnapshotStep;
 use crate::network::SNAPSHOT_STEP_TIMEOUT;
@@ -51,30 +51,31 @@ impl Replica {
         (MAX_LOG_FACTOR * self.get_base_threshold_bytes()).max(log.get_snapshot_bytes())
     }
 
-    /// Fails if the leader's log or drive has no space for a command of `size_bytes`. If the drive is
-    /// the cause and other voters have space, one of them takes over. The error is transient unless
-    /// so many voters have reported a lack of space that the others are no majority.
-    pub fn check_log_space(&self, size_bytes: u64) -> Result<()> {
+    /// Fails if a leader must refuse a command of `size_bytes`.
+    pub fn check_command_space(&self, size_bytes: u64) -> Result<()> {
+        self.check_log_space(size_bytes)?;
+        self.check_quorum_space()
+    }
+
+    /// Fails if the leader's log or drive has no space for a command of `size_bytes`. The error is
+    /// transient unless so many voters have reported a lack of space that none can take over.
+    fn check_log_space(&self, size_bytes: u64) -> Result<()> {
         let store = &self.context.store;
         let (log_bytes, limit_bytes) = store.read_log(self.member.replica, |log| {
             (log.entries.get_size_bytes(), self.get_limit_bytes(log))
         })?;
-        let is_out_of_space = self.is_out_of_space.load(Ordering::Relaxed);
-        let (error, is_drive_full) = match store.check_space(size_bytes) {
-            Err(error) => (error.into(), true),
+        let error = match store.check_space(size_bytes) {
+            Err(error) => error.into(),
             Ok(()) if log_bytes <= limit_bytes => return Ok(()),
-            Ok(()) => {
-                let reason = format!(
+            Ok(()) => Error::Unavailable {
+                reason: format!(
                     "the log of the {} has {log_bytes} bytes, above its limit of {limit_bytes}, \
                      until a snapshot completes",
                     self.group
-                );
-                (Error::Unavailable { reason }, is_out_of_space)
-            }
+                ),
+            },
         };
-        if is_drive_full && self.find_successor().is_some() {
-            self.transfer_request.notify_one();
-        } else if is_out_of_space && !self.is_successor_possible()? {
+        if self.is_out_of_space.load(Ordering::Relaxed) && !self.is_successor_possible()? {
             return Err(FileError::NoSpace.into());
         }
         Err(error)
@@ -82,14 +83,13 @@ impl Replica {
 
     /// Fails if the voters whose drives are not full are no majority. A command that cannot commit
     /// would block all later entries, including those that replace the full voters.
-    pub fn check_quorum_space(&self) -> Result<()> {
+    fn check_quorum_space(&self) -> Result<()> {
         let mut full_voters = self.contacts.lock().list_full_peers();
         if full_voters.is_empty() {
             return Ok(());
         }
-        let metrics = self.get_raft()?.server_metrics();
-        let voters = Vec::from_iter(metrics.borrow_watched().membership_config.voter_ids());
-        full_voters.retain(|(peer, _)| voters.contains(peer));
+        let voters = self.list_voters()?;
+        full_voters.retain(|(peer, _)| voters.iter().any(|voter| voter.replica == *peer));
         if 2 * full_voters.len() < voters.len() {
             return Ok(());
         }
@@ -111,20 +111,27 @@ impl Replica {
         let mut progress = raft.data_metrics();
         // The previous process may have stopped between a snapshot and its purge.
         self.purge_log(raft).await?;
+        let mut early_snapshot_time = Instant::now();
         loop {
             let threshold_bytes =
                 store.read_log(self.member.replica, |log| self.get_threshold_bytes(log))?;
-            if adapter.applied.read().log_bytes < threshold_bytes {
+            let log_bytes = adapter.applied.read().log_bytes;
+            if log_bytes < threshold_bytes {
+                // Deletions are short entries, and only a snapshot returns their space.
+                let may_free_space = log_bytes > 0 && store.get_fill_ratio() >= 1.0;
                 tokio::select! {
                     biased;
                     () = self.snapshot_request.notified() => {}
+                    () = sleep_until(early_snapshot_time), if may_free_space => {}
                     result = progress.changed() => {
                         result.map_err(convert_raft_error)?;
                         continue;
                     }
                 }
             }
+            let start_time = Instant::now();
             let result = adapter.write_snapshot().await;
+            early_snapshot_time = Instant::now() + start_time.elapsed().max(RETRY_INTERVAL);
             self.is_out_of_space.store(
                 matches!(result, Err(StoreError::Full { .. })),
                 Ordering::Relaxed,

@@ -90,7 +90,7 @@ fn log_snapshot(action: &str, file: &SnapshotFile, start_time: Instant) {
 
 pub(crate) struct AppliedState {
     pub state: Box<dyn ErasedState>,
-    meta: SnapshotMeta,
+    pub meta: SnapshotMeta,
     /// Entry bytes applied since the last snapshot.
     pub log_bytes: u64,
 }

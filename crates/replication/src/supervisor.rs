@@ -9,8 +9,9 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::raft::VoteRequest;
 use shinglefs_protocol::Result;
 use tokio::task::JoinSet;
-use tokio::time::{MissedTickBehavior, interval};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
+use crate::config::MIN_REPORTED_STALL_DURATION;
 use crate::group::GroupRegistry;
 use crate::network::ConnectionFactory;
 use crate::recovery::{Recovery, wait_for_removal};
@@ -123,7 +124,8 @@ async fn run_raft(
         enforce_timeouts(replica, raft),
         enable_elections,
         replace_voters(replica, raft),
-        replica.transfer_leadership_when_full(),
+        replica.transfer_leadership_when_unready(),
+        track_progress(replica, raft),
         wait_for_compaction
     )?;
     Ok(())
@@ -140,15 +142,38 @@ async fn track_leadership(replica: &Replica, raft: &Raft) -> Result<()> {
             let metrics = receiver.borrow_watched();
             metrics.running_state.clone().map_err(convert_raft_error)?;
             get_leader_term(&metrics).filter(|&term| {
-                metrics
-                    .last_applied
-                    .is_some_and(|log_id| log_id.leader_id.term == term)
+                (metrics.last_applied).is_some_and(|log_id| log_id.leader_id.term == term)
+                    && replica.get_stored_term() == term
             })
         };
         replica
             .leadership
             .send_if_modified(|current| std::mem::replace(current, leadership) != leadership);
-        receiver.changed().await.map_err(convert_raft_error)?;
+        tokio::select! {
+            biased;
+            result = receiver.changed() => result.map_err(convert_raft_error)?,
+            () = replica.log.vote_signal.notified() => {}
+        }
+    }
+}
+
+/// Updates [`Replica::progress_time`].
+async fn track_progress(replica: &Replica, raft: &Raft) -> Result<()> {
+    let receiver = raft.data_metrics();
+    let mut previous_applied = None;
+    loop {
+        let (last_log, last_applied) = {
+            let metrics = receiver.borrow_watched();
+            (metrics.last_log, metrics.last_applied)
+        };
+        let is_leader = replica.leadership.borrow().is_some();
+        if std::mem::replace(&mut previous_applied, last_applied) != last_applied
+            || !is_leader
+            || last_log == last_applied && replica.check_command_space(0).is_ok()
+        {
+            *replica.progress_time.lock() = Instant::now();
+        }
+        sleep(MIN_REPORTED_STALL_DURATION / 4).await;
     }
 }
 

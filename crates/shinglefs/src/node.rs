@@ -144,6 +144,10 @@ fn create_options(config: &NodeConfig) -> NodeOptions {
         .map_or(scaled_rate, |size| size.0);
     if let Some(period) = settings.scrub_period {
         maintenance.scrub_period = period.0;
+        options.replication.scrub_period = options.replication.scrub_period.min(period.0);
+    }
+    if let Some(period) = settings.peer_boot_timeout {
+        options.replication.recovery_timeout = period.0;
     }
     options
 }

@@ -48,6 +48,8 @@ pub struct ClusterOptions {
     pub read_cache_bytes: Option<u64>,
     /// Replaces the default scrub period.
     pub scrub_period: Option<Duration>,
+    /// Makes the last changes to the options of each node.
+    pub adjust_node_options: fn(&mut NodeOptions),
     pub client: ClientConfig,
     pub log_level: Option<Level>,
 }
@@ -75,6 +77,7 @@ impl Default for ClusterOptions {
             repair_bytes_per_second: None,
             read_cache_bytes: None,
             scrub_period: None,
+            adjust_node_options: |_| {},
             client: ClientConfig::default(),
             log_level: None,
         }
@@ -282,6 +285,8 @@ impl Cluster {
         let mut options = NodeOptions::new(config, self.options.data_geometry.zone_size_bytes);
         options.cluster.lost_timeout = self.options.lost_timeout;
         options.replication.replacement_grace = self.options.lost_timeout;
+        // A simulated host takes no time to boot.
+        options.replication.recovery_timeout = Duration::from_secs(10);
         if let Some(capacity_bytes) = self.options.read_cache_bytes {
             options.drive.read_cache = shinglefs_storage::ReadCache::new(capacity_bytes);
         }
@@ -291,6 +296,7 @@ impl Cluster {
         if let Some(rate) = self.options.repair_bytes_per_second {
             options.maintenance.repair_bytes_per_second = rate;
         }
+        (self.options.adjust_node_options)(&mut options);
         let process = network.process.clone();
         let attach_drive = |(drive_index, drive): (usize, &Arc<SimulatedDrive>)| {
             let (name, drive, process) = (

@@ -49,6 +49,7 @@ impl Profile {
         let cluster = ClusterOptions {
             repair_bytes_per_second: None,
             scrub_period: None,
+            adjust_node_options: |_| {},
             read_cache_bytes: None,
             node_count: choose_value(generator, &[5, 7, 10, 10, 11, 12, 12]),
             data_drives_per_node,

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use rand_chacha::ChaCha8Rng;
 use shinglefs_protocol::cluster::{
-    ClusterMap, ClusterUpdate, ClusterUsage, DriveInfo, GroupReport, NodeLiveness, NodeMode,
-    ShardReport,
+    ClusterMap, ClusterUpdate, ClusterUsage, DriveInfo, GroupReport, MetadataDriveFault,
+    NodeLiveness, NodeMode, ShardReport,
 };
 use shinglefs_protocol::drive::DriveReport;
 use shinglefs_protocol::{Address, DriveId, Error, GroupId, NodeId, Result, ShardId};
@@ -40,7 +40,7 @@ pub(super) struct NodeRecord {
     pub drives: BTreeMap<DriveId, DriveReport>,
     /// Why the other drives of the last heartbeat were refused.
     pub drive_refusals: Vec<String>,
-    pub metadata_drive_failure: Option<String>,
+    pub metadata_drive_fault: Option<MetadataDriveFault>,
     /// The last refusal of another process that claimed this node's id.
     pub duplicate_refusal: Option<(String, Instant)>,
 }
@@ -138,7 +138,7 @@ impl Monitor {
             identity: Some(heartbeat.identity),
             drives,
             drive_refusals,
-            metadata_drive_failure: heartbeat.metadata_drive_failure,
+            metadata_drive_fault: heartbeat.metadata_drive_fault,
             duplicate_refusal: record.duplicate_refusal.take(),
         };
         for report in heartbeat.led_groups {
@@ -225,7 +225,7 @@ impl Monitor {
                 && self
                     .nodes
                     .values()
-                    .all(|record| record.metadata_drive_failure.is_none())
+                    .all(|record| record.metadata_drive_fault.is_none())
                 && groups
                     .iter()
                     .all(|group| group.healthy_voter_count == group.voters.len());
@@ -357,6 +357,7 @@ impl Monitor {
                         leader: None,
                         voters: self.map.get_voters(group).to_vec(),
                         healthy_voter_count: 0,
+                        stall_duration: Duration::ZERO,
                     })
             })
             .collect()
@@ -376,7 +377,7 @@ impl Monitor {
         let nodes = self.map.nodes.iter().filter(|&(node, _)| {
             is_active(&self.map, *node)
                 && (self.nodes.get(node))
-                    .is_some_and(|record| record.metadata_drive_failure.is_none())
+                    .is_some_and(|record| record.metadata_drive_fault.is_none())
         });
         let mut planner = VoterPlanner::new(nodes.map(|(&node, info)| (node, info.rack.clone())));
         for group in list_groups(&self.map) {

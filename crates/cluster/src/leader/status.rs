@@ -142,10 +142,10 @@ impl Monitor {
                     format!("{node} is registering its drives"),
                 );
             }
-            if let Some(reason) = &record.metadata_drive_failure {
+            if let Some(fault) = &record.metadata_drive_fault {
                 problems.add_problem(
                     Health::Degraded,
-                    format!("the metadata drive of {node} accepts no writes: {reason}"),
+                    format!("the metadata drive of {node} {fault}"),
                 );
             }
             for refusal in &record.drive_refusals {

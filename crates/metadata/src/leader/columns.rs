@@ -62,13 +62,17 @@ impl ShardLeader {
         request: FindOrphanZones,
     ) -> Result<Vec<ColumnLocation>> {
         self.confirm_leadership().await?;
-        self.read_settled(|soft, state| {
+        let orphans: Vec<_> = self.read_settled(|soft, state| {
             let zones = request.zones.iter();
             let orphans = zones.filter(|(segment, location)| {
                 self.is_orphan_zone(soft, state, *segment, *location)
             });
             Ok(orphans.map(|(_, location)| *location).collect())
-        })
+        })?;
+        if !orphans.is_empty() {
+            self.group.wait_for_live_voters().await?;
+        }
+        Ok(orphans)
     }
 
     pub(crate) async fn report_damaged_column(

@@ -202,7 +202,24 @@ impl ShardLeader {
 
     /// Returns the report without its `maintenance` part.
     pub fn get_report(&self) -> ShardReport {
-        self.group.read(ShardState::get_report)
+        let report = self.group.read(ShardState::get_report);
+        ShardReport {
+            is_full: report.memory_bytes >= self.get_memory_cap_bytes(),
+            ..report
+        }
+    }
+
+    /// Returns the setting, or less if the voters' drives can hold no larger snapshot.
+    fn get_memory_cap_bytes(&self) -> u64 {
+        let (cap_bytes, fill_ratio) = (
+            self.config.shard_memory_cap_bytes,
+            self.group.get_fill_ratio(),
+        );
+        if fill_ratio < 1.0 {
+            return cap_bytes;
+        }
+        let memory_bytes = self.group.read(ShardState::estimate_memory_bytes);
+        cap_bytes.min((memory_bytes as f64 / fill_ratio) as u64)
     }
 
     /// Returns an O(1) clone of the segment table.
@@ -290,7 +307,7 @@ impl ShardLeader {
         let command = Command {
             term: self.term,
             time: self.environment.get_wall_time().into(),
-            memory_cap_bytes: self.config.shard_memory_cap_bytes,
+            memory_cap_bytes: self.get_memory_cap_bytes(),
             action,
         };
         let response = self.group.propose(command).await;

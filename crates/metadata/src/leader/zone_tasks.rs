@@ -2,13 +2,15 @@
 //!
 //! The tasks are replicated, so a failover loses none. A task on a lost drive, and a reset on an
 //! unreadable one, is dropped: a restart finishes all zones, and reconciliation resets orphans.
+//! A reset waits until every live voter holds the entry that freed the zone.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryFutureExt};
+use imbl::OrdMap;
 use rustc_hash::FxHashMap;
 use shinglefs_protocol::cluster::DriveHealth;
 use shinglefs_protocol::drive::{ColumnLocation, FinishZone, ResetZone};
@@ -30,6 +32,9 @@ impl ShardLeader {
         // Started tasks, until their removal from the replicated state.
         let mut started = BTreeSet::new();
         let mut running_counts = FxHashMap::<_, usize>::default();
+        // A copy of the tasks whose entries every live voter holds, and the wait for the next one.
+        let mut replicated_tasks = OrdMap::new();
+        let mut replication = FuturesUnordered::new();
         let mut ticks = interval(POLL_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
@@ -45,11 +50,26 @@ impl ShardLeader {
                     }
                     continue;
                 }
+                Some(result) = replication.next() => match result {
+                    Ok(tasks) => replicated_tasks = tasks,
+                    Err(_) => continue,
+                },
                 () = self.zone_tasks_changed.notified() => {}
                 _ = ticks.tick() => {}
             }
             let tasks = self.group.read(|state| state.zone_tasks().clone());
             started.retain(|(location, task)| tasks.get(location) == Some(task));
+            let is_unreplicated = |location: &ColumnLocation, task: &ZoneTask| {
+                *task == ZoneTask::Reset && replicated_tasks.get(location) != Some(task)
+            };
+            if replication.is_empty()
+                && tasks
+                    .iter()
+                    .any(|(location, task)| is_unreplicated(location, task))
+            {
+                let tasks = tasks.clone();
+                replication.push(self.group.wait_for_live_voters().map_ok(|()| tasks));
+            }
             let map = self.cluster.get_map();
             for (location, task) in tasks {
                 if running.len() == MAX_RUNNING_TASK_COUNT {
@@ -60,6 +80,7 @@ impl ShardLeader {
                 // A drive that is only partitioned keeps its open-zone slot until it is told.
                 let is_postponed = health == DriveHealth::Down && task == ZoneTask::Finish;
                 if !is_postponed
+                    && !is_unreplicated(&location, &task)
                     && *running_count < MAX_RUNNING_TASK_COUNT_PER_DRIVE
                     && started.insert((location, task))
                 {

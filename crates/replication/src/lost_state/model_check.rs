@@ -3,6 +3,8 @@
 //! The model has two terms. Each leader appends one entry, so a log is a set of terms. An RPC is one
 //! step, but a round of polling is not. Node 0 returns with an old drive, and node 1 is the second
 //! failure. Time appears only through the term timeout's guarantees (see `contacts`).
+//!
+//! Each entry frees zones. Their reset is irreversible, so it must be safe even if the entry is not.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,12 +18,15 @@ const QUORUM_SIZE: u32 = 3;
 const MAX_TERM: u8 = 2;
 const MAX_CAMPAIGN_COUNT: u8 = 2;
 const SAFETY: &str = "each term has one leader, which has every entry that an earlier term commits";
+const RESET_SAFETY: &str = "each leader has every earlier entry whose freed zones were reset";
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum SecondFailure {
     Silent,
     BlankDrive,
     OldDrive,
+    /// Nodes 1 and 2 boot late, but within the recovery timeout.
+    LateBoot,
 }
 
 /// The part of the rule that a run leaves out.
@@ -33,6 +38,10 @@ enum Omission {
     LeaderSilence,
     TermTimeout,
     SecondRound,
+    /// The late nodes time out, as destroyed ones do.
+    BootWait,
+    /// The same, and zones are reset as soon as their entry commits.
+    BootWaitAndResetDelay,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -83,6 +92,7 @@ struct State {
     nodes: [Node; NODE_COUNT],
     campaign_count: u8,
     committed_terms: u8,
+    reset_terms: u8,
     /// The log of each term's leader, or zero.
     leader_logs: [u8; MAX_TERM as usize + 1],
     has_two_leaders_in_term: bool,
@@ -104,6 +114,14 @@ fn get_last_log_id(log: u8) -> Option<LogId> {
     Some(create_log_id(log.checked_ilog2()?.into(), 0))
 }
 
+impl State {
+    /// Whether each leader has the entries of those `terms` that precede its own.
+    fn are_entries_kept(&self, terms: u8) -> bool {
+        let mut leader_logs = self.leader_logs.iter().enumerate();
+        leader_logs.all(|(term, &log)| log == 0 || terms & !log & ((1 << term) - 1) == 0)
+    }
+}
+
 impl Node {
     fn is_running(&self) -> bool {
         !matches!(self.role, Role::Restarted(_) | Role::Blank)
@@ -123,8 +141,10 @@ impl GroupModel {
     /// A leader whose term has not timed out has reached a quorum recently. A node reports that
     /// contact for one round longer than the term timeout.
     fn get_contacted_nodes(&self, state: &State) -> u8 {
-        let is_relevant = self.second_failure == SecondFailure::Silent
-            && self.includes_rule(Omission::LeaderSilence);
+        let is_relevant = matches!(
+            self.second_failure,
+            SecondFailure::Silent | SecondFailure::LateBoot
+        ) && self.includes_rule(Omission::LeaderSilence);
         state
             .nodes
             .iter()
@@ -192,6 +212,13 @@ impl GroupModel {
         };
         if acknowledgements.count_ones() >= QUORUM_SIZE {
             state.committed_terms |= 1 << leader.term;
+            let mut live_voters = state.nodes.iter().filter(|node| node.is_running());
+            if self.second_failure == SecondFailure::LateBoot
+                && (live_voters.all(|node| node.log == leader.log)
+                    || !self.includes_rule(Omission::BootWaitAndResetDelay))
+            {
+                state.reset_terms |= 1 << leader.term;
+            }
             // A committed leader's sets no longer matter, so equivalent states are merged.
             state.nodes[index].role = Role::Leader {
                 votes: u8::MAX,
@@ -206,8 +233,10 @@ impl GroupModel {
             return None;
         };
         let peer = state.nodes[peer_index];
-        // Nodes 2, 3 and 4 are interchangeable, so they answer in order.
-        let is_next = peer_index <= 2 || round.answered_nodes & 1 << (peer_index - 1) != 0;
+        // The nodes without a fault are interchangeable, so they answer in order.
+        let first_healthy_index = 2 + usize::from(self.second_failure == SecondFailure::LateBoot);
+        let is_next =
+            peer_index <= first_healthy_index || round.answered_nodes & 1 << (peer_index - 1) != 0;
         (is_next && round.answered_nodes & 1 << peer_index == 0 && peer.role != Role::Blank)
             .then_some(())?;
         round.answered_nodes |= 1 << peer_index;
@@ -244,6 +273,16 @@ impl GroupModel {
                 is_confirmed_leader: round.has_confirmed_leader,
                 is_leader_silent: !round.has_leader_contact,
             },
+            SecondFailure::LateBoot
+                if peer <= 2
+                    && round.has_term_timeout_elapsed
+                    && matches!(
+                        self.omission,
+                        Some(Omission::BootWait | Omission::BootWaitAndResetDelay)
+                    ) =>
+            {
+                PollResult::TimedOut
+            }
             _ if peer != 1 => PollResult::Pending,
             SecondFailure::Silent if round.has_term_timeout_elapsed => PollResult::TimedOut,
             SecondFailure::BlankDrive if round.had_peer_failed => PollResult::Lost,
@@ -324,7 +363,12 @@ impl Model for GroupModel {
                 actions.push(Action::TimeOut(index));
             }
             if !node.has_failed
-                && (index == 0 || index == 1 && self.second_failure != SecondFailure::Silent)
+                && (index == 0
+                    || index == 1
+                        && matches!(
+                            self.second_failure,
+                            SecondFailure::BlankDrive | SecondFailure::OldDrive
+                        ))
             {
                 actions.push(Action::Fail(index));
             }
@@ -375,15 +419,10 @@ impl Model for GroupModel {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(SAFETY, |_, state: &State| {
-                let has_committed_entries = |(term, &log): (usize, &u8)| {
-                    log == 0 || state.committed_terms & !log & ((1 << term) - 1) == 0
-                };
-                !state.has_two_leaders_in_term
-                    && state
-                        .leader_logs
-                        .iter()
-                        .enumerate()
-                        .all(has_committed_entries)
+                !state.has_two_leaders_in_term && state.are_entries_kept(state.committed_terms)
+            }),
+            Property::always(RESET_SAFETY, |_, state: &State| {
+                state.are_entries_kept(state.reset_terms)
             }),
             Property::sometimes(
                 "the node with the old drive leads after an earlier commit",
@@ -430,6 +469,23 @@ fn rule_is_safe_with_old_drive_and_blank_peer() {
 #[test]
 fn rule_is_safe_with_two_old_drives() {
     check_model(SecondFailure::OldDrive, None).assert_properties();
+}
+
+#[test]
+fn rule_is_safe_with_old_drive_and_two_late_peers() {
+    check_model(SecondFailure::LateBoot, None).assert_properties();
+}
+
+#[test]
+fn only_a_delayed_reset_is_safe_with_old_drive_and_two_destroyed_peers() {
+    let checker = check_model(SecondFailure::LateBoot, Some(Omission::BootWait));
+    assert!(checker.discovery(SAFETY).is_some());
+    checker.assert_no_discovery(RESET_SAFETY);
+    let checker = check_model(
+        SecondFailure::LateBoot,
+        Some(Omission::BootWaitAndResetDelay),
+    );
+    assert!(checker.discovery(RESET_SAFETY).is_some());
 }
 
 #[test]

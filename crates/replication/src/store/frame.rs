@@ -12,7 +12,7 @@ use super::StoreError;
 
 const HEADER_BYTES: usize = 48;
 const MAX_FRAME_BYTES: u64 = 4 << 20;
-const READ_AHEAD_BYTES: u64 = 1 << 20;
+pub const READ_AHEAD_BYTES: u64 = 1 << 20;
 const FIRST_FLAG: u16 = 1;
 const LAST_FLAG: u16 = 2;
 
@@ -136,6 +136,7 @@ pub async fn read_blocks(
 ) -> Result<Bytes, ZoneError> {
     match device.read(zone, offset_bytes, length_bytes).await {
         Err(ZoneError::Unreadable { .. }) => {}
+        Err(ZoneError::ZoneFailed { .. }) => return Ok(vec![0; length_bytes].into()),
         result => return result,
     }
     let mut blocks = BytesMut::new();
@@ -195,6 +196,10 @@ impl FrameReader {
             self.consume_bytes(BLOCK_SIZE_BYTES);
         }
         Ok(None)
+    }
+
+    pub fn get_offset_bytes(&self) -> u64 {
+        self.position.offset_bytes
     }
 
     fn consume_bytes(&mut self, length_bytes: usize) -> Bytes {

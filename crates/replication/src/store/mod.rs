@@ -13,7 +13,9 @@ mod fuzz_tests;
 mod raft_log;
 mod record;
 mod replay;
+mod scrub;
 mod snapshot;
+mod space;
 #[cfg(test)]
 mod tests;
 mod writer;
@@ -22,11 +24,13 @@ mod zones;
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use shinglefs_protocol::{Error, FORMAT_VERSION, GroupId, ZoneId};
 use shinglefs_zone::{ZoneError, ZonedDevice};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 pub use raft_log::RaftLog;
@@ -34,6 +38,7 @@ pub use record::ReplicaLog;
 use record::{Record, ReplicaHeader, ReplicaLogs, apply_record, encode_record};
 use snapshot::SnapshotLayout;
 pub use snapshot::{SnapshotFile, SnapshotWriter};
+use writer::LogWriter;
 use zones::ZonePool;
 
 use crate::types::{ReplicaId, SnapshotMeta, Vote};
@@ -118,6 +123,8 @@ struct StoreState {
     queue: Vec<u8>,
     completions: Vec<Completion>,
     failure: Option<StoreError>,
+    /// The start of the batch or probe in progress.
+    io_start_time: Option<Instant>,
 }
 
 impl StoreState {
@@ -157,6 +164,8 @@ impl StoreState {
 pub struct Store {
     pool: Arc<ZonePool>,
     state: Mutex<StoreState>,
+    /// No log zone is written or reset without this lock.
+    log_writer: tokio::sync::Mutex<LogWriter>,
     queue_signal: Notify,
     build_permit: Arc<Semaphore>,
     receive_permit: Arc<Semaphore>,
@@ -189,29 +198,30 @@ impl Store {
         let store = Arc::new(Self {
             pool: Arc::new(ZonePool::new(device)),
             state: Mutex::default(),
+            log_writer: tokio::sync::Mutex::default(),
             queue_signal: Notify::new(),
             build_permit: Arc::new(Semaphore::new(1)),
             receive_permit: Arc::new(Semaphore::new(1)),
             capacity_bytes,
             in_flight_limit_bytes: MAX_IN_FLIGHT_BYTES.min(capacity_bytes / 16),
         });
-        let writer = match replay::replay_log(&store).await {
+        match replay::replay_log(&store).await {
+            Ok(writer) => *store.log_writer.lock().await = writer,
             Err(
                 error @ (StoreError::UnsupportedVersion { .. }
                 | StoreError::UndecodableRecord { .. }),
             ) => return Err(error),
-            result => result.inspect_err(|error| store.stop(error.clone())).ok(),
-        };
-        let task = tokio::spawn(store.clone().run_writer(writer));
+            Err(error) => store.stop(error),
+        }
+        let task = tokio::spawn(store.clone().run_writer());
         Ok((store, AbortOnDropHandle::new(task)))
     }
 
-    async fn run_writer(self: Arc<Self>, writer: Option<writer::LogWriter>) {
-        let Some(mut writer) = writer else { return };
+    async fn run_writer(self: Arc<Self>) {
         let result = tokio::select! {
             biased;
             () = self.wait_until_stopped() => Ok(()),
-            result = writer.write_batches(&self) => result,
+            result = writer::write_batches(&self) => result,
             result = self.pool.reset_released_zones() => result,
         };
         if let Err(error) = result {
@@ -246,30 +256,9 @@ impl Store {
         self.state.lock().check_failure()
     }
 
-    /// Free bytes below which commands are refused: the proposals in flight and one relocated zone fit.
-    fn get_log_reserve_bytes(&self) -> u64 {
-        self.in_flight_limit_bytes + 2 * self.pool.zone_size_bytes
-    }
-
-    /// Fails if `size_bytes` of commands would use the reserve.
-    pub fn check_space(&self, size_bytes: u64) -> Result<(), StoreError> {
-        let required_bytes =
-            self.get_log_reserve_bytes() + self.state.lock().queue.len() as u64 + size_bytes;
-        let free_bytes = self.pool.get_free_bytes();
-        if free_bytes < required_bytes {
-            return Err(StoreError::Full {
-                free_bytes,
-                required_bytes,
-            });
-        }
-        Ok(())
-    }
-
-    /// Whether the proposals that a leader has in flight could reach the reserve.
-    pub fn is_nearly_full(&self) -> bool {
-        // Free space falls by whole zones.
-        let margin_bytes = (self.in_flight_limit_bytes).next_multiple_of(self.pool.zone_size_bytes);
-        self.pool.get_free_bytes() < self.get_log_reserve_bytes() + margin_bytes
+    /// Returns how long the log writer has waited for its current batch or probe.
+    pub fn get_stall_duration(&self) -> Duration {
+        (self.state.lock().io_start_time).map_or(Duration::ZERO, |time| time.elapsed())
     }
 
     pub fn list_replicas(&self) -> Vec<(GroupId, ReplicaId)> {

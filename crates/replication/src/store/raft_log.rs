@@ -21,6 +21,8 @@ pub struct RaftLog {
     pub store: Arc<Store>,
     pub replica: ReplicaId,
     append_signal: Arc<Notify>,
+    /// Signalled when a vote is queued.
+    pub vote_signal: Arc<Notify>,
 }
 
 impl RaftLog {
@@ -29,6 +31,7 @@ impl RaftLog {
             store,
             replica,
             append_signal: Arc::default(),
+            vote_signal: Arc::default(),
         }
     }
 
@@ -122,7 +125,11 @@ impl RaftLogStorage<RaftTypes> for RaftLog {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
-        Ok(self.store.save_vote(self.replica, *vote).await?)
+        // The first poll queues the vote.
+        let (result, ()) = futures::join!(self.store.save_vote(self.replica, *vote), async {
+            self.vote_signal.notify_one()
+        });
+        Ok(result?)
     }
 
     async fn append<I>(&mut self, entries: I, callback: IOFlushed<RaftTypes>) -> io::Result<()>

@@ -10,7 +10,7 @@ use std::mem;
 
 use shinglefs_protocol::ZoneId;
 use shinglefs_zone::{IDLE_PROBE_INTERVAL, probe_drive};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::frame::{FrameHeader, FrameKind, Position, encode_frame};
 use super::record::Record;
@@ -28,35 +28,43 @@ pub struct LogZone {
     pub last_batch: u64,
 }
 
+#[derive(Default)]
 pub struct LogWriter {
     /// Oldest first.
     pub zones: VecDeque<LogZone>,
     /// The write pointer of the newest zone, if that zone is writable.
     pub head: Option<Position>,
     pub next_sequence: u64,
+    /// The zones that start below this sequence number are reclaimed, however much of them is live.
+    pub reclaim_sequence: u64,
+}
+
+/// Runs until the drive fails or is full.
+pub async fn write_batches(store: &Store) -> Result<(), StoreError> {
+    loop {
+        store.state.lock().io_start_time = Some(Instant::now());
+        let mut writer = store.log_writer.lock().await;
+        let is_idle = {
+            let state = store.state.lock();
+            state.queue.is_empty() && !writer.should_reclaim(store, &state)
+        };
+        if is_idle {
+            drop(writer);
+            store.state.lock().io_start_time = None;
+            let record_queued = store.queue_signal.notified();
+            if timeout(IDLE_PROBE_INTERVAL, record_queued).await.is_err() {
+                store.state.lock().io_start_time = Some(Instant::now());
+                probe_drive(store.pool.get_device()?).await?;
+            }
+        } else {
+            writer.write_batch(store).await?;
+            // An in-memory drive never blocks. `yield_now` would wake another worker thread.
+            tokio::task::coop::consume_budget().await;
+        }
+    }
 }
 
 impl LogWriter {
-    /// Runs until the drive fails or is full.
-    pub async fn write_batches(&mut self, store: &Store) -> Result<(), StoreError> {
-        loop {
-            let is_idle = {
-                let state = store.state.lock();
-                state.queue.is_empty() && !self.should_reclaim(store, &state)
-            };
-            if is_idle {
-                let record_queued = store.queue_signal.notified();
-                if timeout(IDLE_PROBE_INTERVAL, record_queued).await.is_err() {
-                    probe_drive(store.pool.get_device()?).await?;
-                }
-            } else {
-                self.write_batch(store).await?;
-                // An in-memory drive never blocks. `yield_now` would wake another worker thread.
-                tokio::task::coop::consume_budget().await;
-            }
-        }
-    }
-
     /// Reclaiming only while half of the log is dead bounds the write amplification to 2.
     fn should_reclaim(&self, store: &Store, state: &StoreState) -> bool {
         const HEADER_ALLOWANCE_BYTES: u64 = 1024;
@@ -74,7 +82,9 @@ impl LogWriter {
                     + 16 * snapshot_zone_count as u64
             })
             .sum();
-        self.zones.len().saturating_sub(1) as u64 * store.pool.zone_size_bytes > 2 * live_bytes
+        let older_bytes = self.zones.len().saturating_sub(1) as u64 * store.pool.zone_size_bytes;
+        older_bytes > 2 * live_bytes
+            || older_bytes > 0 && self.zones[0].first_sequence < self.reclaim_sequence
     }
 
     pub async fn write_batch(&mut self, store: &Store) -> Result<(), StoreError> {
@@ -109,6 +119,19 @@ impl LogWriter {
         Ok(())
     }
 
+    /// Makes the empty `zone` the head. `batch` is the first that is written to it.
+    pub fn start_zone(&mut self, zone: ZoneId, batch: u64) {
+        self.zones.push_back(LogZone {
+            zone,
+            first_sequence: self.next_sequence,
+            last_batch: batch,
+        });
+        self.head = Some(Position {
+            zone,
+            offset_bytes: 0,
+        });
+    }
+
     async fn write_frames(
         &mut self,
         store: &Store,
@@ -123,16 +146,7 @@ impl LogWriter {
                 .head
                 .and_then(|head| Some((head, head.get_payload_capacity(pool.zone_size_bytes)?)));
             let Some((position, capacity)) = writable else {
-                let zone = pool.allocate_zone(0)?;
-                self.zones.push_back(LogZone {
-                    zone,
-                    first_sequence: self.next_sequence,
-                    last_batch: number,
-                });
-                self.head = Some(Position {
-                    zone,
-                    offset_bytes: 0,
-                });
+                self.start_zone(pool.allocate_zone(0)?, number);
                 continue;
             };
             let payload;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use shinglefs_protocol::ZoneId;
-use shinglefs_zone::{ZoneError, ZonedDevice};
+use shinglefs_zone::{ZoneError, ZonedDevice, probe_drive};
 use tokio::sync::{Notify, OwnedSemaphorePermit};
 use tokio_util::sync::CancellationToken;
 
@@ -68,12 +68,23 @@ impl ZonePool {
         self.empty_zones.lock().push_back(zone);
     }
 
+    /// A zone that has failed needs no finish.
+    pub async fn finish_zone(&self, zone: ZoneId) -> Result<(), StoreError> {
+        match self.get_device()?.finish_zone(zone).await {
+            Err(ZoneError::ZoneFailed { .. }) => Ok(()),
+            result => Ok(result?),
+        }
+    }
+
+    /// The kernel does not retry a reset, so a failed one costs only its zone until the next start,
+    /// unless the drive fails a probe too.
     pub async fn reset_zone(&self, zone: ZoneId) -> Result<(), StoreError> {
         match self.get_device()?.reset_zone(zone).await {
-            Err(error @ ZoneError::ZoneFailed { .. }) => {
-                tracing::warn!(%error, "retiring a metadata zone")
+            Ok(()) => self.add_empty_zone(zone),
+            Err(error) => {
+                probe_drive(self.get_device()?).await?;
+                tracing::warn!(%error, "retiring a metadata zone");
             }
-            result => result.map(|()| self.add_empty_zone(zone))?,
         }
         Ok(())
     }

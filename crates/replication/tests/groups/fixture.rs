@@ -73,7 +73,9 @@ pub struct Cluster {
     /// The acknowledged content of each group.
     pub expected: BTreeMap<GroupId, imbl::OrdMap<u64, Bytes>>,
     pub admin: RpcClient,
-    geometry: DeviceGeometry,
+    /// Applies to the nodes that start later.
+    pub config: ReplicationConfig,
+    pub geometry: DeviceGeometry,
 }
 
 pub fn get_name(node: usize) -> String {
@@ -125,6 +127,11 @@ impl Cluster {
             processes: BTreeMap::new(),
             candidates: Vec::new(),
             expected: BTreeMap::new(),
+            config: ReplicationConfig {
+                replacement_grace: Duration::from_secs(30),
+                recovery_timeout: Duration::from_secs(10),
+                ..Default::default()
+            },
             geometry,
         };
         for node in 0..node_count {
@@ -197,10 +204,7 @@ impl Cluster {
         .await
         .unwrap();
         let network = self.network.create_host(&get_name(node), Role::Node);
-        let config = ReplicationConfig {
-            replacement_grace: Duration::from_secs(30),
-            ..Default::default()
-        };
+        let config = self.config.clone();
         let rpc = RpcClient::new(network.clone());
         let suspend_duration = Arc::<Mutex<Duration>>::default();
         let environment = self.environment.clone().with_suspend_clock({

@@ -83,6 +83,24 @@ async fn old_drive_does_not_elect_leader_without_acknowledged_writes() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn writes_survive_a_lost_log_tail_while_their_other_holders_boot_late() {
+    let mut cluster = Cluster::start(8, 5).await;
+    cluster.config = ReplicationConfig::default();
+    cluster.verify_voters(GROUP, &[0, 1, 2, 3, 4]).await;
+    let old_image = cluster.drives[2].copy_image();
+    cluster.crash_node(3).await;
+    cluster.crash_node(4).await;
+    cluster.write_keys(GROUP, 0..20).await;
+    cluster.crash_all_nodes().await;
+    cluster.drives[2].restore_image(&old_image);
+    for node in 2..5 {
+        cluster.start_node(node).await;
+    }
+    sleep(Duration::from_secs(150)).await;
+    restart_cluster(&mut cluster, 0..2).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn old_drive_catches_up_with_confirmed_leader_while_peer_is_silent() {
     let mut cluster = Cluster::start(5, 5).await;
     let old_image = cluster.drives[1].copy_image();

@@ -88,8 +88,9 @@ async fn failed_drive_stops_replica_which_is_replaced_on_another_node() {
     assert!(
         process
             .host
-            .get_drive_failure()
+            .find_drive_fault()
             .unwrap()
+            .to_string()
             .contains("metadata drive failed")
     );
     assert!(process.groups.list().is_empty());

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use shinglefs_protocol::cluster::MetadataDriveFault;
 use shinglefs_protocol::{FileError, NodeId, ZoneId};
 use shinglefs_zone::{DeviceGeometry, Fault, ZoneCondition, ZonedDevice};
 use tokio::time::{sleep, timeout};
@@ -166,6 +167,62 @@ async fn full_drive_refuses_commands_and_loses_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn group_that_refuses_commands_recovers_when_its_drives_are_replaced_in_turn() {
+    for seed in 0..4 {
+        let mut cluster = Cluster::start(seed, 5).await;
+        write_until_no_space(&mut cluster).await;
+        cluster.geometry.zone_count *= 8;
+        for node in (0..5).map(|index| (index + seed as usize) % 5) {
+            cluster.crash_node(node).await;
+            cluster.drives[node] = cluster.create_drive();
+            cluster.start_node(node).await;
+            sleep(Duration::from_secs(25)).await;
+        }
+        cluster.write_keys(GROUP, 0..100).await;
+        cluster.verify_voters(GROUP, &[0, 1, 2, 3, 4]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn scrub_repairs_latent_damage_on_every_drive_before_a_power_cut() {
+    let mut cluster = Cluster::start(12, 5).await;
+    cluster.create_group(OTHER_GROUP).await.unwrap();
+    cluster.write_keys(GROUP, 0..1000).await;
+    cluster.write_keys(OTHER_GROUP, 0..50).await;
+    sleep(Duration::from_secs(1)).await;
+    for (&node, Process { host, .. }) in &cluster.processes {
+        corrupt_zones(&cluster, node, b"SFR").await;
+        host.request_scrub();
+        let fault = wait_until("the damage is found", || host.find_drive_fault()).await;
+        assert_eq!(fault, MetadataDriveFault::Damaged);
+        wait_until("the repair", || {
+            host.find_drive_fault().is_none().then_some(())
+        })
+        .await;
+        assert_eq!(host.get_scrub_status().metadata_damage_count, 2);
+    }
+    cluster.crash_all_nodes().await;
+    cluster.config.scrub_period = Duration::from_millis(1);
+    for node in 0..5 {
+        cluster.start_node(node).await;
+    }
+    cluster.verify_voters(OTHER_GROUP, &[0, 1, 2, 3, 4]).await;
+    cluster.verify_voters(GROUP, &[0, 1, 2, 3, 4]).await;
+
+    // Zones that are reclaimed during a pass are no damage.
+    for _ in 0..10 {
+        cluster.write_keys(GROUP, 0..300).await;
+    }
+    for process in cluster.processes.values() {
+        let status = process.host.get_scrub_status();
+        assert!(
+            status.verified_bytes > 0 && status.metadata_damage_count == 0,
+            "{status:?}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn silent_follower_does_not_fill_log() {
     let mut cluster = Cluster::start(7, 5).await;
     cluster.write_keys(GROUP, 0..10).await;
@@ -246,6 +303,6 @@ async fn dead_drive_of_an_idle_follower_is_noticed() {
     sleep(Duration::from_secs(1)).await;
     cluster.drives[2].inject_fault(Fault::DeadDrive).unwrap();
     sleep(Duration::from_secs(6)).await;
-    assert!(cluster.processes[&2].host.get_drive_failure().is_some());
+    assert!(cluster.processes[&2].host.find_drive_fault().is_some());
     cluster.verify_voters(GROUP, &[0, 1, 3, 4, 5]).await;
 }

@@ -42,6 +42,9 @@ async fn sum_progress(
         total.damaged_column_count += status
             .damaged_column_count
             .saturating_sub(baseline.damaged_column_count);
+        total.metadata_damage_count += status
+            .metadata_damage_count
+            .saturating_sub(baseline.metadata_damage_count);
     }
     Ok(total)
 }
@@ -72,6 +75,12 @@ pub async fn run_scrub(arguments: ScrubArguments) -> Result<()> {
     })
     .await?;
     let progress = sum_progress(&cluster, &baselines).await?;
+    if progress.metadata_damage_count > 0 {
+        let count = progress.metadata_damage_count;
+        print_line(format!(
+            "Found {count} damaged logs or snapshots on metadata drives; their nodes write them again."
+        ))?;
+    }
     print_line(format!(
         "Verified {}, and reported {} damaged columns for repair.",
         ByteSize(progress.verified_bytes),

@@ -2,6 +2,7 @@ mod cleaner;
 mod creation_lease;
 mod fixture;
 mod hand_over_model;
+mod metadata_drives;
 mod old_drives;
 mod partial_failures;
 mod pooled_segments;

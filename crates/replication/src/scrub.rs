@@ -1,0 +1,109 @@
+//! The periodic scrub of the metadata drive.
+//!
+//! Only a restart reads the drive otherwise, so latent errors would surface on all nodes together
+//! after a power cut. Everything on the drive is also in memory, so repair needs no peer.
+
+use std::sync::Weak;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use shinglefs_protocol::worker::ScrubStatus;
+use tokio::sync::watch;
+use tokio::time::timeout;
+
+use crate::host::{HostContext, ReplicaHost};
+use crate::store::StoreError;
+
+/// The delay of the pass that verifies a repair.
+const RECHECK_DELAY: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(crate) struct Scrubber {
+    request_count: watch::Sender<u64>,
+    results: Mutex<ScrubResults>,
+}
+
+#[derive(Default)]
+struct ScrubResults {
+    served_request_count: u64,
+    verified_bytes: u64,
+    /// Damaged logs and snapshots.
+    damage_count: u64,
+    /// Whether no pass has been clean since the last damage.
+    is_damaged: bool,
+}
+
+impl Scrubber {
+    pub fn request_pass(&self) {
+        self.request_count.send_modify(|count| *count += 1);
+    }
+
+    pub fn get_status(&self) -> ScrubStatus {
+        let results = self.results.lock();
+        let is_pending = results.served_request_count < *self.request_count.borrow();
+        ScrubStatus {
+            pending_drive_count: is_pending.into(),
+            verified_bytes: results.verified_bytes,
+            metadata_damage_count: results.damage_count,
+            ..ScrubStatus::default()
+        }
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        self.results.lock().is_damaged
+    }
+
+    /// Never returns.
+    pub async fn run_passes(&self, context: &HostContext, host: Weak<ReplicaHost>) {
+        let mut requests = self.request_count.subscribe();
+        loop {
+            let delay = match self.is_damaged() {
+                true => RECHECK_DELAY,
+                false => context.config.scrub_period,
+            };
+            let served_count = self.results.lock().served_request_count;
+            // An elapsed timeout is the periodic pass, not a failure.
+            drop(timeout(delay, requests.wait_for(|&count| count > served_count)).await);
+            let request_count = *requests.borrow();
+            if let Err(error) = self.run_pass(context, &host).await {
+                let error = context.stop_on_drive_failure(error);
+                tracing::warn!(%error, "cannot scrub the metadata drive");
+            }
+            self.results.lock().served_request_count = request_count;
+        }
+    }
+
+    async fn run_pass(
+        &self,
+        context: &HostContext,
+        host: &Weak<ReplicaHost>,
+    ) -> Result<(), StoreError> {
+        let store = &context.store;
+        let previous_damage_count = self.results.lock().damage_count;
+        if !self.record_result(store.verify_log().await?) {
+            tracing::error!("the Raft log is damaged; writing it again");
+            store.rewrite_log().await?;
+        }
+        for (group, replica) in store.list_replicas() {
+            if let Ok(Some((_, file))) = store.get_snapshot(replica)
+                && !self.record_result(file.verify_chunks().await?)
+                && let Some(replica) = host.upgrade().and_then(|host| host.find_replica(group))
+            {
+                tracing::error!(%group, "the snapshot is damaged; writing it again");
+                replica.snapshot_request.notify_one();
+            }
+        }
+        let mut results = self.results.lock();
+        results.is_damaged = results.damage_count > previous_damage_count;
+        Ok(())
+    }
+
+    /// Returns whether the data is valid, which `verified_bytes` of `None` denies.
+    fn record_result(&self, verified_bytes: Option<u64>) -> bool {
+        let mut results = self.results.lock();
+        results.verified_bytes += verified_bytes.unwrap_or(0);
+        results.damage_count += u64::from(verified_bytes.is_none());
+        results.is_damaged |= verified_bytes.is_none();
+        verified_bytes.is_some()
+    }
+}

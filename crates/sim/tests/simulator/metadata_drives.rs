@@ -1,0 +1,183 @@
+//! Metadata drives that hang, fill up, lag or return late.
+
+use std::time::Duration;
+
+use shinglefs_protocol::cluster::{ClusterStatus, GroupReport, Health};
+use shinglefs_protocol::{FileError, GroupId, InodeId, Result, ShardId};
+use shinglefs_sim::files::{create_path, describe_inode, read_file, remove_path};
+use shinglefs_sim::{Cluster, ClusterOptions};
+
+use crate::fixture::{get_path, measure_duration, verify_files, write_files};
+
+pub const ROOT_GROUP: GroupId = GroupId::Shard(ShardId::ROOT);
+
+pub fn fetch_status(cluster: &mut Cluster) -> ClusterStatus {
+    cluster.run_on_admin(async |auditor| auditor.get_status().await)
+}
+
+pub fn fetch_group_report(cluster: &mut Cluster, group: GroupId) -> GroupReport {
+    let mut reports = fetch_status(cluster).groups.into_iter();
+    reports.find(|report| report.group == group).unwrap()
+}
+
+/// Returns the node indexes of the voters, the leader first.
+pub fn list_voters(cluster: &mut Cluster, group: GroupId) -> Vec<usize> {
+    let mut report = fetch_group_report(cluster, group);
+    report
+        .voters
+        .sort_by_key(|&voter| Some(voter) != report.leader);
+    report.voters.iter().map(|node| node.0 as usize).collect()
+}
+
+fn assert_problem(cluster: &mut Cluster, node: usize, expected: &str) {
+    let status = fetch_status(cluster);
+    let parts = ["metadata drive", &format!("node {node}"), expected];
+    let mut descriptions = status.problems.iter().map(|problem| &problem.description);
+    assert!(
+        status.health != Health::Healthy
+            && descriptions.any(|description| parts.iter().all(|part| description.contains(part))),
+        "{:?}",
+        status.problems
+    );
+}
+
+fn create_symlink(cluster: &mut Cluster, index: usize) -> Result<()> {
+    let inode = describe_inode(&create_path(InodeId::ROOT, format!("link-{index}")));
+    cluster.run_on_client(0, async |client| {
+        client
+            .create_symlink(inode, vec![b'a'; 4000].into())
+            .await
+            .map(drop)
+    })
+}
+
+#[test]
+fn leader_with_a_hung_drive_hands_over_and_is_named() {
+    let mut cluster = Cluster::start(1, ClusterOptions::default());
+    let leader = list_voters(&mut cluster, ROOT_GROUP)[0];
+    cluster.hosts[leader].drives[0]
+        .pending_faults
+        .lock()
+        .stall_end_ms = u64::MAX;
+    // The log's limit is 512 KiB.
+    for index in 0..250 {
+        let duration = measure_duration(&mut cluster, |cluster| {
+            create_symlink(cluster, index).unwrap()
+        });
+        assert!(duration < Duration::from_secs(2), "{duration:?}");
+    }
+    cluster.run_for(Duration::from_secs(5));
+    assert_ne!(list_voters(&mut cluster, ROOT_GROUP)[0], leader);
+    assert_problem(&mut cluster, leader, "has not completed a command");
+    cluster.hosts[leader].drives[0]
+        .pending_faults
+        .lock()
+        .stall_end_ms = 0;
+    cluster.run_on_admin(|auditor| auditor.wait_until_repaired());
+}
+
+#[test]
+fn full_drives_refuse_new_names_but_permit_mounting_and_deletion() {
+    let mut cluster = Cluster::start(2, ClusterOptions::default());
+    write_files(&mut cluster, &[100_000]);
+    let voters = list_voters(&mut cluster, ROOT_GROUP);
+    let mut link_count = 0;
+    // The refused requests alone exceed the drive.
+    for _ in 0..3000 {
+        match create_symlink(&mut cluster, link_count) {
+            Ok(()) => link_count += 1,
+            Err(error) => assert_eq!(error, FileError::NoSpace.into()),
+        }
+    }
+    assert!((400..1000).contains(&link_count), "link_count={link_count}");
+    assert_problem(&mut cluster, voters[0], "is full");
+    assert!(fetch_status(&mut cluster).usage.shards[0].is_full);
+
+    let index = cluster.options.node_count + 1;
+    let task = cluster.start_client(index, async move |client| {
+        read_file(&client, &get_path(100_000)).await.unwrap();
+        for index in 0..link_count / 4 {
+            let path = create_path(InodeId::ROOT, format!("link-{index}"));
+            remove_path(&client, &path, false).await.unwrap();
+        }
+    });
+    cluster.wait_for_task("deletion by a new mount", task);
+    cluster.run_on_admin(|auditor| auditor.wait_until_repaired());
+    assert_eq!(create_symlink(&mut cluster, 0), Ok(()));
+}
+
+/// Deletes a file that fills a segment, and returns the time until that segment's zones are empty.
+fn measure_return_of_space(inject_fault: impl FnOnce(&mut Cluster, usize)) -> Duration {
+    const LENGTH_BYTES: usize = 16 << 20;
+    let mut cluster = Cluster::start(3, ClusterOptions::default());
+    write_files(&mut cluster, &[LENGTH_BYTES]);
+    cluster.run_for(Duration::from_secs(5));
+    let count_empty_zones = |cluster: &mut Cluster| -> u32 {
+        fetch_status(cluster)
+            .drives
+            .iter()
+            .map(|drive| drive.empty_zone_count)
+            .sum()
+    };
+    let empty_count = count_empty_zones(&mut cluster);
+    let map_leader = list_voters(&mut cluster, GroupId::ClusterMap)[0];
+    let follower = list_voters(&mut cluster, ROOT_GROUP)
+        .into_iter()
+        .rfind(|&node| node != map_leader);
+    inject_fault(&mut cluster, follower.unwrap());
+    measure_duration(&mut cluster, |cluster| {
+        cluster.run_on_client(0, async |client| {
+            remove_path(&client, &get_path(LENGTH_BYTES), false)
+                .await
+                .unwrap()
+        });
+        let has_space_returned = |_| {
+            cluster.run_for(Duration::from_millis(20));
+            count_empty_zones(cluster) > empty_count
+        };
+        assert!((0..1000).any(has_space_returned));
+    })
+}
+
+#[test]
+fn reset_waits_for_a_lagging_voter_but_not_for_a_hung_or_dead_one() {
+    let baseline = measure_return_of_space(|_, _| {});
+    let lagging = measure_return_of_space(|cluster, node| {
+        let end_ms = cluster.observer.get_time_ms() + baseline.as_millis() as u64 + 1000;
+        cluster.hosts[node].drives[0]
+            .pending_faults
+            .lock()
+            .stall_end_ms = end_ms;
+    });
+    let hung = measure_return_of_space(|cluster, node| {
+        cluster.hosts[node].drives[0]
+            .pending_faults
+            .lock()
+            .stall_end_ms = u64::MAX;
+    });
+    let dead = measure_return_of_space(Cluster::cut_power);
+    assert!(
+        lagging >= baseline + Duration::from_secs(1)
+            && hung.max(dead) < baseline + Duration::from_secs(3),
+        "baseline={baseline:?} lagging={lagging:?} hung={hung:?} dead={dead:?}"
+    );
+}
+
+#[test]
+fn cluster_restarts_unaided_without_two_voters_after_the_default_timeout() {
+    let options = ClusterOptions {
+        adjust_node_options: |options| options.replication = Default::default(),
+        ..ClusterOptions::default()
+    };
+    let mut cluster = Cluster::start(4, options);
+    write_files(&mut cluster, &[100_000]);
+    let voters = list_voters(&mut cluster, ROOT_GROUP);
+    for node in 0..cluster.options.node_count {
+        cluster.cut_power(node);
+        if !voters[..2].contains(&node) {
+            cluster.start_node(node);
+        }
+    }
+    let duration = measure_duration(&mut cluster, |cluster| verify_files(cluster, &[100_000]));
+    assert!((180..200).contains(&duration.as_secs()), "{duration:?}");
+}

@@ -16,6 +16,8 @@ mod state;
 pub use bootstrap::create_cluster;
 pub use client::ClusterClient;
 pub use config::ClusterConfig;
+pub use leader::{VoterPlanner, list_groups};
 pub use messages::NodeReport;
 pub use placement::{Placer, compute_full_width};
 pub use service::ClusterService;
+pub use state::{decode_map_snapshot, encode_map_snapshot};

@@ -157,6 +157,11 @@ impl ClusterService {
         self.tasks.lock().spawn(heartbeats);
     }
 
+    /// Returns the node's client, whose map has version 0 until the first one has arrived.
+    pub fn client(&self) -> &ClusterClient {
+        &self.context.client
+    }
+
     /// Waits for a cluster map, which may have no shards yet.
     pub async fn wait_for_map(&self) -> Arc<ClusterMap> {
         self.context.client.view().wait_for_map(0).await;

@@ -149,6 +149,26 @@ impl StateMachine for MapState {
         *self = codec::decode(chunk)?;
         Ok(())
     }
+
+    /// Running processes accept only a map with a higher version than theirs.
+    fn skip_lost_ids(&mut self, term: u64) {
+        let map = Arc::make_mut(&mut self.map);
+        map.version = (map.version + 1).max(term << 24);
+    }
+}
+
+/// Returns the map in the only chunk of a snapshot of the cluster map's group.
+pub fn decode_map_snapshot(chunk: &[u8]) -> Result<Arc<ClusterMap>> {
+    Ok(codec::decode::<MapState>(chunk)?.map)
+}
+
+/// Returns the only chunk of a snapshot with `map`, in which no shard is being added.
+pub fn encode_map_snapshot(map: ClusterMap) -> Vec<u8> {
+    codec::encode(&MapState {
+        target_shard_count: map.shards.len() as u16,
+        map: Arc::new(map),
+        ..MapState::default()
+    })
 }
 
 #[cfg(test)]

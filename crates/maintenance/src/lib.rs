@@ -17,7 +17,7 @@ mod query;
 mod service;
 mod worker;
 
-pub use fsck::{FsckReport, check_filesystem};
+pub use fsck::{FsckReport, check_filesystem, repair_namespace};
 pub use query::list_segments;
 pub use service::{MaintenanceConfig, MaintenanceService};
 

@@ -166,6 +166,7 @@ impl MetadataService {
         self.add_route(router, ShardLeader::seal_segment);
         self.add_route(router, ShardLeader::list_segments);
         self.add_route(router, ShardLeader::list_inodes);
+        self.add_route(router, ShardLeader::repair_namespace);
         self.add_route(router, ShardLeader::find_orphan_zones);
         self.add_route(router, ShardLeader::report_damaged_column);
         self.add_route(router, ShardLeader::allocate_column);

@@ -22,6 +22,7 @@ use shinglefs_maintenance::{MaintenanceConfig, MaintenanceService};
 use shinglefs_metadata::{MetadataConfig, MetadataService};
 use shinglefs_protocol::cluster::{ClusterMap, ShardReport};
 use shinglefs_protocol::{Address, Error};
+use shinglefs_recovery::{DEFAULT_COPY_PERIOD, RecoveryService};
 use shinglefs_replication::{ReplicaHost, ReplicationConfig};
 use shinglefs_rpc::{Network, Router, RpcClient, RpcServer};
 use shinglefs_storage::{DriveConfig, StorageService};
@@ -43,6 +44,8 @@ pub struct NodeOptions {
     pub replication: ReplicationConfig,
     pub metadata: MetadataConfig,
     pub maintenance: MaintenanceConfig,
+    /// How often the node replaces the copies of the metadata on its data drives.
+    pub metadata_copy_period: Duration,
 }
 
 impl NodeOptions {
@@ -57,6 +60,7 @@ impl NodeOptions {
             replication: ReplicationConfig::default(),
             metadata: MetadataConfig::default(),
             maintenance: MaintenanceConfig::default(),
+            metadata_copy_period: DEFAULT_COPY_PERIOD,
         }
     }
 }
@@ -117,8 +121,19 @@ impl Node {
         let listener = network.listen(&options.listen_address).await;
         let listener = listener.map_err(StartError::Listen)?;
 
-        let cluster =
-            ClusterService::start(host.clone(), rpc, environment.clone(), options.cluster);
+        let cluster = ClusterService::start(
+            host.clone(),
+            rpc,
+            environment.clone(),
+            options.cluster.clone(),
+        );
+        let recovery = RecoveryService::start(
+            options.cluster,
+            cluster.client().clone(),
+            host.clone(),
+            storage.clone(),
+            options.metadata_copy_period,
+        );
         let metadata = MetadataService::start(host.clone(), environment, options.metadata);
         let maintenance =
             MaintenanceService::new(node, storage.clone(), metadata.clone(), options.maintenance);
@@ -139,6 +154,7 @@ impl Node {
         cluster.register_routes(&mut router);
         metadata.register_routes(&mut router);
         maintenance.register_routes(&mut router);
+        recovery.register_routes(&mut router);
         admin::register_query_routes(drives.clone(), &mut router);
         cluster.register_relay(&mut router);
 

@@ -1,9 +1,10 @@
 //! Requests that the cleaner, rebuild, reconciliation and fsck make to a shard.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::drive::ColumnLocation;
-use crate::file::Attributes;
+use crate::file::{Attributes, EntryTarget, Timestamp};
 use crate::segment::{Extent, Segment, SegmentLease};
 use crate::{DriveId, InodeId, SegmentId, ShardId, define_mutations, define_queries};
 
@@ -99,6 +100,32 @@ pub struct ReplaceColumn {
     pub destination: ColumnLocation,
 }
 
+/// Resolves disagreements between shards after one of them was restored. Idempotent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RepairNamespace {
+    pub shard: ShardId,
+    pub repairs: Vec<NamespaceRepair>,
+}
+
+/// A change to one shard, which has no effect unless its expectation holds.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum NamespaceRepair {
+    /// Changes an entry, and not the links of the inodes that it names.
+    SetEntry {
+        parent: InodeId,
+        name: Bytes,
+        expected: Option<EntryTarget>,
+        target: Option<EntryTarget>,
+    },
+    /// Sets the link count of an inode, and the parent of a directory.
+    SetLinks {
+        inode: InodeId,
+        expected_change_time: Timestamp,
+        link_count: u32,
+        parent: InodeId,
+    },
+}
+
 define_mutations! {
     600: RelocateExtents => u64, Node, |request| request.shard;
 }
@@ -108,6 +135,7 @@ define_queries! {
     602: SealSegment => (), Node, |request| request.segment.shard();
     603: ListSegments => Vec<Segment>, Admin, |request| request.shard;
     604: ListInodes => Vec<Attributes>, Admin, |request| request.shard;
+    620: RepairNamespace => (), Admin, |request| request.shard;
     605: FindOrphanZones => Vec<ColumnLocation>, Node, |request| request.shard;
     606: ReportDamagedColumn => (), Node, |request| request.segment.shard();
     607: AllocateColumn => ColumnLocation, Node, |request| request.segment.shard();

@@ -1,7 +1,7 @@
 //! The replicas of one node, and the routing of RPCs to them.
 //!
 //! Invariants:
-//! - A node has at most one replica of a group, and only `CreateReplica` creates one.
+//! - A node has at most one replica of a group, and only `CreateReplica` or a restore creates one.
 //! - A message for any other replica id is answered with "no such replica", and so is every message
 //!   after the metadata drive has failed.
 
@@ -26,10 +26,10 @@ use crate::messages::{CreateReplica, Envelope, InitializeGroup, PollReplica, Sna
 use crate::replacement::Candidate;
 use crate::replica::Replica;
 use crate::scrub::Scrubber;
-use crate::state_machine::StateMachine;
-use crate::store::{Store, StoreError};
+use crate::state_machine::{ErasedState, StateMachine};
+use crate::store::{SnapshotFile, Store, StoreError};
 use crate::supervisor::run_replica;
-use crate::types::{NULL_REPLICA, ReplicaId};
+use crate::types::{NULL_REPLICA, ReplicaId, SnapshotMeta};
 
 /// What all replicas of a node share.
 pub(crate) struct HostContext {
@@ -69,9 +69,14 @@ impl HostContext {
 type SupervisedReplica = (Arc<Replica>, AbortOnDropHandle<()>);
 type Service = (fn(GroupId) -> bool, Arc<dyn GroupRegistry>);
 
+fn find_registry(services: &[Service], group: GroupId) -> Option<Arc<dyn GroupRegistry>> {
+    let (_, registry) = services.iter().find(|(filter, _)| filter(group))?;
+    Some(registry.clone())
+}
+
 /// Dropping the host stops its replicas and all I/O on its drive.
 pub struct ReplicaHost {
-    context: Arc<HostContext>,
+    pub(crate) context: Arc<HostContext>,
     replicas: RwLock<BTreeMap<GroupId, SupervisedReplica>>,
     services: watch::Sender<Vec<Service>>,
     /// Serializes the creation and deletion of replicas.
@@ -143,11 +148,22 @@ impl ReplicaHost {
 
     /// Includes the replicas that are still recovering.
     pub fn list_statuses(&self) -> Vec<GroupStatus> {
-        let replicas: Vec<_> = self.replicas.read().keys().copied().collect();
-        replicas
+        Vec::from_iter(self.list_replicas().map(|replica| replica.get_status()))
+    }
+
+    pub(crate) fn list_replicas(&self) -> impl Iterator<Item = Arc<Replica>> {
+        let groups = Vec::from_iter(self.replicas.read().keys().copied());
+        groups
             .into_iter()
-            .filter_map(|group| Some(self.find_replica(group)?.get_status()))
-            .collect()
+            .filter_map(|group| self.find_replica(group))
+    }
+
+    pub(crate) fn create_state(&self, group: GroupId) -> Result<Box<dyn ErasedState>> {
+        let registry =
+            find_registry(&self.services.borrow(), group).ok_or_else(|| Error::Unavailable {
+                reason: format!("{} does not serve the {group}", self.context.node),
+            })?;
+        Ok(registry.create_state(group))
     }
 
     /// Like [`crate::Group::transfer_leadership`], for a group of any state machine type.
@@ -267,6 +283,30 @@ impl ReplicaHost {
         }
     }
 
+    /// Starts replica `id` from the snapshot `file`, in place of the node's replica of `group`.
+    pub(crate) async fn replace_replica(
+        self: &Arc<Self>,
+        group: GroupId,
+        id: ReplicaId,
+        meta: SnapshotMeta,
+        file: Arc<SnapshotFile>,
+    ) -> Result<()> {
+        let _guard = self.life_cycle_lock.lock().await;
+        let mut previous = self.replicas.write().remove(&group);
+        if let Some((_, task)) = &mut previous {
+            task.abort();
+            drop(task.await);
+        }
+        let previous = previous.map(|(replica, _)| replica.member.replica);
+        (self
+            .context
+            .store
+            .replace_replica(group, previous, id, meta, file))
+        .await?;
+        self.start_replica(group, id, true);
+        Ok(())
+    }
+
     fn add_replica_route<B, T, F>(
         self: &Arc<Self>,
         router: &mut Router,
@@ -357,12 +397,7 @@ async fn supervise_replica(
     mut services: watch::Receiver<Vec<Service>>,
 ) {
     let registry = loop {
-        let service = services
-            .borrow_and_update()
-            .iter()
-            .find(|(filter, _)| filter(replica.group))
-            .cloned();
-        if let Some((_, registry)) = service {
+        if let Some(registry) = find_registry(&services.borrow_and_update(), replica.group) {
             break registry;
         }
         if services.changed().await.is_err() {

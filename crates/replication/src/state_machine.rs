@@ -43,6 +43,10 @@ pub trait StateMachine: Clone + Send + Sync + 'static {
 
     /// Called for each chunk in order, starting on [`Self::new`].
     fn restore_chunk(&mut self, chunk: &[u8]) -> Result<()>;
+
+    /// Called on a state from which a group starts again, and whose successors are lost. It must
+    /// never issue an id or a version that they did. `term` exceeds all of their terms.
+    fn skip_lost_ids(&mut self, _term: u64) {}
 }
 
 /// The object-safe form of [`StateMachine`].
@@ -51,6 +55,7 @@ pub(crate) trait ErasedState: Any + Send + Sync {
     fn clone_state(&self) -> Box<dyn ErasedState>;
     fn encode_chunks(self: Box<Self>) -> Box<dyn Iterator<Item = Vec<u8>> + Send>;
     fn decode_chunk(&mut self, chunk: &[u8]) -> Result<(), StoreError>;
+    fn skip_ids(&mut self, term: u64);
 }
 
 impl<S: StateMachine> ErasedState for S {
@@ -68,6 +73,10 @@ impl<S: StateMachine> ErasedState for S {
 
     fn decode_chunk(&mut self, chunk: &[u8]) -> Result<(), StoreError> {
         self.restore_chunk(chunk).map_err(StoreError::RejectedChunk)
+    }
+
+    fn skip_ids(&mut self, term: u64) {
+        self.skip_lost_ids(term);
     }
 }
 
@@ -153,7 +162,7 @@ impl RaftAdapter {
         Ok(state)
     }
 
-    fn replace_state(&self, state: Box<dyn ErasedState>, meta: SnapshotMeta) {
+    pub fn replace_state(&self, state: Box<dyn ErasedState>, meta: SnapshotMeta) {
         let previous = std::mem::replace(
             &mut *self.applied.write(),
             AppliedState {
@@ -193,7 +202,7 @@ impl RaftAdapter {
 }
 
 impl AppliedState {
-    fn apply_entry(&mut self, entry: Entry) -> Result<ErasedResponse> {
+    pub fn apply_entry(&mut self, entry: Entry) -> Result<ErasedResponse> {
         self.log_bytes += get_entry_size_bytes(&entry);
         let mut response = None;
         match entry.payload {

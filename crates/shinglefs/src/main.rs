@@ -20,7 +20,9 @@ mod status;
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
 
-use operations::{credentials, drives, file_info, fsck, inventory, scrub, space, topology};
+use operations::{
+    credentials, drives, file_info, fsck, inventory, metadata, scrub, space, topology,
+};
 use process::{LogFormat, run_async};
 
 /// A shared POSIX filesystem for AI training on SMR drives
@@ -84,6 +86,9 @@ enum Command {
     Scrub(scrub::ScrubArguments),
     /// Check that the namespace, the extents and the zones agree
     Fsck(fsck::FsckArguments),
+    /// List, copy, export and recover the metadata
+    #[command(subcommand)]
+    Metadata(metadata::MetadataCommand),
     /// Show the state of every zone of a data drive
     ZoneMap(drives::ZoneMapArguments),
     /// Switch the timing model of all emulated drives
@@ -125,6 +130,7 @@ fn run_command(command: Command) -> Result<()> {
         Command::Credentials(command) => run_async(credentials::run_credentials(command)),
         Command::Scrub(arguments) => run_async(scrub::run_scrub(arguments)),
         Command::Fsck(arguments) => run_async(fsck::run_fsck(arguments)),
+        Command::Metadata(command) => run_async(metadata::run_metadata(command)),
         Command::ZoneMap(arguments) => run_async(drives::run_zone_map(arguments)),
         Command::DriveModel(arguments) => run_async(drives::run_drive_model(arguments)),
         Command::DriveFault(arguments) => run_async(drives::run_drive_fault(arguments)),

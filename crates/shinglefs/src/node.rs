@@ -146,6 +146,9 @@ fn create_options(config: &NodeConfig) -> NodeOptions {
         maintenance.scrub_period = period.0;
         options.replication.scrub_period = options.replication.scrub_period.min(period.0);
     }
+    if let Some(period) = settings.metadata_copy_period {
+        options.metadata_copy_period = period.0;
+    }
     if let Some(period) = settings.peer_boot_timeout {
         options.replication.recovery_timeout = period.0;
     }

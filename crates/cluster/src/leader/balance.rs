@@ -6,7 +6,7 @@ use shinglefs_protocol::cluster::{ClusterMap, GroupReport, NodeLiveness, NodeMod
 use shinglefs_protocol::{Error, GroupId, NodeId, Result};
 use shinglefs_replication::VOTER_COUNT;
 
-pub(super) fn list_groups(map: &ClusterMap) -> impl Iterator<Item = GroupId> + use<> {
+pub fn list_groups(map: &ClusterMap) -> impl Iterator<Item = GroupId> + use<> {
     std::iter::once(GroupId::ClusterMap).chain(map.list_shards().map(GroupId::Shard))
 }
 
@@ -31,7 +31,7 @@ struct PlannedNode {
 }
 
 /// Chooses the voters of new groups.
-pub(crate) struct VoterPlanner {
+pub struct VoterPlanner {
     nodes: BTreeMap<NodeId, PlannedNode>,
 }
 
@@ -60,7 +60,13 @@ impl VoterPlanner {
 
     /// Returns the voters of one more group, its first leader first.
     pub fn choose_voters(&mut self) -> Result<Vec<NodeId>> {
-        let mut voters: Vec<NodeId> = Vec::new();
+        self.complete_voters(Vec::new())
+    }
+
+    /// Like [`Self::choose_voters`], but starts with those of `voters` that can host one.
+    pub fn complete_voters(&mut self, mut voters: Vec<NodeId>) -> Result<Vec<NodeId>> {
+        voters.retain(|voter| self.nodes.contains_key(voter));
+        voters.truncate(VOTER_COUNT);
         while voters.len() < VOTER_COUNT {
             let count_rack_voters = |node: &PlannedNode| {
                 let racks = voters

@@ -18,7 +18,8 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 pub(crate) use admin::change_cluster;
-pub(crate) use balance::{VoterPlanner, count_replicas};
+pub(crate) use balance::count_replicas;
+pub use balance::{VoterPlanner, list_groups};
 pub(crate) use monitor::Monitor;
 
 use crate::messages::{AnnounceLeader, InitializeMap};

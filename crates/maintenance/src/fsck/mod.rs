@@ -15,6 +15,7 @@ use shinglefs_protocol::Result;
 use shinglefs_protocol::file::Timestamp;
 
 use namespace::Namespace;
+pub use namespace::repair::repair_namespace;
 use segments::{Inspections, SegmentCheck};
 
 const MAX_PASS_COUNT: usize = 4;

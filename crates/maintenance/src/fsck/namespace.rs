@@ -1,5 +1,7 @@
 //! Checks directory entries against inodes: reachability, kinds, link counts and parents.
 
+pub mod repair;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};

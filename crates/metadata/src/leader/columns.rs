@@ -40,6 +40,7 @@ fn list_sibling_drives(layout: &SegmentLayout, column: u8) -> Vec<DriveId> {
 
 impl ShardLeader {
     /// An allocation of an earlier term can no longer be committed, because commands carry their term.
+    /// No leader has term 0, which marks the zones of metadata copies.
     fn is_orphan_zone(
         &self,
         soft: &SoftState,
@@ -51,6 +52,7 @@ impl ShardLeader {
         let last_issued = AllocationId::new(self.shard, self.term, soft.last_allocation_sequence);
         allocation.shard() == self.shard
             && segment.shard() == self.shard
+            && allocation.term() > 0
             && allocation <= last_issued
             && !soft.pending_allocations.contains(&allocation)
             && !soft.pending_columns.contains_key(&allocation)

@@ -33,7 +33,7 @@ use shinglefs_cluster::ClusterClient;
 use shinglefs_environment::Environment;
 use shinglefs_protocol::cluster::ShardReport;
 use shinglefs_protocol::drive::ColumnLocation;
-use shinglefs_protocol::maintenance::RelocateExtents;
+use shinglefs_protocol::maintenance::{RelocateExtents, RepairNamespace};
 use shinglefs_protocol::segment::Segment;
 use shinglefs_protocol::session::WORKER_MOUNT_ID;
 use shinglefs_protocol::session::{RequestId, ShardRequest};
@@ -349,6 +349,11 @@ impl ShardLeader {
                 return Ok(result);
             }
         }
+    }
+
+    pub(crate) async fn repair_namespace(self: Arc<Self>, request: RepairNamespace) -> Result<()> {
+        self.commit_action(Action::RepairNamespace(request.repairs))
+            .await
     }
 
     pub(crate) async fn relocate_extents(

@@ -7,7 +7,7 @@ use shinglefs_protocol::file::{
     ChangeRange, CommitWrites, CreateInode, CreateLink, EntryTarget, RemoveEntry, RenameEntry,
     SetAttributes, SetLock, SetXattr, Timestamp,
 };
-use shinglefs_protocol::maintenance::{RelocateExtents, ReportDamagedColumn};
+use shinglefs_protocol::maintenance::{NamespaceRepair, RelocateExtents, ReportDamagedColumn};
 use shinglefs_protocol::segment::{ReleaseSegment, SegmentLayout, SegmentLease, Stream};
 use shinglefs_protocol::session::RequestId;
 use shinglefs_protocol::{Error, FileError, InodeId, SegmentId, SessionId, ShardId};
@@ -47,6 +47,7 @@ pub enum Action {
         destination: ColumnLocation,
     },
     CollectGarbage(Garbage),
+    RepairNamespace(Vec<NamespaceRepair>),
 }
 
 /// State that the leader has found to be no longer needed.

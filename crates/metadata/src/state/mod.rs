@@ -18,6 +18,7 @@ mod namespace;
 mod packed_items;
 mod paged_map;
 mod queries;
+mod restore;
 mod segments;
 mod sessions;
 mod snapshot;
@@ -173,6 +174,7 @@ impl ShardState {
                 self.replace_column(&expected_layout, column, destination)?;
             }
             Action::CollectGarbage(garbage) => self.collect_garbage(garbage),
+            Action::RepairNamespace(repairs) => self.repair_namespace(context.time, repairs),
         }
         Ok(Applied::Done)
     }
@@ -237,6 +239,10 @@ impl StateMachine for ShardState {
 
     fn restore_chunk(&mut self, chunk: &[u8]) -> Result<()> {
         self.restore_records(chunk)
+    }
+
+    fn skip_lost_ids(&mut self, term: u64) {
+        self.prepare_restored_state(term);
     }
 }
 

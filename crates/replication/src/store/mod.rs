@@ -41,7 +41,7 @@ pub use snapshot::{SnapshotFile, SnapshotWriter};
 use writer::LogWriter;
 use zones::ZonePool;
 
-use crate::types::{ReplicaId, SnapshotMeta, Vote};
+use crate::types::{NULL_REPLICA, ReplicaId, SnapshotMeta, Vote};
 
 const MIN_ZONE_COUNT: u32 = 16;
 const MIN_ZONE_SIZE_BYTES: u64 = 16 << 10;
@@ -153,6 +153,12 @@ impl StoreState {
         update(&mut header);
         self.queue_record(replica, Record::Replica(header));
         Ok(())
+    }
+
+    fn delete_replica(&mut self, replica: ReplicaId) {
+        self.queue_record(replica, Record::Delete);
+        let snapshot = self.snapshots.remove(&replica);
+        self.retire_snapshot(snapshot);
     }
 
     /// Drops `snapshot`, and so frees its zones, once the queued records are durable.
@@ -334,9 +340,33 @@ impl Store {
 
     pub async fn delete_replica(&self, replica: ReplicaId) -> Result<(), StoreError> {
         self.commit_update(|state| {
-            state.queue_record(replica, Record::Delete);
-            let snapshot = state.snapshots.remove(&replica);
-            state.retire_snapshot(snapshot);
+            state.delete_replica(replica);
+            Ok(())
+        })
+        .await
+    }
+
+    /// Atomically deletes `previous`, and creates a replica whose whole state is the snapshot `file`.
+    pub async fn replace_replica(
+        &self,
+        group: GroupId,
+        previous: Option<ReplicaId>,
+        replica: ReplicaId,
+        meta: SnapshotMeta,
+        file: Arc<SnapshotFile>,
+    ) -> Result<(), StoreError> {
+        let header = ReplicaHeader {
+            group,
+            vote: (meta.last_log_id).map(|log_id| Vote::new(log_id.leader_id.term, NULL_REPLICA)),
+            last_purged: meta.last_log_id,
+            snapshot: Some((meta, file.get_layout())),
+        };
+        self.commit_update(|state| {
+            if let Some(previous) = previous {
+                state.delete_replica(previous);
+            }
+            state.queue_record(replica, Record::Replica(Box::new(header)));
+            state.snapshots.insert(replica, file);
             Ok(())
         })
         .await

@@ -173,6 +173,7 @@ pub struct NodeSettings {
     pub drive_timeout: Option<Period>,
     pub drive_wait: Option<Period>,
     pub peer_boot_timeout: Option<Period>,
+    pub metadata_copy_period: Option<Period>,
 }
 
 /// An absent key means the default.

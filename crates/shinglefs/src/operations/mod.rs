@@ -8,6 +8,7 @@ pub mod drives;
 pub mod file_info;
 pub mod fsck;
 pub mod inventory;
+pub mod metadata;
 pub mod scrub;
 pub mod space;
 pub mod topology;

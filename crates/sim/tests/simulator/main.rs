@@ -3,6 +3,7 @@ mod creation_lease;
 mod fixture;
 mod hand_over_model;
 mod metadata_drives;
+mod metadata_recovery;
 mod old_drives;
 mod partial_failures;
 mod pooled_segments;

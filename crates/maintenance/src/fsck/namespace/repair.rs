@@ -1,0 +1,278 @@
+//! Makes the shards agree on the namespace after some of them were restored to an earlier state.
+//!
+//! It deletes no inode. As in the check, a disagreement counts only if two listings show it with
+//! the same change time, so that a concurrent change is left alone.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use shinglefs_cluster::ClusterClient;
+use shinglefs_protocol::file::{CreateInode, DirectoryEntry, EntryTarget, FileKind, Timestamp};
+use shinglefs_protocol::maintenance::{NamespaceRepair, RepairNamespace};
+use shinglefs_protocol::{Error, InodeId, Result, ShardId};
+use shinglefs_session::Sessions;
+
+use super::Namespace;
+use crate::query::query_shard;
+
+/// An inode needs at most three repairs in succession, each after two listings.
+const MAX_LISTING_COUNT: usize = 16;
+const MAX_BATCH_LENGTH: usize = 128;
+
+#[derive(Clone, Debug, PartialEq)]
+enum Remedy {
+    /// Each is a parent, a name and its target.
+    RemoveEntries(Vec<(InodeId, Bytes, EntryTarget)>),
+    /// Names the inode in a directory for inodes without a path.
+    AddEntry(FileKind),
+    SetLinks {
+        link_count: u32,
+        parent: InodeId,
+    },
+}
+
+/// The next step for each inode that needs one, with the inode's change time.
+type Remedies = BTreeMap<InodeId, (Timestamp, Remedy)>;
+/// The parents and entries that name each inode.
+type Links<'a> = BTreeMap<InodeId, Vec<(InodeId, &'a DirectoryEntry)>>;
+
+/// Whether `directory` has the lowest id in a cycle of directories.
+fn is_first_in_cycle(links: &Links, directory: InodeId) -> bool {
+    let (mut ancestor, mut visited) = (directory, BTreeSet::new());
+    while let Some([(parent, _)]) = links.get(&ancestor).map(Vec::as_slice)
+        && visited.insert(*parent)
+    {
+        ancestor = *parent;
+    }
+    visited.first() == Some(&directory)
+}
+
+fn create_removal(links: &[(InodeId, &DirectoryEntry)]) -> Remedy {
+    Remedy::RemoveEntries(Vec::from_iter(
+        links
+            .iter()
+            .map(|&(parent, entry)| (parent, entry.name.clone(), entry.target)),
+    ))
+}
+
+impl Namespace {
+    fn plan_remedies(&self) -> Remedies {
+        let mut links = Links::new();
+        for (&parent, directory) in &self.directories {
+            for entry in &directory.entries {
+                links
+                    .entry(entry.target.inode)
+                    .or_default()
+                    .push((parent, entry));
+            }
+        }
+        let dangling = (links.iter())
+            .filter(|(inode, _)| !self.inodes.contains_key(inode))
+            .map(|(&inode, links)| (inode, (Timestamp::default(), create_removal(links))));
+        let existing = self.inodes.iter().filter_map(|(&inode, attributes)| {
+            Some((
+                inode,
+                (attributes.change_time, self.find_remedy(&links, inode)?),
+            ))
+        });
+        dangling.chain(existing).collect()
+    }
+
+    fn find_remedy(&self, all_links: &Links, inode: InodeId) -> Option<Remedy> {
+        let attributes = &self.inodes[&inode];
+        let Some(links) = all_links.get(&inode) else {
+            let is_linked = attributes.link_count > 0 && inode != InodeId::ROOT;
+            return is_linked.then_some(Remedy::AddEntry(attributes.kind));
+        };
+        let (parent, _) = links[0];
+        let (link_count, is_parent_correct) = match self.directories.get(&inode) {
+            None => (links.len() as u32, true),
+            Some(directory) if links.len() > 1 => {
+                let mut links = links.clone();
+                links.sort_by_key(|(parent, _)| *parent != directory.parent);
+                return Some(create_removal(&links[1..]));
+            }
+            Some(_) if is_first_in_cycle(all_links, inode) => return Some(create_removal(links)),
+            Some(directory) => {
+                let children = (directory.entries.iter())
+                    .filter(|entry| entry.target.kind == FileKind::Directory);
+                (2 + children.count() as u32, directory.parent == parent)
+            }
+        };
+        (link_count != attributes.link_count || !is_parent_correct)
+            .then_some(Remedy::SetLinks { link_count, parent })
+    }
+}
+
+struct Repairer<'a> {
+    cluster: &'a ClusterClient,
+    /// The directory for inodes without a path, and its name.
+    adoptive_parent: Option<(InodeId, String)>,
+    descriptions: Vec<String>,
+}
+
+impl Repairer<'_> {
+    async fn get_or_create_adoptive_parent(&mut self) -> Result<(InodeId, String)> {
+        if let Some(parent) = &self.adoptive_parent {
+            return Ok(parent.clone());
+        }
+        let time = Timestamp::from(self.cluster.environment().get_wall_time());
+        let name = format!("lost+found-{}", time.seconds);
+        let request = CreateInode {
+            parent: InodeId::ROOT,
+            name: name.clone().into(),
+            kind: FileKind::Directory,
+            // The lost parents may have denied access to these inodes.
+            mode: 0o700,
+            uid: 0,
+            gid: 0,
+            device_number: 0,
+            symlink_target: Bytes::new(),
+            handle_sequence: None,
+            directory_shard: None,
+        };
+        let sessions = Sessions::for_worker(self.cluster.clone());
+        let result = sessions.mutate(request).await;
+        sessions.close().await;
+        Ok(self
+            .adoptive_parent
+            .insert((result?.attributes.inode, name))
+            .clone())
+    }
+
+    async fn apply_remedies(&mut self, namespace: &Namespace, remedies: Remedies) -> Result<()> {
+        let mut paths = BTreeMap::from([(InodeId::ROOT, String::new())]);
+        namespace.walk_entries(|path, entry| {
+            if entry.target.kind == FileKind::Directory {
+                paths.insert(entry.target.inode, path.to_owned());
+            }
+        });
+        let mut repairs = BTreeMap::<ShardId, Vec<_>>::new();
+        let mut add_repair =
+            |inode: InodeId, repair| repairs.entry(inode.shard()).or_default().push(repair);
+        for (inode, (expected_change_time, remedy)) in remedies {
+            match remedy {
+                Remedy::RemoveEntries(entries) => {
+                    let reason = match namespace.inodes.contains_key(&inode) {
+                        true => "keeps another name",
+                        false => "is lost",
+                    };
+                    for (parent, name, target) in entries {
+                        let path = paths
+                            .get(&parent)
+                            .cloned()
+                            .unwrap_or_else(|| parent.to_string());
+                        let text = String::from_utf8_lossy(&name);
+                        self.descriptions.push(format!(
+                            "removed the name {path}/{text}, whose {inode} {reason}"
+                        ));
+                        add_repair(
+                            parent,
+                            NamespaceRepair::SetEntry {
+                                parent,
+                                name,
+                                expected: Some(target),
+                                target: None,
+                            },
+                        );
+                    }
+                }
+                Remedy::AddEntry(kind) => {
+                    let (parent, parent_name) = self.get_or_create_adoptive_parent().await?;
+                    let (name, target) = (inode.0.to_string(), Some(EntryTarget { inode, kind }));
+                    self.descriptions.push(format!(
+                        "gave the name /{parent_name}/{name} to {inode}, which had none"
+                    ));
+                    add_repair(
+                        parent,
+                        NamespaceRepair::SetEntry {
+                            parent,
+                            name: name.into(),
+                            expected: None,
+                            target,
+                        },
+                    );
+                }
+                Remedy::SetLinks { link_count, parent } => {
+                    add_repair(
+                        inode,
+                        NamespaceRepair::SetLinks {
+                            inode,
+                            expected_change_time,
+                            link_count,
+                            parent,
+                        },
+                    );
+                }
+            }
+        }
+        for (shard, repairs) in repairs {
+            for batch in repairs.chunks(MAX_BATCH_LENGTH) {
+                query_shard(
+                    self.cluster,
+                    RepairNamespace {
+                        shard,
+                        repairs: batch.to_vec(),
+                    },
+                )
+                .await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns a description of each name that it has removed or added. Needs admin credentials.
+pub async fn repair_namespace(cluster: &ClusterClient) -> Result<Vec<String>> {
+    let mut repairer = Repairer {
+        cluster,
+        adoptive_parent: None,
+        descriptions: Vec::new(),
+    };
+    let mut earlier_remedies = Remedies::new();
+    for _ in 0..MAX_LISTING_COUNT {
+        let namespace = Namespace::load(cluster).await?;
+        let mut remedies = namespace.plan_remedies();
+        let is_confirmation = !earlier_remedies.is_empty();
+        remedies.retain(|inode, remedy| {
+            !is_confirmation || earlier_remedies.get(inode) == Some(remedy)
+        });
+        if remedies.is_empty() {
+            return Ok(repairer.descriptions);
+        } else if is_confirmation {
+            earlier_remedies.clear();
+            repairer.apply_remedies(&namespace, remedies).await?;
+        } else {
+            earlier_remedies = remedies;
+        }
+    }
+    Err(Error::Unavailable {
+        reason: format!("the shards still disagree after {MAX_LISTING_COUNT} listings"),
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cycle_is_cut_at_exactly_one_directory() {
+        let target = EntryTarget {
+            inode: InodeId(0),
+            kind: FileKind::Directory,
+        };
+        let entry = DirectoryEntry {
+            cookie: 0,
+            name: Bytes::new(),
+            target,
+        };
+        let parents = [(2, 1), (3, 5), (4, 5), (5, 4), (6, 4)];
+        let links = Links::from(
+            parents.map(|(child, parent)| (InodeId(child), vec![(InodeId(parent), &entry)])),
+        );
+        let cut_directories = links
+            .keys()
+            .filter(|inode| is_first_in_cycle(&links, **inode));
+        assert_eq!(Vec::from_iter(cut_directories), [&InodeId(4)]);
+    }
+}

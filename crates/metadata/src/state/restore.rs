@@ -1,0 +1,73 @@
+//! What changes when a shard starts again from an earlier state.
+
+use shinglefs_protocol::InodeId;
+use shinglefs_protocol::file::Timestamp;
+use shinglefs_protocol::maintenance::NamespaceRepair;
+
+use super::inode::ANONYMOUS_BIT;
+use super::{ReadScope, ShardState};
+
+/// Sequence numbers continue at `term << RESTORED_SEQUENCE_SHIFT`. A term has 22 bits, and a mount
+/// uses bit 51 of an inode id.
+const RESTORED_SEQUENCE_SHIFT: u32 = 29;
+
+impl ShardState {
+    /// Other shards and running mounts know the inode ids, session ids and data versions of the lost
+    /// states. All other ids contain the term (I7).
+    pub(super) fn prepare_restored_state(&mut self, term: u64) {
+        let sequence = term << RESTORED_SEQUENCE_SHIFT;
+        self.counters.last_sequence = sequence;
+        self.counters.last_session_sequence = sequence;
+        let ids = Vec::from_iter(self.inodes.iter_from(InodeId::default()).map(|(id, _)| *id));
+        for id in ids {
+            self.inodes
+                .get_mut(&id)
+                .expect("the inode was just listed")
+                .data_version = sequence;
+        }
+        // The sessions' results are incomplete (I11), and open segments have been appended to (I6).
+        self.end_sessions(&self.list_sessions());
+        for segment in self.open_segments.clone() {
+            self.seal_segment(segment);
+        }
+        self.free_emptied_segments();
+    }
+
+    pub(super) fn repair_namespace(&mut self, time: Timestamp, repairs: Vec<NamespaceRepair>) {
+        for repair in repairs {
+            match repair {
+                NamespaceRepair::SetEntry {
+                    parent,
+                    name,
+                    expected,
+                    target,
+                } => {
+                    if self.read_entry(parent, &name) == Ok(expected) {
+                        self.set_entry(parent, &name, target, time);
+                    }
+                }
+                NamespaceRepair::SetLinks {
+                    inode,
+                    expected_change_time,
+                    link_count,
+                    parent,
+                } => {
+                    let change_time = self.get_attributes(inode).map(|found| found.change_time);
+                    if change_time != Ok(expected_change_time)
+                        || link_count == 0
+                        || self.is_blocked(ReadScope::InodeAndEntries(inode), u64::MAX)
+                    {
+                        continue;
+                    }
+                    self.orphans.remove(&inode);
+                    if let Some(directory) = self.get_directory_mut(inode) {
+                        directory.parent = parent;
+                    }
+                    let record = self.touch_inode(inode, time);
+                    record.link_count = link_count;
+                    record.mode &= !ANONYMOUS_BIT;
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! Which nodes hold the copies of a group, and how a node replaces its own.
+//!
+//! Invariant: a complete copy is deleted only after a more recent one is complete on the same node,
+//! or on every node that should hold one.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use shinglefs_cluster::list_groups;
+use shinglefs_protocol::cluster::{ClusterMap, DriveHealth};
+use shinglefs_protocol::{GroupId, NodeId, Result, codec};
+use twox_hash::XxHash3_64;
+
+use crate::archive::{ArchiveHeader, ArchiveReader};
+use crate::copy_store::{CopyStore, StoredCopy};
+use crate::export::download_from_leader;
+use crate::messages::{CALL_TIMEOUT, ScanDataDrives};
+
+/// The copies of a full shard then take 5 MB/s of its leader's link and of the cluster's drives.
+pub const DEFAULT_COPY_PERIOD: Duration = Duration::from_secs(3600);
+/// One more than the failures that the cluster tolerates.
+const HOLDER_COUNT: usize = 3;
+
+/// Uses rendezvous hashing, so that every node computes the same result. Voters come last.
+fn list_holders(map: &ClusterMap, group: GroupId) -> Vec<NodeId> {
+    let drives = (map.drives.iter())
+        .filter(|(drive, _)| map.get_drive_health(**drive) == DriveHealth::Healthy);
+    let mut nodes = Vec::from_iter(BTreeSet::from_iter(drives.map(|(_, info)| info.node)));
+    nodes.sort_by_cached_key(|node| {
+        (
+            map.get_voters(group).contains(node),
+            XxHash3_64::oneshot(&codec::encode(&(group, node))),
+        )
+    });
+    nodes.truncate(HOLDER_COUNT);
+    nodes
+}
+
+pub(crate) struct CopyKeeper {
+    node: NodeId,
+    pub store: CopyStore,
+    /// Keeps a copy that is being written from being deleted as incomplete.
+    refresh_lock: tokio::sync::Mutex<()>,
+}
+
+impl CopyKeeper {
+    pub fn new(node: NodeId, store: CopyStore) -> Self {
+        Self {
+            node,
+            store,
+            refresh_lock: tokio::sync::Mutex::default(),
+        }
+    }
+
+    /// Never returns.
+    pub async fn refresh_periodically(&self, period: Duration) {
+        loop {
+            tokio::time::sleep(period).await;
+            // It has logged each failure.
+            drop(self.refresh_copies().await);
+        }
+    }
+
+    /// Tries every group, and returns the first error.
+    pub async fn refresh_copies(&self) -> Result<()> {
+        let _guard = self.refresh_lock.lock().await;
+        let map = self.store.cluster.get_map();
+        let groups = Vec::from_iter(
+            list_groups(&map).filter(|&group| list_holders(&map, group).contains(&self.node)),
+        );
+        let mut results = Vec::new();
+        for group in groups {
+            let result = self.copy_group(group).await;
+            results.push(
+                result.inspect_err(
+                    |error| tracing::warn!(%group, %error, "cannot copy the metadata"),
+                ),
+            );
+        }
+        let result = self.delete_superseded_copies(&map).await;
+        results.push(
+            result.inspect_err(|error| tracing::warn!(%error, "cannot delete a metadata copy")),
+        );
+        results.into_iter().collect()
+    }
+
+    async fn copy_group(&self, group: GroupId) -> Result<()> {
+        let mut frames = download_from_leader(&self.store.cluster, group).await?;
+        let first_frame = stream::iter(frames.try_next().await?.map(Ok));
+        let (header, _) = ArchiveReader::open(first_frame.clone().boxed()).await?;
+        self.store
+            .write_copy(header, first_frame.chain(frames).boxed())
+            .await
+    }
+
+    async fn delete_superseded_copies(&self, map: &ClusterMap) -> Result<()> {
+        let (copies, _) = self.store.scan_drives().await;
+        let headers = Vec::from_iter(copies.iter().filter_map(StoredCopy::get_header));
+        for copy in copies {
+            if let Some(header) = copy.get_header()
+                && !is_superseded(header, &headers)
+                && !self.is_superseded_on_holders(header, map).await
+            {
+                continue;
+            }
+            copy.reset_zones().await?;
+        }
+        Ok(())
+    }
+
+    async fn is_superseded_on_holders(&self, header: ArchiveHeader, map: &ClusterMap) -> bool {
+        let holders = list_holders(map, header.group);
+        if holders.is_empty() || holders.contains(&self.node) {
+            return false;
+        }
+        for holder in holders {
+            let address = &map.nodes[&holder].address;
+            let scan = (self.store.cluster.rpc())
+                .call(address, &ScanDataDrives, CALL_TIMEOUT)
+                .await;
+            if !scan.is_ok_and(|scan| is_superseded(header, &scan.copies)) {
+                return false;
+            }
+        }
+        true
+    }
+}
+
+fn is_superseded(header: ArchiveHeader, others: &[ArchiveHeader]) -> bool {
+    (others.iter()).any(|other| other.group == header.group && *other > header)
+}

@@ -1,0 +1,272 @@
+//! Archives in zones of a node's data drives, which can be found and read without any metadata.
+//!
+//! Each zone holds one part as column 0 of a segment with one data column: a [`PartDescriptor`] in
+//! block 0, then the part's bytes. The ids in its header have term 0, so no shard claims or resets it.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{BufMut, Bytes, BytesMut};
+use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use shinglefs_cluster::ClusterClient;
+use shinglefs_erasure::{BlockAddress, convert_to_payload, encode_stripe};
+use shinglefs_protocol::cluster::DriveHealth;
+use shinglefs_protocol::drive::{
+    AllocationClass, AppendBlocks, BindZone, ColumnLocation, FinishZone, IoClass, ReadBlocks,
+    ResetZone,
+};
+use shinglefs_protocol::{
+    AllocationId, BLOCK_PAYLOAD_BYTES, Error, LeaseEpoch, Result, SegmentId, ShardId, codec,
+};
+use shinglefs_storage::{DriveService, StorageService, ZoneState};
+
+use crate::archive::{ArchiveHeader, ByteStream};
+
+/// Blocks in one read or append: 1 MiB.
+const TRANSFER_BLOCK_COUNT: usize = 256;
+const TRANSFER_BYTES: usize = TRANSFER_BLOCK_COUNT * BLOCK_PAYLOAD_BYTES;
+const IO_CLASS: IoClass = IoClass::Clean;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct PartDescriptor {
+    header: ArchiveHeader,
+    index: u32,
+    is_last: bool,
+    length_bytes: u64,
+}
+
+#[derive(Clone)]
+struct CopyZone {
+    drive: Arc<DriveService>,
+    segment: SegmentId,
+    location: ColumnLocation,
+}
+
+impl CopyZone {
+    /// `range` counts the payload bytes of all blocks.
+    async fn read_payload(&self, range: Range<usize>) -> Result<Bytes> {
+        let (location, block) = (self.location, (range.start / BLOCK_PAYLOAD_BYTES) as u32);
+        let request = ReadBlocks {
+            location,
+            first_block: block,
+            block_count: range.end.div_ceil(BLOCK_PAYLOAD_BYTES) as u32 - block,
+            class: IO_CLASS,
+            slack: Duration::ZERO,
+        };
+        let first = BlockAddress {
+            segment: self.segment,
+            column: 0,
+            block,
+        };
+        let blocks = self.drive.read_blocks(request).await?;
+        convert_to_payload(
+            first,
+            blocks,
+            range.start % BLOCK_PAYLOAD_BYTES,
+            range.len(),
+        )
+        .map_err(|_| Error::ZoneFailed {
+            drive: location.drive,
+            zone: location.zone,
+            reason: format!("bytes {range:?} of a metadata copy are corrupt"),
+        })
+    }
+
+    /// Fails unless the part was written to its end.
+    async fn read_descriptor(&self) -> Result<PartDescriptor> {
+        let descriptor: PartDescriptor =
+            codec::decode(&self.read_payload(0..BLOCK_PAYLOAD_BYTES).await?)?;
+        let end = BLOCK_PAYLOAD_BYTES + descriptor.length_bytes as usize;
+        self.read_payload(end - 1..end).await.map(|_| descriptor)
+    }
+
+    async fn write_part(&self, descriptor: PartDescriptor, bytes: Bytes) -> Result<()> {
+        let (location, mut first_block) = (self.location, 0);
+        let mut pieces = vec![Bytes::from(codec::encode(&descriptor))];
+        pieces.extend(
+            bytes
+                .chunks(TRANSFER_BYTES)
+                .map(|piece| bytes.slice_ref(piece)),
+        );
+        for piece in pieces {
+            let block_count = piece.len().div_ceil(BLOCK_PAYLOAD_BYTES) as u32;
+            let blocks =
+                encode_stripe(self.segment, first_block, block_count, 1, &[piece])[0].concat();
+            let request = AppendBlocks {
+                location,
+                epoch: LeaseEpoch(0),
+                first_block,
+                class: IO_CLASS,
+            };
+            self.drive.append_blocks(request, blocks.into()).await?;
+            first_block += block_count;
+        }
+        self.drive.finish_zone(FinishZone { location }).await
+    }
+}
+
+/// The zones of one copy, each with its descriptor if it is valid, in the order of their parts.
+#[derive(Default)]
+pub(crate) struct StoredCopy(Vec<(CopyZone, Option<PartDescriptor>)>);
+
+impl StoredCopy {
+    /// Returns `None` unless the copy is complete.
+    pub fn get_header(&self) -> Option<ArchiveHeader> {
+        let last = self.0.last()?.1?;
+        let has_all_parts = (0..)
+            .zip(&self.0)
+            .all(|(index, (_, part))| part.is_some_and(|part| part.index == index));
+        (has_all_parts && last.is_last).then_some(last.header)
+    }
+
+    pub fn into_bytes(self) -> ByteStream {
+        let reads = self.0.into_iter().flat_map(|(zone, part)| {
+            let end = BLOCK_PAYLOAD_BYTES + part.map_or(0, |part| part.length_bytes as usize);
+            let starts = (BLOCK_PAYLOAD_BYTES..end).step_by(TRANSFER_BYTES);
+            starts.map(move |start| (zone.clone(), start..end.min(start + TRANSFER_BYTES)))
+        });
+        stream::iter(reads)
+            .then(|(zone, range)| async move { zone.read_payload(range).await })
+            .boxed()
+    }
+
+    pub async fn reset_zones(&self) -> Result<()> {
+        for (
+            CopyZone {
+                drive, location, ..
+            },
+            _,
+        ) in &self.0
+        {
+            drive
+                .reset_zone(ResetZone {
+                    location: *location,
+                })
+                .await?;
+        }
+        Ok(())
+    }
+}
+
+pub(crate) struct CopyStore {
+    pub storage: Arc<StorageService>,
+    pub cluster: ClusterClient,
+}
+
+impl CopyStore {
+    /// Returns all copies, and the highest term in any zone's allocation id. Omits what is unreadable.
+    pub async fn scan_drives(&self) -> (Vec<StoredCopy>, u64) {
+        let scans = self
+            .storage
+            .list_drives()
+            .into_iter()
+            .map(|drive| async move {
+                let (mut zones, mut max_term) = (Vec::new(), 0);
+                for summary in drive.list_zones() {
+                    if summary.state != ZoneState::Empty
+                        && let Ok(Some(header)) = drive.load_header(summary.zone).await
+                    {
+                        let (segment, allocation) = (header.segment, header.allocation);
+                        max_term = max_term.max(allocation.term());
+                        if allocation.term() == 0 {
+                            let location = ColumnLocation {
+                                drive: drive.id(),
+                                zone: summary.zone,
+                                allocation,
+                            };
+                            zones.push(CopyZone {
+                                drive: drive.clone(),
+                                segment,
+                                location,
+                            });
+                        }
+                    }
+                    tokio::task::coop::consume_budget().await;
+                }
+                (zones, max_term)
+            });
+        let (zones, max_terms): (Vec<_>, Vec<_>) = join_all(scans).await.into_iter().unzip();
+        let mut copies = BTreeMap::<SegmentId, StoredCopy>::new();
+        for zone in zones.concat() {
+            let descriptor = zone.read_descriptor().await.ok();
+            let StoredCopy(parts) = copies.entry(zone.segment).or_default();
+            parts.push((zone, descriptor));
+            parts.sort_by_key(|(_, part)| part.map(|part| part.index));
+        }
+        (
+            copies.into_values().collect(),
+            max_terms.into_iter().max().unwrap_or(0),
+        )
+    }
+
+    /// Stores the archive `bytes`, which has `header`. A failure leaves an incomplete copy.
+    pub async fn write_copy(&self, header: ArchiveHeader, bytes: ByteStream) -> Result<()> {
+        let capacity_bytes =
+            self.cluster.get_map().parameters.column_payload_bytes() as usize - BLOCK_PAYLOAD_BYTES;
+        let segment = SegmentId(self.generate_allocation().0);
+        let (mut bytes, mut buffer) = (bytes.fuse(), BytesMut::new());
+        for index in 0.. {
+            while buffer.len() <= capacity_bytes
+                && let Some(next) = bytes.try_next().await?
+            {
+                buffer.put(next);
+            }
+            let part = buffer.split_to(capacity_bytes.min(buffer.len())).freeze();
+            let (is_last, length_bytes) = (buffer.is_empty(), part.len() as u64);
+            let descriptor = PartDescriptor {
+                header,
+                index,
+                is_last,
+                length_bytes,
+            };
+            self.bind_zone(segment)?
+                .write_part(descriptor, part)
+                .await?;
+            if is_last {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn generate_allocation(&self) -> AllocationId {
+        AllocationId::new(
+            ShardId::ROOT,
+            0,
+            self.cluster.environment().generate_u64() % (1 << 30),
+        )
+    }
+
+    fn bind_zone(&self, segment: SegmentId) -> Result<CopyZone> {
+        let (map, class) = (self.cluster.get_map(), AllocationClass::Foreground);
+        let drive = (self.storage.list_drives().into_iter())
+            .filter(|drive| map.get_drive_health(drive.id()) == DriveHealth::Healthy)
+            .max_by_key(|drive| drive.count_spare_zones(class))
+            .ok_or_else(|| Error::Unavailable {
+                reason: "the node has no healthy data drive".to_owned(),
+            })?;
+        let allocation = self.generate_allocation();
+        let request = BindZone {
+            drive: drive.id(),
+            allocation,
+            segment,
+            column: 0,
+            epoch: LeaseEpoch(0),
+            class,
+        };
+        let location = ColumnLocation {
+            drive: drive.id(),
+            zone: drive.bind_zone(request, 0)?,
+            allocation,
+        };
+        Ok(CopyZone {
+            drive,
+            segment,
+            location,
+        })
+    }
+}

@@ -1,0 +1,90 @@
+//! Downloads archives from nodes, and stores them in files.
+
+use std::fs::{DirBuilder, File};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use shinglefs_cluster::{ClusterClient, list_groups};
+use shinglefs_protocol::{Address, Error, GroupId, Result};
+use shinglefs_rpc::RpcClient;
+
+use crate::archive::ByteStream;
+use crate::create_refusal;
+use crate::messages::{CALL_TIMEOUT, Cursor, OpenExport, ReadExport};
+
+const FILE_READ_BYTES: u64 = 1 << 20;
+
+/// Takes the response to an [`OpenExport`].
+pub(crate) fn download_archive(
+    rpc: &RpcClient,
+    (address, cursor): (Address, Cursor),
+) -> ByteStream {
+    let rpc = rpc.clone();
+    let read_next = move |cursor| {
+        let (rpc, address, request) = (rpc.clone(), address.clone(), ReadExport(cursor));
+        async move {
+            let (cursor, bytes) =
+                (rpc.call_with_payload(&address, &request, Vec::new(), CALL_TIMEOUT)).await?;
+            Ok(cursor.map(|cursor| (bytes, cursor)))
+        }
+    };
+    stream::try_unfold(cursor, read_next).boxed()
+}
+
+/// Returns one buffer for each frame.
+pub(crate) async fn download_from_leader(
+    cluster: &ClusterClient,
+    group: GroupId,
+) -> Result<ByteStream> {
+    let request = OpenExport::Leader(group);
+    let response = (cluster.call_group_with_timeout(group, &request, CALL_TIMEOUT)).await?;
+    Ok(download_archive(cluster.rpc(), response))
+}
+
+fn convert_file_error(path: &Path) -> impl Fn(io::Error) -> Error {
+    move |error| create_refusal(format!("{}: {error}", path.display()))
+}
+
+pub(crate) fn list_files(directory: &Path) -> Result<Vec<PathBuf>> {
+    (directory.read_dir())
+        .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect())
+        .map_err(convert_file_error(directory))
+}
+
+pub(crate) fn read_file(path: PathBuf) -> Result<ByteStream> {
+    let file = File::open(&path).map_err(convert_file_error(&path))?;
+    let read_next = move || {
+        let mut bytes = Vec::new();
+        match (&file).take(FILE_READ_BYTES).read_to_end(&mut bytes) {
+            Ok(0) => None,
+            result => Some(
+                result
+                    .map(|_| bytes.into())
+                    .map_err(convert_file_error(&path)),
+            ),
+        }
+    };
+    Ok(stream::iter(std::iter::from_fn(read_next)).boxed())
+}
+
+/// Creates `directory` with one file for each group, and returns their total size in bytes.
+pub async fn export_metadata(cluster: &ClusterClient, directory: &Path) -> Result<u64> {
+    (DirBuilder::new().mode(0o700).create(directory)).map_err(convert_file_error(directory))?;
+    let mut size_bytes = 0;
+    for group in Vec::from_iter(list_groups(&cluster.get_map())) {
+        let mut archive = download_from_leader(cluster, group).await?;
+        let path = directory.join(group.to_string().replace(' ', "-"));
+        let mut file = File::create_new(&path).map_err(convert_file_error(&path))?;
+        while let Some(bytes) = archive.try_next().await? {
+            file.write_all(&bytes).map_err(convert_file_error(&path))?;
+            size_bytes += bytes.len() as u64;
+        }
+        file.sync_all().map_err(convert_file_error(&path))?;
+    }
+    for path in [directory, &directory.join("..")] {
+        (File::open(path).and_then(|file| file.sync_all())).map_err(convert_file_error(path))?;
+    }
+    Ok(size_bytes)
+}

@@ -1,0 +1,93 @@
+//! The RPCs of a node's recovery service. None of them but [`RefreshCopies`] needs a cluster map.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shinglefs_protocol::cluster::ClusterMap;
+use shinglefs_protocol::{Address, ClusterId, GroupId, NodeId, define_requests};
+use shinglefs_replication::{Member, ReplicaSummary};
+
+use crate::ArchiveHeader;
+
+/// The timeout of a request that reads one chunk at most.
+pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// The timeout of a request that reads a whole state, or the header of each of a drive's zones.
+pub const DRIVE_SCAN_TIMEOUT: Duration = Duration::from_secs(3600);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct InspectReplicas;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct ReplicaInspection {
+    pub cluster: ClusterId,
+    pub node: NodeId,
+    pub address: Address,
+    pub rack: Option<String>,
+    pub is_metadata_drive_usable: bool,
+    pub cached_map: Arc<ClusterMap>,
+    pub replicas: Vec<ReplicaSummary>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ScanDataDrives;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct DriveScan {
+    /// The complete copies.
+    pub copies: Vec<ArchiveHeader>,
+    /// The highest term in which any shard has allocated one of the node's zones.
+    pub max_allocation_term: u64,
+}
+
+/// Replaces the copies that the node should hold now, instead of at the end of the period.
+#[derive(Serialize, Deserialize)]
+pub struct RefreshCopies;
+
+/// Starts the transfer of an archive.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum OpenExport {
+    /// The committed state. Fails with `NotLeader` on any other node.
+    Leader(GroupId),
+    /// The state after the replica's whole log.
+    Replica(GroupId),
+    Copy(ArchiveHeader),
+}
+
+/// Identifies the next step of a transfer. A step is executed at most once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Cursor(pub u64);
+
+/// Returns the next bytes as the payload, or no cursor after the last.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReadExport(pub Cursor);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct BeginRestore(pub GroupId);
+
+/// The payload is a snapshot chunk.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RestoreChunk(pub Cursor);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct StoreRestoredReplica {
+    pub cursor: Cursor,
+    pub term: u64,
+    pub members: Vec<Member>,
+}
+
+/// The only step of a restore that changes anything.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct StartRestoredReplica(pub Cursor);
+
+define_requests! {
+    850: InspectReplicas => ReplicaInspection, Admin, Control;
+    851: ScanDataDrives => DriveScan, Admin, Control;
+    852: RefreshCopies => (), Admin, Control;
+    853: OpenExport => (Address, Cursor), Admin, Control;
+    854: ReadExport => Option<Cursor>, Admin, Bulk;
+    855: BeginRestore => Cursor, Admin, Control;
+    856: RestoreChunk => Cursor, Admin, Bulk;
+    857: StoreRestoredReplica => Cursor, Admin, Control;
+    858: StartRestoredReplica => (), Admin, Control;
+}

@@ -1,0 +1,275 @@
+//! Decides which groups are lost, and from what and where each starts again. It changes nothing.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use shinglefs_cluster::{VoterPlanner, decode_map_snapshot, list_groups};
+use shinglefs_protocol::cluster::{ClusterMap, ShardInfo};
+use shinglefs_protocol::{Address, GroupId, NodeId, Result, ShardId};
+use shinglefs_replication::LogPosition;
+
+use crate::archive::{ArchiveHeader, ArchiveReader};
+use crate::create_refusal;
+use crate::export::{download_archive, list_files, read_file};
+use crate::messages::{DRIVE_SCAN_TIMEOUT, OpenExport};
+use crate::survey::{Survey, list_addresses};
+
+/// Added to the highest term of which a trace remains. It covers terms that have left none, at a
+/// cost of 0.1% of all terms.
+const TERM_MARGIN: u64 = 4096;
+
+#[derive(Clone, Debug, Default)]
+pub struct RecoveryOptions {
+    /// A directory from [`crate::export_metadata`], whose files are further sources.
+    pub export_directory: Option<PathBuf>,
+    /// Nodes that never return with their metadata drives. All others must answer.
+    pub destroyed_addresses: Vec<Address>,
+    /// Whether a shard without any source starts again without its files.
+    pub is_empty_shard_allowed: bool,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Source {
+    Replica(NodeId, LogPosition),
+    Copy(NodeId, ArchiveHeader),
+    File(PathBuf, ArchiveHeader),
+    /// The cluster map that a running node has received last.
+    CachedMap(NodeId),
+    Empty,
+}
+
+impl Source {
+    fn get_position(&self) -> LogPosition {
+        match self {
+            Self::Replica(_, position) => *position,
+            Self::Copy(_, header) | Self::File(_, header) => header.position,
+            Self::CachedMap(_) | Self::Empty => LogPosition::default(),
+        }
+    }
+
+    /// Returns `None` for a source that is no archive.
+    pub(crate) async fn open_archive(
+        &self,
+        survey: &Survey,
+        group: GroupId,
+    ) -> Result<Option<ArchiveReader>> {
+        let download = async |node: NodeId, request: OpenExport| {
+            let (rpc, address) = (&survey.rpc, &survey.nodes[&node].0.address);
+            let response = rpc.call(address, &request, DRIVE_SCAN_TIMEOUT).await;
+            response.map(|response| download_archive(rpc, response))
+        };
+        let bytes = match self {
+            Self::Replica(node, _) => download(*node, OpenExport::Replica(group)).await?,
+            Self::Copy(node, header) => download(*node, OpenExport::Copy(*header)).await?,
+            Self::File(path, _) => read_file(path.clone())?,
+            Self::CachedMap(_) | Self::Empty => return Ok(None),
+        };
+        Ok(Some(ArchiveReader::open(bytes).await?.1))
+    }
+
+    /// Reads the whole source. Returns the map if `group` is the cluster map.
+    async fn verify_archive(
+        &self,
+        survey: &Survey,
+        group: GroupId,
+    ) -> Result<Option<Arc<ClusterMap>>> {
+        let (mut reader, mut map) = (self.open_archive(survey, group).await?, None);
+        while let Some(reader) = &mut reader
+            && let Some(chunk) = reader.read_chunk().await?
+        {
+            if group == GroupId::ClusterMap {
+                map = Some(decode_map_snapshot(&chunk)?);
+            }
+        }
+        Ok(map)
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct GroupPlan {
+    pub group: GroupId,
+    pub source: Source,
+    pub voters: Vec<NodeId>,
+    /// Above every term that the group has had, so that no id recurs (I7).
+    pub term: u64,
+    /// For the cluster map's group: the source's map, with all shards that exist.
+    pub(crate) map: Option<ClusterMap>,
+}
+
+/// Returns a plan for each group that has lost most of its voters, the cluster map first.
+pub async fn plan_recovery(
+    survey: &mut Survey,
+    options: &RecoveryOptions,
+) -> Result<Vec<GroupPlan>> {
+    let files = read_file_headers(survey, options).await?;
+    let map = Planner {
+        survey,
+        files: &files,
+    }
+    .find_map()
+    .await;
+    if let Ok((_, map)) = &map {
+        survey.visit_nodes(list_addresses(map)).await;
+    }
+    let silent_nodes = (survey.silent_nodes.iter())
+        .filter(|(address, _)| !options.destroyed_addresses.contains(address));
+    let errors = Vec::from_iter(silent_nodes.map(|(_, error)| error.to_string()));
+    if !errors.is_empty() {
+        return Err(create_refusal(format!(
+            "nodes that do not answer may hold newer metadata; start them, or name them as destroyed: {}",
+            errors.join("; ")
+        )));
+    }
+    let planner = Planner {
+        survey,
+        files: &files,
+    };
+    let (map_source, mut map) = planner.find_map().await?;
+    planner.add_missing_shards(&mut map);
+
+    let usable_nodes =
+        (survey.nodes.values()).filter(|(inspection, _)| inspection.is_metadata_drive_usable);
+    let mut voter_planner = VoterPlanner::new(
+        usable_nodes.map(|(inspection, _)| (inspection.node, inspection.rack.clone())),
+    );
+    let (live_groups, lost_groups): (Vec<_>, Vec<_>) =
+        list_groups(&map).partition(|&group| survey.has_quorum(group));
+    for group in live_groups {
+        voter_planner.record_group(map.get_voters(group), None);
+    }
+    let mut plans = Vec::new();
+    for group in lost_groups {
+        let source = match group {
+            GroupId::ClusterMap => map_source.clone(),
+            GroupId::Shard(_) => planner.choose_source(group).await.0,
+        };
+        if source == Source::Empty && !options.is_empty_shard_allowed {
+            return Err(create_refusal(format!(
+                "the {group} has no readable replica or copy; supply an export, or allow an empty shard"
+            )));
+        }
+        plans.push(GroupPlan {
+            group,
+            source,
+            voters: voter_planner.complete_voters(planner.list_former_voters(&map, group))?,
+            term: planner.find_max_term(group) + TERM_MARGIN,
+            map: (group == GroupId::ClusterMap).then(|| map.clone()),
+        });
+    }
+    Ok(plans)
+}
+
+async fn read_file_headers(
+    survey: &Survey,
+    options: &RecoveryOptions,
+) -> Result<Vec<(PathBuf, ArchiveHeader)>> {
+    let mut files = Vec::new();
+    let paths = options
+        .export_directory
+        .as_deref()
+        .map(list_files)
+        .transpose()?;
+    for path in paths.unwrap_or_default() {
+        let problem = match ArchiveReader::open(read_file(path.clone())?).await {
+            Ok((header, _)) if header.cluster == survey.cluster => {
+                files.push((path, header));
+                continue;
+            }
+            Ok((header, _)) => {
+                format!("belongs to {}, expected {}", header.cluster, survey.cluster)
+            }
+            Err(_) => "is no metadata export".to_owned(),
+        };
+        return Err(create_refusal(format!("{} {problem}", path.display())));
+    }
+    Ok(files)
+}
+
+struct Planner<'a> {
+    survey: &'a Survey,
+    files: &'a [(PathBuf, ArchiveHeader)],
+}
+
+impl Planner<'_> {
+    /// The most recent source is first.
+    fn list_sources(&self, group: GroupId) -> Vec<Source> {
+        let replicas = (self.survey.list_replicas(group).into_iter())
+            .filter(|replica| !replica.voter_sets.is_empty())
+            .map(|replica| Source::Replica(replica.member.node, replica.position));
+        let copies = (self.survey.list_copies(group).into_iter())
+            .map(|(node, header)| Source::Copy(node, header));
+        let files = (self.files.iter())
+            .filter(|(_, header)| header.group == group)
+            .map(|(path, header)| Source::File(path.clone(), *header));
+        let mut sources = Vec::from_iter(replicas.chain(copies).chain(files));
+        sources.sort_by_key(|source| std::cmp::Reverse(source.get_position()));
+        sources
+    }
+
+    /// Returns the most recent source that is readable, with the result of [`Source::verify_archive`].
+    async fn choose_source(&self, group: GroupId) -> (Source, Option<Arc<ClusterMap>>) {
+        for source in self.list_sources(group) {
+            match source.verify_archive(self.survey, group).await {
+                Ok(map) => return (source, map),
+                Err(error) => {
+                    tracing::warn!(%group, ?source, %error, "skipping an unreadable source")
+                }
+            }
+        }
+        (Source::Empty, None)
+    }
+
+    async fn find_map(&self) -> Result<(Source, ClusterMap)> {
+        let (source, map) = self.choose_source(GroupId::ClusterMap).await;
+        let cached_maps = (self.survey.nodes.iter()).map(|(&node, (inspection, _))| {
+            (Source::CachedMap(node), inspection.cached_map.clone())
+        });
+        // The last of equal versions is chosen.
+        (cached_maps.chain(map.map(|map| (source, map))))
+            .filter(|(_, map)| map.version > 0)
+            .max_by_key(|(_, map)| map.version)
+            .map(|(source, map)| (source, Arc::unwrap_or_clone(map)))
+            .ok_or_else(|| {
+                create_refusal(
+                    "the cluster map has no readable replica or copy; supply an export".to_owned(),
+                )
+            })
+    }
+
+    /// Adds the shards that are newer than `map`, and updates the voters of all.
+    fn add_missing_shards(&self, map: &mut ClusterMap) {
+        for group in self.survey.list_groups() {
+            if let GroupId::Shard(ShardId(index)) = group {
+                let (index, voters) = (usize::from(index), self.list_former_voters(map, group));
+                let shard_count = map.shards.len().max(index + 1);
+                map.shards
+                    .resize(shard_count, ShardInfo { voters: Vec::new() });
+                map.shards[index].voters = voters;
+            }
+        }
+    }
+
+    /// The nodes with a replica come first, because a new replica displaces the old one.
+    fn list_former_voters(&self, map: &ClusterMap, group: GroupId) -> Vec<NodeId> {
+        let replicas = self.survey.list_replicas(group);
+        let mut nodes = Vec::from_iter(replicas.iter().rev().map(|replica| replica.member.node));
+        for voter in map.get_voters(group) {
+            if !nodes.contains(voter) {
+                nodes.push(*voter);
+            }
+        }
+        nodes
+    }
+
+    fn find_max_term(&self, group: GroupId) -> u64 {
+        let source_terms =
+            (self.list_sources(group).into_iter()).map(|source| source.get_position().term);
+        let vote_terms = (self.survey.list_replicas(group).into_iter()).map(|replica| replica.term);
+        let zone_terms = (self.survey.nodes.values()).map(|(_, scan)| scan.max_allocation_term);
+        source_terms
+            .chain(vote_terms)
+            .chain(zone_terms)
+            .max()
+            .unwrap_or(0)
+    }
+}

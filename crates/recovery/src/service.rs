@@ -1,0 +1,178 @@
+//! The handlers of a node's recovery requests.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use shinglefs_cluster::{ClusterClient, ClusterConfig};
+use shinglefs_environment::Environment;
+use shinglefs_protocol::cluster::MetadataDriveFault;
+use shinglefs_protocol::{Request, Result};
+use shinglefs_replication::{ReplicaHost, RestoredState, StoredReplica};
+use shinglefs_rpc::Router;
+use shinglefs_storage::StorageService;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::archive::{ArchiveHeader, ByteStream, encode_archive};
+use crate::copy_schedule::CopyKeeper;
+use crate::copy_store::{CopyStore, StoredCopy};
+use crate::create_refusal;
+use crate::messages::{
+    BeginRestore, DriveScan, InspectReplicas, OpenExport, ReadExport, RefreshCopies,
+    ReplicaInspection, RestoreChunk, ScanDataDrives, StartRestoredReplica, StoreRestoredReplica,
+};
+use crate::transfer_table::TransferTable;
+
+/// Dropping the service ends its periodic copies.
+pub struct RecoveryService {
+    config: ClusterConfig,
+    environment: Environment,
+    host: Arc<ReplicaHost>,
+    copies: Arc<CopyKeeper>,
+    exports: TransferTable<ByteStream>,
+    restored_states: TransferTable<RestoredState>,
+    stored_replicas: TransferTable<StoredReplica>,
+    _copy_task: AbortOnDropHandle<()>,
+}
+
+impl RecoveryService {
+    /// `cluster` need not have a map.
+    pub fn start(
+        config: ClusterConfig,
+        cluster: ClusterClient,
+        host: Arc<ReplicaHost>,
+        storage: Arc<StorageService>,
+        copy_period: Duration,
+    ) -> Arc<Self> {
+        let environment = cluster.environment().clone();
+        let copies = Arc::new(CopyKeeper::new(config.node, CopyStore { storage, cluster }));
+        Arc::new(Self {
+            config,
+            host,
+            copies: copies.clone(),
+            exports: TransferTable::new(&environment),
+            restored_states: TransferTable::new(&environment),
+            stored_replicas: TransferTable::new(&environment),
+            environment,
+            _copy_task: AbortOnDropHandle::new(tokio::spawn(async move {
+                copies.refresh_periodically(copy_period).await
+            })),
+        })
+    }
+
+    fn inspect_replicas(&self) -> ReplicaInspection {
+        ReplicaInspection {
+            cluster: self.config.cluster,
+            node: self.config.node,
+            address: self.config.address.clone(),
+            rack: self.config.rack.clone(),
+            is_metadata_drive_usable: !matches!(
+                self.host.find_drive_fault(),
+                Some(MetadataDriveFault::Failed { .. } | MetadataDriveFault::Hung { .. })
+            ),
+            cached_map: self.copies.store.cluster.get_map(),
+            replicas: self.host.list_summaries(),
+        }
+    }
+
+    async fn open_archive(&self, request: OpenExport) -> Result<ByteStream> {
+        let (group, includes_uncommitted) = match request {
+            OpenExport::Leader(group) => (group, false),
+            OpenExport::Replica(group) => (group, true),
+            OpenExport::Copy(header) => {
+                let (copies, _) = self.copies.store.scan_drives().await;
+                let copy = copies
+                    .into_iter()
+                    .find(|copy| copy.get_header() == Some(header));
+                return (copy.map(StoredCopy::into_bytes)).ok_or_else(|| {
+                    create_refusal(format!("{} has no copy with {header:?}", self.config.node))
+                });
+            }
+        };
+        let (position, chunks) = self.host.export_state(group, includes_uncommitted).await?;
+        let (cluster, time) = (self.config.cluster, self.environment.get_wall_time().into());
+        Ok(encode_archive(
+            ArchiveHeader {
+                cluster,
+                group,
+                position,
+                time,
+            },
+            chunks,
+        ))
+    }
+
+    fn add_route<R: Request, F: Future<Output = Result<R::Response>> + Send + 'static>(
+        self: &Arc<Self>,
+        router: &mut Router,
+        handle: fn(Arc<Self>, R) -> F,
+    ) {
+        let service = self.clone();
+        router.add(move |request: R| handle(service.clone(), request));
+    }
+
+    pub fn register_routes(self: &Arc<Self>, router: &mut Router) {
+        self.add_route(router, |service, _: InspectReplicas| async move {
+            Ok(service.inspect_replicas())
+        });
+        self.add_route(router, |service, _: ScanDataDrives| async move {
+            let (copies, max_allocation_term) = service.copies.store.scan_drives().await;
+            let copies = copies.iter().filter_map(StoredCopy::get_header).collect();
+            Ok(DriveScan {
+                copies,
+                max_allocation_term,
+            })
+        });
+        self.add_route(router, |service, _: RefreshCopies| async move {
+            service.copies.refresh_copies().await
+        });
+
+        self.add_route(router, |service, request: OpenExport| async move {
+            let cursor = service
+                .exports
+                .insert_state(service.open_archive(request).await?)?;
+            Ok((service.config.address.clone(), cursor))
+        });
+        let service = self.clone();
+        router.add_with_payload(move |ReadExport(cursor), _| {
+            let service = service.clone();
+            async move {
+                let mut archive = service.exports.take_state(cursor)?;
+                Ok(match archive.try_next().await? {
+                    Some(bytes) => (Some(service.exports.insert_state(archive)?), vec![bytes]),
+                    None => (None, Vec::new()),
+                })
+            }
+        });
+
+        self.add_route(router, |service, BeginRestore(group)| async move {
+            service
+                .restored_states
+                .insert_state(service.host.begin_restore(group)?)
+        });
+        let service = self.clone();
+        router.add_with_payload(move |RestoreChunk(cursor), chunk: bytes::Bytes| {
+            let service = service.clone();
+            async move {
+                let mut state = service.restored_states.take_state(cursor)?;
+                state.add_chunk(&chunk)?;
+                Ok((service.restored_states.insert_state(state)?, Vec::new()))
+            }
+        });
+        self.add_route(
+            router,
+            |service, request: StoreRestoredReplica| async move {
+                let state = service.restored_states.take_state(request.cursor)?;
+                let replica = state.write_snapshot(request.term, &request.members).await?;
+                service.stored_replicas.insert_state(replica)
+            },
+        );
+        self.add_route(router, |service, StartRestoredReplica(cursor)| async move {
+            let replica = service.stored_replicas.take_state(cursor)?;
+            // A lost connection must not cancel it between the two replicas.
+            let task = tokio::spawn(replica.start_replica());
+            task.await
+                .map_err(|error| create_refusal(error.to_string()))?
+        });
+    }
+}

@@ -1,0 +1,127 @@
+//! What the nodes hold of each group. It needs no leader and no cluster map.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::future::join_all;
+use shinglefs_protocol::cluster::ClusterMap;
+use shinglefs_protocol::{Address, ClusterId, Error, GroupId, NodeId, Result};
+use shinglefs_replication::{Member, ReplicaSummary};
+use shinglefs_rpc::RpcClient;
+
+use crate::messages::{
+    CALL_TIMEOUT, DRIVE_SCAN_TIMEOUT, DriveScan, InspectReplicas, ReplicaInspection, ScanDataDrives,
+};
+use crate::{ArchiveHeader, create_refusal};
+
+pub struct Survey {
+    pub(crate) rpc: RpcClient,
+    pub(crate) cluster: ClusterId,
+    pub(crate) nodes: BTreeMap<NodeId, (ReplicaInspection, DriveScan)>,
+    pub silent_nodes: BTreeMap<Address, Error>,
+    visited_addresses: BTreeSet<Address>,
+}
+
+pub(crate) fn list_addresses(map: &ClusterMap) -> Vec<Address> {
+    Vec::from_iter(map.nodes.values().map(|node| node.address.clone()))
+}
+
+impl Survey {
+    /// Asks `seeds`, and every node that one of the answers names.
+    pub async fn collect(rpc: RpcClient, cluster: ClusterId, seeds: Vec<Address>) -> Self {
+        let mut survey = Self {
+            rpc,
+            cluster,
+            nodes: BTreeMap::new(),
+            silent_nodes: BTreeMap::new(),
+            visited_addresses: BTreeSet::new(),
+        };
+        survey.visit_nodes(seeds).await;
+        survey
+    }
+
+    pub(crate) async fn visit_nodes(&mut self, mut addresses: Vec<Address>) {
+        while !addresses.is_empty() {
+            addresses.retain(|address| self.visited_addresses.insert(address.clone()));
+            let results =
+                join_all(addresses.iter().map(|address| self.inspect_node(address))).await;
+            for (address, result) in std::mem::take(&mut addresses).into_iter().zip(results) {
+                match result {
+                    Ok((inspection, scan)) => {
+                        addresses.extend(list_addresses(&inspection.cached_map));
+                        for replica in &inspection.replicas {
+                            addresses.extend(
+                                replica
+                                    .voter_sets
+                                    .iter()
+                                    .flatten()
+                                    .map(|voter| voter.address.clone()),
+                            );
+                        }
+                        self.nodes.insert(inspection.node, (inspection, scan));
+                    }
+                    Err(error) => drop(self.silent_nodes.insert(address, error)),
+                }
+            }
+        }
+    }
+
+    async fn inspect_node(&self, address: &Address) -> Result<(ReplicaInspection, DriveScan)> {
+        let inspection = self
+            .rpc
+            .call(address, &InspectReplicas, CALL_TIMEOUT)
+            .await?;
+        if inspection.cluster != self.cluster {
+            return Err(create_refusal(format!(
+                "{address} belongs to {}, expected {}",
+                inspection.cluster, self.cluster
+            )));
+        }
+        Ok((
+            inspection,
+            self.rpc
+                .call(address, &ScanDataDrives, DRIVE_SCAN_TIMEOUT)
+                .await?,
+        ))
+    }
+
+    /// Lists the groups that have a replica or a copy.
+    pub fn list_groups(&self) -> BTreeSet<GroupId> {
+        let groups = self.nodes.values().flat_map(|(inspection, scan)| {
+            let copies = scan.copies.iter().map(|copy| copy.group);
+            copies.chain(inspection.replicas.iter().map(|replica| replica.group))
+        });
+        groups.collect()
+    }
+
+    /// The most recent replica is last.
+    pub fn list_replicas(&self, group: GroupId) -> Vec<&ReplicaSummary> {
+        let replicas = self
+            .nodes
+            .values()
+            .flat_map(|(inspection, _)| &inspection.replicas);
+        let mut replicas = Vec::from_iter(replicas.filter(|replica| replica.group == group));
+        replicas.sort_by_key(|replica| replica.position);
+        replicas
+    }
+
+    pub fn list_copies(&self, group: GroupId) -> Vec<(NodeId, ArchiveHeader)> {
+        let copies = (self.nodes.iter())
+            .flat_map(|(&node, (_, scan))| scan.copies.iter().map(move |&copy| (node, copy)));
+        copies.filter(|(_, copy)| copy.group == group).collect()
+    }
+
+    /// Whether most voters of the most recent replica exist, so that the group recovers unaided.
+    pub fn has_quorum(&self, group: GroupId) -> bool {
+        let replicas = self.list_replicas(group);
+        let exists = |voter: &&Member| {
+            (replicas.iter()).any(|replica| replica.member.replica == voter.replica)
+        };
+        replicas
+            .last()
+            .is_some_and(|ReplicaSummary { voter_sets, .. }| {
+                !voter_sets.is_empty()
+                    && (voter_sets.iter())
+                        .all(|voters| voters.iter().filter(exists).count() > voters.len() / 2)
+            })
+    }
+}

@@ -1,0 +1,220 @@
+//! Exports a replica's state, and starts a group again from such a state.
+//!
+//! A restored group has new replica ids, and a term and log index above all of its predecessor's.
+//! So a surviving replica of the predecessor finds itself removed, or receives a snapshot.
+
+use std::sync::Arc;
+
+use openraft::{LogIdOptionExt, RaftLogReader};
+use serde::{Deserialize, Serialize};
+use shinglefs_protocol::{Error, GroupId, Result};
+
+use crate::host::ReplicaHost;
+use crate::replica::{Replica, convert_raft_error};
+use crate::state_machine::{ErasedState, RaftAdapter};
+use crate::store::SnapshotFile;
+use crate::types::{
+    LogId, Member, ReplicaId, SnapshotMeta, StoredMembership, create_log_id, create_membership,
+};
+
+/// A restored log starts at the index `term << RESTORED_INDEX_SHIFT`.
+const RESTORED_INDEX_SHIFT: u32 = 32;
+
+/// The last entry of a log or a state. The greater of two is the more recent.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LogPosition {
+    pub term: u64,
+    pub index: u64,
+}
+
+impl LogPosition {
+    fn new(log_id: Option<LogId>) -> Self {
+        log_id.map_or_else(Self::default, |log_id| Self {
+            term: log_id.leader_id.term,
+            index: log_id.index,
+        })
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReplicaSummary {
+    pub group: GroupId,
+    pub member: Member,
+    pub term: u64,
+    pub position: LogPosition,
+    /// Two sets during a membership change.
+    pub voter_sets: Vec<Vec<Member>>,
+}
+
+impl Replica {
+    fn create_summary(&self) -> Option<ReplicaSummary> {
+        let stored = (self.context.store).read_log(self.member.replica, |log| log.get_membership());
+        let membership = stored.ok()?.membership().clone();
+        let voter_sets = membership.get_joint_config().iter().map(|voters| {
+            Vec::from_iter(
+                voters
+                    .iter()
+                    .filter_map(|voter| membership.get_node(voter).cloned()),
+            )
+        });
+        Some(ReplicaSummary {
+            group: self.group,
+            member: self.member.clone(),
+            term: self.get_stored_term(),
+            position: LogPosition::new(self.log.get_last_log_id().ok()?),
+            voter_sets: voter_sets.collect(),
+        })
+    }
+
+    /// Applies the rest of the log, committed or not, to `adapter`, which Raft does not use.
+    async fn apply_log(&self, adapter: &RaftAdapter) -> Result<()> {
+        let end_index = self.log.get_last_log_id()?.next_index();
+        loop {
+            let index = adapter.applied.read().meta.last_log_id.next_index();
+            if index >= end_index {
+                return Ok(());
+            }
+            let entries = self
+                .log
+                .clone()
+                .limited_get_log_entries(index, end_index)
+                .await;
+            let entries = entries.map_err(convert_raft_error)?;
+            if entries
+                .first()
+                .is_none_or(|entry| entry.log_id.index != index)
+            {
+                let reason = format!("entry {index} of the {} has left the log", self.group);
+                return Err(Error::Unavailable { reason });
+            }
+            for entry in entries {
+                adapter.applied.write().apply_entry(entry)?;
+            }
+            tokio::task::yield_now().await;
+        }
+    }
+}
+
+impl ReplicaHost {
+    pub fn list_summaries(&self) -> Vec<ReplicaSummary> {
+        Vec::from_iter(
+            self.list_replicas()
+                .filter_map(|replica| replica.create_summary()),
+        )
+    }
+
+    /// Returns the snapshot chunks of a leader's applied state. With `includes_uncommitted`, returns
+    /// those of any replica's state after its whole log.
+    pub async fn export_state(
+        &self,
+        group: GroupId,
+        includes_uncommitted: bool,
+    ) -> Result<(LogPosition, impl Iterator<Item = Vec<u8>> + Send + use<>)> {
+        let replica = (self.find_replica(group)).ok_or(Error::NotLeader {
+            group,
+            leader: None,
+        })?;
+        if !includes_uncommitted && replica.leadership.borrow().is_none() {
+            return Err(replica.create_not_leader_error());
+        }
+        let environment = self.context.environment.clone();
+        let adapter = RaftAdapter::new(self.create_state(group)?, replica.log.clone(), environment);
+        let result = replica.read_running(|_, running| {
+            let applied = running.applied.read();
+            adapter.replace_state(applied.state.clone_state(), applied.meta.clone());
+        });
+        if includes_uncommitted {
+            if result.is_err() {
+                adapter.load_stored_snapshot().await?;
+            }
+            replica.apply_log(&adapter).await?;
+        } else {
+            result?;
+        }
+        let applied = adapter.applied.read();
+        Ok((
+            LogPosition::new(applied.meta.last_log_id),
+            applied.state.clone_state().encode_chunks(),
+        ))
+    }
+
+    /// Returns the initial state of `group`. Fails if this node knows that the group has a leader.
+    pub fn begin_restore(self: &Arc<Self>, group: GroupId) -> Result<RestoredState> {
+        if let Some(replica) = self.find_replica(group)
+            && let Some(leader) = replica.get_status().leader
+            && (leader == self.context.node || !replica.is_leader_silent())
+        {
+            let reason = format!("the {group} cannot be restored while {leader} leads it");
+            return Err(Error::InvalidRequest { reason });
+        }
+        Ok(RestoredState {
+            host: self.clone(),
+            group,
+            state: self.create_state(group)?,
+        })
+    }
+}
+
+pub struct RestoredState {
+    host: Arc<ReplicaHost>,
+    group: GroupId,
+    state: Box<dyn ErasedState>,
+}
+
+impl RestoredState {
+    pub fn add_chunk(&mut self, chunk: &[u8]) -> Result<()> {
+        Ok(self.state.decode_chunk(chunk)?)
+    }
+
+    /// Writes the first snapshot of a group of `members`. `term` must exceed every earlier one.
+    pub async fn write_snapshot(self, term: u64, members: &[Member]) -> Result<StoredReplica> {
+        let Self {
+            host,
+            group,
+            mut state,
+        } = self;
+        let context = &host.context;
+        let member = members.iter().find(|member| member.node == context.node);
+        let member = member.ok_or_else(|| Error::InvalidRequest {
+            reason: format!("{} is not among the members {members:?}", context.node),
+        })?;
+        state.skip_ids(term);
+        let mut writer = (context.store)
+            .begin_built_snapshot(context.environment.generate_u64())
+            .await;
+        for chunk in state.encode_chunks() {
+            writer.write_chunk(&chunk).await?;
+        }
+        let last_log_id = Some(create_log_id(term, term << RESTORED_INDEX_SHIFT));
+        let meta = SnapshotMeta {
+            last_log_id,
+            last_membership: StoredMembership::new(last_log_id, create_membership(members)),
+        };
+        Ok(StoredReplica {
+            file: writer.finish_snapshot().await?,
+            replica: member.replica,
+            host,
+            group,
+            meta,
+        })
+    }
+}
+
+/// A replica that is written to the drive, and has changed nothing yet.
+pub struct StoredReplica {
+    host: Arc<ReplicaHost>,
+    group: GroupId,
+    replica: ReplicaId,
+    meta: SnapshotMeta,
+    file: Arc<SnapshotFile>,
+}
+
+impl StoredReplica {
+    /// Starts the replica in place of the node's present one.
+    pub async fn start_replica(self) -> Result<()> {
+        tracing::warn!(group = %self.group, log_id = ?self.meta.last_log_id, "starting a restored replica");
+        self.host
+            .replace_replica(self.group, self.replica, self.meta, self.file)
+            .await
+    }
+}

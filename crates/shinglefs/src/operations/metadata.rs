@@ -1,0 +1,220 @@
+//! `metadata`: copies and exports of the metadata, and the recovery of groups without a quorum.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, anyhow};
+use bytesize::ByteSize;
+use futures::future::try_join_all;
+use shinglefs_environment::Environment;
+use shinglefs_maintenance::repair_namespace;
+use shinglefs_protocol::file::Timestamp;
+use shinglefs_protocol::{Error, GroupId, NodeId};
+use shinglefs_recovery::{
+    DRIVE_SCAN_TIMEOUT, GroupPlan, RecoveryOptions, RefreshCopies, Source, Survey, export_metadata,
+    plan_recovery, restore_groups,
+};
+
+use super::{fetch_status, format_table, list_up_nodes, wait_for_completion};
+use crate::admin::{AdminArguments, Connector};
+use crate::config::Endpoint;
+use crate::process::print_line;
+
+#[derive(clap::Subcommand)]
+pub enum MetadataCommand {
+    /// List the replicas and copies of each group; works without a quorum
+    List(AdminArguments),
+    /// Replace the copies on the data drives now
+    Copy(AdminArguments),
+    /// Write the cluster map and every shard to files
+    Export {
+        #[command(flatten)]
+        admin: AdminArguments,
+        /// The directory to create
+        output_directory: PathBuf,
+    },
+    /// Start the groups that have lost most voters again, each from its most recent source
+    #[command(visible_alias = "restore")]
+    Recover(RecoverArguments),
+}
+
+#[derive(clap::Args)]
+pub struct RecoverArguments {
+    #[command(flatten)]
+    admin: AdminArguments,
+    /// An export, as a source besides the replicas and copies
+    #[arg(long = "from", value_name = "DIRECTORY")]
+    export_directory: Option<PathBuf>,
+    /// Nodes that will never return with their metadata drives; all others must answer
+    #[arg(long = "destroyed", value_name = "HOST:PORT", value_delimiter = ',')]
+    destroyed_nodes: Vec<Endpoint>,
+    /// Start a shard that has no source without its files
+    #[arg(long = "allow-empty")]
+    is_empty_shard_allowed: bool,
+    /// Accept the stated loss and recover; without it, nothing changes
+    #[arg(long = "accept-loss")]
+    is_loss_accepted: bool,
+}
+
+pub async fn run_metadata(command: MetadataCommand) -> Result<()> {
+    let result = match command {
+        MetadataCommand::List(admin) => list_sources(&admin).await,
+        MetadataCommand::Copy(admin) => refresh_copies(&admin).await,
+        MetadataCommand::Export {
+            admin,
+            output_directory,
+        } => export_groups(&admin, output_directory).await,
+        MetadataCommand::Recover(arguments) => recover_groups(arguments).await,
+    };
+    result.map_err(|error| match error.downcast_ref() {
+        Some(Error::InvalidRequest { reason }) => anyhow!("{reason}"),
+        _ => error,
+    })
+}
+
+async fn collect_survey(Connector { access, rpc, .. }: &Connector) -> Survey {
+    Survey::collect(rpc.clone(), access.id.0, access.list_seeds()).await
+}
+
+fn format_time(time: Timestamp) -> String {
+    humantime::format_rfc3339_seconds(time.into()).to_string()
+}
+
+fn format_nodes(nodes: impl IntoIterator<Item = NodeId>) -> String {
+    let nodes = std::collections::BTreeSet::from_iter(nodes);
+    let ids = Vec::from_iter(nodes.iter().map(|node| node.0.to_string()));
+    if ids.is_empty() {
+        "-".to_owned()
+    } else {
+        ids.join(",")
+    }
+}
+
+async fn list_sources(admin: &AdminArguments) -> Result<()> {
+    let survey = collect_survey(&admin.create_connector()?).await;
+    for error in survey.silent_nodes.values() {
+        eprintln!("warning: {error}");
+    }
+    let rows = survey.list_groups().into_iter().map(|group| {
+        let copies = survey.list_copies(group);
+        let copy_time = copies.iter().map(|(_, header)| header.time).max();
+        [
+            group.to_string(),
+            if survey.has_quorum(group) {
+                "yes"
+            } else {
+                "no"
+            }
+            .to_owned(),
+            format_nodes(
+                survey
+                    .list_replicas(group)
+                    .iter()
+                    .map(|replica| replica.member.node),
+            ),
+            format_nodes(copies.iter().map(|(node, _)| *node)),
+            copy_time.map_or("-".to_owned(), format_time),
+        ]
+    });
+    print_line(format_table(
+        [
+            "GROUP",
+            "QUORUM",
+            "REPLICA_NODES",
+            "COPY_NODES",
+            "LAST_COPY",
+        ],
+        rows,
+    ))
+}
+
+async fn refresh_copies(admin: &AdminArguments) -> Result<()> {
+    let cluster = admin.connect().await?;
+    let map = cluster.get_map();
+    let nodes = list_up_nodes(&cluster)
+        .into_iter()
+        .filter_map(|node| map.nodes.get(&node));
+    try_join_all(nodes.map(|node| {
+        cluster
+            .rpc()
+            .call(&node.address, &RefreshCopies, DRIVE_SCAN_TIMEOUT)
+    }))
+    .await?;
+    list_sources(admin).await
+}
+
+async fn export_groups(admin: &AdminArguments, output_directory: PathBuf) -> Result<()> {
+    let size = ByteSize(export_metadata(&admin.connect().await?, &output_directory).await?);
+    print_line(format!(
+        "Exported {size} to {}.",
+        output_directory.display()
+    ))
+}
+
+fn describe_plan(plan: &GroupPlan) -> String {
+    let describe_changes = |time| format!("its changes after {}", format_time(time));
+    let (source, loss) = match &plan.source {
+        Source::Replica(node, _) => (
+            format!("the replica on {node}"),
+            "the changes that this replica had not received".to_owned(),
+        ),
+        Source::Copy(node, header) => {
+            (format!("the copy on {node}"), describe_changes(header.time))
+        }
+        Source::File(path, header) => (path.display().to_string(), describe_changes(header.time)),
+        Source::CachedMap(node) => (
+            format!("the memory of {node}"),
+            "the changes that this node had not received".to_owned(),
+        ),
+        Source::Empty => ("an empty state".to_owned(), "all of its files".to_owned()),
+    };
+    let nodes = format_nodes(plan.voters.iter().copied());
+    format!(
+        "The {} starts again on nodes {nodes} from {source}, and loses {loss}.",
+        plan.group
+    )
+}
+
+async fn recover_groups(arguments: RecoverArguments) -> Result<()> {
+    let connector = arguments.admin.create_connector()?;
+    let options = RecoveryOptions {
+        export_directory: arguments.export_directory,
+        destroyed_addresses: Vec::from_iter(
+            arguments.destroyed_nodes.into_iter().map(|node| node.0),
+        ),
+        is_empty_shard_allowed: arguments.is_empty_shard_allowed,
+    };
+    let mut survey = collect_survey(&connector).await;
+    let plans = plan_recovery(&mut survey, &options).await?;
+    for plan in &plans {
+        print_line(describe_plan(plan))?;
+    }
+    if plans.is_empty() {
+        print_line("Every group has a quorum, so none is restored.")?;
+    }
+    if plans.iter().any(|plan| plan.group == GroupId::ClusterMap) {
+        print_line(
+            "Lost changes of the cluster map can include revocations, drains and maintenance modes.",
+        )?;
+    }
+    if plans.iter().any(|plan| plan.group != GroupId::ClusterMap) {
+        print_line(
+            "The data of lost changes is erased. Files whose data was freed or moved since then fail with EIO.",
+        )?;
+    }
+    if !arguments.is_loss_accepted {
+        return print_line("Nothing was changed. To proceed, add --accept-loss.");
+    }
+    restore_groups(&survey, &plans, &Environment::from_system()).await?;
+    let cluster = connector.connect(DRIVE_SCAN_TIMEOUT).await?;
+    wait_for_completion(None, async || {
+        let status = fetch_status(&cluster).await?;
+        let report = status.groups.iter().find(|report| report.leader.is_none());
+        Ok(report.map(|report| format!("the {} has no leader", report.group)))
+    })
+    .await?;
+    let repairs = repair_namespace(&cluster).await;
+    for repair in repairs.context("cannot make the shards agree; run this command again")? {
+        print_line(format!("repaired: {}", repair.escape_debug()))?;
+    }
+    print_line("The metadata is recovered. `shinglefs fsck` lists the unreadable files.")
+}

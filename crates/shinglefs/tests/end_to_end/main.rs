@@ -5,6 +5,7 @@ mod credentials;
 mod data_path;
 mod fixture;
 mod life_cycle;
+mod metadata_recovery;
 mod mount_helper;
 mod operations;
 mod scale;

@@ -67,6 +67,7 @@ fn create_segment(id: u64, map: &ClusterMap, generator: &mut impl Rng) -> Segmen
         committed_block_count: map.parameters.column_block_count(),
         live_bytes: generator.random_range(capacity_bytes * 7 / 10..capacity_bytes),
         damaged_columns: 0,
+        loss: None,
         creation_time: Default::default(),
         write_clock_bytes: id * capacity_bytes,
     }

@@ -9,8 +9,8 @@ use shinglefs_cluster::ClusterClient;
 use shinglefs_metadata::MetadataService;
 use shinglefs_protocol::cluster::MaintenanceReport;
 use shinglefs_protocol::worker::{
-    CleanSegment, DefragmentFile, GetScrubStatus, InspectColumns, RebuildColumn, ScrubStatus,
-    StartScrub,
+    CleanSegment, DefragmentFile, GetScrubStatus, InspectColumns, RebuildColumn, ScrubBlocks,
+    ScrubStatus, StartScrub,
 };
 use shinglefs_protocol::{DriveId, Error, NodeId, Request, Result, ShardId};
 use shinglefs_rpc::Router;
@@ -125,6 +125,14 @@ impl MaintenanceService {
         self.add_route(router, |service, request: RebuildColumn| async move {
             let drive = service.storage.get_drive(request.destination.drive)?;
             service.get_worker()?.rebuild_column(&drive, request).await
+        });
+        self.add_route(router, |service, request: ScrubBlocks| async move {
+            let drive = request.reference.location.drive;
+            let scrubber =
+                (service.drive_checks.lock().get(&drive)).map(|checks| checks.scrubber.clone());
+            let reason = format!("{} does not scrub it", service.node);
+            let scrubber = scrubber.ok_or(Error::DriveFailed { drive, reason })?;
+            scrubber.scrub_blocks(request).await
         });
         self.add_route(router, |service, request: InspectColumns| async move {
             let drive = service.storage.get_drive(request.drive)?;

@@ -173,6 +173,8 @@ pub struct ShardReport {
     pub open_segment_count: u64,
     /// File bytes that extents refer to.
     pub live_bytes: u64,
+    /// File bytes that a rebuild or the cleaner could not decode.
+    pub lost_bytes: u64,
     /// `live_bytes` with parity and block trailers, at each segment's present width.
     pub live_raw_bytes: u64,
     /// File bytes that mounts have ever committed. Persistent.

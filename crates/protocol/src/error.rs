@@ -85,6 +85,8 @@ pub enum Error {
     /// The node runs, and serves its drives once the cluster map has a leader.
     #[error("{node} has no cluster map yet")]
     NodeStarting { node: NodeId },
+    #[error("the bytes are lost; `shinglefs fsck` lists their ranges")]
+    BytesLost,
 }
 
 impl Error {

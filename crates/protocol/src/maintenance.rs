@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::drive::ColumnLocation;
 use crate::file::{Attributes, EntryTarget, Timestamp};
+use crate::loss::ColumnLoss;
 use crate::segment::{Extent, Segment, SegmentLease};
 use crate::{DriveId, InodeId, SegmentId, ShardId, define_mutations, define_queries};
 
@@ -98,6 +99,8 @@ pub struct ReplaceColumn {
     pub column: u8,
     pub source: ColumnLocation,
     pub destination: ColumnLocation,
+    /// The placeholders in `destination`.
+    pub loss: ColumnLoss,
 }
 
 /// Resolves disagreements between shards after one of them was restored. Idempotent.

@@ -1,8 +1,12 @@
 //! Requests to the maintenance worker of a node. A reply means that the task is complete.
 
+use std::ops::Range;
+
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::drive::{ColumnLocation, IoClass};
+use crate::loss::ColumnLoss;
 use crate::segment::{Segment, SegmentLayout};
 use crate::{DriveId, InodeId, SegmentId, define_requests};
 
@@ -29,6 +33,8 @@ pub struct RebuildColumn {
     pub column: u8,
     pub block_count: u32,
     pub destination: ColumnLocation,
+    /// The column is then decoded, not copied, because wrong parity passes its CRC.
+    pub is_damaged: bool,
     pub class: IoClass,
 }
 
@@ -67,6 +73,18 @@ pub struct InspectColumns {
     pub columns: Vec<ColumnReference>,
 }
 
+/// Verifies at most [`MAX_SCRUB_BLOCK_COUNT`] blocks of a column, and returns their digest under
+/// `seed`. If they are damaged, it reports the column and returns `None`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ScrubBlocks {
+    pub reference: ColumnReference,
+    pub blocks: Range<u32>,
+    pub seed: u64,
+}
+
+/// 8 MiB, which a saturated drive serves to scrub within about 25 s.
+pub const MAX_SCRUB_BLOCK_COUNT: u32 = 2048;
+
 /// Starts an unpaced scrub of all drives of the node. It returns at once.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StartScrub;
@@ -79,6 +97,8 @@ pub struct GetScrubStatus;
 pub struct ScrubStatus {
     /// Drives that have not finished the pass that the latest [`StartScrub`] asked for.
     pub pending_drive_count: u32,
+    /// Parity columns that passed their CRCs, but did not match their data.
+    pub wrong_parity_column_count: u64,
     pub verified_bytes: u64,
     pub damaged_column_count: u64,
     /// Damaged logs and snapshots on the metadata drive.
@@ -88,7 +108,8 @@ pub struct ScrubStatus {
 define_requests! {
     640: CleanSegment => (), Node, Control;
     641: DefragmentFile => (), Node, Control;
-    642: RebuildColumn => (), Node, Control;
+    642: RebuildColumn => ColumnLoss, Node, Control;
+    659: ScrubBlocks => Option<Bytes>, Node, Control;
     643: InspectColumns => Vec<bool>, Admin, Control;
     644: StartScrub => (), Admin, Control;
     645: GetScrubStatus => ScrubStatus, Admin, Control;

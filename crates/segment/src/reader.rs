@@ -45,6 +45,7 @@ struct ColumnRange {
     class: IoClass,
     /// See [`ReadBlocks::slack`].
     slack: Duration,
+    is_direct_read_allowed: bool,
 }
 
 struct DecodeFailure {
@@ -147,6 +148,7 @@ impl SegmentReader {
                         blocks: first_block..end_block,
                         class,
                         slack,
+                        is_direct_read_allowed: true,
                     },
                     extract,
                 )
@@ -156,15 +158,17 @@ impl SegmentReader {
         .await
     }
 
-    /// Returns whole, verified blocks of a data or parity column.
+    /// Returns whole, verified blocks of a data or parity column. If `is_damaged`, they are
+    /// decoded, since wrong parity passes its CRC.
     pub async fn read_column(
         &self,
         layout: &SegmentLayout,
         column: u8,
-        first_block: u32,
-        block_count: u32,
+        blocks: Range<u32>,
         class: IoClass,
+        is_damaged: bool,
     ) -> Result<Bytes> {
+        let (first_block, block_count) = (blocks.start, blocks.len());
         let verify = |blocks: Bytes| {
             let is_valid = |(block, bytes)| {
                 verify_block(
@@ -177,7 +181,7 @@ impl SegmentReader {
                     bytes,
                 )
             };
-            let is_complete = blocks.len() == block_count as usize * BLOCK_SIZE_BYTES;
+            let is_complete = blocks.len() == block_count * BLOCK_SIZE_BYTES;
             (is_complete
                 && (first_block..)
                     .zip(blocks.chunks(BLOCK_SIZE_BYTES))
@@ -186,7 +190,8 @@ impl SegmentReader {
         };
         let range = ColumnRange {
             column,
-            blocks: first_block..first_block + block_count,
+            blocks,
+            is_direct_read_allowed: !is_damaged,
             class,
             slack: Duration::ZERO,
         };
@@ -254,7 +259,8 @@ impl SegmentReader {
             let is_usable = |source| self.is_usable_source(source);
             (self.policy).estimate_decode_latency(layout, drive, is_usable)
         };
-        if self.is_direct_read_preferred(layout, range.column)
+        if range.is_direct_read_allowed
+            && self.is_direct_read_preferred(layout, range.column)
             && !(range.class == IoClass::Read
                 && self.policy.try_bypass_drive(drive, estimate_latency))
         {

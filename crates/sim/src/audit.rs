@@ -143,7 +143,10 @@ impl Auditor {
         let first_block = verified_block_counts
             .entry(segment.layout.columns.clone())
             .or_default();
-        if *first_block >= block_count || columns.iter().any(|column| column.reset_id.is_some()) {
+        if *first_block >= block_count
+            || segment.loss.is_some()
+            || columns.iter().any(|column| column.reset_id.is_some())
+        {
             return;
         }
         let range =
@@ -176,7 +179,7 @@ impl Auditor {
         None
     }
 
-    async fn scrub_drives(&self) {
+    pub async fn scrub_drives(&self) {
         let rpc = self.cluster.rpc();
         let map = self.cluster.get_map();
         let scrub_node = async |address| {

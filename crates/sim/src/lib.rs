@@ -15,5 +15,6 @@ pub mod stored;
 mod workload;
 
 pub use cluster::{Cluster, ClusterOptions, Host};
+pub use platform::drive::SimulatedDrive;
 pub use platform::observer::CrashTrigger;
 pub use run::{Outcome, run_seed};

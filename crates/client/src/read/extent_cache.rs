@@ -35,6 +35,9 @@ impl Page {
     }
 
     pub fn get_layout(&self, segment: SegmentId) -> Result<&Arc<SegmentLayout>> {
+        if segment == SegmentId::for_lost_bytes(segment.shard()) {
+            return Err(Error::BytesLost);
+        }
         self.layouts
             .get(&segment)
             .ok_or(Error::UnknownSegment { segment })

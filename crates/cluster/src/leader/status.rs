@@ -201,6 +201,13 @@ fn check_segments(usage: &ClusterUsage, problems: &mut Problems) {
             format!("{unreadable_count} segments lack more than two columns"),
         );
     }
+    let lost_bytes = usage.sum_shards(|shard| shard.lost_bytes);
+    if lost_bytes > 0 {
+        problems.add_problem(
+            Health::Unavailable,
+            format!("{lost_bytes} bytes of files cannot be decoded"),
+        );
+    }
     let degraded_count = usage.sum_shards(|shard| shard.maintenance.degraded_segment_count);
     if degraded_count > 0 {
         let unprotected_count =

@@ -36,6 +36,7 @@ fn create_segment(drive: DriveId) -> Segment {
         committed_block_count: 1,
         live_bytes: 1,
         damaged_columns: 0,
+        loss: None,
         creation_time: Default::default(),
         write_clock_bytes: 0,
     }

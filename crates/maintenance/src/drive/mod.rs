@@ -9,8 +9,9 @@ pub mod scrub;
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use shinglefs_cluster::ClusterClient;
-use shinglefs_erasure::{BlockAddress, check_block_versions, verify_block};
+use shinglefs_erasure::{BlockAddress, check_block_versions, is_placeholder, verify_block};
 use shinglefs_protocol::drive::{IoClass, ReadBlocks};
 use shinglefs_protocol::maintenance::ReportDamagedColumn;
 use shinglefs_protocol::worker::ColumnReference;
@@ -33,12 +34,12 @@ fn create_header(reference: ColumnReference) -> ZoneHeader {
     }
 }
 
-/// Returns whether all of `blocks` are present and valid. An unknown format version is an error.
-async fn verify_blocks(
+/// Returns `blocks` if each is valid or a placeholder. An unknown format version is an error.
+async fn read_intact_blocks(
     drive: &DriveService,
     reference: ColumnReference,
     blocks: Range<u32>,
-) -> Result<bool> {
+) -> Result<Option<Bytes>> {
     let ColumnReference {
         segment,
         column,
@@ -54,7 +55,7 @@ async fn verify_blocks(
         slack: std::time::Duration::ZERO,
     };
     let data = match drive.read_blocks(request).await {
-        Err(Error::ZoneFailed { .. } | Error::AllocationMismatch { .. }) => return Ok(false),
+        Err(Error::ZoneFailed { .. } | Error::AllocationMismatch { .. }) => return Ok(None),
         result => result?,
     };
     let get_address = |block| BlockAddress {
@@ -63,8 +64,11 @@ async fn verify_blocks(
         block,
     };
     check_block_versions(get_address(blocks.start), &data)?;
-    Ok((blocks.zip(data.chunks(BLOCK_SIZE_BYTES)))
-        .all(|(block, bytes)| verify_block(get_address(block), data_column_count, bytes)))
+    let is_intact =
+        (blocks.map(get_address).zip(data.chunks(BLOCK_SIZE_BYTES))).all(|(address, bytes)| {
+            verify_block(address, data_column_count, bytes) || is_placeholder(address, bytes)
+        });
+    Ok(is_intact.then_some(data))
 }
 
 /// Returns whether the zone's header and its last committed block are valid.
@@ -75,7 +79,9 @@ pub async fn inspect_column(drive: &DriveService, reference: ColumnReference) ->
     };
     Ok(
         drive.load_header(reference.location.zone).await? == Some(create_header(reference))
-            && verify_blocks(drive, reference, last_block..last_block + 1).await?,
+            && read_intact_blocks(drive, reference, last_block..last_block + 1)
+                .await?
+                .is_some(),
     )
 }
 

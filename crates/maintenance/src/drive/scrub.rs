@@ -1,20 +1,31 @@
-//! Verifies every committed block of one drive, without network traffic for the data.
+//! Verifies every committed block of one drive, and compares the parity of its segments with their data.
+//!
+//! The first drive whose scrub reaches a segment has all columns verified, each by its own node, and
+//! compares their digests. The other drives skip the segment once. So a period reads each block
+//! once, and sends 0.1% of the bytes over the network.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
+use bytes::Bytes;
+use futures::future::try_join_all;
 use parking_lot::Mutex;
 use shinglefs_cluster::ClusterClient;
-use shinglefs_protocol::worker::ScrubStatus;
-use shinglefs_protocol::{BLOCK_SIZE_BYTES, Error, Result, ZoneId};
+use shinglefs_erasure::{ColumnDigest, DIGEST_BYTES, find_wrong_parity};
+use shinglefs_protocol::drive::ColumnLocation;
+use shinglefs_protocol::segment::Segment;
+use shinglefs_protocol::worker::{MAX_SCRUB_BLOCK_COUNT, ScrubBlocks, ScrubStatus};
+use shinglefs_protocol::{AllocationId, Error, Result, ZoneId};
 use shinglefs_storage::DriveService;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::{report_damage, verify_blocks};
+use super::{create_header, read_intact_blocks, report_damage};
 use crate::query::find_segment;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const PEER_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct Scrubber {
     cluster: ClusterClient,
@@ -23,20 +34,31 @@ pub struct Scrubber {
     requested: Notify,
 }
 
-#[derive(Default)]
 struct State {
-    /// Zones that remain of a requested pass.
-    requested_zone_count: u32,
-    verified_bytes: u64,
-    damaged_column_count: u64,
+    /// The zones that remain of a requested pass, the current one last.
+    requested_zones: Vec<ZoneId>,
+    /// By zone: the column that was verified since this drive's own last visit.
+    verified_allocations: Vec<AllocationId>,
+    /// Keeps concurrent scrubs of one segment from counting its damage twice.
+    damaged_allocations: BTreeMap<ZoneId, AllocationId>,
+    counters: ScrubStatus,
 }
 
 impl Scrubber {
     pub fn new(cluster: ClusterClient, drive: Arc<DriveService>) -> Self {
+        let state = State {
+            requested_zones: Vec::new(),
+            verified_allocations: vec![
+                AllocationId::default();
+                drive.geometry().zone_count as usize
+            ],
+            damaged_allocations: BTreeMap::new(),
+            counters: ScrubStatus::default(),
+        };
         Self {
             cluster,
             drive,
-            state: Mutex::default(),
+            state: Mutex::new(state),
             requested: Notify::new(),
         }
     }
@@ -47,26 +69,34 @@ impl Scrubber {
     }
 
     pub fn request_pass(&self) {
-        self.state.lock().requested_zone_count = self.count_data_zones();
+        // In a common order, the drives of a segment would all reach it at the same time.
+        let mut zones = Vec::from_iter((1..=self.count_data_zones()).map(ZoneId));
+        zones.sort_by_cached_key(|_| self.cluster.environment().generate_u64());
+        let mut state = self.state.lock();
+        state.requested_zones = zones;
+        state.verified_allocations.fill(AllocationId::default());
         self.requested.notify_one();
     }
 
     pub fn add_to_status(&self, status: &mut ScrubStatus) {
         let state = self.state.lock();
-        status.pending_drive_count += u32::from(state.requested_zone_count > 0);
-        status.verified_bytes += state.verified_bytes;
-        status.damaged_column_count += state.damaged_column_count;
+        status.pending_drive_count += u32::from(!state.requested_zones.is_empty());
+        status.verified_bytes += state.counters.verified_bytes;
+        status.damaged_column_count += state.counters.damaged_column_count;
+        status.wrong_parity_column_count += state.counters.wrong_parity_column_count;
     }
 
     /// Visits each zone once per `period`, and all zones within the first half of it.
     pub async fn run_periodic_scrubs(self: Arc<Self>, period: Duration) {
         let zone_count = self.count_data_zones();
         let interval = (period / zone_count).max(Duration::from_millis(1));
-        // The position follows from the wall time, so a restart resumes without stored state.
+        // The position follows from the wall time, so a restart resumes without stored state. The
+        // offset keeps the drives of a segment, whose zones have similar indexes, from reaching it together.
         let wall_time = self.cluster.environment().get_wall_time();
         let elapsed = wall_time.duration_since(UNIX_EPOCH).unwrap_or_default();
-        let mut index =
-            (elapsed.as_millis() / interval.as_millis() % u128::from(zone_count)) as u32;
+        let mut index = ((elapsed.as_millis() / interval.as_millis()
+            + u128::from(self.drive.id().0))
+            % u128::from(zone_count)) as u32;
         // The length of the downtime is unknown, so a second cursor moves backward through the zones
         // that it may have skipped, until it meets the first. The unvisited zones start at `index`.
         let mut unvisited_count = zone_count;
@@ -95,15 +125,11 @@ impl Scrubber {
     /// A new request restarts the pass.
     async fn run_requested_pass(&self) {
         loop {
-            let zone = self.state.lock().requested_zone_count;
-            if zone == 0 {
+            let Some(&zone) = self.state.lock().requested_zones.last() else {
                 return;
-            }
-            self.scrub_zone(ZoneId(zone)).await;
-            let mut state = self.state.lock();
-            if state.requested_zone_count == zone {
-                state.requested_zone_count -= 1;
-            }
+            };
+            self.scrub_zone(zone).await;
+            (self.state.lock().requested_zones).pop_if(|last| *last == zone);
         }
     }
 
@@ -130,30 +156,112 @@ impl Scrubber {
         let Some(header) = self.drive.load_header(zone).await? else {
             return Ok(());
         };
-        let Some(segment) = find_segment(&self.cluster, header.segment).await? else {
+        let take_mark =
+            || std::mem::take(&mut self.state.lock().verified_allocations[zone.0 as usize]);
+        if take_mark() == header.allocation {
             return Ok(());
+        }
+        let location = ColumnLocation {
+            drive: self.drive.id(),
+            zone,
+            allocation: header.allocation,
         };
-        let reference = segment.list_columns().find(|reference| {
-            let location = reference.location;
-            (location.drive, location.zone, location.allocation)
-                == (self.drive.id(), zone, header.allocation)
-        });
-        let Some(reference) = reference else {
-            return Ok(());
-        };
-        let cell_block_count = self.cluster.get_map().parameters.max_cell_block_count();
-        let end_block = reference.committed_block_count;
-        for first_block in (0..end_block).step_by(cell_block_count as usize) {
-            let blocks = first_block..end_block.min(first_block + cell_block_count);
-            if !verify_blocks(&self.drive, reference, blocks.clone()).await? {
-                report_damage(&self.cluster, reference).await?;
-                // The zone of a freed or moved column has lost its header.
-                let is_damaged = self.drive.load_header(zone).await? == Some(header);
-                self.state.lock().damaged_column_count += u64::from(is_damaged);
-                return Ok(());
-            }
-            self.state.lock().verified_bytes += (blocks.len() * BLOCK_SIZE_BYTES) as u64;
+        if let Some(segment) = find_segment(&self.cluster, header.segment).await?
+            && segment.layout.columns.contains(&location)
+        {
+            let result = self.verify_segment(&segment).await;
+            take_mark();
+            result?;
         }
         Ok(())
+    }
+
+    /// Continues without a column that is damaged or does not answer, whose drive then gets no mark.
+    async fn verify_segment(&self, segment: &Segment) -> Result<()> {
+        let mut columns = Vec::from_iter(segment.list_columns());
+        let mut wrong_columns = BTreeSet::new();
+        let seed = self.cluster.environment().generate_u64();
+        let end_block = segment.committed_block_count;
+        for first_block in (0..end_block).step_by(MAX_SCRUB_BLOCK_COUNT as usize) {
+            let blocks = first_block..end_block.min(first_block + MAX_SCRUB_BLOCK_COUNT);
+            let calls = columns.iter().map(|&reference| {
+                let blocks = blocks.clone();
+                self.fetch_digest(ScrubBlocks {
+                    reference,
+                    blocks,
+                    seed,
+                })
+            });
+            let results = try_join_all(calls).await?;
+            let digests: Vec<_>;
+            (columns, digests) = std::iter::zip(columns, results)
+                .filter_map(|(column, digest)| Some((column, digest?)))
+                .unzip();
+            let has_placeholder = (segment.list_losses().flat_map(|(_, loss)| &loss.blocks))
+                .any(|lost| lost.start < blocks.end && blocks.start < lost.end);
+            if columns.len() < segment.layout.columns.len() || has_placeholder {
+                continue;
+            }
+            let indexes = find_wrong_parity(&digests).into_iter();
+            wrong_columns.extend(indexes.map(|index| columns[usize::from(index)]));
+        }
+        for column in wrong_columns {
+            tracing::error!(?column, "parity does not match its data");
+            report_damage(&self.cluster, column).await?;
+            self.state.lock().counters.wrong_parity_column_count += 1;
+        }
+        Ok(())
+    }
+
+    /// Returns `None` for a damaged column, and for a column of another drive that does not answer.
+    async fn fetch_digest(&self, request: ScrubBlocks) -> Result<Option<Bytes>> {
+        let drive = request.reference.location.drive;
+        if drive == self.drive.id() {
+            return self.scrub_blocks(request).await;
+        }
+        if !self.cluster.get_map().get_drive_health(drive).is_readable() {
+            return Ok(None);
+        }
+        let call = (self.cluster).call_drive(drive, &request, Vec::new(), PEER_TIMEOUT);
+        let digest = call.await.ok().and_then(|(digest, _)| digest);
+        Ok(digest.filter(|digest| digest.len() == DIGEST_BYTES))
+    }
+
+    pub async fn scrub_blocks(&self, request: ScrubBlocks) -> Result<Option<Bytes>> {
+        let ScrubBlocks {
+            reference,
+            blocks,
+            seed,
+        } = request;
+        let ColumnLocation {
+            zone, allocation, ..
+        } = reference.location;
+        if !(1..=MAX_SCRUB_BLOCK_COUNT as usize).contains(&blocks.len()) {
+            let reason =
+                format!("blocks is {blocks:?}, expected 1 to {MAX_SCRUB_BLOCK_COUNT} blocks");
+            return Err(Error::InvalidRequest { reason });
+        }
+        let cell_block_count = self.cluster.get_map().parameters.max_cell_block_count();
+        let mut digest = ColumnDigest::new(seed);
+        for first_block in blocks.clone().step_by(cell_block_count as usize) {
+            let cell = first_block..blocks.end.min(first_block.saturating_add(cell_block_count));
+            let Some(data) = read_intact_blocks(&self.drive, reference, cell).await? else {
+                report_damage(&self.cluster, reference).await?;
+                // The zone of a freed or moved column has lost its header.
+                let header = self.drive.load_header(zone).await?;
+                let state = &mut *self.state.lock();
+                state.counters.damaged_column_count += u64::from(
+                    header == Some(create_header(reference))
+                        && state.damaged_allocations.insert(zone, allocation) != Some(allocation),
+                );
+                return Ok(None);
+            };
+            digest.add_blocks(first_block, &data);
+            self.state.lock().counters.verified_bytes += data.len() as u64;
+        }
+        if blocks.end == reference.committed_block_count {
+            self.state.lock().verified_allocations[zone.0 as usize] = allocation;
+        }
+        Ok(Some(digest.into_bytes()))
     }
 }

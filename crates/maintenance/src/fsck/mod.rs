@@ -6,7 +6,8 @@
 mod namespace;
 mod segments;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use serde::Serialize;
@@ -29,8 +30,11 @@ pub struct FsckReport {
     pub live_bytes: u64,
     /// Segments with an unreadable or damaged column. That alone is no inconsistency.
     pub degraded_segment_count: u64,
-    /// Files with bytes in an unreadable or damaged column of a segment with more than two of those.
+    /// The keys of `lost_ranges`.
     pub lost_paths: Vec<String>,
+    /// By path, the bytes that could not be decoded, and those in an unreadable or damaged column
+    /// of a segment with more than two such columns.
+    pub lost_ranges: BTreeMap<String, Vec<Range<u64>>>,
     /// Disagreements between the namespace, the extents and the zones.
     pub errors: Vec<String>,
 }
@@ -49,6 +53,17 @@ struct Suspect {
     change_time: Option<Timestamp>,
 }
 
+fn merge_ranges(ranges: &mut Vec<Range<u64>>) {
+    ranges.sort_by_key(|range| range.start);
+    ranges.dedup_by(|next, previous| {
+        let is_merged = next.start <= previous.end;
+        if is_merged {
+            previous.end = previous.end.max(next.end);
+        }
+        is_merged
+    });
+}
+
 /// Needs admin credentials. Fails if a shard does not answer.
 pub async fn check_filesystem(cluster: &ClusterClient) -> Result<FsckReport> {
     let mut inspections = Inspections::new();
@@ -61,19 +76,22 @@ pub async fn check_filesystem(cluster: &ClusterClient) -> Result<FsckReport> {
         if let Some((suspects, lost_inodes)) = &earlier {
             check.suspects.retain(|suspect| suspects.contains(suspect));
             check
-                .lost_inodes
-                .retain(|inode| lost_inodes.contains(inode));
+                .lost_ranges
+                .retain(|inode, _| lost_inodes.contains(inode));
         }
         pass_count += 1;
         if pass_count == MAX_PASS_COUNT
-            || (check.suspects.is_empty() && check.lost_inodes.is_empty())
+            || (check.suspects.is_empty() && check.lost_ranges.is_empty())
         {
+            check.lost_ranges.values_mut().for_each(merge_ranges);
+            let lost_ranges = namespace.index_by_path(&check.lost_ranges);
             return Ok(FsckReport {
                 inode_count: namespace.inodes.len() as u64,
                 segment_count: check.segment_count,
                 live_bytes: check.live_bytes,
                 degraded_segment_count: check.degraded_segment_count,
-                lost_paths: namespace.list_paths(&check.lost_inodes),
+                lost_paths: lost_ranges.keys().cloned().collect(),
+                lost_ranges,
                 errors: check
                     .suspects
                     .into_iter()
@@ -81,7 +99,7 @@ pub async fn check_filesystem(cluster: &ClusterClient) -> Result<FsckReport> {
                     .collect(),
             });
         }
-        earlier = Some((check.suspects, check.lost_inodes));
+        earlier = Some((check.suspects, check.lost_ranges.into_keys().collect()));
         tokio::time::sleep(RECHECK_INTERVAL).await;
     }
 }

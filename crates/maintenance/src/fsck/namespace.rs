@@ -107,17 +107,16 @@ impl Namespace {
         }
     }
 
-    /// Returns every path of `inodes`, and the id of those that have none.
-    pub fn list_paths(&self, inodes: &BTreeSet<InodeId>) -> Vec<String> {
-        let (mut paths, mut unnamed_inodes) = (Vec::new(), inodes.clone());
+    /// Returns each value under every path of its inode, or under the id of an inode that has none.
+    pub fn index_by_path<T: Clone>(&self, values: &BTreeMap<InodeId, T>) -> BTreeMap<String, T> {
+        let (mut paths, mut unnamed) = (BTreeMap::new(), values.clone());
         self.walk_entries(|path, entry| {
-            if inodes.contains(&entry.target.inode) {
-                unnamed_inodes.remove(&entry.target.inode);
-                paths.push(path.to_owned());
+            if let Some(value) = values.get(&entry.target.inode) {
+                unnamed.remove(&entry.target.inode);
+                paths.insert(path.to_owned(), value.clone());
             }
         });
-        paths.extend(unnamed_inodes.iter().map(InodeId::to_string));
-        paths.sort();
+        paths.extend((unnamed.into_iter()).map(|(inode, value)| (inode.to_string(), value)));
         paths
     }
 
@@ -282,8 +281,11 @@ mod tests {
     fn check_accepts_hard_links_and_unlinked_files() {
         let namespace = create_namespace();
         assert_eq!(namespace.list_messages(), [""; 0]);
-        let paths = namespace.list_paths(&[InodeId(3), InodeId(4)].into());
-        assert_eq!(paths, ["/data/file", "/link", "inode 0x4"]);
+        let paths = namespace.index_by_path(&[(InodeId(3), ()), (InodeId(4), ())].into());
+        assert_eq!(
+            Vec::from_iter(paths.into_keys()),
+            ["/data/file", "/link", "inode 0x4"]
+        );
     }
 
     #[test]

@@ -1,12 +1,14 @@
 //! Checks extents against segments, and segments against the zones on the nodes.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::cluster::ClusterMap;
 use shinglefs_protocol::file::GetExtents;
+use shinglefs_protocol::loss::ColumnLoss;
 use shinglefs_protocol::segment::{Extent, Segment};
 use shinglefs_protocol::worker::{ColumnReference, InspectColumns};
 use shinglefs_protocol::{
@@ -28,7 +30,8 @@ pub struct SegmentCheck {
     pub segment_count: u64,
     pub live_bytes: u64,
     pub degraded_segment_count: u64,
-    pub lost_inodes: BTreeSet<InodeId>,
+    /// Unsorted, and they may overlap.
+    pub lost_ranges: BTreeMap<InodeId, Vec<Range<u64>>>,
 }
 
 /// The result for each column whose drive answered.
@@ -63,12 +66,23 @@ impl SegmentCheck {
             }
             check.add_segment(&listed, &extents, &current, &map, inspections);
         }
+        for segment in map.list_shards().map(SegmentId::for_lost_bytes) {
+            for live in list_live_extents(cluster, segment, usize::MAX).await? {
+                *mapped_bytes.entry(live.inode).or_default() += u64::from(live.extent.length_bytes);
+                check.add_lost_extent(live.inode, live.extent);
+            }
+        }
         for (inode, attributes) in &namespace.inodes {
             if mapped_bytes.get(inode).copied().unwrap_or(0) != attributes.allocated_bytes {
                 check.add_suspects(check_file(cluster, *inode).await?);
             }
         }
         Ok(check)
+    }
+
+    fn add_lost_extent(&mut self, inode: InodeId, extent: Extent) {
+        let ranges = self.lost_ranges.entry(inode).or_default();
+        ranges.push(extent.file_offset..extent.end_offset());
     }
 
     fn add_suspects(&mut self, messages: impl IntoIterator<Item = String>) {
@@ -137,20 +151,23 @@ impl SegmentCheck {
                 ));
             }
             if is_valid != Some(true) || is_damaged {
-                erased_columns.insert(u32::from(column));
+                erased_columns.insert(column);
             }
         }
         self.degraded_segment_count += u64::from(!erased_columns.is_empty());
-        if erased_columns.len() > PARITY_COLUMN_COUNT {
-            let is_lost = |extent: &Extent| {
-                let cell_bytes = extent.stripe.cell_payload_bytes().max(1);
-                let last_offset = extent.stripe_offset + extent.length_bytes.saturating_sub(1);
-                let mut columns = extent.stripe_offset / cell_bytes..=last_offset / cell_bytes;
-                columns.any(|column| erased_columns.contains(&column))
-            };
-            let lost_extents = extents.iter().filter(|(_, extent)| is_lost(extent));
-            self.lost_inodes
-                .extend(lost_extents.map(|(inode, _)| *inode));
+        let whole_column = ColumnLoss {
+            blocks: Vec::from_iter(std::iter::once(0..u32::MAX)),
+            ..ColumnLoss::default()
+        };
+        if erased_columns.len() <= PARITY_COLUMN_COUNT {
+            erased_columns.clear();
+        }
+        for &(inode, extent) in extents {
+            let erased_parts = (erased_columns.iter())
+                .flat_map(|&column| whole_column.clip_extent(column, extent));
+            for part in erased_parts.chain(current.list_lost_parts(extent)) {
+                self.add_lost_extent(inode, part);
+            }
         }
         self.add_suspects(
             problems
@@ -262,10 +279,11 @@ async fn check_file(cluster: &ClusterClient, inode: InodeId) -> Result<Vec<Strin
             .filter_map(|extent| extent.clip_to_range(offset..page.end_offset))
         {
             extent_bytes += u64::from(extent.length_bytes);
-            if !page
-                .layouts
-                .iter()
-                .any(|layout| layout.id == extent.stripe.segment)
+            if !extent.is_lost()
+                && !page
+                    .layouts
+                    .iter()
+                    .any(|layout| layout.id == extent.stripe.segment)
             {
                 problems.push(format!(
                     "{inode} refers to the missing {}",
@@ -329,13 +347,13 @@ mod tests {
         let check =
             check_segment(|_, inspections| inspections.retain(|reference, _| reference.column > 1));
         assert_eq!(check.degraded_segment_count, 1);
-        assert!(check.suspects.is_empty() && check.lost_inodes.is_empty());
+        assert!(check.suspects.is_empty() && check.lost_ranges.is_empty());
     }
 
     #[test]
     fn three_erasures_lose_only_files_in_those_columns() {
         let check = check_segment(|segment, _| segment.damaged_columns = 0b10_0000_0101);
-        assert_eq!(check.lost_inodes, [InodeId(0), InodeId(2)].into());
+        assert!(check.lost_ranges.into_keys().eq([InodeId(0), InodeId(2)]));
     }
 
     #[test]

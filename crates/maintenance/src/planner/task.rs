@@ -79,11 +79,9 @@ pub async fn rebuild_column(
     class: IoClass,
     preemption: DropGuard,
 ) -> Result<()> {
-    let Segment {
-        layout,
-        committed_block_count: block_count,
-        ..
-    } = seal_segment(&cluster, segment).await?;
+    let row = seal_segment(&cluster, segment).await?;
+    let is_damaged = row.is_column_damaged(column);
+    let (layout, block_count) = (row.layout, row.committed_block_count);
     let (segment, source) = (layout.id, layout.columns[usize::from(column)]);
     let destination = query_shard(
         &cluster,
@@ -101,6 +99,7 @@ pub async fn rebuild_column(
                 column,
                 block_count,
                 destination,
+                is_damaged,
                 class,
             };
             let call = call_worker(&cluster, node, request);
@@ -111,10 +110,9 @@ pub async fn rebuild_column(
         })),
     };
     // The column is not at `destination`, so that source makes the shard release the zone.
-    let source = if result == Some(Ok(())) {
-        source
-    } else {
-        destination
+    let (source, loss) = match &result {
+        Some(Ok(loss)) => (source, loss.clone()),
+        _ => (destination, Default::default()),
     };
     let is_replaced = query_shard(
         &cluster,
@@ -123,6 +121,7 @@ pub async fn rebuild_column(
             column,
             source,
             destination,
+            loss,
         },
     )
     .await?;

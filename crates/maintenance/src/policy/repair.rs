@@ -20,6 +20,10 @@ pub struct ColumnFaults {
     pub draining: u16,
     /// On the same node as an earlier column that stays, because a drive was moved.
     pub colocated: u16,
+    /// Has lost blocks, and a drive that was absent at its rebuild has returned.
+    pub restorable: u16,
+    /// Files have lost bytes that an absent drive may restore, so cleaning cannot free the segment.
+    pub is_pinned: bool,
 }
 
 impl ColumnFaults {
@@ -51,6 +55,14 @@ impl ColumnFaults {
                 }
             }
         }
+        for (column, loss) in segment.list_losses() {
+            for (_, zone) in &loss.absent_zones {
+                faults.restorable |=
+                    u16::from(topology.get_health(zone.drive).is_readable()) << column;
+                faults.is_pinned |= topology.find_node(zone.drive).is_some();
+            }
+        }
+        faults.is_pinned &= (segment.loss.as_ref()).is_some_and(|loss| loss.live_bytes > 0);
         faults
     }
 
@@ -88,10 +100,16 @@ pub fn select_repair(
     }
     let is_urgent = faults.count_erasures() >= PARITY_COLUMN_COUNT;
     let overdue = if is_urgent { faults.overdue } else { 0 };
-    let mut columns = [faults.lost, overdue, faults.colocated, faults.draining]
-        .into_iter()
-        .flat_map(|bits| (0..u16::BITS as u8).filter(move |column| bits >> column & 1 == 1))
-        .peekable();
+    let mut columns = [
+        faults.lost,
+        overdue,
+        faults.restorable,
+        faults.colocated,
+        faults.draining,
+    ]
+    .into_iter()
+    .flat_map(|bits| (0..u16::BITS as u8).filter(move |column| bits >> column & 1 == 1))
+    .peekable();
     columns.peek()?;
     let columns: Vec<u8> = columns
         .filter(|&column| {
@@ -102,8 +120,8 @@ pub fn select_repair(
     let column = columns.iter().cycle().nth(failure_count as usize).copied();
 
     let utilization = topology.get_utilization(segment);
-    let can_evacuate =
-        utilization.is_some_and(|value| has_writable_segment || topology.has_yield(value));
+    let can_evacuate = !faults.is_pinned
+        && utilization.is_some_and(|value| has_writable_segment || topology.has_yield(value));
     let is_mostly_dead = utilization.is_some_and(|value| value < MAX_EVACUATION_UTILIZATION);
     let prefers_evacuation = match failure_count {
         0 => is_mostly_dead && !is_urgent,

@@ -65,7 +65,7 @@ impl Survey {
             if faults != ColumnFaults::default() {
                 survey.add_faulty_segment(segment, faults, history, input);
             }
-            if !faults.is_unreadable() {
+            if !faults.is_unreadable() && !faults.is_pinned {
                 candidates.add_segment(segment, history, input);
             }
         }

@@ -54,6 +54,7 @@ pub fn create_segment(id: u64, column_count: u64, live_fraction: f64) -> Segment
         committed_block_count: parameters.column_block_count(),
         live_bytes: (capacity_bytes as f64 * live_fraction) as u64,
         damaged_columns: 0,
+        loss: None,
         creation_time: Timestamp::default(),
         write_clock_bytes: 0,
     }

@@ -16,6 +16,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use shinglefs_erasure::{BlockAddress, extract_payload};
 use shinglefs_protocol::drive::IoClass;
 use shinglefs_protocol::file::GetExtents;
+use shinglefs_protocol::loss::{ColumnLoss, MarkExtentsLost};
 use shinglefs_protocol::maintenance::{ExtentMove, LiveExtent, RelocateExtents};
 use shinglefs_protocol::segment::{Extent, OLDEST_GENERATION, SegmentLayout, Stream};
 use shinglefs_protocol::worker::{CleanSegment, DefragmentFile};
@@ -27,7 +28,7 @@ use crate::policy::layout::{
     ColumnRun, Fragment, Piece, StripePacker, add_max_padding, plan_reads, select_short_extents,
     take_long_lived_extents,
 };
-use crate::query::{list_live_extents, query_shard, run_with_timeout};
+use crate::query::{find_segment, list_live_extents, query_shard, run_with_timeout};
 
 /// Bytes in memory per byte of a window: its payload, the previous window's remainder, and either
 /// the blocks being read or the stripes being written.
@@ -57,6 +58,7 @@ impl Worker {
         } = request;
         let mut extents =
             list_live_extents(&self.cluster, layout.id, MAX_TASK_EXTENT_COUNT).await?;
+        let is_complete = extents.len() < MAX_TASK_EXTENT_COUNT;
         // Each window is then one contiguous range of every column.
         extents.sort_by_key(|live| (live.extent.stripe.first_block, live.extent.stripe_offset));
         // A second destination must not take the last of the cleaner's reserve.
@@ -67,7 +69,16 @@ impl Worker {
                 .await?;
         }
         self.copy_victim_extents(&layout, &extents, generation, class)
-            .await
+            .await?;
+        match find_segment(&self.cluster, layout.id).await? {
+            Some(segment) if is_complete => Err(Error::Unavailable {
+                reason: format!(
+                    "{} keeps {} bytes that only an absent drive can restore",
+                    layout.id, segment.live_bytes
+                ),
+            }),
+            _ => Ok(()),
+        }
     }
 
     async fn copy_victim_extents(
@@ -87,7 +98,8 @@ impl Worker {
         let min_bytes = self.cluster.get_map().parameters.max_cell_payload_bytes() / 2;
         let mut offset = 0;
         while offset != u64::MAX {
-            let page = query_shard(&self.cluster, GetExtents { inode, offset }).await?;
+            let mut page = query_shard(&self.cluster, GetExtents { inode, offset }).await?;
+            page.extents.retain(|extent| !extent.is_lost());
             let extents = select_short_extents(&page.extents, min_bytes);
             let extents = extents.into_iter().map(|extent| (inode, extent)).collect();
             self.copy_extents(inode.shard(), extents, page.layouts, 0, IoClass::Clean)
@@ -200,15 +212,13 @@ impl Copy<'_> {
             .layouts
             .get(&segment)
             .ok_or(Error::UnknownSegment { segment })?;
-        let reader = &self.worker.reader;
-        let read = reader.read_column(
-            layout,
-            column,
-            blocks.start,
-            blocks.len() as u32,
-            self.class,
-        );
-        let data = run_with_timeout(STEP_TIMEOUT, "a column read", read).await?;
+        let read = (self.worker).salvage_column(layout, column, blocks.clone(), self.class, false);
+        let (data, loss) = read.await?;
+        let (fragments, extents) = split_fragments(fragments, column, &loss);
+        if !extents.is_empty() && loss.absent_zones.is_empty() {
+            let shard = self.shard;
+            query_shard(&self.worker.cluster, MarkExtentsLost { shard, extents }).await?;
+        }
         let first = BlockAddress {
             segment,
             column,
@@ -282,4 +292,28 @@ impl Copy<'_> {
         }
         Ok(())
     }
+}
+
+/// Returns the readable and the lost parts of `fragments`, which lie in `column`.
+fn split_fragments(
+    fragments: Vec<Fragment>,
+    column: u8,
+    loss: &ColumnLoss,
+) -> (Vec<Fragment>, Vec<(InodeId, Extent)>) {
+    let (mut readable, mut lost) = (Vec::new(), Vec::new());
+    for Fragment { inode, extent } in fragments {
+        let clip_fragment = |range| {
+            extent
+                .clip_to_range(range)
+                .map(|extent| Fragment { inode, extent })
+        };
+        let mut start = 0;
+        for part in loss.clip_extent(column, extent) {
+            readable.extend(clip_fragment(start..part.file_offset));
+            lost.push((inode, part));
+            start = part.end_offset();
+        }
+        readable.extend(clip_fragment(start..u64::MAX));
+    }
+    (readable, lost)
 }

@@ -6,6 +6,7 @@
 mod budget;
 mod copy;
 mod rebuild;
+mod salvage;
 
 use std::time::Duration;
 

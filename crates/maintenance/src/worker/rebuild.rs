@@ -3,22 +3,27 @@
 use bytes::Bytes;
 use futures::future::try_join;
 use shinglefs_protocol::drive::{AppendBlocks, FinishZone, IoClass};
+use shinglefs_protocol::loss::ColumnLoss;
 use shinglefs_protocol::worker::RebuildColumn;
 use shinglefs_protocol::{BLOCK_SIZE_BYTES, LeaseEpoch, Result};
 use shinglefs_storage::DriveService;
 
-use super::{STEP_TIMEOUT, Worker};
-use crate::query::run_with_timeout;
+use super::Worker;
 
 impl Worker {
-    /// Appends only blocks that passed their writer's hashes (I9). Each cell is appended while
-    /// the next one is read, so a task holds one cell outside the memory budget.
-    pub async fn rebuild_column(&self, drive: &DriveService, request: RebuildColumn) -> Result<()> {
+    /// Appends only blocks that passed their writer's hashes (I9), and placeholders. Each cell is
+    /// appended while the next one is read, so a task holds one cell outside the memory budget.
+    pub async fn rebuild_column(
+        &self,
+        drive: &DriveService,
+        request: RebuildColumn,
+    ) -> Result<ColumnLoss> {
         let RebuildColumn {
             layout,
             column,
             block_count,
             destination: location,
+            is_damaged,
             class,
         } = request;
         let cell_block_count = self.cluster.get_map().parameters.max_cell_block_count();
@@ -35,7 +40,7 @@ impl Worker {
             };
             drive.append_blocks(append, blocks).await
         };
-        let mut previous_cell = None;
+        let (mut previous_cell, mut loss) = (None, ColumnLoss::default());
         for first_block in (0..block_count).step_by(cell_block_count as usize) {
             let block_count = cell_block_count.min(block_count - first_block);
             let length_bytes = block_count as usize * BLOCK_SIZE_BYTES;
@@ -50,14 +55,15 @@ impl Worker {
             let _permit = memory
                 .reserve_bytes((source_count + 1) * length_bytes)
                 .await;
-            let read = self
-                .reader
-                .read_column(&layout, column, first_block, block_count, class);
-            let read = run_with_timeout(STEP_TIMEOUT, "a column read", read);
-            let ((), blocks) = try_join(append_cell(previous_cell.take()), read).await?;
+            let range = first_block..first_block + block_count;
+            let read = self.salvage_column(&layout, column, range, class, is_damaged);
+            let ((), (blocks, cell_loss)) =
+                try_join(append_cell(previous_cell.take()), read).await?;
+            loss.append_loss(cell_loss);
             previous_cell = Some((first_block, blocks));
         }
         append_cell(previous_cell).await?;
-        drive.finish_zone(FinishZone { location }).await
+        drive.finish_zone(FinishZone { location }).await?;
+        Ok(loss)
     }
 }

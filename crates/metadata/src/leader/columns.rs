@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use shinglefs_protocol::cluster::PlaceColumn;
 use shinglefs_protocol::drive::{AllocationClass, BindZone, ColumnLocation, ResetZone};
+use shinglefs_protocol::loss::MarkExtentsLost;
 use shinglefs_protocol::maintenance::{
     AllocateColumn, FindOrphanZones, ReplaceColumn, ReportDamagedColumn,
 };
@@ -56,7 +57,7 @@ impl ShardLeader {
             && allocation <= last_issued
             && !soft.pending_allocations.contains(&allocation)
             && !soft.pending_columns.contains_key(&allocation)
-            && state.find_column(segment, location).is_none()
+            && !(state.get_segment(segment)).is_ok_and(|row| row.is_zone_needed(location))
     }
 
     pub(crate) async fn find_orphan_zones(
@@ -82,6 +83,10 @@ impl ShardLeader {
         request: ReportDamagedColumn,
     ) -> Result<()> {
         self.commit_action(Action::MarkDamagedColumn(request)).await
+    }
+
+    pub(crate) async fn mark_extents_lost(self: Arc<Self>, request: MarkExtentsLost) -> Result<()> {
+        self.commit_action(Action::MarkExtentsLost(request)).await
     }
 
     pub(crate) async fn allocate_column(
@@ -161,6 +166,7 @@ impl ShardLeader {
             column,
             source,
             destination,
+            loss,
         } = request;
         let _segment_guard = self.segment_mutex.lock(segment).await;
         self.confirm_leadership().await?;
@@ -202,6 +208,7 @@ impl ShardLeader {
                     expected_layout,
                     column,
                     destination,
+                    loss,
                 })
                 .await?;
             }

@@ -7,6 +7,7 @@ use shinglefs_protocol::file::{
     ChangeRange, CommitWrites, CreateInode, CreateLink, EntryTarget, RemoveEntry, RenameEntry,
     SetAttributes, SetLock, SetXattr, Timestamp,
 };
+use shinglefs_protocol::loss::{ColumnLoss, MarkExtentsLost};
 use shinglefs_protocol::maintenance::{NamespaceRepair, RelocateExtents, ReportDamagedColumn};
 use shinglefs_protocol::segment::{ReleaseSegment, SegmentLayout, SegmentLease, Stream};
 use shinglefs_protocol::session::RequestId;
@@ -45,9 +46,12 @@ pub enum Action {
         expected_layout: SegmentLayout,
         column: u8,
         destination: ColumnLocation,
+        #[serde(default)]
+        loss: ColumnLoss,
     },
     CollectGarbage(Garbage),
     RepairNamespace(Vec<NamespaceRepair>),
+    MarkExtentsLost(MarkExtentsLost),
 }
 
 /// State that the leader has found to be no longer needed.

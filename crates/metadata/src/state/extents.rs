@@ -132,7 +132,7 @@ impl ShardState {
         self.extents.insert((inode, file_offset), location);
         self.segment_index
             .insert((stripe.segment, inode, file_offset), ());
-        self.adjust_live_bytes(stripe.segment, i64::from(length_bytes));
+        self.account_extent(extent, 1);
         totals.allocated_bytes += i64::from(length_bytes);
         totals.extent_count += 1;
     }
@@ -142,7 +142,7 @@ impl ShardState {
         self.extents.remove(&(inode, extent.file_offset));
         self.segment_index
             .remove(&(segment, inode, extent.file_offset));
-        self.adjust_live_bytes(segment, -i64::from(extent.length_bytes));
+        self.account_extent(extent, -1);
         totals.allocated_bytes -= i64::from(extent.length_bytes);
         totals.extent_count -= 1;
     }
@@ -185,6 +185,31 @@ impl ShardState {
     pub(super) fn unmap_range(&mut self, inode: InodeId, range: Range<u64>) {
         let totals = self.clip_extents(inode, range);
         self.update_totals(inode, totals);
+    }
+
+    /// Remaps the bytes that still map as `source` says, and returns their number.
+    pub(super) fn remap_extent(
+        &mut self,
+        inode: InodeId,
+        source: &Extent,
+        destination: &Extent,
+    ) -> u64 {
+        let mut remapped_bytes = 0;
+        let source_range = source.file_offset..source.end_offset();
+        let copies: Vec<_> = self
+            .list_extents(inode, source_range.clone())
+            .filter_map(|current| {
+                let overlap = current.clip_to_range(source_range.clone())?;
+                let range = overlap.file_offset..overlap.end_offset();
+                let is_unchanged = source.clip_to_range(range.clone())? == overlap;
+                destination.clip_to_range(range).filter(|_| is_unchanged)
+            })
+            .collect();
+        for copy in copies {
+            self.map_extent(inode, copy);
+            remapped_bytes += u64::from(copy.length_bytes);
+        }
+        remapped_bytes
     }
 
     /// Maps the range of a validated `extent`, replacing what it overlaps.

@@ -232,20 +232,7 @@ impl ShardState {
             destination,
         } in &request.moves
         {
-            let source_range = source.file_offset..source.end_offset();
-            let copies: Vec<_> = self
-                .list_extents(*inode, source_range.clone())
-                .filter_map(|current| {
-                    let overlap = current.clip_to_range(source_range.clone())?;
-                    let range = overlap.file_offset..overlap.end_offset();
-                    let is_unchanged = source.clip_to_range(range.clone())? == overlap;
-                    destination.clip_to_range(range).filter(|_| is_unchanged)
-                })
-                .collect();
-            for copy in copies {
-                self.map_extent(*inode, copy);
-                remapped_bytes += u64::from(copy.length_bytes);
-            }
+            remapped_bytes += self.remap_extent(*inode, source, destination);
             self.counters.cleaner_bytes_written += u64::from(destination.length_bytes);
         }
         self.commit_stripes(destinations);

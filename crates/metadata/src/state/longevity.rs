@@ -28,7 +28,10 @@ impl ShardState {
     ///
     /// Does nothing if `replaced` has no data, or if either inode is on another shard.
     pub(super) fn record_replacement(&mut self, replaced: InodeId, successor: InodeId) {
-        let Some(extent) = self.list_extents(replaced, 0..u64::MAX).next() else {
+        let Some(extent) = self
+            .list_extents(replaced, 0..u64::MAX)
+            .find(|extent| !extent.is_lost())
+        else {
             return;
         };
         let is_old = self.is_old_segment(&self.segments[&extent.stripe.segment]);

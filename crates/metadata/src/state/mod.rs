@@ -14,6 +14,7 @@ mod intents;
 mod lifetime;
 mod locks;
 mod longevity;
+mod losses;
 mod namespace;
 mod packed_items;
 mod paged_map;
@@ -69,6 +70,8 @@ struct Counters {
     user_bytes_written: u64,
     cleaner_bytes_written: u64,
     repair_bytes_written: u64,
+    #[serde(default)]
+    lost_bytes: u64,
 }
 
 /// The values of the command that is being applied.
@@ -170,9 +173,11 @@ impl ShardState {
                 expected_layout,
                 column,
                 destination,
+                loss,
             } => {
-                self.replace_column(&expected_layout, column, destination)?;
+                self.replace_column(&expected_layout, column, destination, loss)?;
             }
+            Action::MarkExtentsLost(request) => self.mark_extents_lost(&request),
             Action::CollectGarbage(garbage) => self.collect_garbage(garbage),
             Action::RepairNamespace(repairs) => self.repair_namespace(context.time, repairs),
         }

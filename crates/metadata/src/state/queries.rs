@@ -10,7 +10,7 @@ use shinglefs_protocol::cluster::ShardReport;
 use shinglefs_protocol::drive::ColumnLocation;
 use shinglefs_protocol::file::{Attributes, ExtentPage, MAX_EXTENT_COUNT};
 use shinglefs_protocol::maintenance::{ListInodes, ListLiveExtents, LiveExtent};
-use shinglefs_protocol::segment::Segment;
+use shinglefs_protocol::segment::{Extent, Segment};
 use shinglefs_protocol::{
     BLOCK_PAYLOAD_BYTES, BLOCK_SIZE_BYTES, FileError, InodeId, PARITY_COLUMN_COUNT, SegmentId,
     SessionId, ShardId,
@@ -49,7 +49,7 @@ impl ShardState {
                 page.end_offset = extent.file_offset;
                 break;
             }
-            if segments.insert(extent.stripe.segment) {
+            if !extent.is_lost() && segments.insert(extent.stripe.segment) {
                 page.layouts
                     .push(self.segments[&extent.stripe.segment].layout.clone());
             }
@@ -58,21 +58,32 @@ impl ShardState {
         Ok(page)
     }
 
-    pub fn list_live_extents(&self, request: &ListLiveExtents) -> Vec<LiveExtent> {
-        let (inode, offset) = request.after.unwrap_or_default();
+    /// Iterates over the extents that refer to `segment`, by inode and file offset.
+    pub(super) fn list_segment_extents(
+        &self,
+        segment: SegmentId,
+        after: Option<(InodeId, u64)>,
+    ) -> impl Iterator<Item = (InodeId, Extent)> {
+        let (inode, offset) = after.unwrap_or_default();
         self.segment_index
-            .iter_from((request.segment, inode, offset))
-            .take_while(|((segment, ..), ())| *segment == request.segment)
+            .iter_from((segment, inode, offset))
+            .take_while(move |((owner, ..), ())| *owner == segment)
             .map(|((_, inode, offset), ())| (inode, offset))
-            .filter(|key| Some(*key) != request.after)
-            .take(MAX_EXTENT_COUNT)
+            .filter(move |key| Some(*key) != after)
             .map(|(inode, offset)| {
                 let item = self.extents.get_previous(&(inode, offset));
-                LiveExtent {
-                    inode,
-                    extent: item.expect("the index is exact").1.to_extent(offset),
-                    is_long_lived: self.is_long_lived(inode, &self.segments[&request.segment]),
-                }
+                (inode, item.expect("the index is exact").1.to_extent(offset))
+            })
+    }
+
+    pub fn list_live_extents(&self, request: &ListLiveExtents) -> Vec<LiveExtent> {
+        let row = self.segments.get(&request.segment);
+        self.list_segment_extents(request.segment, request.after)
+            .take(MAX_EXTENT_COUNT)
+            .map(|(inode, extent)| LiveExtent {
+                inode,
+                extent,
+                is_long_lived: row.is_some_and(|row| self.is_long_lived(inode, row)),
             })
             .collect()
     }
@@ -123,6 +134,7 @@ impl ShardState {
             segment_count: self.segments.len() as u64,
             open_segment_count: self.open_segments.len() as u64,
             live_bytes: self.live_bytes_by_width.iter().sum(),
+            lost_bytes: self.counters.lost_bytes,
             live_raw_bytes: live_raw_bytes.sum(),
             user_bytes_written: self.counters.user_bytes_written,
             cleaner_bytes_written: self.counters.cleaner_bytes_written,

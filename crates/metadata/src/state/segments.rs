@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use shinglefs_protocol::drive::ColumnLocation;
 use shinglefs_protocol::file::MAX_EXTENT_COUNT;
+use shinglefs_protocol::loss::ColumnLoss;
 use shinglefs_protocol::maintenance::ReportDamagedColumn;
 use shinglefs_protocol::segment::{
     AcquiredSegment, Extent, ReleaseSegment, Segment, SegmentLayout, SegmentLease, SegmentState,
@@ -96,6 +97,7 @@ impl ShardState {
             committed_block_count: 0,
             live_bytes: 0,
             damaged_columns: 0,
+            loss: None,
             creation_time: context.time,
             write_clock_bytes: self.counters.user_bytes_written,
         };
@@ -285,6 +287,7 @@ impl ShardState {
         expected_layout: &SegmentLayout,
         column: u8,
         destination: ColumnLocation,
+        loss: ColumnLoss,
     ) -> Result<(), Refusal> {
         let is_expected = self
             .segments
@@ -299,7 +302,10 @@ impl ShardState {
         segment.damaged_columns &= !(1 << column);
         let column_bytes = u64::from(segment.committed_block_count) * BLOCK_SIZE_BYTES as u64;
         self.counters.repair_bytes_written += column_bytes;
-        self.zone_tasks.insert(source, ZoneTask::Reset);
+        self.set_column_loss(expected_layout.id, column, loss);
+        if !self.segments[&expected_layout.id].is_zone_needed(source) {
+            self.zone_tasks.insert(source, ZoneTask::Reset);
+        }
         self.zone_tasks.insert(destination, ZoneTask::Finish);
         Ok(())
     }

@@ -310,6 +310,7 @@ async fn zone_is_an_orphan_only_if_issued_and_neither_referenced_nor_pending() {
 
     for _ in 0..2 {
         let replace = ReplaceColumn {
+            loss: Default::default(),
             segment,
             column: 0,
             source,
@@ -323,6 +324,7 @@ async fn zone_is_an_orphan_only_if_issued_and_neither_referenced_nor_pending() {
     );
     cluster.replace_leader(SHARD).await;
     let replace = ReplaceColumn {
+        loss: Default::default(),
         segment,
         column: 0,
         source: moved,

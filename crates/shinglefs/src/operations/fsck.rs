@@ -24,8 +24,12 @@ pub async fn run_fsck(arguments: FsckArguments) -> Result<()> {
         for error in &report.errors {
             print_line(format!("inconsistent: {}", error.escape_debug()))?;
         }
-        for path in &report.lost_paths {
+        for (path, ranges) in &report.lost_ranges {
             print_line(format!("unreadable: {}", path.escape_debug()))?;
+            for range in ranges {
+                let length_bytes = range.end - range.start;
+                print_line(format!("  {length_bytes} bytes at offset {}", range.start))?;
+            }
         }
         print_line(format!(
             "{}: {} inodes, {} in {} segments, {} of them degraded",

@@ -38,6 +38,8 @@ async fn sum_progress(
             "{node} has restarted, which ended its scrub"
         );
         total.pending_drive_count += status.pending_drive_count;
+        total.wrong_parity_column_count +=
+            (status.wrong_parity_column_count).saturating_sub(baseline.wrong_parity_column_count);
         total.verified_bytes += status.verified_bytes - baseline.verified_bytes;
         total.damaged_column_count += status
             .damaged_column_count
@@ -80,6 +82,9 @@ pub async fn run_scrub(arguments: ScrubArguments) -> Result<()> {
         print_line(format!(
             "Found {count} damaged logs or snapshots on metadata drives; their nodes write them again."
         ))?;
+    }
+    if progress.wrong_parity_column_count > 0 {
+        print_line("Found parity that did not match its data, and reported it for repair. Test the memory of the hosts that write.".to_owned())?;
     }
     print_line(format!(
         "Verified {}, and reported {} damaged columns for repair.",

@@ -1,12 +1,13 @@
 //! The kinds of faults, and what each does to the cluster.
 
+use std::num::NonZeroU32;
 use std::sync::atomic::Ordering;
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use rand::seq::SliceRandom;
 use shinglefs_protocol::cluster::{AdminAction, NodeMode};
-use shinglefs_protocol::{BLOCK_SIZE_BYTES, NodeId, ZoneId};
+use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, BLOCK_SIZE_BYTES, NodeId, ZoneId};
 use shinglefs_zone::{Fault, ZonedDevice};
 
 use super::Injector;
@@ -16,6 +17,7 @@ use crate::profile::choose_value;
 
 /// A client that is silent for less than this keeps its sessions.
 const MAX_HARMLESS_SILENCE_MS: u64 = 8000;
+const HEAD_COUNT: NonZeroU32 = NonZeroU32::new(18).unwrap();
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FaultKind {
@@ -32,10 +34,14 @@ pub enum FaultKind {
     ConnectionReset,
     ClockStep,
     DriveStall,
+    /// All commands fail, or all transfers, or all writes, or the drive leaves the bus.
     DeadDrive,
+    /// One zone goes offline or read-only, or all zones of a data drive's head go offline.
     DeadZone,
+    /// On a data drive, some flips keep the block's CRC valid.
     BitFlip,
     UnreadableBlock,
+    /// A write lands on another block, or the flush after it loses it.
     MisdirectedWrite,
     OldDrives,
     EmptyDrives,
@@ -232,7 +238,7 @@ impl Injector {
                 tracing::info!(node, drive_index, "restoring an old drive");
                 let (drive, snapshot) = &self.snapshots[&node][drive_index];
                 drive.restore_snapshot(snapshot);
-                drive.emulator.clear_faults();
+                drive.clear_faults();
                 self.cluster.hosts[node].drives[drive_index] = drive.clone();
             }
         }
@@ -255,7 +261,7 @@ impl Injector {
                 generator.random(),
             )
         };
-        let (zone, block, _) = choose_block();
+        let (zone, block, variant) = choose_block();
         match kind {
             FaultKind::DriveStall => {
                 drive.pending_faults.lock().stall_end_ms =
@@ -263,18 +269,39 @@ impl Injector {
                 return;
             }
             FaultKind::DeadDrive => {
-                drive.inject_fault(Fault::DeadDrive);
+                match variant % 4 {
+                    0 => drive.inject_fault(Fault::DeadDrive),
+                    1 => drive.inject_fault(Fault::DeadMedium),
+                    2 => drive.inject_fault(Fault::FailedWrites),
+                    _ => drive.set_attached(false),
+                }
                 self.dead_drives.insert((node, drive_index));
+            }
+            FaultKind::DeadZone if drive_index > 0 && variant % 3 == 0 => {
+                drive.inject_fault(Fault::DeadHead {
+                    head: zone.0 % HEAD_COUNT,
+                    head_count: HEAD_COUNT,
+                })
             }
             FaultKind::DeadZone if block % 2 == 0 => drive.inject_fault(Fault::DeadZone { zone }),
             FaultKind::DeadZone => drive.inject_fault(Fault::ReadOnlyZone { zone }),
             FaultKind::MisdirectedWrite => {
-                drive.pending_faults.lock().next_write_fault =
-                    Some(Fault::MisdirectedWrite { zone, block })
+                drive.pending_faults.lock().next_write_fault = Some(match variant % 2 {
+                    0 => Fault::MisdirectedWrite { zone, block },
+                    _ => Fault::LostFlush,
+                })
             }
             _ => {
                 for _ in 0..40 {
                     let (zone, block, bit) = choose_block();
+                    if kind == FaultKind::BitFlip && drive_index > 0 && block > 0 && bit % 3 == 0 {
+                        drive.flip_bit_under_crc(
+                            zone,
+                            block,
+                            bit % (8 * BLOCK_PAYLOAD_BYTES as u32),
+                        );
+                        continue;
+                    }
                     drive.damage_written_block(
                         zone,
                         block,

@@ -180,9 +180,7 @@ impl Injector {
             *drive.pending_faults.lock() = PendingFaults::default();
         }
         for (node, drive_index) in std::mem::take(&mut self.dead_drives) {
-            self.cluster.hosts[node].drives[drive_index]
-                .emulator
-                .clear_faults();
+            self.cluster.hosts[node].drives[drive_index].clear_faults();
             if drive_index == 0 || self.generator.random() {
                 self.damaged_nodes.insert(node);
             }

@@ -116,23 +116,41 @@ impl SimulatedDrive {
         *number = is_attached.then(|| number.unwrap_or_else(|| self.environment.generate_u64()));
     }
 
+    pub fn clear_faults(&self) {
+        self.emulator.clear_faults();
+        self.set_attached(true);
+    }
+
     pub fn inject_fault(&self, fault: Fault) {
         self.emulator
             .inject_fault(fault)
             .expect("the fault names an existing zone");
     }
 
+    fn is_block_written(&self, zone: ZoneId, block: u32) -> bool {
+        let written_bytes = self.contents.lock().written_bytes.get(&zone).copied();
+        u64::from(block) * (BLOCK_SIZE_BYTES as u64) < written_bytes.unwrap_or(0)
+    }
+
+    /// Flips `bit` of a written block and keeps its outer CRC valid, as a faulty writer would.
+    pub fn flip_bit_under_crc(&self, zone: ZoneId, block: u32, bit: u32) {
+        let mut difference = [0; BLOCK_SIZE_BYTES - size_of::<u32>()];
+        let zero_crc = crc_fast::crc32_iscsi(&difference);
+        difference[bit as usize / 8] = 1 << (bit % 8);
+        let crc_difference = crc_fast::crc32_iscsi(&difference) ^ zero_crc;
+        let crc_bits = (0..u32::BITS).filter(|bit| crc_difference >> bit & 1 == 1);
+        for bit in crc_bits
+            .map(|bit| difference.len() as u32 * 8 + bit)
+            .chain([bit])
+        {
+            self.damage_written_block(zone, block, Some(bit));
+        }
+    }
+
     /// Flips `bit` of a block, or else makes the block unreadable. A block that is not written yet
     /// is skipped, because its damage would appear after repair has finished.
     pub fn damage_written_block(&self, zone: ZoneId, block: u32, bit: Option<u32>) {
-        let written_bytes = self
-            .contents
-            .lock()
-            .written_bytes
-            .get(&zone)
-            .copied()
-            .unwrap_or(0);
-        if u64::from(block) * (BLOCK_SIZE_BYTES as u64) < written_bytes {
+        if self.is_block_written(zone, block) {
             self.inject_fault(bit.map_or(Fault::UnreadableBlock { zone, block }, |bit| {
                 Fault::BitFlip { zone, block, bit }
             }));

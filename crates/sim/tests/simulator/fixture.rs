@@ -1,10 +1,14 @@
 //! Writes, verifies and locates the files of the directed tests.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use shinglefs_protocol::cluster::ClusterStatus;
+use shinglefs_protocol::drive::ColumnLocation;
 use shinglefs_protocol::segment::Segment;
 use shinglefs_protocol::{Error, InodeId};
 use shinglefs_sim::Cluster;
+use shinglefs_sim::SimulatedDrive;
 use shinglefs_sim::files::{Path, create_path, generate_content, read_file, write_file};
 
 /// A file in the root directory is named by its length, which also selects its content.
@@ -63,6 +67,30 @@ pub fn list_column_nodes(cluster: &mut Cluster) -> Vec<usize> {
         .iter()
         .map(|location| auditor.get_node_index(*location))
         .collect()
+}
+
+/// Returns the drive of a written column, in a cluster with one data drive on each node.
+pub fn find_drive(cluster: &Cluster, location: ColumnLocation) -> Arc<SimulatedDrive> {
+    cluster.hosts[cluster.get_auditor().get_node_index(location)].drives[1].clone()
+}
+
+pub fn wait_for_status(
+    cluster: &mut Cluster,
+    is_expected: impl Fn(&ClusterStatus) -> bool,
+) -> ClusterStatus {
+    let deadline_ms = cluster.observer.get_time_ms() + 120_000;
+    loop {
+        let status = cluster.run_on_admin(async |auditor| auditor.get_status().await);
+        if is_expected(&status) {
+            return status;
+        }
+        assert!(
+            cluster.observer.get_time_ms() < deadline_ms,
+            "{:#?}",
+            status.problems
+        );
+        cluster.run_for(Duration::from_millis(250));
+    }
 }
 
 pub fn measure_duration(cluster: &mut Cluster, run: impl FnOnce(&mut Cluster)) -> Duration {

@@ -7,10 +7,10 @@ use shinglefs_protocol::segment::Segment;
 use shinglefs_protocol::worker::{GetScrubStatus, StartScrub};
 use shinglefs_sim::audit::Auditor;
 use shinglefs_sim::{Cluster, ClusterOptions};
-use shinglefs_zone::Fault;
 
 use crate::fixture::{
-    list_column_nodes, list_live_segments, measure_duration, verify_file, verify_files, write_files,
+    find_drive, list_column_nodes, list_live_segments, measure_duration, verify_file, verify_files,
+    write_files,
 };
 
 const FILE_BYTES: usize = 100_000;
@@ -54,18 +54,9 @@ fn repeated_reads_wait_only_once_for_three_silent_nodes() {
 
 /// Changes the first block of `column` to format version 3, with a valid outer CRC.
 fn change_block_version(cluster: &Cluster, segment: &Segment, column: usize) {
-    let mut difference = [0; 4092];
-    let zero_crc = crc_fast::crc32_iscsi(&difference);
-    difference[4088] = 2;
-    let crc_difference = crc_fast::crc32_iscsi(&difference) ^ zero_crc;
-    let crc_bits = (0..32).filter(|bit| crc_difference >> bit & 1 == 1);
     let location = segment.layout.columns[column];
-    let node = cluster.get_auditor().get_node_index(location);
-    for bit in crc_bits.map(|bit| 4092 * 8 + bit).chain([4088 * 8 + 1]) {
-        // Block 0 of the zone is its header.
-        let (zone, block) = (location.zone, 1);
-        cluster.hosts[node].drives[1].inject_fault(Fault::BitFlip { zone, block, bit });
-    }
+    // Block 0 of the zone is its header.
+    find_drive(cluster, location).flip_bit_under_crc(location.zone, 1, 4088 * 8 + 1);
 }
 
 fn assert_version_is_refused(cluster: &mut Cluster) {

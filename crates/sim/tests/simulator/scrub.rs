@@ -7,7 +7,7 @@ use shinglefs_protocol::worker::GetScrubStatus;
 use shinglefs_sim::{Cluster, ClusterOptions};
 use shinglefs_zone::Fault;
 
-use crate::fixture::{list_live_segments, write_files};
+use crate::fixture::{find_drive, list_live_segments, verify_files, write_files};
 
 #[test]
 fn damage_is_found_within_half_a_period_after_a_downtime_of_any_length() {
@@ -43,4 +43,45 @@ fn damage_is_found_within_half_a_period_after_a_downtime_of_any_length() {
         });
         assert_eq!(status.damaged_column_count, 1, "downtime {downtime:?}");
     }
+}
+
+#[test]
+fn wrong_parity_with_valid_crc_is_found_and_repaired() {
+    const FILE_BYTES: usize = 2_500_000;
+    let mut cluster = Cluster::start(2, ClusterOptions::default());
+    write_files(&mut cluster, &[FILE_BYTES]);
+    let columns = list_live_segments(&mut cluster).remove(0).layout.columns;
+    for &location in &columns[8..] {
+        // A stuck bit: the errors would cancel in a plain XOR of the blocks.
+        for block in 1..=2 {
+            find_drive(&cluster, location).flip_bit_under_crc(location.zone, block, 77);
+        }
+    }
+    cluster.run_on_admin(async |auditor| auditor.scrub_drives().await);
+    cluster.run_for(Duration::from_secs(5));
+    assert_eq!(cluster.observer.get_event_count("ReplaceColumn"), 2);
+    for &location in &columns[..2] {
+        find_drive(&cluster, location).inject_fault(Fault::DeadDrive);
+    }
+    verify_files(&mut cluster, &[FILE_BYTES]);
+}
+
+#[test]
+fn period_verifies_each_column_once() {
+    const PERIOD: Duration = Duration::from_secs(20);
+    let options = ClusterOptions {
+        scrub_period: Some(PERIOD),
+        ..ClusterOptions::default()
+    };
+    let mut cluster = Cluster::start(3, options);
+    write_files(&mut cluster, &[20_000_000]);
+    let column_count = 10 * list_live_segments(&mut cluster).len() as u64;
+    cluster.run_for(2 * PERIOD);
+    let start_count = cluster.observer.get_event_count("ScrubBlocks");
+    cluster.run_for(2 * PERIOD);
+    // The first drive of a segment verifies its own column without a request.
+    assert_eq!(
+        cluster.observer.get_event_count("ScrubBlocks") - start_count,
+        2 * column_count * 9 / 10
+    );
 }

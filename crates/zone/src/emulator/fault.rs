@@ -38,8 +38,8 @@ pub enum Fault {
     FailedWrites,
     /// Each zone whose index is `head` modulo `head_count` goes offline.
     DeadHead { head: u32, head_count: NonZeroU32 },
-    /// The next flush of writes to a zone that stays open succeeds, but loses them, as after a
-    /// power glitch. The host's zone table still shows them.
+    /// The next flush of any command succeeds, but loses the writes to zones that stay open, as
+    /// after a power glitch. The host's zone table still shows them.
     LostFlush,
 }
 

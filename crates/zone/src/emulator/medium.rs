@@ -197,8 +197,8 @@ impl Medium {
             if report.condition.is_active() && !unflushed.was_reset {
                 self.table.stale_reports.insert(zone, report);
                 self.table.pointers[zone.0 as usize] = unflushed.flushed_pointer;
-                self.faults.is_next_flush_lost = false;
             }
+            self.faults.is_next_flush_lost = false;
         }
     }
 

@@ -1,0 +1,175 @@
+//! Reads a column past the codewords that cannot be decoded.
+//!
+//! Invariant: a block counts as lost only if every drive has either answered, or is unreadable in
+//! the cluster map and listed in the loss. Any other failure fails the read.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use shinglefs_cluster::ClusterClient;
+use shinglefs_erasure::{
+    BlockAddress, check_block_versions, create_placeholder, is_placeholder, reconstruct_column,
+    verify_block,
+};
+use shinglefs_protocol::drive::{ColumnLocation, IoClass, ReadBlocks};
+use shinglefs_protocol::loss::{ColumnLoss, append_range};
+use shinglefs_protocol::maintenance::ReportDamagedColumn;
+use shinglefs_protocol::segment::{GetSegment, Segment, SegmentLayout};
+use shinglefs_protocol::{BLOCK_SIZE_BYTES, Error, PARITY_COLUMN_COUNT, Result};
+
+use super::{STEP_TIMEOUT, Worker};
+use crate::query::{query_shard, run_with_timeout};
+
+struct Salvage<'a> {
+    cluster: &'a ClusterClient,
+    segment: Segment,
+    blocks: Range<u32>,
+    class: IoClass,
+}
+
+impl Worker {
+    /// Returns verified blocks as `SegmentReader::read_column` does, but with a placeholder for
+    /// each block of the loss.
+    pub(super) async fn salvage_column(
+        &self,
+        layout: &SegmentLayout,
+        column: u8,
+        blocks: Range<u32>,
+        class: IoClass,
+        is_damaged: bool,
+    ) -> Result<(Bytes, ColumnLoss)> {
+        let read = (self.reader).read_column(layout, column, blocks.clone(), class, is_damaged);
+        match run_with_timeout(STEP_TIMEOUT, "a column read", read).await {
+            Err(Error::Undecodable { .. }) => {}
+            result => return Ok((result?, ColumnLoss::default())),
+        }
+        let cluster = &self.cluster;
+        let segment = query_shard(cluster, GetSegment { segment: layout.id }).await?;
+        let salvage = Salvage {
+            cluster,
+            segment,
+            blocks,
+            class,
+        };
+        salvage.decode_column(column).await
+    }
+}
+
+impl Salvage<'_> {
+    async fn decode_column(&self, column: u8) -> Result<(Bytes, ColumnLoss)> {
+        let (layout, map) = (&self.segment.layout, self.cluster.get_map());
+        let segment = layout.id;
+        // An operator gives up an absent zone by removing its drive.
+        let earlier_zones = (self.segment.list_absent_zones())
+            .filter(|(_, zone)| map.drives.contains_key(&zone.drive));
+        let (present_zones, absent_zones): (BTreeSet<_>, BTreeSet<_>) = (0..)
+            .zip(layout.columns.iter().copied())
+            .chain(earlier_zones)
+            .partition(|(_, zone)| map.get_drive_health(zone.drive).is_readable());
+        let absent_columns =
+            (absent_zones.iter()).filter(|(_, zone)| layout.columns.contains(zone));
+        if absent_columns.count() > PARITY_COLUMN_COUNT {
+            let reason = format!("{segment} lacks more than {PARITY_COLUMN_COUNT} columns");
+            return Err(Error::Unavailable { reason });
+        }
+        let reads =
+            (present_zones.iter()).map(|&(column, zone)| self.read_valid_blocks(column, zone));
+        let sources = try_join_all(reads).await?;
+        // The zone of a column that has moved meanwhile may have been reset.
+        if query_shard(self.cluster, GetSegment { segment })
+            .await?
+            .layout
+            != *layout
+        {
+            let reason = format!("a column of {segment} has moved");
+            return Err(Error::Unavailable { reason });
+        }
+
+        let mut output = Vec::with_capacity(self.blocks.len() * BLOCK_SIZE_BYTES);
+        let mut loss = ColumnLoss::default();
+        for (index, block) in self.blocks.clone().enumerate() {
+            let mut codeword = vec![None; layout.columns.len()];
+            for ((column, _), blocks) in present_zones.iter().zip(&sources) {
+                if let Some(bytes) = &blocks[index] {
+                    codeword[usize::from(*column)] = Some(bytes.clone());
+                }
+            }
+            // Stored parity of an undecodable codeword is kept, since an absent drive may return.
+            let result = reconstruct_column(
+                segment,
+                block,
+                1,
+                layout.data_column_count(),
+                &codeword,
+                column,
+            );
+            match result.ok().or(codeword[usize::from(column)].take()) {
+                Some(bytes) => output.extend_from_slice(&bytes),
+                None => {
+                    output.extend(create_placeholder(BlockAddress {
+                        segment,
+                        column,
+                        block,
+                    }));
+                    append_range(&mut loss.blocks, block..block + 1);
+                }
+            }
+        }
+        if !loss.blocks.is_empty() {
+            tracing::error!(%segment, column, blocks = ?loss.blocks, "blocks cannot be decoded");
+            loss.absent_zones = absent_zones;
+        }
+        Ok((output.into(), loss))
+    }
+
+    /// Returns each block of the zone that is valid, and reports the zone if it has new damage.
+    async fn read_valid_blocks(
+        &self,
+        column: u8,
+        location: ColumnLocation,
+    ) -> Result<Vec<Option<Bytes>>> {
+        let layout = &self.segment.layout;
+        let segment = layout.id;
+        let (mut valid_blocks, mut is_damaged) = (Vec::new(), false);
+        let mut remaining = vec![self.blocks.clone()];
+        while let Some(blocks) = remaining.pop() {
+            let request = ReadBlocks {
+                location,
+                first_block: blocks.start,
+                block_count: blocks.len() as u32,
+                class: self.class,
+                slack: Duration::ZERO,
+            };
+            let call =
+                (self.cluster).call_drive(location.drive, &request, Vec::new(), STEP_TIMEOUT);
+            let mut data = match call.await {
+                Err(Error::ZoneFailed { .. }) if blocks.len() > 1 => {
+                    let middle = blocks.start.midpoint(blocks.end);
+                    remaining.extend([middle..blocks.end, blocks.start..middle]);
+                    continue;
+                }
+                Err(Error::ZoneFailed { .. } | Error::AllocationMismatch { .. }) => Bytes::new(),
+                result => result?.1,
+            };
+            for block in blocks {
+                let address = BlockAddress {
+                    segment,
+                    column,
+                    block,
+                };
+                let bytes = data.split_to(data.len().min(BLOCK_SIZE_BYTES));
+                check_block_versions(address, &bytes)?;
+                let is_valid = verify_block(address, layout.data_column_count(), &bytes);
+                is_damaged |= !is_valid && !is_placeholder(address, &bytes);
+                valid_blocks.push(is_valid.then_some(bytes));
+            }
+        }
+        if is_damaged && !self.segment.is_column_damaged(column) {
+            query_shard(self.cluster, ReportDamagedColumn { segment, location }).await?;
+        }
+        Ok(valid_blocks)
+    }
+}

@@ -1,0 +1,64 @@
+//! Accounts for the file bytes that cannot be decoded.
+//!
+//! Invariant: `Counters::lost_bytes` is the length of all lost extents plus the `live_bytes` of every
+//! segment's loss.
+
+use std::sync::Arc;
+
+use shinglefs_protocol::SegmentId;
+use shinglefs_protocol::loss::{ColumnLoss, MarkExtentsLost};
+use shinglefs_protocol::segment::{Extent, Segment};
+
+use super::ShardState;
+
+fn count_lost_bytes(segment: &Segment, extent: Extent) -> u64 {
+    let parts = segment.list_lost_parts(extent);
+    parts.map(|part| u64::from(part.length_bytes)).sum()
+}
+
+impl ShardState {
+    /// Adds the bytes of `extent` to the live and lost bytes if `sign` is 1, or subtracts them if -1.
+    pub(super) fn account_extent(&mut self, extent: Extent, sign: i64) {
+        let (id, mut change_bytes) = (extent.stripe.segment, sign * i64::from(extent.length_bytes));
+        if !extent.is_lost() {
+            self.adjust_live_bytes(id, change_bytes);
+            if self.segments[&id].loss.is_none() {
+                return;
+            }
+            let segment = Arc::make_mut(&mut self.segments[&id]);
+            change_bytes = sign * count_lost_bytes(segment, extent) as i64;
+            let loss = segment.loss.get_or_insert_default();
+            loss.live_bytes = loss.live_bytes.strict_add_signed(change_bytes);
+        }
+        self.counters.lost_bytes = self.counters.lost_bytes.strict_add_signed(change_bytes);
+    }
+
+    /// Replaces the loss of a column of the existing segment `id`.
+    pub(super) fn set_column_loss(&mut self, id: SegmentId, column: u8, column_loss: ColumnLoss) {
+        let mut segment = Segment::clone(&self.segments[&id]);
+        let mut loss = segment.loss.take().unwrap_or_default();
+        self.counters.lost_bytes -= loss.live_bytes;
+        loss.columns.insert(column, column_loss);
+        loss.columns.retain(|_, loss| !loss.blocks.is_empty());
+        if !loss.columns.is_empty() {
+            segment.loss = Some(loss);
+            let extents = self.list_segment_extents(id, None);
+            let lost_bytes = (extents.map(|(_, extent)| count_lost_bytes(&segment, extent))).sum();
+            segment.loss.get_or_insert_default().live_bytes = lost_bytes;
+            self.counters.lost_bytes += lost_bytes;
+        }
+        self.segments.insert(id, Arc::new(segment));
+    }
+
+    pub(super) fn mark_extents_lost(&mut self, request: &MarkExtentsLost) {
+        for &(inode, source) in &request.extents {
+            let is_valid = (source.file_offset.checked_add(source.length_bytes.into())).is_some()
+                && (source.stripe_offset.checked_add(source.length_bytes)).is_some();
+            if is_valid {
+                let mut destination = source;
+                destination.stripe.segment = SegmentId::for_lost_bytes(self.shard);
+                self.remap_extent(inode, &source, &destination);
+            }
+        }
+    }
+}

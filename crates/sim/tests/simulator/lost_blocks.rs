@@ -1,0 +1,216 @@
+//! Repair, cleaning and drain of a segment with a codeword that cannot be decoded.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use shinglefs_client::{Access, WritePosition};
+use shinglefs_protocol::cluster::{AdminAction, ChangeCluster, Health, NodeMode};
+use shinglefs_protocol::drive::ColumnLocation;
+use shinglefs_protocol::loss::append_range;
+use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, NodeId};
+use shinglefs_sim::audit::Auditor;
+use shinglefs_sim::files::{find_inode, generate_content, open_path};
+use shinglefs_sim::{Cluster, ClusterOptions};
+use shinglefs_zone::Fault;
+
+use crate::fixture::{
+    find_drive, get_path, list_live_segments, verify_files, wait_for_status, write_files,
+};
+
+const FILE_BYTES: usize = 600 * BLOCK_PAYLOAD_BYTES;
+/// Counted from the zone header.
+const BAD_BLOCK: u32 = 6;
+
+/// Returns the columns of the file's largest segment.
+fn start_cluster(node_count: usize) -> (Cluster, Vec<ColumnLocation>) {
+    let options = ClusterOptions {
+        node_count,
+        lost_timeout: Duration::from_secs(10),
+        shard_count: 1,
+        read_cache_bytes: Some(0),
+        ..ClusterOptions::default()
+    };
+    let mut cluster = Cluster::start(1, options);
+    write_files(&mut cluster, &[FILE_BYTES]);
+    let segments = list_live_segments(&mut cluster).into_iter();
+    let segment = segments.max_by_key(|segment| segment.live_bytes).unwrap();
+    (cluster, segment.layout.columns)
+}
+
+fn damage_block(cluster: &Cluster, location: ColumnLocation, bit: Option<u32>) {
+    find_drive(cluster, location).damage_written_block(location.zone, BAD_BLOCK, bit);
+}
+
+fn change_cluster(cluster: &mut Cluster, action: AdminAction) {
+    let request = ChangeCluster {
+        action,
+        is_dry_run: false,
+    };
+    (cluster.run_on_admin(async move |auditor| auditor.cluster.call_map_leader(&request).await))
+        .unwrap();
+}
+
+/// Waits until none of `columns` is in use, and no segment is degraded.
+fn wait_until_replaced(cluster: &mut Cluster, columns: &[ColumnLocation]) {
+    let columns = columns.to_vec();
+    cluster.run_on_admin(async move |auditor| {
+        while (auditor.audit_segments().await.iter()).any(|segment| {
+            columns
+                .iter()
+                .any(|column| segment.layout.columns.contains(column))
+        }) {
+            tokio::time::sleep(Duration::from_millis(500)).await;
+        }
+    });
+    cluster.run_for(Duration::from_secs(2));
+    wait_for_status(cluster, |status| status.degraded_segment_count == 0);
+}
+
+/// Asserts that reads fail for `block_count` blocks, and that fsck and the status report just those.
+fn assert_loss(cluster: &mut Cluster, block_count: usize) -> Vec<Range<u64>> {
+    let ranges = cluster.run_on_client(1, async |client| {
+        let file = open_path(&client, &get_path(FILE_BYTES))
+            .await
+            .unwrap()
+            .unwrap();
+        let content = generate_content(FILE_BYTES as u64, FILE_BYTES);
+        let mut ranges = Vec::new();
+        for (offset, expected) in (0..)
+            .step_by(BLOCK_PAYLOAD_BYTES)
+            .zip(content.chunks(BLOCK_PAYLOAD_BYTES))
+        {
+            match file.read(offset, expected.len()).await {
+                Ok(buffers) => assert!(buffers.concat() == expected, "offset={offset}"),
+                Err(_) => append_range(&mut ranges, offset..offset + expected.len() as u64),
+            }
+        }
+        ranges
+    });
+    let lost_bytes: u64 = ranges.iter().map(|range| range.end - range.start).sum();
+    assert_eq!(lost_bytes as usize, block_count * BLOCK_PAYLOAD_BYTES);
+    let report = cluster.run_on_admin(Auditor::check_filesystem);
+    assert_eq!(
+        report.lost_ranges,
+        [(format!("/{FILE_BYTES}"), ranges.clone())].into()
+    );
+    assert!(report.errors.is_empty(), "{report:?}");
+    let status = wait_for_status(cluster, |_| true);
+    assert_eq!(
+        status.usage.sum_shards(|shard| shard.lost_bytes),
+        lost_bytes
+    );
+    assert_eq!(status.health, Health::Unavailable);
+    ranges
+}
+
+fn assert_whole(cluster: &mut Cluster) {
+    wait_for_status(cluster, |status| status.health == Health::Healthy);
+    verify_files(cluster, &[FILE_BYTES]);
+    assert!(cluster.run_on_admin(Auditor::check_filesystem).is_clean());
+}
+
+fn restore_ranges(cluster: &mut Cluster, ranges: Vec<Range<u64>>) {
+    cluster.run_on_client(0, async move |client| {
+        let inode = find_inode(&client, &get_path(FILE_BYTES))
+            .await
+            .unwrap()
+            .unwrap();
+        let file = client.open_file(inode, Access::ReadWrite).await.unwrap();
+        let content = generate_content(FILE_BYTES as u64, FILE_BYTES);
+        for range in ranges {
+            let bytes = &content[range.start as usize..range.end as usize];
+            file.write(WritePosition::At(range.start), bytes)
+                .await
+                .unwrap();
+        }
+        file.close().await.unwrap();
+    });
+    assert_whole(cluster);
+}
+
+#[test]
+fn rebuild_continues_past_undecodable_codeword() {
+    for bit in [None, Some(5)] {
+        let (mut cluster, columns) = start_cluster(13);
+        damage_block(&cluster, columns[2], bit);
+        for &location in &columns[..2] {
+            find_drive(&cluster, location).inject_fault(Fault::DeadDrive);
+        }
+        wait_until_replaced(&mut cluster, &columns[..3]);
+        assert_loss(&mut cluster, 3);
+        find_drive(&cluster, columns[3]).inject_fault(Fault::DeadDrive);
+        wait_until_replaced(&mut cluster, &columns[3..4]);
+        let ranges = assert_loss(&mut cluster, 4);
+
+        let segments = list_live_segments(&mut cluster);
+        cluster.run_on_admin(async |auditor| auditor.scrub_drives().await);
+        assert_eq!(
+            list_live_segments(&mut cluster),
+            segments,
+            "scrub accepts placeholders"
+        );
+        restore_ranges(&mut cluster, ranges);
+    }
+}
+
+#[test]
+fn bytes_return_with_a_node_whose_column_was_rebuilt_without_them() {
+    let (mut cluster, columns) = start_cluster(12);
+    damage_block(&cluster, columns[2], None);
+    let nodes = [0, 8].map(|column| cluster.get_auditor().get_node_index(columns[column]));
+    nodes.into_iter().for_each(|node| cluster.cut_power(node));
+    wait_until_replaced(&mut cluster, &[columns[0], columns[2], columns[8]]);
+    assert_loss(&mut cluster, 2);
+    nodes.into_iter().for_each(|node| cluster.start_node(node));
+    assert_whole(&mut cluster);
+    cluster.run_on_admin(Auditor::wait_until_repaired);
+    assert!(
+        list_live_segments(&mut cluster)
+            .iter()
+            .all(|segment| segment.loss.is_none())
+    );
+}
+
+#[test]
+fn drain_continues_past_undecodable_codeword_by_moving_or_by_cleaning() {
+    // Ten nodes leave no destination for a column, so the cleaner narrows the segment.
+    for node_count in [10, 12] {
+        let (mut cluster, columns) = start_cluster(node_count);
+        for &location in &columns[..3] {
+            damage_block(&cluster, location, None);
+        }
+        let node = NodeId(cluster.get_auditor().get_node_index(columns[0]) as u32);
+        change_cluster(
+            &mut cluster,
+            AdminAction::SetNodeMode(node, NodeMode::Draining),
+        );
+        wait_until_replaced(&mut cluster, &columns[..3]);
+        let ranges = assert_loss(&mut cluster, 3);
+        assert_eq!(
+            cluster.observer.get_event_count("MarkExtentsLost") > 0,
+            node_count == 10
+        );
+        restore_ranges(&mut cluster, ranges);
+    }
+}
+
+#[test]
+fn cleaner_leaves_only_the_bytes_that_an_absent_drive_can_restore() {
+    let (mut cluster, columns) = start_cluster(10);
+    damage_block(&cluster, columns[2], Some(5));
+    let drives = [0, 1].map(|column| find_drive(&cluster, columns[column]));
+    drives
+        .iter()
+        .for_each(|drive| drive.inject_fault(Fault::DeadDrive));
+    cluster.run_for(Duration::from_secs(40));
+    let segments = list_live_segments(&mut cluster);
+    let remainder = segments
+        .iter()
+        .find(|segment| segment.layout.columns[0] == columns[0]);
+    assert_eq!(
+        remainder.unwrap().live_bytes as usize,
+        3 * BLOCK_PAYLOAD_BYTES
+    );
+    drives.iter().for_each(|drive| drive.clear_faults());
+    assert_whole(&mut cluster);
+}

@@ -3,7 +3,10 @@ groups:
   - name: shinglefs
     rules:
       - alert: ShinglefsClusterMapUnavailable
-        expr: absent(shinglefs_cluster_health)
+        expr: >
+          max by (job) (last_over_time(shinglefs_replicas[1d]))
+          unless max by (job) (shinglefs_cluster_health)
+          or absent(last_over_time(shinglefs_replicas[1d]))
         for: 2m
         labels: { severity: critical }
         annotations:
@@ -19,7 +22,7 @@ groups:
         for: 30m
         labels: { severity: warning }
         annotations:
-          summary: Redundancy is reduced. Run `shinglefs status`.
+          summary: Redundancy or space is short. Run `shinglefs status`.
       - alert: ShinglefsNoRedundancy
         expr: sum by (job) (shinglefs_shard_unprotected_segments) > 0
         for: 5m
@@ -44,6 +47,23 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $value }} drives have failed. See operations/drives.md."
+      - alert: ShinglefsDriveProblem
+        expr: max by (job, action) (shinglefs_cluster_problem{kind=~"drive|metadatadrive"})
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.action }}"
+      - alert: ShinglefsWritesLackSpace
+        # A refusal shows for only 10 s.
+        expr: max by (job, action) (last_over_time(shinglefs_cluster_problem{kind="space",health!="healthy"}[5m]))
+        labels: { severity: critical }
+        annotations:
+          summary: Writes wait or fail for lack of space. {{ $labels.action }}
+      - alert: ShinglefsDataLost
+        expr: sum by (job) (shinglefs_shard_lost_bytes) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} bytes cannot be decoded. See operations/corruption.md."
       - alert: ShinglefsRepairStalled
         expr: >
           sum by (job) (shinglefs_shard_pending_repair_bytes) > 0
@@ -88,6 +108,13 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: Scrub found corrupt blocks on node {{ $labels.node }}. See operations/corruption.md.
+      - alert: ShinglefsFaultyWriter
+        expr: >
+          sum by (job) (increase(shinglefs_scrub_wrong_parity_columns_total[1h])) > 0
+          or sum by (job) (increase(shinglefs_drive_corrupt_appends_total[1h])) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: A host has sent corrupt blocks or wrong parity. See operations/corruption.md.
       - alert: ShinglefsRejectedWrites
         expr: increase(shinglefs_drive_rejected_writes_total[1h]) > 0
         labels: { severity: critical }

@@ -17,16 +17,19 @@ tests:
         exp_alerts:
           - exp_labels: { job: a, node: "3", severity: warning }
             exp_annotations: { summary: Node 3 is down. See operations/node-failure.md. }
-  - name: a cluster without a map leader alerts
+  - name: a cluster without a map leader alerts, also beside a working one
     interval: 1m
     input_series:
       - { series: 'shinglefs_cluster_health{job="a"}', values: 0 0 stale }
+      - { series: 'shinglefs_replicas{job="a"}', values: 1 1 stale }
+      - { series: 'shinglefs_cluster_health{job="b"}', values: 0+0x5 }
+      - { series: 'shinglefs_replicas{job="b"}', values: 1+0x5 }
     alert_rule_test:
       - { eval_time: 1m, alertname: ShinglefsClusterMapUnavailable, exp_alerts: [] }
       - eval_time: 5m
         alertname: ShinglefsClusterMapUnavailable
         exp_alerts:
-          - exp_labels: { severity: critical }
+          - exp_labels: { job: a, severity: critical }
             exp_annotations: { summary: No scraped node leads the cluster map. See operations/node-failure.md. }
   - name: a rebuild alerts only after its progress has stopped
     interval: 1m
@@ -40,3 +43,20 @@ tests:
         exp_alerts:
           - exp_labels: { job: a, severity: warning }
             exp_annotations: { summary: A rebuild makes no progress. Run `shinglefs status`. }
+  - name: problems alert with their actions, and a notice of little space does not
+    interval: 1m
+    input_series:
+      - { series: 'shinglefs_cluster_problem{job="a",kind="metadatadrive",health="degraded",action="Replace it."}', values: 1 1 1 }
+      - { series: 'shinglefs_cluster_problem{job="a",kind="space",health="degraded",action="Delete files."}', values: 1 stale }
+      - { series: 'shinglefs_cluster_problem{job="a",kind="space",health="healthy",action="Add drives."}', values: 1 1 1 }
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: ShinglefsDriveProblem
+        exp_alerts:
+          - exp_labels: { job: a, action: Replace it., severity: warning }
+            exp_annotations: { summary: Replace it. }
+      - eval_time: 2m
+        alertname: ShinglefsWritesLackSpace
+        exp_alerts:
+          - exp_labels: { job: a, action: Delete files., severity: critical }
+            exp_annotations: { summary: Writes wait or fail for lack of space. Delete files. }

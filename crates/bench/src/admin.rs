@@ -19,7 +19,7 @@ const SWITCH_TIMEOUT: Duration = Duration::from_secs(30);
 pub struct ClusterStatus {
     /// `healthy`, `degraded` or `unavailable`.
     pub health: String,
-    pub degraded_segment_count: u64,
+    pub degraded_segment_count: Option<u64>,
     /// Segments that miss two columns.
     pub unprotected_segment_count: Option<u64>,
     pub rejected_write_count: u64,
@@ -121,7 +121,7 @@ impl Admin {
                 _ if Instant::now() < deadline => std::thread::sleep(STATUS_POLL_INTERVAL),
                 Ok(status) => bail!(
                     "the cluster did not reach the expected state within {timeout:?}: \
-                     health={}, degraded_segment_count={}",
+                     health={}, degraded_segment_count={:?}",
                     status.health,
                     status.degraded_segment_count
                 ),

@@ -161,7 +161,8 @@ fn sample_rebuild(
 ) -> Result<Vec<Sample>> {
     let admin = harness.require_admin()?;
     background.sleep_until(Instant::now() + harness.settings.get_default_interval() / 2)?;
-    let status = admin.wait_for_status(timeout, |status| status.degraded_segment_count == 0)?;
+    let status =
+        admin.wait_for_status(timeout, |status| status.degraded_segment_count == Some(0))?;
     let initial_repair_bytes = status.repair_bytes_written;
     let mut samples = vec![Sample {
         seconds: 0.0,
@@ -175,7 +176,13 @@ fn sample_rebuild(
     loop {
         background.sleep_until(Instant::now() + SAMPLE_INTERVAL)?;
         let status = admin.get_status()?;
-        let degraded_count = status.degraded_segment_count;
+        let Some(degraded_count) = status.degraded_segment_count else {
+            ensure!(
+                start.elapsed() < timeout,
+                "a shard has no leader after {timeout:?}"
+            );
+            continue;
+        };
         // Without drive timing a rebuild can fit between two samples. Rebalancing also adds repair
         // bytes, so they count only after the failure must have been detected.
         has_started |= degraded_count > 0

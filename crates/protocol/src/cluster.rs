@@ -320,14 +320,15 @@ pub struct GetClusterUsage;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetClusterStatus;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Health {
     /// All nodes are up, and all data and metadata have full redundancy.
     Healthy,
-    /// Everything is served, with reduced redundancy.
+    /// Everything can be read, but redundancy is reduced, or writes lack space.
     Degraded,
     /// Some data or metadata cannot be read or written.
+    #[default]
     Unavailable,
 }
 
@@ -335,7 +336,22 @@ pub enum Health {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Problem {
     pub health: Health,
+    pub kind: ProblemKind,
     pub description: String,
+    /// What the operator should do. It has no count or duration, so that it can identify an alert.
+    pub action: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum ProblemKind {
+    /// A node is down, or an operator's maintenance or drain is in progress.
+    Node,
+    Drive,
+    MetadataDrive,
+    Group,
+    Data,
+    Space,
 }
 
 /// What the leader of a Raft group reports about it.
@@ -367,11 +383,13 @@ pub enum MetadataDriveFault {
     Damaged,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ClusterStatus {
     pub health: Health,
     /// The most severe first.
     pub problems: Vec<Problem>,
+    /// The shards without a leader. Their reports are old or empty, and so are all sums over shards.
+    pub unknown_shards: Vec<ShardId>,
     pub degraded_segment_count: u64,
     /// The sum over `drives`.
     pub rejected_write_count: u64,

@@ -5,6 +5,7 @@
 mod admin;
 mod balance;
 mod monitor;
+mod problems;
 mod shards;
 mod status;
 

@@ -12,7 +12,7 @@ use shinglefs_protocol::cluster::{
     ClusterMap, ClusterUpdate, ClusterUsage, DriveInfo, GroupReport, MetadataDriveFault,
     NodeLiveness, NodeMode, ShardReport,
 };
-use shinglefs_protocol::drive::DriveReport;
+use shinglefs_protocol::drive::{DriveReport, DriveSlot};
 use shinglefs_protocol::{Address, DriveId, Error, GroupId, NodeId, Result, ShardId};
 use tokio::time::Instant;
 
@@ -39,7 +39,9 @@ pub(super) struct NodeRecord {
     /// The accepted drives of the last heartbeat.
     pub drives: BTreeMap<DriveId, DriveReport>,
     /// Why the other drives of the last heartbeat were refused.
-    pub drive_refusals: Vec<String>,
+    pub drive_refusals: Vec<(DriveId, String)>,
+    /// The metadata drive, then the data drives.
+    pub drive_slots: Vec<DriveSlot>,
     pub metadata_drive_fault: Option<MetadataDriveFault>,
     /// The last refusal of another process that claimed this node's id.
     pub duplicate_refusal: Option<(String, Instant)>,
@@ -126,7 +128,7 @@ impl Monitor {
         let mut drive_refusals = Vec::new();
         for report in heartbeat.report.drives {
             if let Some(reason) = self.find_drive_refusal(node, &report) {
-                drive_refusals.push(format!("{} of {node} is refused: {reason}", report.drive));
+                drive_refusals.push((report.drive, reason));
             } else {
                 self.placer.record_report(&report, now);
                 drives.insert(report.drive, report);
@@ -138,6 +140,7 @@ impl Monitor {
             identity: Some(heartbeat.identity),
             drives,
             drive_refusals,
+            drive_slots: heartbeat.report.drive_slots,
             metadata_drive_fault: heartbeat.metadata_drive_fault,
             duplicate_refusal: record.duplicate_refusal.take(),
         };

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use shinglefs_protocol::cluster::{ClusterStatus, DriveHealth, Health, NodeLiveness};
+use shinglefs_protocol::cluster::{ClusterStatus, DriveHealth, Health, NodeLiveness, ShardReport};
 use shinglefs_protocol::{DriveId, GroupId, NodeId};
 use tokio::time::{Instant, advance, sleep};
 
@@ -209,4 +209,32 @@ async fn status_is_unavailable_while_segments_are_unreadable() {
     cluster
         .wait_for_status(|status| status.health == Health::Unavailable)
         .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn status_is_not_healthy_while_writers_wait_or_fail_or_a_shard_is_full() {
+    type Adjustment = fn(&mut ShardReport);
+    let adjustments: [(Adjustment, &str); 3] = [
+        (
+            |report| report.allocation.longest_wait = Duration::from_secs(3),
+            "3 s for space",
+        ),
+        (
+            |report| report.allocation.has_refused_writes = true,
+            "fail with ENOSPC",
+        ),
+        (|report| report.is_full = true, "shard 0 is full"),
+    ];
+    let cluster = TestCluster::start(5, 1).await;
+    for (adjust, expected) in adjustments {
+        adjust(&mut cluster.script.lock().shard_report);
+        let status = cluster
+            .wait_for_status(|status| status.health == Health::Degraded)
+            .await;
+        assert!(has_problem(&status, expected), "{:?}", status.problems);
+        cluster.script.lock().shard_report = ShardReport::default();
+        cluster
+            .wait_for_status(|status| status.health == Health::Healthy)
+            .await;
+    }
 }

@@ -274,7 +274,7 @@ impl Harness {
             .cluster
             .admin()
             .wait_for_status(STEP_TIMEOUT, |status| {
-                status.health == "healthy" && status.degraded_segment_count == 0
+                status.health == "healthy" && status.degraded_segment_count == Some(0)
             });
         self.nodes.ensure_running(&self.cluster)?;
         let status = result?;

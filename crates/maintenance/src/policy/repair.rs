@@ -124,6 +124,8 @@ pub fn select_repair(
         && utilization.is_some_and(|value| has_writable_segment || topology.has_yield(value));
     let is_mostly_dead = utilization.is_some_and(|value| value < MAX_EVACUATION_UTILIZATION);
     let prefers_evacuation = match failure_count {
+        // Without any intact column, a rebuild would mostly write placeholders.
+        0 if faults.count_erasures() == segment.layout.columns.len() => true,
         0 => is_mostly_dead && !is_urgent,
         _ => failure_count % 5 == 4,
     };

@@ -3,6 +3,7 @@
 //! Every node exports its own drives. Only the leader of the cluster map exports the cluster and
 //! its shards, so that each series exists once.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
@@ -22,6 +23,7 @@ use shinglefs_protocol::worker::ScrubStatus;
 use shinglefs_replication::GroupStatus;
 
 use crate::config::format_hex_id;
+use crate::status::format_variant;
 
 /// What a node knows at the time of a scrape.
 #[derive(Debug)]
@@ -83,6 +85,11 @@ const CLUSTER_METRICS: &[Metric<ClusterStatus>] = &[
 ];
 
 #[rustfmt::skip]
+const PROBLEM_METRICS: &[Metric<()>] = &[
+    ("cluster_problem", Gauge, "1 for each action that `status` lists", |()| 1.0),
+];
+
+#[rustfmt::skip]
 const MEMBER_METRICS: &[Metric<NodeInfo>] = &[
     ("node_up", Gauge, "1 if the map leader receives the node's heartbeats", |node| (node.liveness == NodeLiveness::Up).into()),
     ("node_in_maintenance", Gauge, "1 if the node is in maintenance", |node| (node.mode == NodeMode::Maintenance).into()),
@@ -101,6 +108,7 @@ const SHARD_METRICS: &[Metric<ShardReport>] = &[
     ("shard_memory_bytes", Gauge, "Memory of one replica", |shard| shard.memory_bytes as f64),
     ("shard_sessions", Gauge, "Sessions of mounts and nodes", |shard| shard.session_count as f64),
     ("shard_live_bytes", Gauge, "File bytes that extents refer to", |shard| shard.live_bytes as f64),
+    ("shard_lost_bytes", Gauge, "File bytes that cannot be decoded", |shard| shard.lost_bytes as f64),
     ("shard_segments", Gauge, "Segments", |shard| shard.segment_count as f64),
     ("shard_degraded_segments", Gauge, "Segments that lack at least one column", |shard| shard.maintenance.degraded_segment_count as f64),
     ("shard_unprotected_segments", Gauge, "Segments that lack exactly two columns", |shard| shard.maintenance.unprotected_segment_count as f64),
@@ -158,13 +166,27 @@ impl Collector for Snapshot {
         let groups = (status.groups.iter())
             .map(|report| (vec![("group", report.group.to_string())], report));
         encode_families(&mut encoder, GROUP_METRICS, groups)?;
+        let problems = BTreeSet::from_iter(status.problems.iter().map(|problem| {
+            vec![
+                ("kind", format_variant(problem.kind)),
+                ("health", format_variant(problem.health)),
+                ("action", problem.action.clone()),
+            ]
+        }));
+        encode_families(
+            &mut encoder,
+            PROBLEM_METRICS,
+            problems.into_iter().map(|labels| (labels, &())),
+        )?;
         // A shard that has not reported to this leader has zeros, which would look like a counter reset.
         let shards = status.usage.shards.iter().filter(|report| {
-            **report
-                != ShardReport {
-                    shard: report.shard,
-                    ..ShardReport::default()
-                }
+            let shard = report.shard;
+            !status.unknown_shards.contains(&shard)
+                && **report
+                    != ShardReport {
+                        shard,
+                        ..ShardReport::default()
+                    }
         });
         let shards = shards.map(|report| (vec![("shard", report.shard.0.to_string())], report));
         encode_families(&mut encoder, SHARD_METRICS, shards)

@@ -118,6 +118,8 @@ function renderCards(status) {
     `${formatRate("repair")}${remainder}\n${status.degraded_segment_count} degraded segments`,
     pending > 0 ? 1 - pending / maxPendingRepairBytes : 1,
   );
+  if (status.unknown_shards.length === 0) return;
+  for (const name of ["capacity", "cleaner", "repair"]) renderCard(name, "Unknown", "A shard has no leader", 0);
 }
 
 function renderNodes(status) {

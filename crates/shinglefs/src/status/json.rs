@@ -3,24 +3,32 @@
 use serde::Serialize;
 use serde_json::{Value, json};
 use shinglefs_protocol::GroupId;
-use shinglefs_protocol::cluster::{ClusterStatus, Health, Problem};
+use shinglefs_protocol::cluster::{ClusterStatus, Health};
 use shinglefs_protocol::drive::DriveReport;
 
 use super::text::list_actions;
 use super::{
-    format_variant, get_pending_repair_bytes, get_repair_bytes_written, sum_readable_drives,
+    describe_failure, format_variant, get_pending_repair_bytes, get_repair_bytes_written,
+    sum_readable_drives,
 };
 use crate::config::{HexClusterId, format_hex_id};
 
+/// These are null while a shard has no leader. Its other counters cannot change meanwhile, so they
+/// keep their last reported values.
+const REDUNDANCY_FIELDS: [&str; 4] = [
+    "degraded_segment_count",
+    "unprotected_segment_count",
+    "unreadable_segment_count",
+    "pending_repair_bytes",
+];
+
 /// The counters of a cluster that does not answer are unknown, so they are null and not zero.
 pub fn encode_failure(error: &anyhow::Error) -> Value {
-    let problem = Problem {
-        health: Health::Unavailable,
-        description: format!("{error:#}"),
-    };
+    let problems = [describe_failure(error)];
     json!({
         "health": Health::Unavailable,
-        "problems": [problem],
+        "problems": problems,
+        "actions": list_actions(&problems),
         "degraded_segment_count": null,
         "rejected_write_count": null,
         "max_open_zone_count": null,
@@ -64,10 +72,11 @@ pub fn encode_status(status: &ClusterStatus) -> Value {
         );
         merge_objects(report, fields)
     });
-    json!({
+    let mut value = json!({
         "health": status.health,
         "problems": status.problems,
-        "actions": list_actions(status),
+        "actions": list_actions(&status.problems),
+        "unknown_shards": status.unknown_shards,
         "cluster": HexClusterId(map.parameters.cluster),
         "map_version": map.version,
         "degraded_segment_count": status.degraded_segment_count,
@@ -85,6 +94,7 @@ pub fn encode_status(status: &ClusterStatus) -> Value {
         "capacity_bytes": usage.capacity_bytes,
         "available_bytes": usage.available_bytes(),
         "live_bytes": usage.live_bytes(),
+        "lost_bytes": usage.sum_shards(|shard| shard.lost_bytes),
         "live_raw_bytes": usage.sum_shards(|shard| shard.live_raw_bytes),
         "inode_count": usage.sum_shards(|shard| shard.inode_count),
         "writable_segment_count": usage.writable_segment_count,
@@ -94,7 +104,14 @@ pub fn encode_status(status: &ClusterStatus) -> Value {
         "nodes": nodes.collect::<Value>(),
         "drives": drives.collect::<Value>(),
         "shards": shards.collect::<Value>(),
-    })
+    });
+    for shard in &status.unknown_shards {
+        for name in REDUNDANCY_FIELDS {
+            value[name] = Value::Null;
+            value["shards"][usize::from(shard.0)]["maintenance"][name] = Value::Null;
+        }
+    }
+    value
 }
 
 fn encode_group(status: &ClusterStatus, group: GroupId) -> Value {

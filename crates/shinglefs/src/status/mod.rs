@@ -8,7 +8,7 @@ mod text;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use shinglefs_protocol::cluster::ClusterStatus;
+use shinglefs_protocol::cluster::{ClusterStatus, Health, Problem, ProblemKind};
 use shinglefs_protocol::drive::DriveReport;
 
 use crate::admin::{AdminArguments, Connector};
@@ -41,6 +41,18 @@ pub async fn run_status(arguments: StatusArguments) -> Result<()> {
         }
         (Err(error), false) => text::format_failure(&error),
     })
+}
+
+/// Describes a cluster map that does not answer.
+fn describe_failure(error: &anyhow::Error) -> Problem {
+    Problem {
+        health: Health::Unavailable,
+        kind: ProblemKind::Group,
+        description: format!("{error:#}"),
+        action: "Start the stopped nodes, and check their logs and the network. The cluster map \
+                 needs three of its five voters."
+            .to_owned(),
+    }
 }
 
 /// Returns the lowercase name of an enum's variant.
@@ -85,4 +97,30 @@ async fn measure_repair_rate(
     let repaired_bytes =
         get_repair_bytes_written(&second).saturating_sub(get_repair_bytes_written(first));
     (repaired_bytes > 0).then(|| repaired_bytes as f64 / start_time.elapsed().as_secs_f64())
+}
+
+#[cfg(test)]
+mod tests {
+    use shinglefs_protocol::ShardId;
+    use shinglefs_protocol::cluster::{ClusterMap, ShardInfo};
+
+    use super::*;
+
+    #[test]
+    fn counts_of_leaderless_shard_are_unknown_and_not_zero() {
+        let map = ClusterMap {
+            shards: vec![ShardInfo { voters: Vec::new() }],
+            ..ClusterMap::default()
+        };
+        let mut status = ClusterStatus {
+            map: map.into(),
+            ..ClusterStatus::default()
+        };
+        assert_eq!(json::encode_status(&status)["degraded_segment_count"], 0);
+        assert!(text::format_status(&status, None).contains("Repair    nothing pending"));
+        status.unknown_shards.push(ShardId(0));
+        let value = json::encode_status(&status);
+        assert!(value.get("degraded_segment_count").unwrap().is_null());
+        assert!(text::format_status(&status, None).contains("Repair    unknown"));
+    }
 }

@@ -1,17 +1,17 @@
 //! The readable form of the status: a summary, the problems, and what the operator should do.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use shinglefs_protocol::cluster::{ClusterStatus, Health, NodeLiveness, NodeMode};
+use shinglefs_protocol::cluster::{ClusterStatus, Health, NodeLiveness, Problem};
 
-use super::{get_pending_repair_bytes, sum_readable_drives};
+use super::{describe_failure, get_pending_repair_bytes, sum_readable_drives};
 
 pub fn format_failure(error: &anyhow::Error) -> String {
     format!(
-        "Health    unavailable\n\nProblems\n  {error:#}\n\nActions\n  \
-         Start the stopped nodes, and check their logs and the network. The cluster map needs \
-         three of its five voters."
+        "Health    unavailable{}",
+        format_problems(&[describe_failure(error)])
     )
 }
 
@@ -19,7 +19,7 @@ pub fn format_status(status: &ClusterStatus, repair_bytes_per_second: Option<f64
     let (map, usage) = (&status.map, &status.usage);
     let health = match status.health {
         Health::Healthy => "healthy",
-        Health::Degraded => "degraded: all data is served, with reduced redundancy",
+        Health::Degraded => "degraded: all data can be read, but redundancy or space is short",
         Health::Unavailable => "unavailable: some data cannot be read or written",
     };
     let up_count = map
@@ -62,17 +62,14 @@ pub fn format_status(status: &ClusterStatus, repair_bytes_per_second: Option<f64
             format_repair(status, repair_bytes_per_second)
         ),
     ];
-    let problems = status
-        .problems
-        .iter()
-        .map(|problem| problem.description.clone())
-        .collect();
-    for (title, items) in [("Problems", problems), ("Actions", list_actions(status))] {
-        if !items.is_empty() {
-            lines.push(format!("\n{title}\n  {}", items.join("\n  ")));
-        }
+    if !status.unknown_shards.is_empty() {
+        lines.truncate(3);
+        lines.extend(
+            ["Space", "Metadata", "Cleaner", "Repair"]
+                .map(|title| format!("{title:10}unknown while a shard has no leader")),
+        );
     }
-    lines.join("\n")
+    lines.join("\n") + &format_problems(&status.problems)
 }
 
 fn format_repair(status: &ClusterStatus, bytes_per_second: Option<f64>) -> String {
@@ -98,49 +95,23 @@ fn format_repair(status: &ClusterStatus, bytes_per_second: Option<f64>) -> Strin
     }
 }
 
-pub fn list_actions(status: &ClusterStatus) -> Vec<String> {
-    let (map, usage) = (&status.map, &status.usage);
-    let mut actions = Vec::new();
-    let has_unreadable_data =
-        usage.sum_shards(|shard| shard.maintenance.unreadable_segment_count) > 0;
-    if has_unreadable_data {
-        actions.push("Bring the missing drives back, and erase none of them. `shinglefs fsck` lists the affected files.".to_owned());
-    } else if usage.sum_shards(|shard| shard.maintenance.unprotected_segment_count) > 0 {
-        actions.push("Stop no further node: some segments have no redundancy left.".to_owned());
+/// Returns the distinct actions, the most urgent first.
+pub fn list_actions(problems: &[Problem]) -> Vec<&str> {
+    let mut seen = BTreeSet::new();
+    let actions = problems.iter().map(|problem| problem.action.as_str());
+    actions.filter(|action| seen.insert(*action)).collect()
+}
+
+fn format_problems(problems: &[Problem]) -> String {
+    if problems.is_empty() {
+        return String::new();
     }
-    for (node, info) in map
-        .nodes
-        .iter()
-        .filter(|(_, info)| info.mode != NodeMode::Maintenance)
-    {
-        let consequence = match info.liveness {
-            NodeLiveness::Up => continue,
-            NodeLiveness::Down => "After the grace period its data is rebuilt on other nodes.",
-            NodeLiveness::Lost => {
-                "Its grace period is over, so its data is rebuilt on other nodes."
-            }
-        };
-        actions.push(format!("Start {node} at {}. {consequence}", info.address));
-    }
-    // Unreadable segments become readable if a failed drive returns, so none is to be replaced yet.
-    for (drive, info) in map
-        .drives
-        .iter()
-        .filter(|(_, info)| info.is_failed && !has_unreadable_data)
-    {
-        actions.push(format!(
-            "Replace {drive} of {}, then run `shinglefs remove --drive {:016x}`. The rebuild does not wait for this.",
-            info.node, drive.0
-        ));
-    }
-    if status.rejected_write_count > 0 {
-        actions.push(format!(
-            "Report a bug: drives have rejected {} commands.",
-            status.rejected_write_count
-        ));
-    }
-    if usage.capacity_bytes > 0 && !status.can_rebuild_largest_node {
-        actions.push("Delete files or add drives: the free space would not cover the rebuild of the largest node.".to_owned());
-    }
-    actions
+    // The error of a drive may contain its path.
+    let descriptions =
+        (problems.iter()).map(|problem| problem.description.replace(char::is_control, "?"));
+    format!(
+        "\n\nProblems\n  {}\n\nActions\n  {}",
+        Vec::from_iter(descriptions).join("\n  "),
+        list_actions(problems).join("\n  ")
+    )
 }

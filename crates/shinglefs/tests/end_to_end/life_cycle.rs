@@ -112,7 +112,8 @@ fn status_reports_dead_drive_and_its_rebuild() {
     admin.wait_for_status(TIMEOUT, is_rebuilt).unwrap();
     let text = admin.run_subcommand("status", &[]).unwrap();
     assert!(
-        text.contains("9 of 10 readable") && text.contains("of node 3, then run"),
+        text.contains("9 of 10 readable")
+            && text.contains(".drive (serial number unknown) in node 3, then run"),
         "{text}"
     );
     cluster.assert_consistent();

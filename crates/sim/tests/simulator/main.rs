@@ -14,6 +14,7 @@ mod scarce_segments;
 mod scenarios;
 mod scrub;
 mod seeds;
+mod status;
 mod step_crashes;
 mod stored_cluster;
 mod write_budget;

@@ -28,7 +28,7 @@ MUTATIONS = {
     # A data drive acknowledges appends without a flush.
     "data-flush": Mutation(
         "crates/storage/src/worker.rs",
-        "!self.check_command(self.device.flush()).await",
+        "(self.health.check_command(self.device.flush()).await).is_none()",
         "false",
     ),
     # A shard accepts a commit to a segment whose lease the writer has lost.

@@ -1,0 +1,34 @@
+# Undecodable blocks and wrong parity
+
+## Repair past an undecodable codeword
+
+Two dead drives and one bad sector stopped a segment's rebuild at that block for good. After one more failure, 363 of 1,600 reads
+failed instead of 3. This is the likeliest kind of loss. The options were compared by reasoning; only the last was built.
+
+| Option | Why not |
+|---|---|
+| Write a placeholder and reset the old zones | Urgent repair starts when two nodes have been down for 5 s. It reads 465 TB, which holds about four bad sectors. A reboot would thus destroy bytes that the old code kept |
+| The same, but only after the grace period | A rack outage of eleven minutes has the same effect, and the segment has no redundancy meanwhile |
+| No placeholder: copy the readable extents, and leave the rest | It needs free space, and the drive with the bad sector can never be drained |
+| **Placeholders, and a record of the absent zones, which are kept** | Chosen. The loss is final only when the operator removes the drive |
+
+The first form of the record kept only a column's own former zone. That misses a block that becomes decodable when *another* column
+returns, and releases a zone while two other columns still need it. So each column's loss lists all zones that were absent.
+
+The cleaner cannot copy a placeholder, because it repacks bytes across block boundaries. It remaps the range to a segment id without
+a row instead. That needs no new extent type, and deletion, truncation and overwriting clear it as usual.
+
+In the simulator's version of the scenario, 3 of 600 blocks are unreadable, and 4 after one more failure: the rest of the damaged codeword has no parity.
+
+## Parity scrub
+
+| Option | Cost at 1,920 drives, per 30 days (calculated) |
+|---|---|
+| Send all columns to one node | 33 PB over the network, or 13 GB/s |
+| Each drive caches a digest of each zone, and the last one compares | About 86 MB on each node. Restarts lose it, so nodes that restart every two weeks would never compare |
+| **The first drive asks the others for digests, and they skip their next visit** | No further drive time, 12 MB/s over the network, 0.6 MB for each drive |
+
+A CRC is linear over GF(2) only, so it could check P but not Q. A plain XOR of blocks is linear over GF(256), but a stuck bit cancels in an even
+number of blocks. Shifting each block by a seeded offset keeps the linearity and costs no multiplication.
+
+Finding wrong parity did not suffice: a rebuild copied any column that passed its CRCs. A damaged column is now always decoded.

@@ -53,6 +53,13 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.action }}"
+      - alert: ShinglefsDriveErrors
+        expr: >
+          increase(shinglefs_drive_read_errors_total[1h]) + increase(shinglefs_drive_write_errors_total[1h]) > 0
+          or delta(shinglefs_drive_failed_zones[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: Drive {{ $labels.drive }} of node {{ $labels.node }} has new errors. Run `shinglefs status`.
       - alert: ShinglefsWritesLackSpace
         # A refusal shows for only 10 s.
         expr: max by (job, action) (last_over_time(shinglefs_cluster_problem{kind="space",health!="healthy"}[5m]))

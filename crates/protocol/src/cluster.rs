@@ -345,13 +345,14 @@ pub struct Problem {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum ProblemKind {
-    /// A node is down, or an operator's maintenance or drain is in progress.
     Node,
     Drive,
     MetadataDrive,
     Group,
     Data,
     Space,
+    /// A drive that works, but is draining or has had errors.
+    Notice,
 }
 
 /// What the leader of a Raft group reports about it.

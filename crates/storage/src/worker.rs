@@ -173,22 +173,26 @@ impl Worker {
         }
         let (start, length_bytes) = (Instant::now(), range.end - range.start);
         let command = self.device.read(zone, range.start, length_bytes as usize);
-        match self.health.await_command(command).await {
+        let error = match self.health.await_command(command).await {
             Ok(data) => {
                 self.record_transfer(class, Direction::Read, length_bytes, start);
-                Ok(Some(data))
+                return Ok(Some(data));
             }
-            Err(error @ ZoneError::Unreadable { .. }) => {
-                if start.elapsed() >= SLOW_FAILURE_DURATION {
-                    self.slow_failures.push_front((content, range.clone()));
-                    self.slow_failures.truncate(MAX_SLOW_FAILURE_COUNT);
-                }
-                self.health.handle_error(zone, error);
-                // A caller may give up an unreadable block, so a dead medium must not look like one.
-                self.health.run_due_checks().await;
-                self.shared.state.lock().check_alive().map(|()| None)
-            }
-            Err(error) => Err(self.health.handle_error(zone, error)),
+            Err(error) => error,
+        };
+        let is_medium_error = matches!(error, ZoneError::Unreadable { .. });
+        if is_medium_error && start.elapsed() >= SLOW_FAILURE_DURATION {
+            self.slow_failures.push_front((content, range.clone()));
+            self.slow_failures.truncate(MAX_SLOW_FAILURE_COUNT);
+        }
+        let error = self.health.handle_error(zone, error);
+        // A caller may give up an unreadable block, so a dead medium must not look like one.
+        self.health.run_due_checks().await;
+        self.shared.state.lock().check_alive()?;
+        if is_medium_error {
+            Ok(None)
+        } else {
+            Err(error)
         }
     }
 

@@ -377,3 +377,37 @@ fn open_refuses_drive_file_of_unknown_version() {
         "{message}"
     );
 }
+
+#[tokio::test]
+async fn metadata_drive_gains_second_label_once_its_last_zone_is_empty() {
+    let environment = Environment::from_seed(1);
+    let geometry = DeviceGeometry {
+        zone_count: 32,
+        zone_size_bytes: 1 << 20,
+        max_open_zone_count: 3,
+    };
+    let drive = Emulator::create_in_memory(geometry, None, environment.clone());
+    let (cluster, kind, last_zone) = (ClusterId(1), DriveKind::Metadata, ZoneId(31));
+    let label = DriveLabel {
+        cluster,
+        drive: shinglefs_protocol::DriveId(7),
+        kind,
+    };
+    let copies = vec![record::encode_record(b"SHGLABEL", &label); 2];
+    drive.write(LABEL_ZONE, 0, copies).await.unwrap();
+    write_blocks(&drive, last_zone, 0, &[1]).await.unwrap();
+    let start_drive = async || {
+        let result = load_or_create_label(&drive, cluster, kind, &environment).await;
+        assert_eq!(result.unwrap(), label);
+        list_unlabelled_zones(&drive).await.unwrap().count()
+    };
+    assert_eq!(start_drive().await, 31);
+    assert_eq!(
+        get_report(&drive, last_zone).await.write_pointer_bytes,
+        4096
+    );
+    drive.reset_zone(last_zone).await.unwrap();
+    assert_eq!(start_drive().await, 30);
+    (drive.inject_fault(Fault::DeadZone { zone: LABEL_ZONE })).unwrap();
+    assert_eq!(start_drive().await, 30);
+}

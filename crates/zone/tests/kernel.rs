@@ -62,6 +62,9 @@ async fn check_failed_zones() {
             sector.to_string(),
         )
         .unwrap();
+        // A start asks for the table several times, and each report of a real drive takes seconds.
+        let reports = device.report_zones().await.unwrap();
+        assert_eq!(reports[zone.0 as usize].condition, ZoneCondition::Open);
         let result = device.write(zone, 4096, create_blocks(1)).await;
         assert!(
             matches!(result, Err(ZoneError::ZoneFailed { condition, .. }) if condition == expected),

@@ -261,7 +261,7 @@ impl HealthCheck<'_> {
         }
         let error_count = report.read_error_count + report.write_error_count;
         if failed_zone_count > 0 || error_count > 0 {
-            problems.add_problem(
+            Problems(ProblemKind::Notice, problems.1).add_problem(
                 Health::Healthy,
                 format!("{} has {failed_zone_count} failed zones, and has failed {error_count} transfers", locate()),
                 format!("If its errors grow, retire {}: `shinglefs drain --drive {:016x}`.", locate(), drive.0),
@@ -299,7 +299,7 @@ impl HealthCheck<'_> {
                 action,
             );
         } else if info.is_draining {
-            Problems(ProblemKind::Node, problems).add_problem(
+            Problems(ProblemKind::Notice, problems).add_problem(
                 Health::Healthy,
                 format!("{drive} of {node} is draining"),
                 format!(

@@ -15,7 +15,7 @@ use crate::admin::{AdminArguments, call_node};
 use crate::process::print_line;
 
 const ZONES_PER_LINE: usize = 64;
-const FAULT_SYNTAX: &str = "dead, dead-medium, failed-writes, lost-flush, clear, slow:FACTOR, \
+const FAULT_SYNTAX: &str = "dead, clear, dead-medium, failed-writes, lost-flush, slow:FACTOR, \
     stall:MILLISECONDS, dead-head:HEAD:HEAD_COUNT, dead-zone:ZONE, \
     read-only-zone:ZONE, unreadable:ZONE:BLOCK, bit-flip:ZONE:BLOCK:BIT or misdirect:ZONE:BLOCK";
 

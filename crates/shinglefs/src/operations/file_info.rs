@@ -54,7 +54,11 @@ pub async fn run_file_info(arguments: FileInfoArguments) -> Result<()> {
         extents.append(&mut page.extents);
     }
 
-    let segment_ids: BTreeSet<_> = extents.iter().map(|extent| extent.stripe.segment).collect();
+    let segment_ids: BTreeSet<_> = extents
+        .iter()
+        .filter(|extent| !extent.is_lost())
+        .map(|extent| extent.stripe.segment)
+        .collect();
     print_line(format!(
         "{path}: {inode} on {}, {} bytes in {} extents and {} segments\n",
         inode.shard(),
@@ -66,7 +70,10 @@ pub async fn run_file_info(arguments: FileInfoArguments) -> Result<()> {
         [
             extent.file_offset.to_string(),
             extent.length_bytes.to_string(),
-            format!("{:#x}", extent.stripe.segment.0),
+            match extent.is_lost() {
+                true => "lost".to_owned(),
+                false => format!("{:#x}", extent.stripe.segment.0),
+            },
             format!(
                 "{}..{}",
                 extent.stripe.first_block,

@@ -8,58 +8,28 @@
 
 use bytes::Bytes;
 use shinglefs_protocol::file::{
-    Attributes, GetAttributes, GetXattrs, MAX_FILE_SIZE_BYTES, MAX_XATTR_BYTES, SetAttributes,
-    SetXattr,
+    Attributes, GetXattrs, MAX_FILE_SIZE_BYTES, MAX_XATTR_BYTES, SetAttributes, SetXattr,
 };
 use shinglefs_protocol::{FileError, InodeId, Result};
-use tokio::time::Instant;
+use shinglefs_session::LeasedAttributes;
 
 use crate::Client;
 use crate::write::PendingWrites;
 
-#[derive(Clone, Copy, Debug)]
-pub struct LeasedAttributes {
-    pub attributes: Attributes,
-    /// The time until which the caller may cache `attributes`. It is set only for directories.
-    pub lease_expiry: Option<Instant>,
-}
-
-impl From<Attributes> for LeasedAttributes {
-    fn from(attributes: Attributes) -> Self {
-        Self {
-            attributes,
-            lease_expiry: None,
-        }
-    }
-}
-
 impl Client {
     pub async fn get_attributes(&self, inode: InodeId) -> Result<LeasedAttributes> {
-        if let Some(record) = self.state.directory_cache.get_attributes(inode) {
-            return Ok(record);
-        }
-        if let Some(file) = self.find_leased_inode(inode) {
-            return Ok(self.observe_attributes(file.attributes, None).into());
-        }
-        if let Some(attributes) = self.find_created_attributes(inode) {
-            return Ok(attributes.into());
-        }
-        self.fetch_attributes(inode).await
+        let pending = self.sample_pending_writes(inode).await;
+        let mut record = match self.leases().find_attributes(inode) {
+            Some(record) => record,
+            None => self.leases().fetch_attributes(inode).await?,
+        };
+        record.attributes = self.observe_attributes(record.attributes, pending);
+        Ok(record)
     }
 
-    /// Asks the shard also for a leased directory, whose lease does not cover its times and link count.
-    pub async fn fetch_attributes(&self, inode: InodeId) -> Result<LeasedAttributes> {
-        let cache = &self.state.directory_cache;
-        let pending = self.sample_pending_writes(inode).await;
-        let lease_request = cache.begin_request();
-        let response = self
-            .call_in_session(inode.shard(), |session| GetAttributes { session, inode })
-            .await?;
-        Ok(if response.is_leased {
-            cache.insert_attributes(lease_request, response.attributes)
-        } else {
-            self.observe_attributes(response.attributes, pending).into()
-        })
+    /// Updates the cached times and link count of a directory, which no lease covers.
+    pub async fn refresh_directory(&self, inode: InodeId) -> Result<()> {
+        self.leases().fetch_attributes(inode).await.map(drop)
     }
 
     /// A change of size or times first commits the file's buffered writes, so that a late commit
@@ -89,7 +59,6 @@ impl Client {
             }
         }
         let pending = self.sample_pending_writes(inode).await;
-        let _guard = self.state.directory_cache.begin_mutation(&[], Some(inode));
         let attributes = match self
             .find_open_inode(inode)
             .filter(|_| changes.size_bytes.is_some())
@@ -113,8 +82,6 @@ impl Client {
         if request.name.len() + request.value.as_ref().map_or(0, Bytes::len) > MAX_XATTR_BYTES {
             return Err(FileError::AttributeTooLarge.into());
         }
-        let cache = &self.state.directory_cache;
-        let _guard = cache.begin_mutation(&[], Some(request.inode));
         self.state.sessions.mutate(request).await
     }
 

@@ -40,11 +40,7 @@ impl Directory {
         let page = match cached_page {
             Some((start, page)) if can_resume(start, &page, after_cookie) => page,
             _ => {
-                let request = ReadDirectory {
-                    directory: self.inode,
-                    after_cookie,
-                };
-                let page = Arc::new(self.client.cluster().call_shard(&request).await?);
+                let page = self.fetch_page(after_cookie).await?;
                 *self.cached_page.lock() = Some((after_cookie, page.clone()));
                 page
             }
@@ -54,6 +50,18 @@ impl Directory {
             .partition_point(|entry| entry.cookie <= after_cookie);
         let entries = page.entries[index..].iter().take(max_count);
         Ok((page.parent, entries.cloned().collect()))
+    }
+
+    async fn fetch_page(&self, after_cookie: u64) -> Result<Arc<DirectoryPage>> {
+        let directory = self.inode;
+        if after_cookie == 0 {
+            return self.client.leases().list_directory(directory).await;
+        }
+        let request = ReadDirectory {
+            directory,
+            after_cookie,
+        };
+        Ok(Arc::new(self.client.cluster().call_shard(&request).await?))
     }
 }
 

@@ -6,12 +6,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use bytes::Bytes;
 use futures::FutureExt;
 use shinglefs_protocol::file::{
-    Attributes, ChangeRange, CreatedFile, ExtentPage, FileKind, MAX_FILE_SIZE_BYTES,
+    Attributes, ChangeRange, ExtentPage, FileKind, MAX_FILE_SIZE_BYTES,
 };
 use shinglefs_protocol::{FileError, InodeId, Result};
 use shinglefs_session::OpenHandle;
 
-use crate::file_leases::LeasedFile;
 use crate::open_inodes::OpenInode;
 use crate::{Client, NewInode, WritePosition};
 
@@ -30,7 +29,7 @@ pub struct File {
 }
 
 impl Client {
-    /// Asks the inode's shard unless the inode is leased, so the handle sees every completed close (P3).
+    /// Asks the inode's shard unless a lookup has just leased and opened it, so the handle sees every completed close (P3).
     pub async fn open_file(&self, inode: InodeId, access: Access) -> Result<File> {
         let write_clock_time = self.state.open_inodes.lock().write_clock.get_time();
         // Holding the shared state keeps `commit_count` comparable with its buffer's later counts.
@@ -38,13 +37,7 @@ impl Client {
         let commit_count = open_inode
             .as_ref()
             .map(|inode| inode.buffer.get_commit_count());
-        let (handle, page) = match self
-            .find_leased_inode(inode)
-            .and_then(|file| file.content.clone())
-        {
-            Some(content) => content,
-            None => self.state.sessions.open_file(inode).await?,
-        };
+        let (handle, page) = self.state.sessions.open_file(inode).await?;
         let is_unwritten = {
             let table = self.state.open_inodes.lock();
             table.write_clock.is_unchanged(&inode, write_clock_time)
@@ -69,11 +62,7 @@ impl Client {
     /// An empty name creates a file with no link, to which [`Client::create_link`] can add one.
     pub async fn create_file(&self, new_inode: NewInode, access: Access) -> Result<File> {
         let request = new_inode.into_request(FileKind::Regular)?;
-        let location = (request.parent, request.name.clone());
-        let lease_request = self.state.directory_cache.begin_request();
-        let write_clock_time = self.state.open_inodes.lock().write_clock.get_time();
-        let (handle, CreatedFile { entry, is_leased }) =
-            self.state.sessions.create_file(request).await?;
+        let (handle, entry) = self.state.sessions.create_file(request).await?;
         let page = ExtentPage {
             attributes: self.record_created_entry(&entry),
             lifetime: entry.lifetime,
@@ -83,15 +72,6 @@ impl Client {
         };
         let file = self.create_handle(handle, &page, access);
         file.inode.extent_cache.lock().insert_page(0, page, 0);
-        if is_leased {
-            file.inode.creation_lease.get_or_init(|| LeasedFile {
-                location,
-                attributes: entry.attributes,
-                content: None,
-                request: lease_request,
-                write_clock_time,
-            });
-        }
         Ok(file)
     }
 
@@ -184,10 +164,6 @@ impl File {
             is_hole_punched,
             is_size_extended,
         };
-        let _guard = client
-            .state
-            .directory_cache
-            .begin_mutation(&[], Some(request.inode));
         let attributes = self.inode.mutate_data(request).await?;
         // A request that changes no data sets only the change time, and returns an earlier version.
         if attributes.modification_time == attributes.change_time {

@@ -5,11 +5,8 @@
 
 mod attributes;
 mod byte_cache;
-mod change_clock;
 mod directory;
-mod directory_cache;
 mod file;
-mod file_leases;
 mod locks;
 mod mapped_pages;
 mod namespace;
@@ -27,21 +24,18 @@ use shinglefs_protocol::file::Timestamp;
 use shinglefs_protocol::segment::StripeAddress;
 use shinglefs_protocol::{InodeId, Result};
 use shinglefs_segment::{SegmentReader, SegmentWriter, WriterConfig};
-use shinglefs_session::Sessions;
+use shinglefs_session::{Leases, RecallListener, Sessions};
 
-pub use attributes::LeasedAttributes;
 pub use directory::Directory;
 pub use file::{Access, File};
 pub use mapped_pages::{PAGE_BYTES, RangeChange, WriteBack};
 pub use namespace::{Entry, NewInode};
 pub use read::{Fingerprint, SeekTarget};
-pub use shinglefs_session::OpenHandle;
+pub use shinglefs_session::{LeasedAttributes, OpenHandle};
 pub use space::SpaceStatistics;
 pub use write::WritePosition;
 
 use byte_cache::ByteCache;
-use directory_cache::DirectoryCache;
-use file_leases::FileLeases;
 use open_inodes::OpenInodeTable;
 use read::PrefetchCache;
 use shard_selector::ShardSelector;
@@ -104,8 +98,6 @@ struct ClientState {
     small_read_cache: Mutex<ByteCache<(StripeAddress, u32, u32)>>,
     /// Recently filled or written mapped pages, by their hash. Small files have their own cache.
     page_copies: [Mutex<ByteCache<(InodeId, u64)>>; 2],
-    directory_cache: DirectoryCache,
-    file_leases: FileLeases,
     open_inodes: Mutex<OpenInodeTable>,
     shard_selector: Mutex<ShardSelector>,
 }
@@ -132,10 +124,8 @@ impl Client {
             small_read_cache: Mutex::new(ByteCache::new(
                 config.read_buffer_bytes / SMALL_READ_CACHE_DIVISOR,
             )),
-            directory_cache: DirectoryCache::new(cluster.environment().clone()),
             page_copies: PAGE_COPY_BYTES
                 .map(|budget_bytes| Mutex::new(ByteCache::new(budget_bytes))),
-            file_leases: FileLeases::start(),
             open_inodes: Mutex::default(),
             shard_selector: Mutex::default(),
             sessions,
@@ -148,6 +138,15 @@ impl Client {
 
     pub fn cluster(&self) -> &ClusterClient {
         &self.state.cluster
+    }
+
+    fn leases(&self) -> &Leases {
+        self.state.sessions.leases()
+    }
+
+    /// Required of a caller that caches attributes until [`LeasedAttributes::lease_expiry`].
+    pub fn set_recall_listener(&self, listener: RecallListener) {
+        self.leases().set_listener(listener);
     }
 
     /// Adapts the prefetch budget to the buffered writes. Called before each read and write.

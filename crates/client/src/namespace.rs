@@ -4,15 +4,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use shinglefs_protocol::file::{
-    Attributes, CreateInode, CreateLink, CreatedEntry, FileKind, LookUp, MAX_NAME_BYTES,
-    MAX_SYMLINK_BYTES, ReadSymlink, RemoveEntry, RenameEntry, RenameMode,
+    Attributes, CreateInode, CreateLink, CreatedEntry, FileKind, MAX_NAME_BYTES, MAX_SYMLINK_BYTES,
+    ReadSymlink, RemoveEntry, RenameEntry, RenameMode,
 };
-use shinglefs_protocol::session::ShardRequest;
+use shinglefs_protocol::lease::CacheKey;
+use shinglefs_protocol::session::{Mutation, ShardRequest};
 use shinglefs_protocol::{Error, FileError, InodeId, Result, SessionId, ShardId};
-use shinglefs_session::PendingHandle;
 use tokio::time::Instant;
 
-use crate::file_leases::LeasedFile;
 use crate::{Client, LeasedAttributes};
 
 /// How often a lookup is repeated when the entry's inode vanishes before its attributes are read.
@@ -24,7 +23,7 @@ const SESSION_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 #[derive(Clone, Copy, Debug)]
 pub struct Entry {
     pub target: LeasedAttributes,
-    /// The time until which the caller may cache the name. Only names of directories are leased.
+    /// The time until which the caller may cache the name. It is set only for a directory in frequent use.
     pub lease_expiry: Option<Instant>,
 }
 
@@ -59,22 +58,8 @@ impl NewInode {
 impl Client {
     pub async fn look_up(&self, parent: InodeId, name: Bytes) -> Result<Entry> {
         check_name(&name)?;
-        if let Some((directory, expiry)) = self.state.directory_cache.get_entry(parent, &name)
-            && let Ok(target) = self.get_attributes(directory).await
-        {
-            return Ok(Entry {
-                target,
-                lease_expiry: Some(expiry),
-            });
-        }
-        if let Some(file) = self.find_leased_entry(parent, &name) {
-            return Ok(Entry {
-                target: self.observe_attributes(file.attributes, None).into(),
-                lease_expiry: None,
-            });
-        }
         for _ in 0..MAX_LOOKUP_ATTEMPT_COUNT {
-            if let Some(entry) = self.fetch_entry(parent, &name).await? {
+            if let Some(entry) = self.resolve_entry(parent, &name).await? {
                 return Ok(entry);
             }
         }
@@ -82,47 +67,23 @@ impl Client {
     }
 
     /// Returns `None` if the entry named an inode that has been deleted since.
-    async fn fetch_entry(&self, parent: InodeId, name: &Bytes) -> Result<Option<Entry>> {
-        let cache = &self.state.directory_cache;
-        let lease_request = cache.begin_request();
-        let write_clock_time = self.state.open_inodes.lock().write_clock.get_time();
-        let is_open_expected = self.state.open_inodes.lock().is_open_expected();
-        let pending_handle =
-            is_open_expected.then(|| self.state.sessions.reserve_handle(parent.shard()));
-        let create_request = |session| LookUp {
-            session,
-            parent,
-            name: name.clone(),
-            handle_sequence: pending_handle.as_ref().map(PendingHandle::sequence),
+    async fn resolve_entry(&self, parent: InodeId, name: &Bytes) -> Result<Option<Entry>> {
+        let (write_clock_time, is_open_expected) = {
+            let table = self.state.open_inodes.lock();
+            (table.write_clock.get_time(), table.is_open_expected())
         };
-        let response = self.call_in_session(parent.shard(), create_request).await?;
-        let inode = response.target.inode;
-        if let Some((lease, attributes)) = response.file_lease.zip(response.attributes) {
-            self.state.file_leases.insert_file(LeasedFile {
-                location: (parent, name.clone()),
-                attributes,
-                content: (pending_handle.zip(lease.page))
-                    .map(|(handle, page)| (handle.into_open_handle(inode), page)),
-                request: lease_request,
-                write_clock_time,
-            });
-        } else {
-            drop(pending_handle);
-        }
-        let lease_expiry = response
-            .is_leased
-            .then(|| cache.insert_entry(lease_request, parent, name, inode))
-            .flatten();
+        let found = (self.state.sessions.look_up(parent, name, is_open_expected)).await?;
+        let (inode, lease_expiry) = (found.target.inode, found.lease_expiry);
         // Buffered writes could not be sampled before the request, because the inode was unknown.
-        let is_unwritten = {
+        let is_unwritten = found.target.kind != FileKind::Regular || {
             let table = self.state.open_inodes.lock();
             table.write_clock.is_unchanged(&inode, write_clock_time)
         };
-        let target = match response.attributes {
-            Some(attributes) if lease_expiry.is_some() => {
-                cache.insert_attributes(lease_request, attributes)
+        let target = match found.attributes {
+            Some(record) if is_unwritten => {
+                self.observe_attributes(record.attributes, None);
+                record
             }
-            Some(attributes) if is_unwritten => self.observe_attributes(attributes, None).into(),
             _ => match self.get_attributes(inode).await {
                 Err(Error::File(FileError::StaleInode)) => return Ok(None),
                 result => result?,
@@ -198,19 +159,13 @@ impl Client {
     pub async fn create_link(&self, request: CreateLink) -> Result<Attributes> {
         check_name(&request.name)?;
         self.flush_inode(request.inode).await?;
-        let _guard = self
-            .state
-            .directory_cache
-            .begin_mutation(&[], Some(request.inode));
         let created = self.state.sessions.mutate(request).await?;
         Ok(self.record_created_entry(&created))
     }
 
     pub async fn remove_entry(&self, request: RemoveEntry) -> Result<()> {
         check_name(&request.name)?;
-        let cache = &self.state.directory_cache;
-        let _guard = cache.begin_mutation(&[(request.parent, &request.name)], None);
-        cache.refresh_parent(self.state.sessions.mutate(request).await?);
+        (self.leases()).refresh_parent(self.state.sessions.mutate(request).await?);
         Ok(())
     }
 
@@ -235,10 +190,15 @@ impl Client {
         if request.mode == RenameMode::Exchange {
             self.flush_entry(target, &may_contain).await?;
         }
-        let cache = &self.state.directory_cache;
-        let other_parent = (target.0 != source.0).then_some(target.0);
-        let _guard = cache.begin_mutation(&[source, target], other_parent);
-        cache.refresh_parent(self.state.sessions.mutate(request).await?);
+        let (leases, mut keys) = (self.leases(), request.list_changed_keys());
+        // The reply has the new times of the source's parent only.
+        keys.extend((target.0 != source.0).then(|| CacheKey::for_inode(target.0)));
+        let _guard = leases.begin_mutation(keys);
+        // The kernel would move a cached name together with the rest of its TTL.
+        for parent in [source.0, target.0] {
+            leases.wait_for_kernel(parent.shard()).await;
+        }
+        leases.refresh_parent(self.state.sessions.mutate(request).await?);
         Ok(())
     }
 
@@ -253,23 +213,23 @@ impl Client {
         if inodes.is_empty() {
             return Ok(());
         }
-        let create_request = |session| LookUp {
-            session,
-            parent,
-            name: name.clone(),
-            handle_sequence: None,
+        let target = match self.leases().find_target(parent, name) {
+            Some(target) => target,
+            None => {
+                self.state
+                    .sessions
+                    .look_up(parent, name, false)
+                    .await?
+                    .target
+            }
         };
-        let response = self.call_in_session(parent.shard(), create_request).await?;
-        if response.target.kind == FileKind::Directory {
-            inodes.retain(|inode| may_contain(response.target.inode, inode.id));
+        if target.kind == FileKind::Directory {
+            inodes.retain(|inode| may_contain(target.inode, inode.id));
             // An error may belong to an unrelated file, and reaches its writer because it is sticky.
             futures::future::join_all(inodes.iter().map(|inode| inode.buffer.flush())).await;
             return Ok(());
         }
-        match inodes
-            .iter()
-            .find(|inode| inode.id == response.target.inode)
-        {
+        match inodes.iter().find(|inode| inode.id == target.inode) {
             Some(inode) => inode.flush().await,
             None => Ok(()),
         }
@@ -281,8 +241,7 @@ impl Client {
     }
 
     pub(crate) fn record_created_entry(&self, created: &CreatedEntry) -> Attributes {
-        let cache = &self.state.directory_cache;
-        cache.refresh_parent(created.parent_attributes);
+        self.leases().refresh_parent(created.parent_attributes);
         self.observe_attributes(created.attributes, None)
     }
 

@@ -6,18 +6,16 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use shinglefs_protocol::InodeId;
 use shinglefs_protocol::file::Attributes;
 use shinglefs_protocol::segment::Lifetime;
-use shinglefs_session::OpenHandle;
+use shinglefs_session::{ChangeClock, OpenHandle};
 use tokio::time::Instant;
 
-use crate::change_clock::ChangeClock;
-use crate::file_leases::LeasedFile;
 use crate::locks::LockState;
 use crate::mapped_pages::MappedPages;
 use crate::read::{ConsumerPace, ExtentCache, Readahead};
@@ -36,8 +34,6 @@ pub(crate) struct OpenInode {
     pub consumer_pace: Mutex<ConsumerPace>,
     pub locks: LockState,
     pub mapped_pages: MappedPages,
-    /// Set if this mount created the file and was granted a lease.
-    pub creation_lease: OnceLock<LeasedFile>,
     /// Set if a mapped page could not be merged with another mount's change.
     pub has_lost_stores: AtomicBool,
     is_writable: AtomicBool,
@@ -84,7 +80,6 @@ impl Client {
                 consumer_pace: Mutex::default(),
                 locks: LockState::default(),
                 mapped_pages: MappedPages::default(),
-                creation_lease: OnceLock::new(),
                 has_lost_stores: AtomicBool::new(false),
                 is_writable: AtomicBool::new(false),
                 _handle: handle,

@@ -32,8 +32,8 @@ impl DirectoryHandles {
 
     /// Refreshes the directory's times, by which an archiver detects a change during its listing.
     pub async fn open_directory(&self, node: INodeNo, inode: InodeId) -> RequestResult<FileHandle> {
-        match self.client.fetch_attributes(inode).await {
-            Ok(_) | Err(Error::File(FileError::StaleInode)) => {
+        match self.client.refresh_directory(inode).await {
+            Ok(()) | Err(Error::File(FileError::StaleInode)) => {
                 self.kernel.invalidate_attributes(node)?
             }
             Err(error) => return Err(error.into()),

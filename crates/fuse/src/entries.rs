@@ -147,6 +147,8 @@ impl Entries {
         let mut node = INodeNo(attributes.inode.0);
         if attributes.kind == FileKind::Directory {
             let mut directories = self.nodes.directories.write();
+            // A recall cannot invalidate a node that the kernel is still to create.
+            (entry.target.lease_expiry).take_if(|_| directories.find_location(node).is_none());
             node = directories.add_lookup(location.clone(), attributes);
             if directories.has_alias(directories.get_inode(location.0))
                 || directories.has_alias(attributes.inode)

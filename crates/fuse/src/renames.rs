@@ -9,7 +9,7 @@ use std::time::Instant;
 use fuser::INodeNo;
 use shinglefs_client::Client;
 use shinglefs_protocol::InodeId;
-use shinglefs_protocol::file::{CreateLink, DIRECTORY_LEASE_DURATION, RenameEntry, RenameMode};
+use shinglefs_protocol::file::{CreateLink, RenameEntry, RenameMode};
 
 use crate::convert::{RequestResult, to_entry_error};
 use crate::directory_nodes::{Location, hash_location};
@@ -48,14 +48,10 @@ impl Publisher {
     ) -> RequestResult<()> {
         let is_exchange = mode == RenameMode::Exchange;
         let moves = [(&source, &target), (&target, &source)];
-        let mut directories = Vec::new();
         for (origin, destination) in moves.into_iter().take(1 + usize::from(is_exchange)) {
             let directory = self.nodes.directories.read().find_inode(origin);
             match directory {
-                Some(directory) => {
-                    self.commit_tree(directory).await?;
-                    directories.push((directory, destination));
-                }
+                Some(directory) => self.commit_tree(directory).await?,
                 None => self.prepare_file_move(origin, destination.0).await?,
             }
         }
@@ -71,9 +67,6 @@ impl Publisher {
             .rename_entry_with(rename, may_contain)
             .await
             .map_err(to_entry_error)?;
-        for (directory, location) in directories {
-            self.lease_moved_entry(directory, location).await;
-        }
         for location in [&source, &target] {
             self.entries
                 .recent_lookups
@@ -84,20 +77,6 @@ impl Publisher {
             .write()
             .record_rename(source, target, is_exchange);
         Ok(())
-    }
-
-    /// The kernel moves a dentry with the rest of its TTL, which only the old name's lease covered.
-    /// So the new name is leased before the reply, or else that TTL must pass.
-    async fn lease_moved_entry(&self, directory: InodeId, (parent, name): &Location) {
-        let result = self
-            .client
-            .look_up(self.nodes.get_inode(*parent), name.clone())
-            .await;
-        if !result.is_ok_and(|entry| {
-            entry.lease_expiry.is_some() && entry.target.attributes.inode == directory
-        }) {
-            tokio::time::sleep(DIRECTORY_LEASE_DURATION).await;
-        }
     }
 
     /// Makes the kernel write back the stores to shared mappings, and commits all writes.

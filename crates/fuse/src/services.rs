@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use fuser::INodeNo;
 use shinglefs_client::Client;
 use tokio::runtime::Handle;
 
@@ -36,6 +37,14 @@ impl Services {
     pub fn new(
         client: Client, kernel: Arc<Kernel>, options: &MountOptions, runtime: Handle,
     ) -> Self {
+        let weak_kernel = Arc::downgrade(&kernel);
+        client.set_recall_listener(Box::new(move |directory| {
+            if let Some(kernel) = weak_kernel.upgrade()
+                && let Err(error) = kernel.invalidate_attributes(INodeNo(directory.0))
+            {
+                tracing::debug!(%directory, %error, "cannot invalidate recalled attributes");
+            }
+        }));
         let nodes = Arc::new(Nodes::new(client.clone(), kernel.clone()));
         let lost_stores = Arc::<LostStores>::default();
         let entries = Arc::new(Entries {

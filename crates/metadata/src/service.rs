@@ -139,6 +139,8 @@ impl MetadataService {
 
         self.add_route(router, ShardLeader::look_up);
         self.add_route(router, ShardLeader::get_attributes);
+        self.add_route(router, ShardLeader::list_directory);
+        self.add_route(router, ShardLeader::wait_for_recalls);
         self.add_route(router, ShardLeader::read_directory);
         self.add_route(router, ShardLeader::read_symlink);
         self.add_route(router, ShardLeader::open_file);
@@ -150,7 +152,10 @@ impl MetadataService {
         self.add_operation::<CreateLink>(router, Operation::Link);
         self.add_operation::<RemoveEntry>(router, Operation::Remove);
         self.add_operation::<RenameEntry>(router, Operation::Rename);
-        self.add_mutation(router, ShardLeader::set_attributes);
+        self.add_change(router, |request| Change::SetAttributes {
+            request,
+            is_lease_expired: true,
+        });
         self.add_change::<ChangeRange>(router, Change::ChangeRange);
         self.add_change::<CommitWrites>(router, Change::CommitWrites);
         self.add_change::<SetXattr>(router, Change::SetXattr);

@@ -104,7 +104,7 @@ pub struct Vote {
 pub struct PrepareTransaction {
     pub shard: ShardId,
     pub transaction: TransactionId,
-    /// The requesting mount, whose own directory leases are not waited for.
+    /// The requesting mount, which has dropped the leases that its request implies.
     pub mount_id: u64,
     pub steps: Vec<Step>,
 }

@@ -7,6 +7,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::lease::{CacheKey, LeaseHolder, Leased};
 use crate::segment::{Extent, Lifetime, SegmentLayout, SegmentLease};
 use crate::{FileError, InodeId, SessionId, ShardId, define_mutations, define_queries};
 
@@ -18,10 +19,6 @@ pub const MAX_LINK_COUNT: u32 = 65_000;
 pub const MAX_XATTR_BYTES: usize = 64 * 1024;
 /// The most extents in one commit or one page.
 pub const MAX_EXTENT_COUNT: usize = 8192;
-/// How long a mount may answer from a directory lease, counted from when it sent the request.
-pub const DIRECTORY_LEASE_DURATION: Duration = Duration::from_secs(1);
-/// The same for a [`FileLease`].
-pub const FILE_LEASE_DURATION: Duration = Duration::from_millis(10);
 /// Overrides the lifetime that the shard infers: `short` or `long`. New directories inherit it.
 pub const LIFETIME_XATTR: &[u8] = b"user.shinglefs.lifetime";
 
@@ -88,6 +85,13 @@ pub struct Attributes {
     pub data_version: u64,
 }
 
+impl Attributes {
+    /// Whether the lease of a lookup covers them. Another link could change a file without a recall.
+    pub fn is_leased_with_entry(&self) -> bool {
+        self.kind == FileKind::Directory || self.link_count == 1
+    }
+}
+
 /// What a directory entry names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EntryTarget {
@@ -95,44 +99,38 @@ pub struct EntryTarget {
     pub kind: FileKind,
 }
 
-/// Resolves one name. An entry that names a directory is leased to `session`.
+/// Resolves one name. Its lease also covers [`Attributes::is_leased_with_entry`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LookUp {
-    pub session: SessionId,
+    pub holder: LeaseHolder,
     pub parent: InodeId,
     pub name: Bytes,
-    /// Asks for [`FileLease::page`]. The number is used as that of `CreateInode` is.
-    pub handle_sequence: Option<u64>,
+    /// Asks for [`LookUpResponse::page`]. The handle sequence is used as that of `CreateInode` is.
+    pub handle: Option<(SessionId, u64)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LookUpResponse {
-    pub target: EntryTarget,
+    /// `None` if the name is absent.
+    pub target: Option<EntryTarget>,
     /// `None` if the inode is on another shard.
     pub attributes: Option<Attributes>,
-    /// Whether the entry, and `attributes` if present, are leased.
-    pub is_leased: bool,
-    pub file_lease: Option<FileLease>,
-}
-
-/// The promise that no other mount changes an entry that is not a directory, or its inode.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct FileLease {
     /// For a small regular file, the response of `OpenFile`. The handle is registered.
     pub page: Option<ExtentPage>,
 }
 
-/// A directory's existence, mode and owner are leased to `session`; its times and counts are not.
+/// Only the attributes of a directory are leased.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetAttributes {
-    pub session: SessionId,
+    pub holder: LeaseHolder,
     pub inode: InodeId,
 }
 
+/// Returns the first page of [`ReadDirectory`], which is leased if it is also the last.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct GetAttributesResponse {
-    pub attributes: Attributes,
-    pub is_leased: bool,
+pub struct ListDirectory {
+    pub holder: LeaseHolder,
+    pub directory: InodeId,
 }
 
 /// Lists entries in cookie order. An entry's cookie is stable, is at least 3 and is below 2^63.
@@ -218,13 +216,9 @@ pub struct CreatedEntry {
 
 /// Creates a file, and asks for a lease on it as a lookup does.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct CreateLeasedFile(pub CreateInode);
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct CreatedFile {
-    pub entry: CreatedEntry,
-    /// Whether `entry.attributes` are leased for [`FILE_LEASE_DURATION`].
-    pub is_leased: bool,
+pub struct CreateLeasedFile {
+    pub holder: LeaseHolder,
+    pub request: CreateInode,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -415,26 +409,39 @@ pub struct FindLockConflict {
 }
 
 define_queries! {
-    410: LookUp => LookUpResponse, Client, |request| request.parent.shard(), IS_POINT_READ;
-    411: GetAttributes => GetAttributesResponse, Client, |request| request.inode.shard(), IS_POINT_READ;
+    410: LookUp => Leased<LookUpResponse>, Client, |request| request.parent.shard(), IS_POINT_READ;
+    411: GetAttributes => Leased<Attributes>, Client, |request| request.inode.shard(), IS_POINT_READ;
     412: ReadDirectory => DirectoryPage, Client, |request| request.directory.shard();
     413: ReadSymlink => Bytes, Client, |request| request.inode.shard(), IS_POINT_READ;
     414: OpenFile => ExtentPage, Client, |request| request.inode.shard(), IS_POINT_READ;
     415: GetExtents => ExtentPage, Client, |request| request.inode.shard();
     416: GetXattrs => Vec<(Bytes, Bytes)>, Client, |request| request.inode.shard(), IS_POINT_READ;
     417: FindLockConflict => Option<FileLock>, Client, |request| request.inode.shard();
+    418: ListDirectory => Leased<DirectoryPage>, Client, |request| request.directory.shard();
 }
 
 define_mutations! {
-    429: CreateLeasedFile => CreatedFile, Client, |request| request.0.parent.shard();
-    430: CreateInode => CreatedEntry, Client, |request| request.parent.shard();
-    431: CreateLink => CreatedEntry, Client, |request| request.parent.shard();
-    432: RemoveEntry => Attributes, Client, |request| request.parent.shard();
-    433: RenameEntry => Attributes, Client, |request| request.source_parent.shard();
-    434: SetAttributes => Attributes, Client, |request| request.inode.shard();
-    435: ChangeRange => Attributes, Client, |request| request.inode.shard();
-    436: CommitWrites => Vec<Result<Attributes, FileError>>, Client, |request| request.shard;
-    437: SetXattr => (), Client, |request| request.inode.shard();
+    429: CreateLeasedFile => Leased<CreatedEntry>, Client, |file| file.request.parent.shard(),
+        CacheKey::list_for_change(file.request.parent, &file.request.name);
+    430: CreateInode => CreatedEntry, Client, |request| request.parent.shard(),
+        CacheKey::list_for_change(request.parent, &request.name);
+    431: CreateLink => CreatedEntry, Client, |request| request.parent.shard(),
+        [CacheKey::list_for_change(request.parent, &request.name), vec![CacheKey::for_inode(request.inode)]].concat();
+    432: RemoveEntry => Attributes, Client, |request| request.parent.shard(),
+        CacheKey::list_for_change(request.parent, &request.name);
+    433: RenameEntry => Attributes, Client, |request| request.source_parent.shard(),
+        [
+            CacheKey::list_for_change(request.source_parent, &request.source_name),
+            CacheKey::list_for_change(request.target_parent, &request.target_name),
+        ].concat();
+    434: SetAttributes => Attributes, Client, |request| request.inode.shard(),
+        vec![CacheKey::for_inode(request.inode)];
+    435: ChangeRange => Attributes, Client, |request| request.inode.shard(),
+        vec![CacheKey::for_inode(request.inode)];
+    436: CommitWrites => Vec<Result<Attributes, FileError>>, Client, |request| request.shard,
+        request.updates.iter().map(|update| CacheKey::for_inode(update.inode)).collect();
+    437: SetXattr => (), Client, |request| request.inode.shard(),
+        vec![CacheKey::for_inode(request.inode)];
     438: SetLock => Option<Attributes>, Client, |request| request.inode.shard();
 }
 

@@ -8,6 +8,7 @@ pub mod drive;
 mod error;
 pub mod file;
 mod ids;
+pub mod lease;
 pub mod loss;
 pub mod maintenance;
 mod request;

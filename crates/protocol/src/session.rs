@@ -8,6 +8,7 @@ use std::time::Duration;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::lease::CacheKey;
 use crate::{InodeId, Request, Role, SessionId, ShardId, TrafficClass};
 
 /// A leader expires a session that has sent it no [`KeepAlive`] for this long.
@@ -29,6 +30,11 @@ pub trait Mutation: Serialize + DeserializeOwned + Send + Sync + 'static {
     const ROLE: Role;
     type Response: Serialize + DeserializeOwned + Send + 'static;
     fn shard(&self) -> ShardId;
+
+    /// The leases that the sender drops itself, and that the shard recalls from other mounts.
+    fn list_changed_keys(&self) -> Vec<CacheKey> {
+        Vec::new()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,9 +66,10 @@ impl<M: Mutation> ShardRequest for SessionRequest<M> {
 }
 
 /// Implements [`Mutation`] for each `method: Type => Response, Role, |request| shard;` row.
+/// The changed keys may follow the shard.
 #[macro_export]
 macro_rules! define_mutations {
-    ($($method:literal: $type:ty => $response:ty, $role:ident, |$request:ident| $shard:expr;)+) => {$(
+    ($($method:literal: $type:ty => $response:ty, $role:ident, |$request:ident| $shard:expr $(, $keys:expr)?;)+) => {$(
         impl $crate::session::Mutation for $type {
             const METHOD: u16 = $method;
             const ROLE: $crate::Role = $crate::Role::$role;
@@ -71,6 +78,10 @@ macro_rules! define_mutations {
                 let $request = self;
                 $shard
             }
+            $(fn list_changed_keys(&self) -> Vec<$crate::lease::CacheKey> {
+                let $request = self;
+                $keys
+            })?
         }
     )+};
 }

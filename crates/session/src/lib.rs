@@ -5,23 +5,31 @@
 //! - An inode is in the handle set before the request that opens it is sent, so every keep-alive
 //!   that is built after a leader granted a handle lists it.
 
+mod change_clock;
 mod handles;
+mod lease_cache;
+mod leases;
 mod shard_link;
 mod window;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use shinglefs_cluster::ClusterClient;
-use shinglefs_protocol::file::{CreateInode, CreateLeasedFile, CreatedFile, ExtentPage, OpenFile};
+use shinglefs_protocol::file::{CreateInode, CreateLeasedFile, CreatedEntry, ExtentPage, OpenFile};
 use shinglefs_protocol::session::{
     CloseSession, Mutation, SESSION_TIMEOUT, SessionRequest, WORKER_MOUNT_ID,
 };
 use shinglefs_protocol::{Error, InodeId, Result, SessionId, ShardId};
 use tokio::task::JoinSet;
 
-pub use handles::{OpenHandle, PendingHandle};
+pub use change_clock::ChangeClock;
+pub use handles::OpenHandle;
+use handles::PendingHandle;
+pub use lease_cache::{LeasedAttributes, RecallListener};
+pub use leases::{FoundEntry, Leases};
 use shard_link::{Session, ShardLink};
 
 /// One process's sessions, opened on the first use of each shard and reopened after expiry.
@@ -31,6 +39,7 @@ pub struct Sessions(Arc<Inner>);
 struct Inner {
     cluster: ClusterClient,
     mount_id: u64,
+    leases: Leases,
     links: Mutex<BTreeMap<ShardId, Arc<ShardLink>>>,
     tasks: Mutex<JoinSet<()>>,
 }
@@ -51,6 +60,7 @@ impl Sessions {
 
     fn with_mount_id(cluster: ClusterClient, mount_id: u64) -> Self {
         Self(Arc::new(Inner {
+            leases: Leases::new(cluster.clone(), mount_id),
             cluster,
             mount_id,
             links: Mutex::default(),
@@ -60,6 +70,10 @@ impl Sessions {
 
     pub fn cluster(&self) -> &ClusterClient {
         &self.0.cluster
+    }
+
+    pub fn leases(&self) -> &Leases {
+        &self.0.leases
     }
 
     pub async fn wait_for_session(&self, shard: ShardId) -> SessionId {
@@ -74,7 +88,12 @@ impl Sessions {
     }
 
     /// Executes `mutation` at most once. `Error::SessionExpired` means that the outcome is unknown.
-    pub async fn mutate<M: Mutation>(&self, mut mutation: M) -> Result<M::Response> {
+    pub async fn mutate<M: Mutation>(&self, mutation: M) -> Result<M::Response> {
+        let _guard = self.leases().begin_mutation(mutation.list_changed_keys());
+        self.send_in_any_session(mutation).await
+    }
+
+    async fn send_in_any_session<M: Mutation>(&self, mut mutation: M) -> Result<M::Response> {
         let link = self.get_link(mutation.shard());
         loop {
             let session = link.wait_for_session().await;
@@ -92,6 +111,7 @@ impl Sessions {
         mutation: M,
     ) -> Result<M::Response> {
         let link = self.get_link(mutation.shard());
+        let _guard = self.leases().begin_mutation(mutation.list_changed_keys());
         let expired = Err(Error::SessionExpired { session });
         match link.find_session(session) {
             Some(session) => self
@@ -102,7 +122,26 @@ impl Sessions {
         }
     }
 
+    /// With `is_open_expected`, a request also opens a small file, so that its open needs none.
+    pub async fn look_up(
+        &self,
+        parent: InodeId,
+        name: &Bytes,
+        is_open_expected: bool,
+    ) -> Result<FoundEntry> {
+        if let Some(result) = self.leases().find_entry(parent, name) {
+            return result;
+        }
+        let link = self.get_link(parent.shard());
+        let handle = (link.get_session().filter(|_| is_open_expected))
+            .map(|session| (session.id, link.handles.reserve_handle()));
+        self.leases().fetch_entry(parent, name, handle).await
+    }
+
     pub async fn open_file(&self, inode: InodeId) -> Result<(OpenHandle, ExtentPage)> {
+        if let Some(file) = self.leases().take_opened_file(inode) {
+            return Ok(file);
+        }
         let link = self.get_link(inode.shard());
         let (handle, handle_sequence) = link.handles.open(inode);
         loop {
@@ -123,15 +162,19 @@ impl Sessions {
         }
     }
 
-    pub fn reserve_handle(&self, shard: ShardId) -> PendingHandle {
-        self.get_link(shard).handles.reserve_handle()
-    }
-
-    pub async fn create_file(&self, mut request: CreateInode) -> Result<(OpenHandle, CreatedFile)> {
-        let pending = self.reserve_handle(request.parent.shard());
+    pub async fn create_file(
+        &self,
+        mut request: CreateInode,
+    ) -> Result<(OpenHandle, CreatedEntry)> {
+        let pending = self
+            .get_link(request.parent.shard())
+            .handles
+            .reserve_handle();
         request.handle_sequence = Some(pending.sequence());
-        let file = self.mutate(CreateLeasedFile(request)).await?;
-        Ok((pending.into_open_handle(file.entry.attributes.inode), file))
+        let location = (request.parent, request.name.clone());
+        let send_request = |holder| self.send_in_any_session(CreateLeasedFile { holder, request });
+        let entry = self.leases().create_file(location, send_request).await?;
+        Ok((pending.into_open_handle(entry.attributes.inode), entry))
     }
 
     /// Ends every session, which releases its locks and seals the segments that it still leases.
@@ -179,7 +222,21 @@ impl Sessions {
             id: slot.create_request_id(session.id),
             mutation,
         };
+        let on_cancellation = scopeguard::guard((), |()| {
+            let guard = self
+                .leases()
+                .begin_mutation(request.mutation.list_changed_keys());
+            session
+                .abandoned_guards
+                .lock()
+                .insert(request.id.sequence, guard);
+        });
         let (result, is_repeated) = self.0.cluster.call_shard_tracked(&request).await;
+        scopeguard::ScopeGuard::into_inner(on_cancellation);
+        if result.is_ok() {
+            (session.abandoned_guards.lock())
+                .retain(|sequence, _| *sequence >= request.id.completed_below);
+        }
         if matches!(result, Err(Error::SessionExpired { .. })) {
             link.discard_session(session.id);
             if !is_repeated {

@@ -1,5 +1,6 @@
 //! Keeps one session with one shard open.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,6 +12,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::handles::HandleSet;
+use crate::leases::MutationGuard;
 use crate::window::Window;
 
 /// The interval between keep-alives while handles change. It delays the freeing of unlinked files.
@@ -20,6 +22,8 @@ const MAX_KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(3);
 pub(crate) struct Session {
     pub(crate) id: SessionId,
     pub(crate) window: Window,
+    /// Of the cancelled mutations that may still take effect, by their sequence numbers.
+    pub(crate) abandoned_guards: Mutex<BTreeMap<u64, MutationGuard>>,
     /// When the last acknowledged keep-alive was first sent.
     renewal_time: Mutex<Instant>,
 }
@@ -88,6 +92,7 @@ impl ShardLink {
             let session = Arc::new(Session {
                 id,
                 window: Window::default(),
+                abandoned_guards: Mutex::default(),
                 renewal_time,
             });
             self.session.send_replace(Some(session.clone()));

@@ -186,6 +186,20 @@ impl ClusterClient {
         self.shared.router.call(group, request).await
     }
 
+    /// Makes one attempt at the node that other requests found to lead the shard. It is for a long
+    /// poll, whose delay must not start the search for another leader.
+    pub async fn call_known_leader<R: ShardRequest>(
+        &self,
+        request: &R,
+        timeout: Duration,
+    ) -> Result<R::Response> {
+        let address = self
+            .shared
+            .router
+            .get_last_address(GroupId::Shard(request.shard()));
+        self.rpc().call(&address, request, timeout).await
+    }
+
     /// Calls the map leader, and retries transient errors until the future is dropped.
     pub async fn call_map_leader<R: Request>(&self, request: &R) -> Result<R::Response> {
         self.shared

@@ -50,7 +50,7 @@ impl ShardLeader {
     async fn run_expiry(self: Arc<Self>) {
         loop {
             sleep(EXPIRY_INTERVAL).await;
-            self.soft_state.lock().leases.remove_expired_leases();
+            self.leases.remove_expired_leases();
             self.expire_pending_columns();
             let expiry = self.expire_sessions(EXPIRY_INTERVAL).await;
             if let Err(error) = expiry.and(self.seal_unused_segments(EXPIRY_INTERVAL).await) {

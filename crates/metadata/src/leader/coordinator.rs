@@ -12,13 +12,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use shinglefs_protocol::file::DIRECTORY_LEASE_DURATION;
 use shinglefs_protocol::session::RequestId;
 use shinglefs_protocol::{Error, FileError, InodeId, Result, ShardId};
 use tokio::time::Instant;
 
 use super::keyed_mutex::KeyedGuard;
-use super::leases::LeaseBlock;
 use super::{ShardLeader, SoftGuard};
 use crate::state::{
     Change, NamespaceChange, Operation, Participant, Plan, Refusal, RequestResult, ShardState,
@@ -31,8 +29,8 @@ use crate::transaction::{
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(2);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
 /// After two conflicts a retry also waits as long as its attempt took, up to this. Attempts that
-/// hold an intent while they wait out a lease would otherwise abort each other for ever.
-const MAX_ATTEMPT_BACKOFF: Duration = DIRECTORY_LEASE_DURATION.saturating_mul(3);
+/// hold an intent while they wait for a slow shard would otherwise abort each other for ever.
+const MAX_ATTEMPT_BACKOFF: Duration = Duration::from_secs(3);
 
 /// Returns the entry that `operation` changes on the coordinator.
 fn get_entry_key(operation: &Operation) -> (InodeId, Bytes) {
@@ -82,15 +80,6 @@ struct OpenTransaction {
     guard: SoftGuard,
 }
 
-/// What a request holds during the backoff between its attempts too.
-#[derive(Default)]
-struct RetryGuards<'a> {
-    /// Keeps other requests for the name from overtaking this one.
-    name_guard: Option<KeyedGuard<'a, (InodeId, Bytes)>>,
-    /// Spares the next attempt a wait for leases that were granted meanwhile.
-    lease_block: LeaseBlock,
-}
-
 impl ShardLeader {
     pub(crate) async fn change_namespace(
         self: Arc<Self>,
@@ -104,10 +93,11 @@ impl ShardLeader {
                 .take_if(|shard| usize::from(shard.0) >= shard_count());
         }
         let mut retry_delay = MIN_RETRY_DELAY;
-        let mut guards = RetryGuards::default();
+        // Held during the backoff too, so that other requests for the name do not overtake this one.
+        let mut name_guard = None;
         loop {
             let start_time = Instant::now();
-            match self.try_operation(id, &operation, &mut guards).await {
+            match self.try_operation(id, &operation, &mut name_guard).await {
                 Ok(Some(result)) => return Ok(result),
                 Ok(None) => {
                     let mut delay = retry_delay;
@@ -135,12 +125,8 @@ impl ShardLeader {
         self: &'a Arc<Self>,
         id: RequestId,
         operation: &Operation,
-        guards: &mut RetryGuards<'a>,
+        name_guard: &mut Option<KeyedGuard<'a, (InodeId, Bytes)>>,
     ) -> Result<Option<RequestResult>> {
-        let RetryGuards {
-            name_guard,
-            lease_block,
-        } = guards;
         let mut change = Box::new(NamespaceChange {
             operation: operation.clone(),
             creation_time: self.environment.get_wall_time().into(),
@@ -178,21 +164,10 @@ impl ShardLeader {
             }
         };
         change.expired_leases.clone_from(&plan.lease_keys);
-        *lease_block = self.block_leases(plan.lease_keys.clone(), mount_id);
-        if matches!(operation, Operation::Rename(_)) {
-            self.transfer_leases(&plan.local_steps, mount_id).await;
-        }
         if plan.prepared_steps.is_empty() {
-            lease_block.wait_for_expiry().await;
             return self.try_change(id, Change::Namespace(change)).await;
         }
 
-        // Every other directory move in the cluster would wait for these leases too.
-        if (plan.prepared_steps.values().flatten())
-            .any(|step| matches!(step, Step::LockTopology(_)))
-        {
-            lease_block.wait_for_expiry().await;
-        }
         let transaction = self.begin_transaction(&plan.prepared_steps);
         change.transaction = transaction.id;
         let prepared = self.prepare_participants(transaction.id, mount_id, &plan.prepared_steps);
@@ -200,7 +175,6 @@ impl ShardLeader {
             Ok(Some(participants)) => {
                 tracing::trace!(transaction = ?transaction.id, "transaction prepared");
                 change.participants = participants;
-                lease_block.wait_for_expiry().await;
                 let result = self.try_change(id, Change::Namespace(change)).await;
                 tracing::trace!(transaction = ?transaction.id, "transaction decided");
                 result
@@ -213,7 +187,6 @@ impl ShardLeader {
                     .await
             }
             Err(error @ Error::File(FileError::NotEmpty)) => {
-                *lease_block = LeaseBlock::default();
                 // Its intents would conflict with those of the confirmation.
                 self.end_transaction(transaction).await?;
                 return self.confirm_failure(&change, Ok(plan), error).await;

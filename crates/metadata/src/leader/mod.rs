@@ -10,9 +10,9 @@ mod allocation;
 mod background;
 mod columns;
 mod coordinator;
-mod file_leases;
 mod handles;
 mod keyed_mutex;
+mod leased_reads;
 mod leases;
 mod lock_queue;
 mod participant;
@@ -50,10 +50,9 @@ use crate::state::{
 };
 use crate::transaction::TransactionId;
 use columns::PendingColumn;
-use file_leases::FileLeaseTable;
 use handles::HandleTable;
 use keyed_mutex::KeyedMutex;
-use leases::LeaseTable;
+use leases::{Leases, list_changed_keys};
 use lock_queue::LockQueues;
 use pool::SegmentAge;
 
@@ -63,8 +62,6 @@ const SHARD_CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_PENDING_MOVE_COUNT: usize = 1024;
 
 struct SoftState {
-    leases: LeaseTable,
-    file_leases: FileLeaseTable,
     handles: HandleTable,
     last_allocation_sequence: u64,
     last_transaction_sequence: u64,
@@ -94,6 +91,7 @@ pub struct ShardLeader {
     config: MetadataConfig,
     term_end: CancellationToken,
     soft_state: Mutex<SoftState>,
+    leases: Leases,
     intent_finished: Notify,
     lock_changed: Notify,
     /// Nothing else is locked while this is.
@@ -148,8 +146,6 @@ impl ShardLeader {
             HandleTable::new(sessions, state.list_recorded_handles(), first_new_inode)
         });
         let soft_state = SoftState {
-            leases: LeaseTable::new(),
-            file_leases: FileLeaseTable::new(),
             handles,
             last_allocation_sequence: 0,
             last_transaction_sequence: 0,
@@ -173,6 +169,7 @@ impl ShardLeader {
             config,
             term_end: CancellationToken::new(),
             soft_state: Mutex::new(soft_state),
+            leases: Leases::new(term),
             intent_finished: Notify::new(),
             lock_changed: Notify::new(),
             lock_queues: Mutex::default(),
@@ -295,7 +292,8 @@ impl ShardLeader {
 
     /// Commits and applies `action`. Only a `NotLeader` error leaves it in doubt.
     async fn propose(&self, action: Action) -> Result<Result<Applied, Refusal>> {
-        let _lease_block = self.wait_for_file_leases(&action).await;
+        let (keys, sender_id) = self.group.read(|state| list_changed_keys(&action, state));
+        let _lease_block = self.leases.recall_keys(keys, sender_id).await;
         // A guard, because a recovery task is aborted as soon as its intent is gone.
         let _notification = match &action {
             Action::Finish(_) => Some(NotifyOnDrop(&self.intent_finished)),

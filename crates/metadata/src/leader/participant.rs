@@ -25,8 +25,6 @@ fn wait_if_blocked<T>(result: Result<T, Refusal>) -> Option<Result<T>> {
 }
 
 impl ShardLeader {
-    /// Waits out the leases first, so that readers are not blocked by the intent meanwhile. Once
-    /// the intent is applied, it stops the grants itself, under any leader.
     pub(crate) async fn prepare_transaction(
         self: Arc<Self>,
         request: PrepareTransaction,
@@ -38,15 +36,12 @@ impl ShardLeader {
                 state.check_steps(&request.steps),
             )
         });
-        let lease_keys = match checked {
+        match checked {
             _ if vote.is_some() => return Ok(vote),
-            Ok(lease_keys) => lease_keys,
+            Ok(_) => {}
             Err(Refusal::Failed(error)) => return Err(error),
             Err(Refusal::Blocked | Refusal::Outdated) => return Ok(None),
-        };
-        let lease_block = self.block_leases(lease_keys, request.mount_id);
-        self.transfer_leases(&request.steps, request.mount_id).await;
-        lease_block.wait_for_expiry().await;
+        }
         let transaction = request.transaction;
         let applied = self.propose(Action::Prepare(request)).await?;
         tracing::trace!(?transaction, "intent applied");

@@ -8,38 +8,19 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use shinglefs_protocol::file::{
-    Attributes, DirectoryPage, ExtentPage, FileKind, GetAttributes, GetAttributesResponse,
-    GetExtents, GetXattrs, LookUp, LookUpResponse, OpenFile, ReadDirectory, ReadSymlink,
+    Attributes, DirectoryPage, ExtentPage, GetExtents, GetXattrs, OpenFile, ReadDirectory,
+    ReadSymlink,
 };
 use shinglefs_protocol::maintenance::{ListInodes, ListLiveExtents, ListSegments, LiveExtent};
 use shinglefs_protocol::segment::{GetSegment, Segment};
-use shinglefs_protocol::{FileError, Result, SessionId};
+use shinglefs_protocol::{FileError, Result};
 
-use super::file_leases::grant_file_lease;
-use super::{ShardLeader, SoftState};
+use super::ShardLeader;
 use crate::state::{ReadScope, ShardState};
-use crate::transaction::LeaseKey;
 
 const MAX_PAGE_SEGMENT_COUNT: usize = 2048;
 /// A scan of the segment table yields to other tasks after this many rows.
 const SCAN_BATCH_SIZE: usize = 4096;
-
-/// Leases `key` to the mount of `session`, unless a mutation or an intent is about to change it.
-fn grant_lease(
-    soft: &mut SoftState,
-    state: &ShardState,
-    session: SessionId,
-    key: LeaseKey,
-) -> bool {
-    let scope = match &key.name {
-        Some(name) => ReadScope::Entry(key.directory, name),
-        None => ReadScope::Inode(key.directory),
-    };
-    !state.is_blocked(scope, u64::MAX)
-        && state
-            .get_mount_id(session)
-            .is_ok_and(|mount_id| soft.leases.grant_lease(key, mount_id))
-}
 
 impl ShardLeader {
     pub(super) async fn wait_for_intents(&self, scope: ReadScope<'_>) {
@@ -68,74 +49,6 @@ impl ShardLeader {
     ) -> Result<T> {
         self.synchronize_scope(scope).await?;
         Ok(self.group.read(read)?)
-    }
-
-    pub(crate) async fn look_up(self: Arc<Self>, request: LookUp) -> Result<LookUpResponse> {
-        let (session, parent, name) = (request.session, request.parent, &request.name);
-        let read_entry = |state: &ShardState| -> Result<_> {
-            let target = state.find_entry(parent, name)?.ok_or(FileError::NotFound)?;
-            // The caller asks again, and waits, for an inode that an intent is changing.
-            let is_blocked = state.is_blocked(ReadScope::InodeAndEntries(target.inode), u64::MAX);
-            let attributes = state
-                .get_attributes(target.inode)
-                .ok()
-                .filter(|_| !is_blocked);
-            Ok(LookUpResponse {
-                target,
-                attributes,
-                is_leased: false,
-                file_lease: None,
-            })
-        };
-        self.synchronize_scope(ReadScope::Entry(parent, name))
-            .await?;
-        self.read_settled(|soft, state| {
-            let mut response = read_entry(state)?;
-            if response.target.kind != FileKind::Directory {
-                response.file_lease = grant_file_lease(soft, state, &request, &response);
-                return Ok(response);
-            }
-            let entry_key = LeaseKey {
-                directory: parent,
-                name: Some(name.clone()),
-            };
-            let inode_key = LeaseKey {
-                directory: response.target.inode,
-                name: None,
-            };
-            response.is_leased = grant_lease(soft, state, session, entry_key)
-                && (response.attributes.is_none() || grant_lease(soft, state, session, inode_key));
-            Ok(response)
-        })
-    }
-
-    pub(crate) async fn get_attributes(
-        self: Arc<Self>,
-        request: GetAttributes,
-    ) -> Result<GetAttributesResponse> {
-        let GetAttributes { session, inode } = request;
-        let scope = ReadScope::InodeAndEntries(inode);
-        let attributes = self
-            .read_scope(scope, |state| state.get_attributes(inode))
-            .await?;
-        if attributes.kind != FileKind::Directory {
-            return Ok(GetAttributesResponse {
-                attributes,
-                is_leased: false,
-            });
-        }
-        self.read_settled(|soft, state| {
-            let attributes = state.get_attributes(inode)?;
-            let key = LeaseKey {
-                directory: inode,
-                name: None,
-            };
-            let is_leased = attributes.link_count > 0 && grant_lease(soft, state, session, key);
-            Ok(GetAttributesResponse {
-                attributes,
-                is_leased,
-            })
-        })
     }
 
     pub(crate) async fn read_directory(

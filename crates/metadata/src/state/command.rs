@@ -74,7 +74,7 @@ pub enum ZoneTask {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Change {
     Namespace(Box<NamespaceChange>),
-    /// `is_lease_expired`: the leader has waited out the directory leases on the inode.
+    /// `is_lease_expired`: the leader has ended the leases on the inode.
     SetAttributes {
         request: SetAttributes,
         is_lease_expired: bool,

@@ -37,7 +37,7 @@ fn count_xattr_bytes(xattrs: &[(Bytes, Bytes)]) -> usize {
 
 impl ShardState {
     /// Whether `request` changes what a directory lease covers.
-    pub fn is_lease_affected(&self, request: &SetAttributes) -> bool {
+    fn is_lease_affected(&self, request: &SetAttributes) -> bool {
         self.get_inode(request.inode).is_ok_and(|inode| {
             inode.kind == FileKind::Directory
                 && (request

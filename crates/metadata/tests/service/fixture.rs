@@ -10,15 +10,14 @@ use shinglefs_metadata::{MetadataConfig, MetadataService, ShardLeader};
 use shinglefs_protocol::cluster::ClusterParameters;
 use shinglefs_protocol::drive::DriveReport;
 use shinglefs_protocol::file::{
-    Attributes, CreateInode, FileKind, GetAttributes, LookUp, LookUpResponse, RemoveEntry,
-    RenameEntry, RenameMode,
+    Attributes, CreateInode, FileKind, RemoveEntry, RenameEntry, RenameMode,
 };
 use shinglefs_protocol::{Address, ClusterId, InodeId, NodeId, Result, Role, ShardId};
 use shinglefs_replication::{ReplicaHost, ReplicationConfig};
 use shinglefs_rpc::{MemoryNetwork, Network, Router, RpcClient, RpcServer};
-use shinglefs_session::Sessions;
+use shinglefs_session::{FoundEntry, Sessions};
 use shinglefs_storage::{DriveConfig, DriveService, StorageService};
-use shinglefs_zone::{DeviceGeometry, DriveKind, Emulator, load_or_create_label};
+use shinglefs_zone::{DeviceGeometry, DriveKind, Emulator, TimingModel, load_or_create_label};
 use tokio::time::{Instant, sleep};
 
 pub const SHARD_COUNT: u16 = 3;
@@ -51,11 +50,12 @@ async fn start_node(
     environment: &Environment,
     node: NodeId,
     address: Address,
+    timing_model: Option<TimingModel>,
 ) -> TestNode {
     let create_drive = async |kind| {
         let device = Arc::new(Emulator::create_in_memory(
             GEOMETRY,
-            None,
+            timing_model,
             environment.clone(),
         ));
         let label = load_or_create_label(&*device, PARAMETERS.cluster, kind, environment)
@@ -136,11 +136,17 @@ pub async fn wait_until(mut condition: impl AsyncFnMut() -> bool) -> Duration {
 
 impl TestCluster {
     pub async fn start(seed: u64) -> Self {
+        Self::start_with_timing(seed, None).await
+    }
+
+    pub async fn start_with_timing(seed: u64, timing_model: Option<TimingModel>) -> Self {
         let (network, environment) = (MemoryNetwork::new(seed), Environment::from_seed(seed));
         let members: Vec<_> = (0..).map(NodeId).zip(list_seeds()).collect();
         let mut nodes = Vec::new();
         for (node, address) in &members {
-            nodes.push(start_node(&network, &environment, *node, address.clone()).await);
+            nodes.push(
+                start_node(&network, &environment, *node, address.clone(), timing_model).await,
+            );
         }
         let admin = RpcClient::new(network.create_host("admin", Role::Admin));
         create_cluster(&admin, PARAMETERS, &members, SHARD_COUNT)
@@ -266,23 +272,17 @@ impl Mount {
             .inode
     }
 
-    pub async fn look_up(&self, parent: InodeId, name: &str) -> Result<LookUpResponse> {
-        let session = self.sessions.wait_for_session(parent.shard()).await;
-        self.cluster
-            .call_shard(&LookUp {
-                session,
-                handle_sequence: None,
-                parent,
-                name: convert_name(name),
-            })
+    pub async fn look_up(&self, parent: InodeId, name: &str) -> Result<FoundEntry> {
+        self.sessions
+            .look_up(parent, &convert_name(name), false)
             .await
     }
 
     pub async fn get_attributes(&self, inode: InodeId) -> Result<Attributes> {
-        let session = self.sessions.wait_for_session(inode.shard()).await;
         Ok(self
-            .cluster
-            .call_shard(&GetAttributes { session, inode })
+            .sessions
+            .leases()
+            .fetch_attributes(inode)
             .await?
             .attributes)
     }

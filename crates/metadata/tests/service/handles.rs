@@ -36,7 +36,7 @@ async fn unlinked_files_live_across_a_failover_until_their_handles_close() {
     cluster.network.heal_host("holder");
     sleep(Duration::from_secs(10)).await;
     for (handle, inode) in [
-        (created_handle, created.entry.attributes.inode),
+        (created_handle, created.attributes.inode),
         (opened_handle, opened),
     ] {
         assert_eq!(mount.get_attributes(inode).await.unwrap().link_count, 0);

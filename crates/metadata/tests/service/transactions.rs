@@ -162,6 +162,8 @@ async fn cross_shard_renames_stay_atomic_and_ordered_across_failovers() {
                     .target
                     .inode,
             );
+            // A lookup that a lease answers takes no simulated time.
+            sleep(Duration::from_millis(1)).await;
         }
         let initial = versions[0];
         versions.dedup();
@@ -186,6 +188,12 @@ async fn cross_shard_renames_stay_atomic_and_ordered_across_failovers() {
     wait_until(async || cluster.count_inodes().await == 5).await;
 }
 
+/// Leases `directory` to a silent mount, which delays the preparation of its removal by over 400 ms.
+async fn delay_removal(cluster: &TestCluster, directory: InodeId) {
+    let holder = cluster.create_mount("holder").await;
+    holder.get_attributes(directory).await.unwrap();
+}
+
 #[tokio::test(start_paused = true)]
 async fn rmdir_ignores_entries_created_after_its_directory_was_renamed() {
     let cluster = TestCluster::start(5).await;
@@ -196,10 +204,9 @@ async fn rmdir_ignores_entries_created_after_its_directory_was_renamed() {
     let first = renamer.create_directory(ROOT, "first", 1).await.unwrap();
     renamer.create_file(ROOT, "second").await;
     sleep(Duration::from_secs(3)).await;
-    // This lease delays the preparation of the removal.
-    renamer.get_attributes(first).await.unwrap();
+    delay_removal(&cluster, first).await;
     let exchange_and_fill = async {
-        sleep(Duration::from_millis(100)).await;
+        sleep(Duration::from_millis(10)).await;
         let exchange = RenameEntry {
             source_parent: ROOT,
             source_name: "second".into(),
@@ -230,10 +237,9 @@ async fn rmdir_ignores_entries_that_existed_only_while_its_directory_had_another
     let (_, coordinator) = cluster.find_leader(ShardId(0)).await;
     let (_, participant) = cluster.find_leader(ShardId(1)).await;
     assert_ne!(coordinator, participant);
-    // This lease delays the preparation of the removal by a second.
-    renamer.get_attributes(victim).await.unwrap();
+    delay_removal(&cluster, victim).await;
     let fill_under_other_name = async {
-        sleep(Duration::from_millis(100)).await;
+        sleep(Duration::from_millis(10)).await;
         let exchange = RenameEntry {
             source_parent: other,
             source_name: "file".into(),

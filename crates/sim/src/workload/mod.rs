@@ -5,6 +5,7 @@
 //! later time, or never.
 
 mod append_log;
+mod cached_reads;
 mod checkpoint;
 mod locked_file;
 mod mapped_file;
@@ -39,11 +40,12 @@ pub enum WorkloadKind {
     Link,
     NameRace,
     MappedFile,
+    CachedReads,
 }
 
 impl WorkloadKind {
     /// A kind that is listed twice can race with itself within one client.
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 13] = [
         Self::NameRace,
         Self::NameRace,
         Self::AppendLog,
@@ -56,6 +58,7 @@ impl WorkloadKind {
         Self::Rename,
         Self::Link,
         Self::MappedFile,
+        Self::CachedReads,
     ];
 }
 
@@ -79,6 +82,7 @@ pub struct Model {
     locked_files: Vec<locked_file::LockedFile>,
     mapped_file: mapped_file::MappedFile,
     moving_entries: Vec<namespace::MovingEntry>,
+    versioned_entries: [cached_reads::VersionedEntry; 2],
 }
 
 /// One task of one client.
@@ -137,6 +141,10 @@ impl Model {
         }
         let inode = create_file(get_path("mapped", 1)).await?;
         let mapped_file = mapped_file::MappedFile::create(client, inode).await?;
+        let versioned_entries =
+            ["cached-file", "cached-directory"].map(cached_reads::VersionedEntry::new);
+        create_file(versioned_entries[0].get_path(&directories, 0)).await?;
+        create_directory(client, &versioned_entries[1].get_path(&directories, 0)).await?;
         let slots = (0..profile.slot_count)
             .map(|index| checkpoint::Slot::new(get_path("slot", index)))
             .collect();
@@ -150,6 +158,7 @@ impl Model {
             locked_files,
             mapped_file,
             moving_entries,
+            versioned_entries,
         }))
     }
 
@@ -244,6 +253,7 @@ impl Application {
                     Some(WorkloadKind::Link) => self.run_link().await,
                     Some(WorkloadKind::NameRace) => self.run_name_race().await,
                     Some(WorkloadKind::MappedFile) => self.run_mapped_file().await,
+                    Some(WorkloadKind::CachedReads) => self.run_cached_reads().await,
                     None => self.run_fill().await,
                 }
             };

@@ -3,9 +3,9 @@
 use futures::FutureExt;
 use shinglefs_client::{Access, Client, File, WritePosition};
 use shinglefs_protocol::file::{
-    Attributes, CreateLink, FILE_LEASE_DURATION, RenameEntry, RenameMode, SetAttributes, SetXattr,
-    XattrPrecondition,
+    Attributes, CreateLink, RenameEntry, RenameMode, SetAttributes, SetXattr, XattrPrecondition,
 };
+use shinglefs_protocol::lease::RENEWAL_DURATION;
 use shinglefs_protocol::{InodeId, Result};
 use shinglefs_sim::files::{Path, create_path, describe_inode, remove_path, write_file};
 use shinglefs_sim::{Cluster, ClusterOptions};
@@ -112,10 +112,11 @@ fn each_local_change_invalidates_the_creation_lease() {
                 "{change}"
             );
             apply_change(&client, change, &path, &file).await.unwrap();
-            assert!(start_time.elapsed() < FILE_LEASE_DURATION, "{change}");
+            assert!(start_time.elapsed() < RENEWAL_DURATION, "{change}");
             assert_eq!(
-                find_leased_attributes(&client, created.inode),
-                None,
+                find_leased_attributes(&client, created.inode).map(|found| found.size_bytes),
+                // A buffered write is added to the leased attributes.
+                (change == "write").then_some(4),
                 "{change}"
             );
             file.close().await.unwrap();

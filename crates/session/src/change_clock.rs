@@ -49,9 +49,13 @@ impl ChangeClock {
         slot.end_time = self.time;
     }
 
+    pub fn count_active_changes(&self, key: &impl Hash) -> u32 {
+        self.slots[get_slot_index(key)].active_count
+    }
+
     /// Whether no change of `key` was in progress at any time since `clock_time`.
     pub fn is_unchanged(&self, key: &impl Hash, clock_time: LogicalTime) -> bool {
-        self.slots[get_slot_index(key)].active_count == 0 && !self.has_change_ended(key, clock_time)
+        self.count_active_changes(key) == 0 && !self.has_change_ended(key, clock_time)
     }
 
     /// Whether a change of `key` has ended since `clock_time`.

@@ -1,0 +1,158 @@
+//! The requests whose replies carry leases. Nothing that an intent is changing is leased.
+
+use std::sync::Arc;
+
+use shinglefs_protocol::file::{
+    Attributes, CreateLeasedFile, CreatedEntry, DirectoryPage, FileKind, GetAttributes,
+    ListDirectory, LookUp, LookUpResponse, ReadDirectory,
+};
+use shinglefs_protocol::lease::{CacheKey, LeaseHolder, Leased, Recalls, WaitForRecalls};
+use shinglefs_protocol::session::SessionRequest;
+use shinglefs_protocol::{InodeId, Result};
+
+use super::leases::Grant;
+use super::{ShardLeader, SoftState};
+use crate::state::{Operation, ReadScope, ShardState, is_directory};
+
+/// The largest file that a lookup also opens.
+const MAX_OPENED_FILE_BYTES: u64 = 1 << 20;
+
+fn create_inode_grant(attributes: Attributes) -> Grant {
+    Grant {
+        key: CacheKey::for_inode(attributes.inode),
+        is_directory: attributes.kind == FileKind::Directory,
+    }
+}
+
+/// Returns the response to a lookup, without a page, and its leases.
+fn resolve_name(
+    state: &ShardState,
+    parent: InodeId,
+    name: &[u8],
+) -> Result<(LookUpResponse, Vec<Grant>)> {
+    let target = state.find_entry(parent, name)?;
+    // The caller asks again, and waits, for an inode that an intent is changing.
+    let attributes = target
+        .filter(|target| !state.is_blocked(ReadScope::InodeAndEntries(target.inode), u64::MAX))
+        .and_then(|target| state.get_attributes(target.inode).ok());
+    let mut grants = Vec::new();
+    if !state.is_blocked(ReadScope::Entry(parent, name), u64::MAX) {
+        grants.push(Grant {
+            key: CacheKey::for_entry(parent, name),
+            is_directory: is_directory(target),
+        });
+        grants.extend(
+            attributes
+                .filter(Attributes::is_leased_with_entry)
+                .map(create_inode_grant),
+        );
+    }
+    Ok((
+        LookUpResponse {
+            target,
+            attributes,
+            page: None,
+        },
+        grants,
+    ))
+}
+
+impl ShardLeader {
+    fn read_and_grant<T>(
+        &self,
+        holder: LeaseHolder,
+        read: impl FnOnce(&mut SoftState, &ShardState) -> Result<(T, Vec<Grant>)>,
+    ) -> Result<Leased<T>> {
+        self.leases
+            .read_and_grant(holder, || self.read_settled(read))
+    }
+
+    pub(crate) async fn look_up(
+        self: Arc<Self>,
+        request: LookUp,
+    ) -> Result<Leased<LookUpResponse>> {
+        let (parent, name) = (request.parent, &request.name);
+        self.synchronize_scope(ReadScope::Entry(parent, name))
+            .await?;
+        self.read_and_grant(request.holder, |soft, state| {
+            let (mut response, grants) = resolve_name(state, parent, name)?;
+            if let Some(((session, sequence), file)) = request.handle.zip(response.attributes)
+                && file.kind == FileKind::Regular
+                && file.size_bytes <= MAX_OPENED_FILE_BYTES
+                && file.is_leased_with_entry()
+                && state.get_mount_id(session).is_ok()
+            {
+                soft.handles.add_handle(session, sequence, file.inode);
+                response.page = state.read_extent_page(file.inode, 0).ok();
+            }
+            Ok((response, grants))
+        })
+    }
+
+    pub(crate) async fn get_attributes(
+        self: Arc<Self>,
+        GetAttributes { holder, inode }: GetAttributes,
+    ) -> Result<Leased<Attributes>> {
+        self.synchronize_scope(ReadScope::InodeAndEntries(inode))
+            .await?;
+        self.read_and_grant(holder, |_, state| {
+            let attributes = state.get_attributes(inode)?;
+            let is_leased = attributes.kind == FileKind::Directory
+                && attributes.link_count > 0
+                && !state.is_blocked(ReadScope::Inode(inode), u64::MAX);
+            Ok((
+                attributes,
+                Vec::from_iter(is_leased.then(|| create_inode_grant(attributes))),
+            ))
+        })
+    }
+
+    pub(crate) async fn list_directory(
+        self: Arc<Self>,
+        ListDirectory { holder, directory }: ListDirectory,
+    ) -> Result<Leased<DirectoryPage>> {
+        let scope = ReadScope::InodeAndEntries(directory);
+        self.synchronize_scope(scope).await?;
+        self.read_and_grant(holder, |_, state| {
+            let page = state.read_directory(&ReadDirectory {
+                directory,
+                after_cookie: 0,
+            })?;
+            let is_leased = page.is_last
+                && !state.orphans().contains(&directory)
+                && !state.is_blocked(scope, u64::MAX);
+            let grant = Grant {
+                key: CacheKey::for_listing(directory),
+                is_directory: false,
+            };
+            Ok((page, Vec::from_iter(is_leased.then_some(grant))))
+        })
+    }
+
+    /// The lease answers the attribute query that the kernel sends after every create.
+    pub(crate) async fn create_leased_file(
+        self: Arc<Self>,
+        SessionRequest { id, mutation }: SessionRequest<CreateLeasedFile>,
+    ) -> Result<Leased<CreatedEntry>> {
+        let CreateLeasedFile { holder, request } = mutation;
+        let (parent, name) = (request.parent, request.name.clone());
+        let execution = (self.clone()).change_namespace(id, Operation::Create(request));
+        let entry: CreatedEntry = self.execute_mutation(id, execution).await?;
+        // The mount counts the renewal from before this commit, and so from before any later term.
+        self.read_and_grant(holder, |_, state| {
+            match resolve_name(state, parent, &name) {
+                Ok((found, grants)) if found.attributes == Some(entry.attributes) => {
+                    Ok((entry, grants))
+                }
+                _ => Ok((entry, Vec::new())),
+            }
+        })
+    }
+
+    pub(crate) async fn wait_for_recalls(
+        self: Arc<Self>,
+        request: WaitForRecalls,
+    ) -> Result<Recalls> {
+        self.leases.wait_for_recalls(request.holder).await
+    }
+}

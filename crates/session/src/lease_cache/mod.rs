@@ -1,0 +1,467 @@
+//! The entries, attributes and listings that a mount has leased. It does no I/O.
+//!
+//! Invariants:
+//! - Leases and renewals are counted from before their request was sent, so they end here first.
+//! - A renewal counts only once its recalls are applied, and a reply that a later recall has
+//!   overtaken is not cached.
+//! - A shard does not wait for the leases that a mutation implies to its own sender. So a local
+//!   mutation removes them, and no reply that overlapped it is cached.
+//! - A file's attributes are cached only while the entry is with which they were leased.
+//! - A recall is acknowledged only once the kernel's copy has ended too.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use shinglefs_environment::Environment;
+use shinglefs_protocol::file::{Attributes, DirectoryPage, EntryTarget, ExtentPage, FileKind};
+use shinglefs_protocol::lease::{
+    CacheKey, DIRECTORY_RENEWAL_DURATION, KERNEL_CACHE_DURATION, Leased, RENEWAL_DURATION,
+    RecallCursor, Recalls,
+};
+use shinglefs_protocol::{InodeId, ShardId};
+use tokio::time::Instant;
+
+use crate::OpenHandle;
+use crate::change_clock::{ChangeClock, LogicalTime};
+
+/// The most records and entries of listings together, about 20 MB. A full cache is cleared.
+const MAX_WEIGHT: usize = 96 * 1024;
+/// No lease covers a directory's times and link count. With the kernel's copy they are at most 1 s old.
+const MAX_DIRECTORY_AGE: Duration = Duration::from_millis(880);
+/// The rest of `KERNEL_CACHE_DURATION` covers two ticks of the kernel's timer, and the delay until
+/// the calling thread resumes and starts the TTL.
+const KERNEL_TTL: Duration = Duration::from_millis(10);
+/// The kernel's copy of a name cannot be recalled, because that takes the parent's lock, so a rename
+/// must wait for it. The kernel gets a name only once its round trips have cost about 1 ms in a row.
+const MIN_KERNEL_LOOKUP_COUNT: u32 = 64;
+
+#[derive(Clone, Copy, Debug)]
+pub struct LeasedAttributes {
+    pub attributes: Attributes,
+    /// Until then the caller may cache the attributes of a directory, unless the listener is told.
+    pub lease_expiry: Option<Instant>,
+}
+
+impl From<Attributes> for LeasedAttributes {
+    fn from(attributes: Attributes) -> Self {
+        Self {
+            attributes,
+            lease_expiry: None,
+        }
+    }
+}
+
+/// Is told each directory whose attributes may no longer be cached. It must not block.
+pub type RecallListener = Box<dyn Fn(InodeId) + Send>;
+
+/// Taken before a request that may return a lease is sent.
+#[derive(Clone, Copy)]
+pub(crate) struct LeaseRequest {
+    shard: ShardId,
+    clock_time: LogicalTime,
+    start_time: Instant,
+}
+
+/// A lease whose value may be inserted.
+#[derive(Clone, Copy)]
+pub(crate) struct Lease {
+    request: LeaseRequest,
+    duration: Duration,
+}
+
+/// The recent lookups of one directory's name, none of which followed a pause.
+#[derive(Clone, Copy)]
+struct LookupRun {
+    count: u32,
+    last_time: Instant,
+}
+
+enum Value {
+    Entry {
+        location: (InodeId, Bytes),
+        target: Option<EntryTarget>,
+        run: Option<LookupRun>,
+    },
+    Inode(Attributes),
+    Listing(InodeId, Arc<DirectoryPage>),
+}
+
+impl Value {
+    fn get_renewal_duration(&self) -> Duration {
+        match self {
+            Self::Entry {
+                target: Some(EntryTarget { kind, .. }),
+                ..
+            }
+            | Self::Inode(Attributes { kind, .. })
+                if *kind == FileKind::Directory =>
+            {
+                DIRECTORY_RENEWAL_DURATION
+            }
+            _ => RENEWAL_DURATION,
+        }
+    }
+
+    fn get_weight(&self) -> usize {
+        match self {
+            Self::Listing(_, page) => 1 + page.entries.len(),
+            _ => 1,
+        }
+    }
+}
+
+struct Record {
+    shard: ShardId,
+    start_time: Instant,
+    duration: Duration,
+    value: Value,
+}
+
+#[derive(Default)]
+struct ShardLeases {
+    applied: RecallCursor,
+    acknowledged: RecallCursor,
+    renewal_time: Option<Instant>,
+    /// Until then the kernel may use a name whose record was removed.
+    kernel_expiry: Option<Instant>,
+    /// Handles and extents that came with leased attributes, and the time of their request.
+    opened_files: FxHashMap<InodeId, (OpenHandle, ExtentPage, Instant)>,
+}
+
+pub(crate) struct LeaseCache {
+    environment: Environment,
+    pub listener: RecallListener,
+    clock: ChangeClock,
+    shards: FxHashMap<ShardId, ShardLeases>,
+    records: FxHashMap<CacheKey, Record>,
+    weight: usize,
+}
+
+impl LeaseCache {
+    pub fn new(environment: Environment) -> Self {
+        Self {
+            environment,
+            listener: Box::new(drop),
+            clock: ChangeClock::default(),
+            shards: FxHashMap::default(),
+            records: FxHashMap::default(),
+            weight: 0,
+        }
+    }
+
+    fn get_shard(&mut self, shard: ShardId) -> &mut ShardLeases {
+        self.shards.entry(shard).or_default()
+    }
+
+    pub fn begin_request(&self, shard: ShardId) -> LeaseRequest {
+        LeaseRequest {
+            shard,
+            clock_time: self.clock.get_time(),
+            start_time: Instant::now(),
+        }
+    }
+
+    /// Returns until when the kernel may use a name of `shard` that is no longer leased.
+    pub fn get_kernel_expiry(&mut self, shard: ShardId) -> Option<Instant> {
+        (self.get_shard(shard).kernel_expiry).filter(|expiry| *expiry > Instant::now())
+    }
+
+    /// Returns the position to acknowledge, and the time at which a later one may be.
+    pub fn acknowledge_recalls(&mut self, shard: ShardId) -> (RecallCursor, Option<Instant>) {
+        let kernel_expiry = self.get_kernel_expiry(shard);
+        let leases = self.get_shard(shard);
+        if kernel_expiry.is_none() {
+            leases.acknowledged = leases.applied;
+        }
+        (
+            leases.acknowledged,
+            kernel_expiry.filter(|_| leases.acknowledged != leases.applied),
+        )
+    }
+
+    pub fn apply_recalls(&mut self, shard: ShardId, recalls: &Recalls) {
+        let (applied, end) = (self.get_shard(shard).applied, recalls.get_end());
+        if applied >= end {
+            return;
+        }
+        if applied < recalls.start {
+            self.remove_records(|record| record.shard == shard);
+        } else {
+            let applied_count = (applied.recall_count - recalls.start.recall_count) as usize;
+            (recalls.keys[applied_count..].iter()).for_each(|key| self.remove_record(*key));
+        }
+        self.get_shard(shard).applied = end;
+    }
+
+    pub fn apply_renewal<T>(&mut self, request: LeaseRequest, reply: &Leased<T>) -> Option<Lease> {
+        self.apply_recalls(request.shard, &reply.recalls);
+        if self.weight >= MAX_WEIGHT {
+            self.remove_records(|_| true);
+        }
+        let leases = self.get_shard(request.shard);
+        if leases.applied != reply.recalls.get_end() {
+            return None;
+        }
+        leases.renewal_time = leases.renewal_time.max(Some(request.start_time));
+        (reply.duration).map(|duration| Lease { request, duration })
+    }
+
+    /// Closes the handles that no open has taken. Returns whether a change may wait for this mount.
+    pub fn maintain_shard(&mut self, shard: ShardId) -> bool {
+        let leases = self.get_shard(shard);
+        let is_active = (leases.renewal_time).is_some_and(|time| {
+            time.elapsed() < DIRECTORY_RENEWAL_DURATION + KERNEL_CACHE_DURATION
+        });
+        (leases.opened_files).retain(|_, (.., time)| time.elapsed() < RENEWAL_DURATION);
+        is_active
+    }
+
+    pub fn begin_mutation(&mut self, keys: &[CacheKey]) {
+        for key in keys {
+            self.clock.begin_change(key);
+            self.remove_record(*key);
+        }
+    }
+
+    pub fn end_mutation(&mut self, keys: &[CacheKey]) {
+        keys.iter().for_each(|key| self.clock.end_change(key));
+    }
+
+    fn remove_records(&mut self, is_removed: impl Fn(&Record) -> bool) {
+        let records = self.records.iter().filter(|(_, record)| is_removed(record));
+        for key in Vec::from_iter(records.map(|(key, _)| *key)) {
+            self.remove_record(key);
+        }
+    }
+
+    fn remove_record(&mut self, key: CacheKey) {
+        let Some(record) = self.records.remove(&key) else {
+            return;
+        };
+        self.weight -= record.value.get_weight();
+        let leases = self.get_shard(record.shard);
+        match record.value {
+            Value::Entry {
+                target: Some(target),
+                run,
+                ..
+            } => {
+                let run = run.filter(|run| run.count >= MIN_KERNEL_LOOKUP_COUNT);
+                let expiry = run.map(|run| run.last_time + KERNEL_CACHE_DURATION);
+                leases.kernel_expiry = leases.kernel_expiry.max(expiry);
+                self.remove_record(CacheKey::for_inode(target.inode));
+            }
+            Value::Inode(attributes) if attributes.kind == FileKind::Directory => {
+                (self.listener)(attributes.inode);
+            }
+            Value::Inode(attributes) => drop(leases.opened_files.remove(&attributes.inode)),
+            Value::Entry { .. } | Value::Listing(..) => {}
+        }
+    }
+
+    /// Returns a value that may be used now.
+    fn find_value(&mut self, key: CacheKey) -> Option<&mut Value> {
+        let record = self.records.get_mut(&key)?;
+        let renewal_time = self.shards.get(&record.shard)?.renewal_time?;
+        let is_valid = self
+            .environment
+            .is_lease_valid(renewal_time, record.value.get_renewal_duration())
+            && self
+                .environment
+                .is_lease_valid(record.start_time, record.duration);
+        is_valid.then_some(&mut record.value)
+    }
+
+    /// Replaces a record. If `is_continued` accepts the old value, the kernel's copies stay valid.
+    fn insert_record(
+        &mut self,
+        key: CacheKey,
+        Lease { request, duration }: Lease,
+        mut value: Value,
+        is_continued: impl FnOnce(&Value, &mut Value) -> bool,
+    ) {
+        if !(self.records.get(&key)).is_some_and(|old| is_continued(&old.value, &mut value)) {
+            self.remove_record(key);
+            self.weight += value.get_weight();
+        }
+        let LeaseRequest {
+            shard, start_time, ..
+        } = request;
+        self.records.insert(
+            key,
+            Record {
+                shard,
+                start_time,
+                duration,
+                value,
+            },
+        );
+    }
+
+    /// Returns `Some(None)` if the name is known to be absent.
+    pub fn find_entry(&mut self, parent: InodeId, name: &[u8]) -> Option<Option<EntryTarget>> {
+        match self.find_value(CacheKey::for_entry(parent, name))? {
+            Value::Entry {
+                location, target, ..
+            } if location.0 == parent && location.1 == name => Some(*target),
+            _ => None,
+        }
+    }
+
+    /// Counts a lookup that found `directory`. Returns until when the kernel may cache the name.
+    pub fn count_lookup(
+        &mut self,
+        parent: InodeId,
+        name: &[u8],
+        directory: EntryTarget,
+    ) -> Option<Instant> {
+        let now = Instant::now();
+        let run = match self.find_value(CacheKey::for_entry(parent, name))? {
+            Value::Entry { target, run, .. } if *target == Some(directory) => run,
+            _ => return None,
+        };
+        let recent_run = run.filter(|run| now < run.last_time + KERNEL_CACHE_DURATION);
+        let count = recent_run.map_or(1, |run| run.count.saturating_add(1));
+        *run = Some(LookupRun {
+            count,
+            last_time: now,
+        });
+        (count >= MIN_KERNEL_LOOKUP_COUNT).then_some(now + KERNEL_TTL)
+    }
+
+    /// Inserts an entry, and the attributes of its target if they are leased with it.
+    /// `own_mutation_count` is 1 for the reply to a create that is still in progress.
+    pub fn insert_entry(
+        &mut self,
+        lease: Lease,
+        location: (InodeId, Bytes),
+        (target, attributes): (Option<EntryTarget>, Option<Attributes>),
+        own_mutation_count: u32,
+    ) {
+        let key = CacheKey::for_entry(location.0, &location.1);
+        if self.clock.count_active_changes(&key) > own_mutation_count
+            || self.clock.has_change_ended(&key, lease.request.clock_time)
+        {
+            return;
+        }
+        let value = Value::Entry {
+            location,
+            target,
+            run: None,
+        };
+        self.insert_record(key, lease, value, |old, new| match (old, new) {
+            (
+                Value::Entry {
+                    target: old_target,
+                    run: old_run,
+                    ..
+                },
+                Value::Entry { run, .. },
+            ) if *old_target == target => {
+                *run = *old_run;
+                true
+            }
+            _ => false,
+        });
+        if let Some(attributes) = attributes {
+            self.insert_attributes(lease, attributes);
+        }
+    }
+
+    pub fn find_attributes(&mut self, inode: InodeId) -> Option<LeasedAttributes> {
+        let now = Instant::now();
+        match self.find_value(CacheKey::for_inode(inode))? {
+            &mut Value::Inode(attributes) if attributes.inode == inode => Some(LeasedAttributes {
+                attributes,
+                lease_expiry: (attributes.kind == FileKind::Directory).then_some(now + KERNEL_TTL),
+            }),
+            _ => None,
+        }
+    }
+
+    pub fn insert_attributes(&mut self, mut lease: Lease, attributes: Attributes) {
+        let key = CacheKey::for_inode(attributes.inode);
+        if !self.clock.is_unchanged(&key, lease.request.clock_time) {
+            return;
+        }
+        let is_directory = attributes.kind == FileKind::Directory;
+        if is_directory {
+            lease.duration = lease.duration.min(MAX_DIRECTORY_AGE);
+        }
+        self.insert_record(key, lease, Value::Inode(attributes), |old, new| {
+            match (old, new) {
+                (Value::Inode(old), Value::Inode(new))
+                    if is_directory && old.inode == new.inode =>
+                {
+                    copy_newer_times(new, old);
+                    true
+                }
+                _ => false,
+            }
+        });
+    }
+
+    /// Records the times and the link count that a mutation returned for its parent. Without a lease
+    /// they still override those of an older reply.
+    pub fn refresh_parent(&mut self, attributes: Attributes) {
+        let record = self.records.get_mut(&CacheKey::for_inode(attributes.inode));
+        match record.map(|record| &mut record.value) {
+            Some(Value::Inode(cached)) if cached.inode == attributes.inode => {
+                copy_newer_times(cached, &attributes);
+            }
+            _ if self.weight >= MAX_WEIGHT => {}
+            _ => {
+                let request = self.begin_request(attributes.inode.shard());
+                let duration = Duration::ZERO;
+                self.insert_attributes(Lease { request, duration }, attributes);
+            }
+        }
+    }
+
+    /// Keeps a handle and the extents for an open that follows at once, if the file is leased.
+    pub fn insert_opened_file(&mut self, lease: Lease, handle: OpenHandle, page: ExtentPage) {
+        let inode = page.attributes.inode;
+        if (self.find_attributes(inode)).is_some_and(|found| found.attributes == page.attributes) {
+            let file = (handle, page, lease.request.start_time);
+            self.get_shard(inode.shard())
+                .opened_files
+                .insert(inode, file);
+        }
+    }
+
+    pub fn take_opened_file(&mut self, inode: InodeId) -> Option<(OpenHandle, ExtentPage)> {
+        self.find_attributes(inode)?;
+        let (handle, page, _) = self.get_shard(inode.shard()).opened_files.remove(&inode)?;
+        Some((handle, page))
+    }
+
+    pub fn find_listing(&mut self, directory: InodeId) -> Option<Arc<DirectoryPage>> {
+        match self.find_value(CacheKey::for_listing(directory))? {
+            Value::Listing(inode, page) if *inode == directory => Some(page.clone()),
+            _ => None,
+        }
+    }
+
+    pub fn insert_listing(&mut self, lease: Lease, directory: InodeId, page: Arc<DirectoryPage>) {
+        let key = CacheKey::for_listing(directory);
+        if self.clock.is_unchanged(&key, lease.request.clock_time) {
+            self.insert_record(key, lease, Value::Listing(directory, page), |_, _| false);
+        }
+    }
+}
+
+fn copy_newer_times(target: &mut Attributes, source: &Attributes) {
+    if source.change_time >= target.change_time {
+        *target = Attributes {
+            mode: target.mode,
+            uid: target.uid,
+            gid: target.gid,
+            ..*source
+        };
+    }
+}
+
+#[cfg(test)]
+mod tests;

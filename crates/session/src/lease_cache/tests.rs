@@ -1,0 +1,182 @@
+use shinglefs_protocol::file::Timestamp;
+use tokio::time::advance;
+
+use super::*;
+
+const NAME: Bytes = Bytes::from_static(b"name");
+const ROOT: InodeId = InodeId::ROOT;
+const SHARD: ShardId = ShardId::ROOT;
+const CHILD: EntryTarget = EntryTarget {
+    inode: InodeId(2),
+    kind: FileKind::Directory,
+};
+
+fn create_cache() -> LeaseCache {
+    LeaseCache::new(Environment::from_seed(1))
+}
+
+fn create_attributes(mode: u16, change_seconds: i64) -> Attributes {
+    let time = Timestamp {
+        seconds: change_seconds,
+        nanoseconds: 0,
+    };
+    Attributes {
+        inode: CHILD.inode,
+        kind: CHILD.kind,
+        mode,
+        access_time: time,
+        modification_time: time,
+        change_time: time,
+        uid: 0,
+        gid: 0,
+        link_count: 2,
+        device_number: 0,
+        size_bytes: 0,
+        allocated_bytes: 0,
+        data_version: 0,
+    }
+}
+
+/// Returns `count` recalls of the entry, which follow `start_count` others in `term`.
+fn create_recalls(term: u64, start_count: u64, count: usize) -> Recalls {
+    Recalls {
+        start: RecallCursor {
+            epoch: (term, 1),
+            recall_count: start_count,
+        },
+        keys: vec![CacheKey::for_entry(ROOT, &NAME); count],
+    }
+}
+
+/// Applies the reply to a lookup of the entry, and returns whether the entry is then usable.
+fn apply_reply(cache: &mut LeaseCache, request: LeaseRequest, recalls: Recalls) -> bool {
+    let reply = Leased {
+        value: (),
+        duration: Some(Duration::from_secs(60)),
+        recalls,
+    };
+    if let Some(lease) = cache.apply_renewal(request, &reply) {
+        cache.insert_entry(
+            lease,
+            (ROOT, NAME),
+            (Some(CHILD), Some(create_attributes(0o755, 0))),
+            0,
+        );
+    }
+    cache.find_entry(ROOT, &NAME).is_some()
+}
+
+fn lease_entry(cache: &mut LeaseCache) {
+    assert!(apply_reply(
+        cache,
+        cache.begin_request(SHARD),
+        create_recalls(1, 0, 0)
+    ));
+}
+
+#[tokio::test(start_paused = true)]
+async fn suspend_ends_leases() {
+    let (suspend_duration, receiver) = tokio::sync::watch::channel(Duration::ZERO);
+    let environment = Environment::from_seed(1).with_suspend_clock(move || *receiver.borrow());
+    let mut cache = LeaseCache::new(environment);
+    lease_entry(&mut cache);
+    suspend_duration.send_replace(Duration::from_secs(1));
+    assert_eq!(cache.find_entry(ROOT, &NAME), None);
+    assert!(cache.find_attributes(CHILD.inode).is_none());
+}
+
+#[tokio::test(start_paused = true)]
+async fn renewal_is_counted_from_request_start() {
+    let mut cache = create_cache();
+    let request = cache.begin_request(SHARD);
+    advance(DIRECTORY_RENEWAL_DURATION / 2).await;
+    assert!(apply_reply(&mut cache, request, create_recalls(1, 0, 0)));
+    advance(DIRECTORY_RENEWAL_DURATION / 2).await;
+    assert_eq!(cache.find_entry(ROOT, &NAME), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn renewal_restores_a_lease_unless_it_has_a_recall_a_gap_or_a_new_term() {
+    for (recalls, expected) in [
+        (create_recalls(1, 0, 0), true),
+        (create_recalls(1, 0, 1), false),
+        (create_recalls(1, 1, 0), false),
+        (create_recalls(2, 0, 0), false),
+    ] {
+        let mut cache = create_cache();
+        lease_entry(&mut cache);
+        advance(Duration::from_secs(10)).await;
+        cache.apply_renewal(
+            cache.begin_request(SHARD),
+            &Leased {
+                value: (),
+                duration: None,
+                recalls,
+            },
+        );
+        assert_eq!(cache.find_entry(ROOT, &NAME).is_some(), expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reply_is_not_cached_if_a_recall_or_a_new_term_overtook_it() {
+    for recalls in [create_recalls(1, 0, 1), create_recalls(2, 0, 0)] {
+        let mut cache = create_cache();
+        let request = cache.begin_request(SHARD);
+        cache.apply_recalls(SHARD, &recalls);
+        assert!(!apply_reply(&mut cache, request, create_recalls(1, 0, 0)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reply_is_not_cached_if_request_overlapped_mutation() {
+    let (mut cache, keys) = (create_cache(), CacheKey::list_for_change(ROOT, &NAME));
+    let before = cache.begin_request(SHARD);
+    cache.begin_mutation(&keys);
+    let during = cache.begin_request(SHARD);
+    assert!(!apply_reply(&mut cache, during, create_recalls(1, 0, 0)));
+    cache.end_mutation(&keys);
+    for request in [before, during] {
+        assert!(!apply_reply(&mut cache, request, create_recalls(1, 0, 0)));
+    }
+    lease_entry(&mut cache);
+}
+
+#[tokio::test(start_paused = true)]
+async fn recall_tells_the_listener_and_is_acknowledged_once_the_kernel_has_no_name() {
+    for (lookup_count, is_in_kernel) in [
+        (MIN_KERNEL_LOOKUP_COUNT - 1, false),
+        (MIN_KERNEL_LOOKUP_COUNT, true),
+    ] {
+        let (mut cache, (sender, receiver)) = (create_cache(), std::sync::mpsc::channel());
+        cache.listener = Box::new(move |inode| sender.send(inode).unwrap());
+        let mut expiry = None;
+        for _ in 0..lookup_count {
+            lease_entry(&mut cache);
+            expiry = cache.count_lookup(ROOT, &NAME, CHILD);
+        }
+        assert_eq!(expiry.is_some(), is_in_kernel);
+        let recalls = create_recalls(1, 0, 1);
+        cache.apply_recalls(SHARD, &recalls);
+        assert_eq!(Vec::from_iter(receiver.try_iter()), [CHILD.inode]);
+        assert_eq!(
+            cache.acknowledge_recalls(SHARD).0 < recalls.get_end(),
+            is_in_kernel
+        );
+        advance(KERNEL_CACHE_DURATION).await;
+        assert_eq!(cache.acknowledge_recalls(SHARD), (recalls.get_end(), None));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn parent_refresh_changes_times_but_not_mode_or_lease() {
+    let mut cache = create_cache();
+    cache.apply_recalls(SHARD, &create_recalls(1, 0, 0));
+    cache.refresh_parent(create_attributes(0, 9));
+    assert!(cache.find_attributes(CHILD.inode).is_none());
+    lease_entry(&mut cache);
+    assert_eq!(
+        cache.find_attributes(CHILD.inode).unwrap().attributes,
+        create_attributes(0o755, 9)
+    );
+}

@@ -1,0 +1,312 @@
+//! Answers lookups, attribute queries and listings from leases, and otherwise from the shards.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use shinglefs_cluster::ClusterClient;
+use shinglefs_protocol::file::{
+    Attributes, CreatedEntry, DirectoryPage, EntryTarget, ExtentPage, FileKind, GetAttributes,
+    ListDirectory, LookUp,
+};
+use shinglefs_protocol::lease::{
+    CacheKey, LeaseHolder, Leased, POLL_HOLD_TIME, RENEWAL_DURATION, WaitForRecalls,
+};
+use shinglefs_protocol::{FileError, InodeId, Result, SessionId, ShardId};
+use tokio::sync::Notify;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::lease_cache::{Lease, LeaseCache, LeasedAttributes, RecallListener};
+use crate::{OpenHandle, PendingHandle};
+
+/// The result of a lookup.
+#[derive(Clone, Copy, Debug)]
+pub struct FoundEntry {
+    pub target: EntryTarget,
+    /// `None` if they need a query of their own.
+    pub attributes: Option<LeasedAttributes>,
+    /// Until then the caller may cache the name of a directory.
+    pub lease_expiry: Option<Instant>,
+}
+
+pub struct Leases {
+    holder: Holder,
+    /// Each tells its shard's task of a renewal.
+    renewals: Mutex<BTreeMap<ShardId, Arc<Notify>>>,
+    recall_tasks: Mutex<JoinSet<()>>,
+}
+
+#[derive(Clone)]
+struct Holder {
+    cluster: ClusterClient,
+    mount_id: u64,
+    cache: Arc<Mutex<LeaseCache>>,
+}
+
+/// Keeps its keys out of the cache until it is dropped.
+pub struct MutationGuard {
+    cache: Arc<Mutex<LeaseCache>>,
+    keys: Vec<CacheKey>,
+}
+
+impl Drop for MutationGuard {
+    fn drop(&mut self) {
+        self.cache.lock().end_mutation(&self.keys);
+    }
+}
+
+impl Leases {
+    pub(crate) fn new(cluster: ClusterClient, mount_id: u64) -> Self {
+        let cache = Arc::new(Mutex::new(LeaseCache::new(cluster.environment().clone())));
+        Self {
+            holder: Holder {
+                cluster,
+                mount_id,
+                cache,
+            },
+            renewals: Mutex::default(),
+            recall_tasks: Mutex::default(),
+        }
+    }
+
+    pub fn set_listener(&self, listener: RecallListener) {
+        self.holder.cache.lock().listener = listener;
+    }
+
+    pub fn begin_mutation(&self, keys: Vec<CacheKey>) -> MutationGuard {
+        let cache = self.holder.cache.clone();
+        cache.lock().begin_mutation(&keys);
+        MutationGuard { cache, keys }
+    }
+
+    /// Waits until the kernel uses no name of `shard` that is no longer leased.
+    pub async fn wait_for_kernel(&self, shard: ShardId) {
+        let expiry = self.holder.cache.lock().get_kernel_expiry(shard);
+        if let Some(expiry) = expiry {
+            sleep_until(expiry).await;
+        }
+    }
+
+    /// Records the attributes that a mutation returned for its parent.
+    pub fn refresh_parent(&self, attributes: Attributes) {
+        self.holder.cache.lock().refresh_parent(attributes);
+    }
+
+    /// Returns the leased target of a name.
+    pub fn find_target(&self, parent: InodeId, name: &[u8]) -> Option<EntryTarget> {
+        self.holder.cache.lock().find_entry(parent, name)?
+    }
+
+    /// Answers a lookup from leases, if that saves a request.
+    pub(crate) fn find_entry(&self, parent: InodeId, name: &[u8]) -> Option<Result<FoundEntry>> {
+        let mut cache = self.holder.cache.lock();
+        let Some(target) = cache.find_entry(parent, name)? else {
+            return Some(Err(FileError::NotFound.into()));
+        };
+        let attributes = cache.find_attributes(target.inode);
+        (attributes.is_some() || target.inode.shard() != parent.shard()).then(|| {
+            Ok(describe_entry(
+                &mut cache,
+                (parent, name),
+                target,
+                attributes,
+            ))
+        })
+    }
+
+    /// Asks the shard. With `handle`, it also opens a small file for [`Self::take_opened_file`].
+    pub(crate) async fn fetch_entry(
+        &self,
+        parent: InodeId,
+        name: &Bytes,
+        handle: Option<(SessionId, PendingHandle)>,
+    ) -> Result<FoundEntry> {
+        let handle_id = (handle.as_ref()).map(|(session, handle)| (*session, handle.sequence()));
+        let send_request = |holder| async move {
+            let request = LookUp {
+                holder,
+                parent,
+                name: name.clone(),
+                handle: handle_id,
+            };
+            self.holder.cluster.call_shard(&request).await
+        };
+        self.request_lease(parent.shard(), send_request, |cache, lease, response| {
+            if let Some(lease) = lease {
+                let attributes = response.attributes.filter(Attributes::is_leased_with_entry);
+                cache.insert_entry(
+                    lease,
+                    (parent, name.clone()),
+                    (response.target, attributes),
+                    0,
+                );
+                if let Some(((_, handle), page)) = handle.zip(response.page) {
+                    let handle = handle.into_open_handle(page.attributes.inode);
+                    cache.insert_opened_file(lease, handle, page);
+                }
+            }
+            let target = response.target.ok_or(FileError::NotFound)?;
+            let attributes =
+                (response.attributes).map(|attributes| prefer_cached(cache, attributes));
+            Ok(describe_entry(cache, (parent, name), target, attributes))
+        })
+        .await?
+    }
+
+    pub(crate) fn take_opened_file(&self, inode: InodeId) -> Option<(OpenHandle, ExtentPage)> {
+        self.holder.cache.lock().take_opened_file(inode)
+    }
+
+    /// Runs `send_request`, which creates a file at `location`, and caches that file.
+    pub(crate) async fn create_file<F: Future<Output = Result<Leased<CreatedEntry>>>>(
+        &self,
+        location: (InodeId, Bytes),
+        send_request: impl FnOnce(LeaseHolder) -> F,
+    ) -> Result<CreatedEntry> {
+        let _guard = self.begin_mutation(CacheKey::list_for_change(location.0, &location.1));
+        self.request_lease(location.0.shard(), send_request, |cache, lease, entry| {
+            if let Some(lease) = lease {
+                let Attributes { inode, kind, .. } = entry.attributes;
+                let found = (Some(EntryTarget { inode, kind }), Some(entry.attributes));
+                cache.insert_entry(lease, location, found, 1);
+            }
+            entry
+        })
+        .await
+    }
+
+    pub fn find_attributes(&self, inode: InodeId) -> Option<LeasedAttributes> {
+        self.holder.cache.lock().find_attributes(inode)
+    }
+
+    pub async fn fetch_attributes(&self, inode: InodeId) -> Result<LeasedAttributes> {
+        let send_request = |holder| async move {
+            self.holder
+                .cluster
+                .call_shard(&GetAttributes { holder, inode })
+                .await
+        };
+        self.request_lease(inode.shard(), send_request, |cache, lease, attributes| {
+            let Some(lease) = lease else {
+                return attributes.into();
+            };
+            cache.insert_attributes(lease, attributes);
+            prefer_cached(cache, attributes)
+        })
+        .await
+    }
+
+    /// Returns the first page of a listing.
+    pub async fn list_directory(&self, directory: InodeId) -> Result<Arc<DirectoryPage>> {
+        if let Some(page) = self.holder.cache.lock().find_listing(directory) {
+            return Ok(page);
+        }
+        let send_request = |holder| async move {
+            self.holder
+                .cluster
+                .call_shard(&ListDirectory { holder, directory })
+                .await
+        };
+        self.request_lease(directory.shard(), send_request, |cache, lease, page| {
+            let page = Arc::new(page);
+            if let Some(lease) = lease {
+                cache.insert_listing(lease, directory, page.clone());
+            }
+            page
+        })
+        .await
+    }
+
+    /// Sends a request, applies its renewal, and passes its lease and value to `insert_value`.
+    async fn request_lease<T, R, F: Future<Output = Result<Leased<T>>>>(
+        &self,
+        shard: ShardId,
+        send_request: impl FnOnce(LeaseHolder) -> F,
+        insert_value: impl FnOnce(&mut LeaseCache, Option<Lease>, T) -> R,
+    ) -> Result<R> {
+        let request = self.holder.cache.lock().begin_request(shard);
+        let reply = send_request(self.holder.acknowledge_recalls(shard).0).await?;
+        let mut cache = self.holder.cache.lock();
+        let lease = cache.apply_renewal(request, &reply);
+        let output = insert_value(&mut cache, lease, reply.value);
+        drop(cache);
+        let mut renewals = self.renewals.lock();
+        let renewed = renewals.entry(shard).or_insert_with(|| {
+            let renewed = Arc::new(Notify::new());
+            let task = self.holder.clone().receive_recalls(shard, renewed.clone());
+            self.recall_tasks.lock().spawn(task);
+            renewed
+        });
+        renewed.notify_one();
+        Ok(output)
+    }
+}
+
+impl Holder {
+    /// Also returns the time at which further recalls can be acknowledged.
+    fn acknowledge_recalls(&self, shard: ShardId) -> (LeaseHolder, Option<Instant>) {
+        let (acknowledged, next_time) = self.cache.lock().acknowledge_recalls(shard);
+        let mount_id = self.mount_id;
+        (
+            LeaseHolder {
+                mount_id,
+                acknowledged,
+            },
+            next_time,
+        )
+    }
+
+    /// Polls only while a change may wait for this mount, so an idle mount sends nothing.
+    async fn receive_recalls(self, shard: ShardId, renewed: Arc<Notify>) {
+        loop {
+            if !self.cache.lock().maintain_shard(shard) {
+                renewed.notified().await;
+                continue;
+            }
+            let (holder, next_time) = self.acknowledge_recalls(shard);
+            if let Some(next_time) = next_time {
+                sleep_until(next_time).await;
+                continue;
+            }
+            let request = WaitForRecalls { shard, holder };
+            match self
+                .cluster
+                .call_known_leader(&request, 2 * POLL_HOLD_TIME)
+                .await
+            {
+                Ok(recalls) => self.cache.lock().apply_recalls(shard, &recalls),
+                Err(error) => {
+                    tracing::debug!(%shard, %error, "cannot receive lease recalls");
+                    sleep(RENEWAL_DURATION).await;
+                }
+            }
+        }
+    }
+}
+
+/// The cached attributes of a directory also have the times of this mount's later changes.
+fn prefer_cached(cache: &mut LeaseCache, attributes: Attributes) -> LeasedAttributes {
+    let is_directory = attributes.kind == FileKind::Directory;
+    (is_directory
+        .then(|| cache.find_attributes(attributes.inode))
+        .flatten())
+    .unwrap_or(attributes.into())
+}
+
+fn describe_entry(
+    cache: &mut LeaseCache,
+    (parent, name): (InodeId, &[u8]),
+    target: EntryTarget,
+    attributes: Option<LeasedAttributes>,
+) -> FoundEntry {
+    let is_directory = target.kind == FileKind::Directory;
+    FoundEntry {
+        target,
+        attributes,
+        lease_expiry: is_directory
+            .then(|| cache.count_lookup(parent, name, target))
+            .flatten(),
+    }
+}

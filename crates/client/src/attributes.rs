@@ -7,6 +7,7 @@
 //!   that are older than a size that the application has seen.
 
 use bytes::Bytes;
+use futures::FutureExt;
 use shinglefs_protocol::file::{
     Attributes, GetXattrs, MAX_FILE_SIZE_BYTES, MAX_XATTR_BYTES, SetAttributes, SetXattr,
 };
@@ -49,14 +50,16 @@ impl Client {
                 modification_time: Some(time),
                 ..SetAttributes::default()
             };
-            let is_merged = changes == time_change
-                && self
-                    .find_open_inode(inode)
-                    .is_some_and(|inode| inode.buffer.set_modification_time(time));
-            self.flush_inode(inode).await?;
-            if is_merged {
+            if changes == time_change
+                && let Some(file) = self.find_open_inode(inode)
+                && file.buffer.set_modification_time(time)
+            {
+                // The commit starts now, so it overlaps the `fchown` and `fchmod` of an archiver.
+                file.confirm_locks().await?;
+                file.flush().now_or_never().transpose()?;
                 return Ok(self.get_attributes(inode).await?.attributes);
             }
+            self.flush_inode(inode).await?;
         }
         let pending = self.sample_pending_writes(inode).await;
         let attributes = match self

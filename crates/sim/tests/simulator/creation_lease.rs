@@ -3,7 +3,8 @@
 use futures::FutureExt;
 use shinglefs_client::{Access, Client, File, WritePosition};
 use shinglefs_protocol::file::{
-    Attributes, CreateLink, RenameEntry, RenameMode, SetAttributes, SetXattr, XattrPrecondition,
+    Attributes, CreateLink, RenameEntry, RenameMode, SetAttributes, SetXattr, Timestamp,
+    XattrPrecondition,
 };
 use shinglefs_protocol::lease::RENEWAL_DURATION;
 use shinglefs_protocol::{InodeId, Result};
@@ -76,6 +77,43 @@ async fn apply_change(client: &Client, change: &str, path: &Path, file: &File) -
         _ => unreachable!("{change}"),
     }
     Ok(())
+}
+
+#[test]
+fn modification_time_commits_with_buffered_writes_without_a_wait() {
+    let mut cluster = Cluster::start(2, ClusterOptions::default());
+    let time = Timestamp {
+        seconds: 7,
+        nanoseconds: 0,
+    };
+    let inode = cluster.run_on_client(0, async move |client| {
+        let file = client
+            .create_file(
+                describe_inode(&create_path(PARENT, "file")),
+                Access::ReadWrite,
+            )
+            .await
+            .unwrap();
+        file.write(WritePosition::At(0), b"data").await.unwrap();
+        let change = client.set_attributes(SetAttributes {
+            inode: file.get_cached_attributes().inode,
+            modification_time: Some(time),
+            ..SetAttributes::default()
+        });
+        let attributes = change.now_or_never().unwrap().unwrap();
+        assert_eq!(
+            (attributes.size_bytes, attributes.modification_time),
+            (4, time)
+        );
+        file.close().await.unwrap();
+        attributes.inode
+    });
+    let found = cluster.run_on_client(1, async move |client| client.get_attributes(inode).await);
+    let attributes = found.unwrap().attributes;
+    assert_eq!(
+        (attributes.size_bytes, attributes.modification_time),
+        (4, time)
+    );
 }
 
 #[test]

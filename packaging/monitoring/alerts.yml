@@ -111,7 +111,7 @@ groups:
         annotations:
           summary: Snapshots do not fit on the metadata drive of node {{ $labels.node }}.
       - alert: ShinglefsScrubFoundDamage
-        expr: increase(shinglefs_scrub_damaged_columns_total[1h]) > 0
+        expr: increase(shinglefs_scrub_damaged_columns_total[1h]) + increase(shinglefs_scrub_metadata_damages_total[1h]) > 0
         labels: { severity: warning }
         annotations:
           summary: Scrub found corrupt blocks on node {{ $labels.node }}. See operations/corruption.md.

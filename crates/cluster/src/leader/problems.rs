@@ -198,9 +198,14 @@ impl HealthCheck<'_> {
                 format!("Replace {location}, and restart the node.")
             }
             MetadataDriveFault::Full => {
-                format!("Delete files, or replace {location} with a larger drive.")
+                format!("Delete files, add shards, or replace {location} with a larger drive.")
             }
-            _ => format!("Check the cable of {location}, and replace the drive if this lasts."),
+            MetadataDriveFault::Damaged => {
+                format!("If the damage lasts or recurs, replace {location}.")
+            }
+            MetadataDriveFault::Hung { .. } => {
+                format!("Check the cable of {location}, and replace the drive if this lasts.")
+            }
         };
         problems.add_problem(
             Health::Degraded,

@@ -47,6 +47,7 @@ const PROCESS_METRICS: &[Metric<Snapshot>] = &[
     ("scrub_verified_bytes", Counter, "Bytes that scrub has verified", |node| node.scrub.verified_bytes as f64),
     ("scrub_damaged_columns", Counter, "Damaged columns that scrub has found", |node| node.scrub.damaged_column_count as f64),
     ("scrub_wrong_parity_columns", Counter, "Parity columns that scrub found not to match their data", |node| node.scrub.wrong_parity_column_count as f64),
+    ("scrub_metadata_damages", Counter, "Damaged logs and snapshots that scrub has found", |node| node.scrub.metadata_damage_count as f64),
     ("replicas", Gauge, "Raft replicas on the node", |node| node.groups.len() as f64),
     ("replicas_out_of_space", Gauge, "Replicas whose last snapshot did not fit on the metadata drive", |node| node.groups.iter().filter(|group| group.is_out_of_space).count() as f64),
     ("replica_stored_bytes", Gauge, "Logs and snapshots on the metadata drive", |node| node.groups.iter().map(|group| group.log_bytes + group.snapshot_bytes).sum::<u64>() as f64),

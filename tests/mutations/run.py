@@ -45,7 +45,7 @@ MUTATIONS = {
     ),
     # A shard accepts the cleaner's copy of bytes that have been overwritten since.
     "relocation-check": Mutation(
-        "crates/metadata/src/state/files.rs",
+        "crates/metadata/src/state/extents.rs",
         "source.clip_to_range(range.clone())? == overlap",
         "true",
     ),

@@ -17,7 +17,7 @@ have no empty zone, and a copyset needs all ten.
 
 ## Numbers
 
-These come from a seeded **model**, `crates/cluster/examples/compare_placement.rs`. Its greedy column
+These come from a seeded **model**, `crates/cluster/examples/compare_placement.rs` of commit `8881a29`. Its greedy column
 runs the production placer. It has no I/O, no deletions and exact drive reports. Bursts use 80 x 23
 drives and 20 seeds; the other rows use one seed.
 

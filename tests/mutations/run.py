@@ -31,10 +31,10 @@ MUTATIONS = {
         "(self.health.check_command(self.device.flush()).await).is_none()",
         "false",
     ),
-    # A shard accepts a commit to a segment whose lease the writer has lost.
+    # A shard accepts a commit to a sealed segment.
     "lease-fence": Mutation(
         "crates/metadata/src/state/segments.rs",
-        "self.has_lease(**lease, SegmentState::Leased(session))",
+        "self.find_open_segment(lease.segment).is_some()",
         "self.segments.contains_key(&lease.segment)",
     ),
     # A shard executes a retried request again.

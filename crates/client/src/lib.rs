@@ -23,7 +23,7 @@ use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::file::Timestamp;
 use shinglefs_protocol::segment::StripeAddress;
 use shinglefs_protocol::{InodeId, Result};
-use shinglefs_segment::{SegmentReader, SegmentWriter, WriterConfig};
+use shinglefs_segment::{SegmentReader, SegmentWriter};
 use shinglefs_session::{Leases, RecallListener, Sessions};
 
 pub use directory::Directory;
@@ -105,13 +105,7 @@ struct ClientState {
 impl Client {
     pub fn new(cluster: ClusterClient, config: ClientConfig) -> Self {
         let sessions = Sessions::new(cluster.clone());
-        let writer = SegmentWriter::new(
-            sessions.clone(),
-            WriterConfig {
-                max_unsent_bytes: config.write_buffer_bytes / 4,
-                ..WriterConfig::default()
-            },
-        );
+        let writer = SegmentWriter::new(sessions.clone());
         let cell_bytes = cluster.get_map().parameters.max_cell_payload_bytes();
         let state = ClientState {
             config,
@@ -173,7 +167,6 @@ impl Client {
     /// Commits all buffered writes, then ends the sessions, which releases all locks and handles.
     pub async fn close(&self) -> Result<()> {
         let result = self.flush_all().await;
-        self.state.pipeline.release_segments().await;
         self.state.sessions.close().await;
         result
     }

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use shinglefs_environment::Environment;
 use shinglefs_protocol::cluster::{
     ChangeCluster, ClusterMap, ClusterUpdate, FindLeader, GetClusterStatus, GetClusterUsage,
-    LeaderHint, PlaceColumn, PlaceSegment, WatchCluster,
+    LeaderHint, PlaceColumn, WatchCluster,
 };
 use shinglefs_protocol::{Error, GroupId, Request, Result};
 use shinglefs_replication::{GroupSet, ReplicaHost};
@@ -189,11 +189,9 @@ impl ClusterService {
         self.add_route(router, |context, request: Heartbeat| {
             context.with_monitor(|monitor, now| monitor.handle_heartbeat(request, now))
         });
-        self.add_route(router, |context, request: PlaceSegment| {
-            context.with_monitor(|monitor, now| monitor.placer.place_segment(&request, now))
-        });
         self.add_route(router, |context, request: PlaceColumn| {
-            context.with_monitor(|monitor, now| monitor.placer.place_column(&request, now))
+            context
+                .with_monitor(|monitor, _| monitor.columns.place_column(&monitor.space, &request))
         });
         self.add_route(router, |context, _: GetClusterUsage| {
             context.with_monitor(|monitor, now| monitor.get_recent_usage(now))

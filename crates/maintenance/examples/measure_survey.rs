@@ -105,6 +105,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             cluster_written_bytes: written_bytes,
             has_writable_segment: true,
             is_idle: false,
+            idle_segments: Default::default(),
             get_history: &|_| TaskHistory::default(),
         };
         let survey = Survey::new(segments.values().map(|segment| &**segment), &input);

@@ -9,15 +9,14 @@ use std::time::Instant;
 use rand::{Rng, SeedableRng};
 use serde::de::DeserializeOwned;
 use shinglefs_metadata::state::{
-    Action, Applied, Change, Command, Garbage, NamespaceChange, Operation, ShardState,
+    AcquiredSegment, Action, Applied, Change, Command, Garbage, NamespaceChange, Operation,
+    ShardState,
 };
 use shinglefs_protocol::drive::ColumnLocation;
 use shinglefs_protocol::file::{
     Attributes, CommitWrites, CreateInode, CreatedEntry, FileKind, FileUpdate, RemoveEntry,
 };
-use shinglefs_protocol::segment::{
-    AcquiredSegment, Extent, SegmentLayout, SegmentLease, Stream, StripeAddress,
-};
+use shinglefs_protocol::segment::{Extent, SegmentLayout, SegmentLease, Stream, StripeAddress};
 use shinglefs_protocol::session::RequestId;
 use shinglefs_protocol::{
     AllocationId, DriveId, FileError, GroupId, InodeId, SegmentId, SessionId, ShardId, ZoneId,
@@ -110,6 +109,7 @@ impl Loader {
         SegmentLease {
             segment: layout.id,
             epoch,
+            session: None,
         }
     }
 

@@ -17,11 +17,7 @@ pub use service::MetadataService;
 pub struct MetadataConfig {
     /// The memory of one shard at which it refuses new names with `FileError::NoSpace`.
     pub shard_memory_cap_bytes: u64,
-    /// The age at which a pooled segment is sealed. It bounds the mixing of data generations.
-    pub pooled_segment_max_age: Duration,
-    /// The idle time after which a pooled staging segment is sealed, so that it can be converted.
-    pub staging_idle_timeout: Duration,
-    /// The timeout of the first attempt to bind or hand over a segment's zones. Retries double it.
+    /// The shortest timeout of a bind or a fence, neither of which waits for a drive.
     pub bind_timeout: Duration,
 }
 
@@ -29,9 +25,7 @@ impl Default for MetadataConfig {
     fn default() -> Self {
         Self {
             shard_memory_cap_bytes: 6 << 30,
-            pooled_segment_max_age: Duration::from_secs(600),
-            staging_idle_timeout: Duration::from_secs(20),
-            bind_timeout: Duration::from_millis(400),
+            bind_timeout: Duration::from_millis(200),
         }
     }
 }

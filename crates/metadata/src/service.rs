@@ -9,7 +9,6 @@ use shinglefs_environment::Environment;
 use shinglefs_protocol::file::{
     ChangeRange, CommitWrites, CreateInode, CreateLink, RemoveEntry, RenameEntry, SetXattr,
 };
-use shinglefs_protocol::segment::ReleaseSegment;
 use shinglefs_protocol::session::{Mutation, RequestId, SessionRequest, ShardRequest};
 use shinglefs_protocol::{Error, GroupId, Result, ShardId};
 use shinglefs_replication::{Group, GroupSet, ReplicaHost};
@@ -161,10 +160,10 @@ impl MetadataService {
         self.add_change::<SetXattr>(router, Change::SetXattr);
         self.add_mutation(router, ShardLeader::set_lock);
 
-        self.add_mutation(router, ShardLeader::acquire_segment);
-        self.add_change::<ReleaseSegment>(router, Change::ReleaseSegment);
+        self.add_route(router, ShardLeader::grant_stripe);
+        self.add_route(router, ShardLeader::report_grants);
         self.add_route(router, ShardLeader::get_segment);
-        self.add_route(router, ShardLeader::find_seal_candidate);
+        self.add_route(router, ShardLeader::reserve_space);
 
         self.add_mutation(router, ShardLeader::relocate_extents);
         self.add_route(router, ShardLeader::list_live_extents);

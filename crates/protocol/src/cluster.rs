@@ -6,11 +6,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::drive::DriveReport;
-use crate::segment::Stream;
+use crate::drive::{AllocationClass, DriveReport};
 use crate::{
     Address, BLOCK_PAYLOAD_BYTES, BLOCK_SIZE_BYTES, ClusterId, DriveId, GroupId,
-    MAX_DATA_COLUMN_COUNT, NodeId, SegmentId, SessionId, ShardId, define_requests,
+    MAX_DATA_COLUMN_COUNT, NodeId, ShardId, define_requests,
 };
 
 /// Fixed when the cluster is created.
@@ -227,8 +226,14 @@ pub struct ClusterUsage {
     pub writable_segment_count: u64,
     /// The cleaner runs while `writable_segment_count` is below this.
     pub target_writable_segment_count: u64,
-    /// Whether the cleaner has used most of its reserve, and must fill any open survivor segment.
+    /// Whether the cleaner has used most of its reserve, and must write only one generation.
     pub is_reserve_low: bool,
+    /// Whether over half of the drives' open-zone slots are in use.
+    pub are_open_zones_scarce: bool,
+    /// A writer that gets no segment fails with `FileError::NoSpace` after this long. `None`: it waits.
+    pub space_timeout: Option<Duration>,
+    /// The writable nodes whose drives have reported.
+    pub nodes: BTreeMap<NodeId, NodeSpace>,
     /// Indexed by [`ShardId`].
     pub shards: Vec<ShardReport>,
     /// Drives that are so slow that readers decode their columns instead.
@@ -236,7 +241,28 @@ pub struct ClusterUsage {
     pub slow_drives: BTreeSet<DriveId>,
 }
 
+/// The zones of a node's writable drives, which pool their reserves.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct NodeSpace {
+    pub empty_zone_count: u32,
+    /// Empty zones that `AllocationClass::Foreground` may not bind.
+    pub reserved_zone_count: u32,
+}
+
 impl ClusterUsage {
+    /// Returns the zones of `node` that `class` may bind, or 1 if its drives have not reported.
+    pub fn count_available_zones(&self, node: NodeId, class: AllocationClass) -> u32 {
+        self.nodes.get(&node).map_or(1, |space| {
+            let reserved_count = class.count_reserved_zones(space.reserved_zone_count);
+            space.empty_zone_count.saturating_sub(reserved_count)
+        })
+    }
+
+    /// Whether the live bytes have reached the capacity without the reserve.
+    pub fn is_full(&self) -> bool {
+        self.capacity_bytes > 0 && self.available_bytes() == 0
+    }
+
     pub fn live_bytes(&self) -> u64 {
         self.sum_shards(|shard| shard.live_bytes)
     }
@@ -249,33 +275,6 @@ impl ClusterUsage {
         self.capacity_bytes
             .saturating_sub(self.reserved_bytes + self.live_bytes())
     }
-}
-
-/// A writer whose [`PlaceSegment::wait_duration`] reaches this is overdue, and is no longer paced.
-pub const MAX_PACING_DELAY: Duration = Duration::from_secs(1);
-
-/// Asks the map leader, which sees the active writers of all shards, where a writer should go.
-///
-/// Fails with `Error::NoWritableSegment` or `FileError::NoSpace` as `AcquireSegment` does.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct PlaceSegment {
-    pub stream: Stream,
-    pub avoided_nodes: Vec<NodeId>,
-    /// The shard's pooled segments of `stream`, with their drives.
-    pub pooled_segments: Vec<(SegmentId, Vec<DriveId>)>,
-    /// The drives of each of [`crate::segment::AcquireSegment::filled_segments`].
-    pub filled_segments: Vec<Vec<DriveId>>,
-    /// With `stream`, it identifies the writer across retries.
-    pub session: SessionId,
-    /// See [`crate::segment::AcquireSegment::wait_duration`].
-    pub wait_duration: Duration,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Placement {
-    Pooled(SegmentId),
-    /// k+2 drives on distinct nodes.
-    New(Vec<DriveId>),
 }
 
 /// Asks the map leader for the destination of a rebuilt or moved column.
@@ -443,7 +442,6 @@ pub struct ChangeEffect {
 
 // Methods 310 to 319 are private to the cluster crate.
 define_requests! {
-    300: PlaceSegment => Placement, Node, Control;
     301: PlaceColumn => DriveId, Node, Control;
     302: FindLeader => Option<LeaderHint>, Client, Control;
     303: WatchCluster => ClusterUpdate, Client, Control;

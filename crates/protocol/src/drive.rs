@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::segment::Stream;
 use crate::{AllocationId, DriveId, LeaseEpoch, SegmentId, ZoneId, define_requests};
 
 /// The scheduler's accounting class of a request.
@@ -61,6 +62,21 @@ pub struct BindZone {
     pub column: u8,
     pub epoch: LeaseEpoch,
     pub class: AllocationClass,
+    /// Takes the outermost empty zone, which is the fastest, instead of the innermost.
+    pub is_outer_zone_preferred: bool,
+}
+
+/// Like [`BindZone`], but the node chooses the drive.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BindNodeZone {
+    /// The drives to choose from, each with the number of open segments that the shard has there
+    /// for `stream`.
+    pub drives: Vec<(DriveId, u32)>,
+    /// Its id is also the allocation id.
+    pub segment: SegmentId,
+    pub column: u8,
+    pub epoch: LeaseEpoch,
+    pub stream: Stream,
 }
 
 /// Appends the payload's blocks. The reply means that they, and all before them, are durable.
@@ -75,13 +91,12 @@ pub struct AppendBlocks {
     pub class: IoClass,
 }
 
-/// Installs a higher `epoch`, then fails unless the zone is writable and has accepted exactly
-/// `expected_block_count` blocks, queued appends included.
+/// Refuses appends under an epoch below `epoch` from now on, and returns the number of blocks that
+/// the zone has accepted, queued appends included. Fails if the zone is not writable under `epoch`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct HandOverZone {
+pub struct FenceZone {
     pub location: ColumnLocation,
     pub epoch: LeaseEpoch,
-    pub expected_block_count: u32,
 }
 
 /// Refuses further appends and releases the zone's open-zone slot. Idempotent.
@@ -113,9 +128,10 @@ pub struct ReadBlocks {
 pub const MAX_READ_SLACK: Duration = Duration::from_secs(1);
 
 define_requests! {
-    200: BindZone => ZoneId, Node, Control;
+    200: BindZone => ColumnLocation, Node, Control;
     201: AppendBlocks => (), Client, Bulk;
-    202: HandOverZone => (), Node, Control;
+    202: FenceZone => u32, Node, Control;
+    220: BindNodeZone => ColumnLocation, Node, Control;
     203: FinishZone => (), Node, Control;
     204: ResetZone => (), Node, Control;
     205: ReadBlocks => (), Client, Bulk;

@@ -1,15 +1,14 @@
-//! Segments, extents, and the requests that lease segments and commit data to them.
+//! Segments, extents, and the leases under which extents are committed.
 
 use std::ops::Range;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use crate::drive::{AllocationClass, ColumnLocation};
 use crate::file::Timestamp;
 use crate::{
-    BLOCK_PAYLOAD_BYTES, DriveId, LeaseEpoch, NodeId, PARITY_COLUMN_COUNT, SegmentId, SessionId,
-    ShardId, define_mutations, define_queries,
+    BLOCK_PAYLOAD_BYTES, DriveId, LeaseEpoch, PARITY_COLUMN_COUNT, SegmentId, SessionId,
+    define_queries,
 };
 
 /// The expected lifetime of a file's data.
@@ -64,10 +63,13 @@ impl SegmentLayout {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SegmentState {
+    /// Only 8881a29 creates this state. The segment is sealed when the session ends.
     Leased(SessionId),
-    /// Open, and waiting for the next writer of its stream.
+    /// Only 8881a29 creates this state. The next leader seals the segment.
     Pooled,
     Sealed,
+    /// Open. The shard's leader grants its stripes to any session.
+    Shared,
 }
 
 /// A row of a shard's segment table.
@@ -166,60 +168,24 @@ pub fn hash_extents(extents: impl IntoIterator<Item = Extent>, file_range: &Rang
     twox_hash::XxHash3_64::oneshot(&crate::codec::encode(&extents))
 }
 
-/// A writer's claim on a segment. A commit lists one for each segment that its extents refer to.
+/// A writer's claim to commit stripes of a segment. A commit lists one for each segment that its
+/// extents refer to.
 ///
-/// If any is not the session's current lease, the whole commit fails with `Error::LeaseLost`.
-/// Otherwise each segment's committed length rises to cover the stripes of the commit's extents.
+/// If a segment is sealed, or the commit comes from another session, the whole commit fails with
+/// `Error::LeaseLost`. Otherwise each segment's committed length rises to cover the commit's stripes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct SegmentLease {
     pub segment: SegmentId,
     pub epoch: LeaseEpoch,
-}
-
-/// Leases a pooled or a new segment of `stream` that has space for at least one block.
-///
-/// Fails with `Error::NoWritableSegment` while the caller should wait, and with
-/// `FileError::NoSpace` when waiting cannot help.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct AcquireSegment {
-    pub shard: ShardId,
-    pub stream: Stream,
-    /// Nodes that the caller found slow or unreachable. They get no column, if any placement
-    /// without them exists.
-    pub avoided_nodes: Vec<NodeId>,
-    /// The caller's bulk segments that take no further stripe, so that their drives are about to be
-    /// idle.
-    pub filled_segments: Vec<SegmentId>,
-    /// How long a stripe has waited for a segment. The count starts later for a caller that has
-    /// just written much, which thus yields to the others.
-    pub wait_duration: Duration,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct AcquiredSegment {
-    pub layout: SegmentLayout,
-    pub epoch: LeaseEpoch,
-    pub committed_block_count: u32,
-}
-
-/// Ends a lease. Does nothing if the lease is already lost.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ReleaseSegment {
-    pub lease: SegmentLease,
-    /// `Some(n)`: every column has flushed exactly `n` blocks, so the committed length becomes `n`
-    /// and the segment is pooled, unless it is full. `None`: an append failed; seal the segment.
-    pub flushed_block_count: Option<u32>,
+    /// The session to which the stripes were granted. `None` in the commands of 8881a29.
+    #[serde(default)]
+    pub session: Option<SessionId>,
 }
 
 /// Fails with `Error::UnknownSegment` if the segment was freed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetSegment {
     pub segment: SegmentId,
-}
-
-define_mutations! {
-    500: AcquireSegment => AcquiredSegment, Client, |request| request.shard;
-    501: ReleaseSegment => (), Client, |request| request.lease.segment.shard();
 }
 
 define_queries! {

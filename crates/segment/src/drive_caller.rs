@@ -1,12 +1,11 @@
 //! Sends requests to drives, and remembers which drives did not answer.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use shinglefs_cluster::ClusterClient;
-use shinglefs_protocol::cluster::{NodeLiveness, NodeMode};
 use shinglefs_protocol::{DriveId, Error, NodeId, Request, Result};
 use tokio::time::Instant;
 
@@ -56,12 +55,6 @@ impl DriveCaller {
         self.cluster.get_usage().slow_drives.contains(&drive)
     }
 
-    pub(crate) fn list_suspected_nodes(&self) -> Vec<NodeId> {
-        let mut suspected_nodes = self.suspected_nodes.lock();
-        suspected_nodes.retain(|_, end| *end > Instant::now());
-        suspected_nodes.keys().copied().collect()
-    }
-
     /// Suspects the node of `drive`. The duration grows with `wait_duration`, which bounds the
     /// fraction of time spent waiting.
     fn suspect_node(&self, drive: DriveId, wait_duration: Duration) {
@@ -69,27 +62,6 @@ impl DriveCaller {
             Instant::now() + MIN_SUSPICION_DURATION + 2 * wait_duration.min(REQUEST_TIMEOUT);
         let entry = self.find_node(drive).map(|node| (node, end_time));
         self.suspected_nodes.lock().extend(entry);
-    }
-
-    /// Suspects the nodes of the slow ones among `drives`. Fails if there is none, or if the other
-    /// nodes are too few for a segment of `column_count` columns.
-    pub(crate) fn try_avoid_slow_drives(
-        &self,
-        drives: &BTreeSet<DriveId>,
-        column_count: usize,
-        wait_duration: Duration,
-    ) -> bool {
-        let slow_drives = drives & &self.cluster.get_usage().slow_drives;
-        let node_count = (self.cluster.get_map().nodes.values())
-            .filter(|node| node.liveness == NodeLiveness::Up && node.mode == NodeMode::Active)
-            .count();
-        if node_count < column_count + slow_drives.len() {
-            return false;
-        }
-        for &drive in &slow_drives {
-            self.suspect_node(drive, wait_duration);
-        }
-        !slow_drives.is_empty()
     }
 
     /// Makes one attempt, which ends early when the cluster map declares `drive` unreadable.

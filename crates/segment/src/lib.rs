@@ -2,20 +2,21 @@
 //!
 //! Invariants:
 //! - A write returns only after all columns of its stripes are durable (I3).
-//! - A segment with a failed append takes no further stripe, and is sealed (I6).
+//! - A granted stripe is appended at once and with one content, or is reported as failed (I6).
 //! - A read returns only bytes that passed their writer's hash (I9).
 
+mod append;
 mod decode_policy;
 mod drive_caller;
 mod drive_outages;
+mod grants;
 mod hedge_budget;
-mod open_segment;
 mod reader;
 mod source_latency;
-mod stream_writer;
 mod writer;
 mod written;
 
+pub use grants::Reservation;
 pub use reader::SegmentReader;
-pub use writer::{SegmentWriter, WriterConfig};
+pub use writer::SegmentWriter;
 pub use written::WrittenPiece;

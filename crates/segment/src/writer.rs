@@ -7,26 +7,24 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
-use futures::future::{BoxFuture, join_all, try_join};
+use futures::future::{BoxFuture, try_join};
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use shinglefs_protocol::cluster::ClusterParameters;
 use shinglefs_protocol::drive::IoClass;
 use shinglefs_protocol::segment::Stream;
-use shinglefs_protocol::{BLOCK_SIZE_BYTES, MAX_COLUMN_COUNT, Result, SegmentId, ShardId};
+use shinglefs_protocol::{DriveId, Result, ShardId};
 use shinglefs_session::Sessions;
-use tokio::sync::{Semaphore, oneshot};
-use tokio::task::JoinHandle;
-use tokio::time::sleep;
-use tokio_util::sync::{CancellationToken, DropGuard};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::time::{Instant, sleep};
 
-use crate::WrittenPiece;
-use crate::drive_caller::DriveCaller;
+use crate::append::{Lateness, append_stripe};
+use crate::grants::GrantClient;
 use crate::hedge_budget::HedgeBudget;
-use crate::open_segment::{StripeGuard, append_stripe, is_hedged};
-use crate::stream_writer::StreamWriter;
+use crate::{Reservation, WrittenPiece};
 
-const MAX_OPEN_SEGMENT_COUNT: usize = 256;
+/// The full stripes of one stream that wait for a grant, for the encoder or for the link. That keeps
+/// each of them busy. With more, the stripes that other writers were granted next would wait for them.
+const MAX_UNSENT_STRIPE_COUNT: usize = 4;
 const HEDGES_PER_STRIPE: f64 = 0.1;
 /// Enough for all pending stripes of a burst when one node goes silent.
 const MAX_HEDGE_BURST: f64 = 16.0;
@@ -36,79 +34,30 @@ const UNBUDGETED_HEDGE_DELAY_FACTOR: u32 = 4;
 const RETRY_BACKOFF_STEP: Duration = Duration::from_millis(20);
 const MAX_RETRY_BACKOFF: Duration = Duration::from_secs(1);
 
-#[derive(Clone, Debug)]
-pub struct WriterConfig {
-    /// The most segments to which one `Stream::Bulk` of one shard writes at once.
-    pub bulk_segment_count: usize,
-    /// An unused segment returns to its shard's pool after this long.
-    pub idle_timeout: Duration,
-    /// The most encoded bytes that wait for a socket. It is raised to two stripes.
-    pub max_unsent_bytes: usize,
-}
-
-impl Default for WriterConfig {
-    fn default() -> Self {
-        Self {
-            bulk_segment_count: 2,
-            idle_timeout: Duration::from_secs(1),
-            max_unsent_bytes: 200 << 20,
-        }
-    }
-}
-
-/// What all streams of one writer share.
-pub(crate) struct WriterContext {
-    pub(crate) sessions: Sessions,
-    pub(crate) drives: DriveCaller,
-    pub(crate) parameters: ClusterParameters,
-    pub(crate) config: WriterConfig,
-    pub(crate) segment_permits: Semaphore,
-    /// One permit for each encoded block that may wait for a socket.
-    pub(crate) unsent_block_permits: Semaphore,
-    hedge_budget: HedgeBudget,
-    shutdown: CancellationToken,
-}
-
-impl WriterContext {
-    /// Runs `future` until it completes or the writer is dropped.
-    pub(crate) fn spawn<T: Send + 'static>(
-        &self,
-        future: impl Future<Output = T> + Send + 'static,
-    ) -> JoinHandle<Option<T>> {
-        tokio::spawn(self.shutdown.clone().run_until_cancelled_owned(future))
-    }
-}
-
 #[derive(Clone)]
 pub struct SegmentWriter(Arc<Inner>);
 
 struct Inner {
-    context: Arc<WriterContext>,
-    streams: Mutex<BTreeMap<(ShardId, Stream), Arc<StreamWriter>>>,
-    _shutdown_guard: DropGuard,
+    sessions: Sessions,
+    max_stripe_bytes: usize,
+    hedge_budget: HedgeBudget,
+    /// With one permit for each byte of [`MAX_UNSENT_STRIPE_COUNT`] stripes.
+    streams: Mutex<BTreeMap<(ShardId, Stream), StreamEntry>>,
 }
 
+type StreamEntry = (Arc<GrantClient>, Arc<Semaphore>);
+
 impl SegmentWriter {
-    pub fn new(sessions: Sessions, config: WriterConfig) -> Self {
-        let shutdown = CancellationToken::new();
-        let parameters = sessions.cluster().get_map().parameters;
-        let stripe_block_count = parameters.max_cell_block_count() as usize * MAX_COLUMN_COUNT;
-        let unsent_block_count =
-            (config.max_unsent_bytes / BLOCK_SIZE_BYTES).max(2 * stripe_block_count);
-        let context = Arc::new(WriterContext {
-            drives: DriveCaller::new(sessions.cluster().clone()),
-            parameters,
-            unsent_block_permits: Semaphore::new(unsent_block_count),
-            sessions,
-            config,
-            segment_permits: Semaphore::new(MAX_OPEN_SEGMENT_COUNT),
-            hedge_budget: HedgeBudget::new(HEDGES_PER_STRIPE, MAX_HEDGE_BURST),
-            shutdown: shutdown.clone(),
-        });
+    pub fn new(sessions: Sessions) -> Self {
         Self(Arc::new(Inner {
-            context,
+            max_stripe_bytes: sessions
+                .cluster()
+                .get_map()
+                .parameters
+                .max_stripe_payload_bytes(),
+            sessions,
+            hedge_budget: HedgeBudget::new(HEDGES_PER_STRIPE, MAX_HEDGE_BURST),
             streams: Mutex::default(),
-            _shutdown_guard: shutdown.drop_guard(),
         }))
     }
 
@@ -120,15 +69,19 @@ impl SegmentWriter {
         class: IoClass,
         pieces: Vec<Bytes>,
     ) -> Result<Vec<WrittenPiece>> {
-        let context = &self.0.context;
-        let stream = self.get_stream(shard, stream);
-        let written = Write {
-            context,
-            stream: &stream,
+        let (grants, send_permits) = self.get_stream(shard, stream);
+        let queue_time = Instant::now();
+        let permit_count = count_bytes(&pieces).min(self.0.max_stripe_bytes);
+        let send_permit = send_permits.acquire_many_owned(permit_count as u32).await;
+        grants.check_space_since(queue_time)?;
+        let write = Write {
+            writer: &self.0,
+            grants: &grants,
             class,
-        }
-        .write_buffers(pieces.clone(), None, 0)
-        .await?;
+            start_time: Instant::now(),
+        };
+        let first_copy = NextCopy::First(send_permit.expect("the semaphore is never closed"));
+        let written = write.write_buffers(pieces.clone(), first_copy, 0).await?;
         let mut offset = 0;
         let slice_next = |piece: &Bytes| {
             let start = offset;
@@ -138,76 +91,72 @@ impl SegmentWriter {
         Ok(pieces.iter().map(slice_next).collect())
     }
 
-    /// Leases segments until `length_bytes`, at least 1, fit into them. Returns the data column
-    /// count of the first. Fails with `NoWritableSegment` if only a part is available.
+    /// Reserves `length_bytes` for this writer's stripes of `stream`, in open segments or in new ones
+    /// of at least `min_column_count` columns. Fails with `NoWritableSegment` if they do not fit.
     pub async fn reserve_space(
         &self,
         shard: ShardId,
         stream: Stream,
         length_bytes: usize,
-    ) -> Result<usize> {
-        let stream = self.get_stream(shard, stream);
-        stream.reserve_space(length_bytes.max(1)).await
+        min_column_count: usize,
+    ) -> Result<Reservation> {
+        let (grants, _) = self.get_stream(shard, stream);
+        grants.reserve_space(length_bytes, min_column_count).await
     }
 
-    /// Stops writing to the segments that an `Error::LeaseLost` names.
-    pub fn discard_leases(&self, lost_segments: &[SegmentId]) {
-        self.list_streams()
-            .iter()
-            .for_each(|stream| stream.discard_leases(lost_segments));
-    }
-
-    /// Returns every segment to its shard's pool. It waits for all [`WrittenPiece`]s to be dropped.
-    pub async fn release_segments(&self) {
-        join_all(
-            self.list_streams()
-                .iter()
-                .map(|stream| stream.release_segments()),
-        )
-        .await;
-    }
-
-    fn get_stream(&self, shard: ShardId, stream: Stream) -> Arc<StreamWriter> {
-        let create_stream = || Arc::new(StreamWriter::new(self.0.context.clone(), shard, stream));
-        let mut streams = self.0.streams.lock();
-        streams
+    fn get_stream(&self, shard: ShardId, stream: Stream) -> StreamEntry {
+        let create_stream = || {
+            let permits = Semaphore::new(MAX_UNSENT_STRIPE_COUNT * self.0.max_stripe_bytes);
+            (
+                GrantClient::new(self.0.sessions.clone(), shard, stream),
+                Arc::new(permits),
+            )
+        };
+        self.0
+            .streams
+            .lock()
             .entry((shard, stream))
             .or_insert_with(create_stream)
             .clone()
-    }
-
-    fn list_streams(&self) -> Vec<Arc<StreamWriter>> {
-        self.0.streams.lock().values().cloned().collect()
     }
 }
 
 #[derive(Clone, Copy)]
 struct Write<'a> {
-    context: &'a Arc<WriterContext>,
-    stream: &'a Arc<StreamWriter>,
+    writer: &'a Inner,
+    grants: &'a Arc<GrantClient>,
     class: IoClass,
+    start_time: Instant,
 }
 
 /// An append in progress. Dropping it does not stop the append, which would leave a gap.
 struct Append {
     /// Yields `None` if the append fails.
     result: BoxFuture<'static, Option<WrittenPiece>>,
-    /// See [`append_stripe`].
-    late: oneshot::Receiver<Duration>,
+    late: oneshot::Receiver<Lateness>,
+}
+
+enum NextCopy {
+    First(OwnedSemaphorePermit),
+    /// Of bytes that have had their turn: after a failure, or as the remainder of a short stripe.
+    Repeated,
+    /// With the drives that delay the previous copy.
+    Hedge(Vec<DriveId>),
+    Started(Append),
 }
 
 enum Attempt {
     Written(WrittenPiece),
     Failed,
-    Late(BoxFuture<'static, Option<WrittenPiece>>),
+    Late(BoxFuture<'static, Option<WrittenPiece>>, Vec<DriveId>),
 }
 
 impl<'a> Write<'a> {
-    /// Writes `buffers` until one copy is durable. `append` is a copy that has been started.
+    /// Writes `buffers` until one copy is durable.
     fn write_buffers(
         self,
         buffers: Vec<Bytes>,
-        mut append: Option<Append>,
+        mut copy: NextCopy,
         mut failure_count: u32,
     ) -> BoxFuture<'a, Result<WrittenPiece>> {
         Box::pin(async move {
@@ -217,16 +166,31 @@ impl<'a> Write<'a> {
             let mut late_appends = FuturesUnordered::new();
             // Retries and hedges iterate, because their number has no limit. Only a split recurses.
             loop {
+                let is_hedge = matches!(copy, NextCopy::Hedge(_));
                 let mut late_copies = late_appends.by_ref().filter_map(ready);
+                let wait_for_late_copy = async {
+                    match late_copies.next().await {
+                        Some(written) => Attempt::Written(written),
+                        // A hedge gets no segment that is a last resort, so it must not be the only copy.
+                        None if is_hedge => Attempt::Failed,
+                        None => std::future::pending().await,
+                    }
+                };
                 let attempt = tokio::select! {
                     biased;
-                    Some(written) = late_copies.next() => return Ok(written),
-                    attempt = self.write_copy(buffers.clone(), append.take(), failure_count) => attempt,
+                    attempt = wait_for_late_copy => Ok(attempt),
+                    attempt = self.write_copy(buffers.clone(), copy, failure_count) => attempt,
                 };
-                match attempt {
+                copy = match attempt {
                     Ok(Attempt::Written(written)) => return Ok(written),
-                    Ok(Attempt::Failed) => failure_count += 1,
-                    Ok(Attempt::Late(result)) => late_appends.push(result),
+                    Ok(Attempt::Failed) => {
+                        failure_count += 1;
+                        NextCopy::Repeated
+                    }
+                    Ok(Attempt::Late(result, lagging_drives)) => {
+                        late_appends.push(result);
+                        NextCopy::Hedge(lagging_drives)
+                    }
                     Err(error) => return late_copies.next().await.ok_or(error),
                 }
             }
@@ -236,57 +200,93 @@ impl<'a> Write<'a> {
     async fn write_copy(
         self,
         mut buffers: Vec<Bytes>,
-        append: Option<Append>,
+        copy: NextCopy,
         failure_count: u32,
     ) -> Result<Attempt> {
-        if let Some(append) = append {
-            return Ok(self.wait_for_append(append, failure_count).await);
-        }
-        let stripe = self.stream.reserve_stripe(count_bytes(&buffers)).await?;
-        let remainder = split_off_buffers(&mut buffers, stripe.capacity_bytes());
-        let append = self.start_append(stripe, buffers.clone());
+        let (send_permit, lagging_drives) = match copy {
+            NextCopy::Started(append) => {
+                return Ok(self.wait_for_append(append, failure_count).await);
+            }
+            NextCopy::First(permit) => (Some(permit), None),
+            NextCopy::Repeated => (None, None),
+            NextCopy::Hedge(drives) => (None, Some(drives)),
+        };
+        let (append, capacity_bytes) = self
+            .start_append(buffers.clone(), send_permit, lagging_drives)
+            .await?;
+        let remainder = split_off_buffers(&mut buffers, capacity_bytes);
         if remainder.is_empty() {
             return Ok(self.wait_for_append(append, failure_count).await);
         }
-        let head = self.write_buffers(buffers, Some(append), failure_count);
-        let tail = self.write_buffers(remainder, None, failure_count);
+        let head = self.write_buffers(buffers, NextCopy::Started(append), failure_count);
+        let tail = self.write_buffers(remainder, NextCopy::Repeated, failure_count);
         let (head, tail) = try_join(head, tail).await?;
         Ok(Attempt::Written(head.concatenate(tail)))
     }
 
-    fn start_append(self, stripe: StripeGuard, buffers: Vec<Bytes>) -> Append {
-        let length_bytes = count_bytes(&buffers);
-        let (late_sender, late) = oneshot::channel();
-        let task = self.context.spawn(append_stripe(
-            self.context.clone(),
-            stripe,
-            buffers,
-            self.class,
-            late_sender,
-        ));
-        self.context.hedge_budget.record_request();
-        let result = Box::pin(async move {
-            let stripe = task.await.expect("the append does not panic").flatten()?;
-            Some(WrittenPiece::from_stripe(stripe, length_bytes))
+    /// Waits for a stripe, and starts to append as much of `buffers` as fits. Returns that capacity.
+    ///
+    /// Both run in one task, so a stripe that is granted after a cancellation is still appended.
+    async fn start_append(
+        self,
+        mut buffers: Vec<Bytes>,
+        send_permit: Option<OwnedSemaphorePermit>,
+        lagging_drives: Option<Vec<DriveId>>,
+    ) -> Result<(Append, usize)> {
+        let Self {
+            class, start_time, ..
+        } = self;
+        let (grants, cluster) = (self.grants.clone(), self.writer.sessions.cluster().clone());
+        let ((capacity_sender, capacity), (late_sender, late)) =
+            (oneshot::channel(), oneshot::channel());
+        let task = tokio::spawn(async move {
+            let is_abandoned = || capacity_sender.is_closed();
+            let grant = grants
+                .request_stripe(
+                    count_bytes(&buffers),
+                    lagging_drives,
+                    start_time,
+                    is_abandoned,
+                )
+                .await;
+            let capacity_bytes =
+                (grant.as_ref().map(|guard| guard.stripe.capacity_bytes())).map_err(Clone::clone);
+            let _ = capacity_sender.send(capacity_bytes.clone());
+            split_off_buffers(&mut buffers, capacity_bytes.ok()?);
+            let length_bytes = count_bytes(&buffers);
+            let guard = append_stripe(
+                &cluster,
+                grant.ok()?,
+                buffers,
+                class,
+                send_permit,
+                late_sender,
+            )
+            .await?;
+            Some(WrittenPiece::from_stripe(guard, length_bytes))
         });
-        Append { result, late }
+        self.writer.hedge_budget.record_request();
+        // The task ends without an answer only when the runtime shuts down.
+        let Ok(capacity_bytes) = capacity.await else {
+            return std::future::pending().await;
+        };
+        let result = Box::pin(async move { task.await.ok().flatten() });
+        Ok((Append { result, late }, capacity_bytes?))
     }
 
     /// Returns `Attempt::Failed` only after a backoff.
     async fn wait_for_append(self, mut append: Append, failure_count: u32) -> Attempt {
         let wait_for_hedge = async {
-            let elapsed = append.late.await.ok()?;
-            if !self.context.hedge_budget.try_take_token() {
-                sleep(elapsed * UNBUDGETED_HEDGE_DELAY_FACTOR).await;
+            let lateness = append.late.await.ok()?;
+            if !self.writer.hedge_budget.try_take_token() {
+                sleep(lateness.elapsed * UNBUDGETED_HEDGE_DELAY_FACTOR).await;
             }
-            Some(())
+            Some(lateness.lagging_drives)
         };
         let result = tokio::select! {
             biased;
             result = &mut append.result => result,
-            Some(()) = wait_for_hedge, if is_hedged(self.class) => {
-                return Attempt::Late(append.result);
-            }
+            Some(lagging_drives) = wait_for_hedge => return Attempt::Late(append.result, lagging_drives),
         };
         if result.is_none() {
             sleep(MAX_RETRY_BACKOFF.min(RETRY_BACKOFF_STEP * failure_count)).await;

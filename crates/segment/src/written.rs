@@ -6,9 +6,9 @@ use std::sync::Arc;
 use shinglefs_protocol::SessionId;
 use shinglefs_protocol::segment::{Extent, SegmentLease};
 
-use crate::open_segment::StripeGuard;
+use crate::grants::StripeGuard;
 
-/// Durable bytes. Their segments stay leased until this is dropped, after the caller's commit.
+/// Durable bytes. Their segments stay open until this is dropped, after the caller's commit.
 #[derive(Default)]
 pub struct WrittenPiece {
     /// Each extent's `file_offset` is relative to the start of the piece.
@@ -20,7 +20,7 @@ impl WrittenPiece {
         let extent = Extent {
             file_offset: 0,
             length_bytes: length_bytes as u32,
-            stripe: stripe.address,
+            stripe: stripe.stripe.address,
             stripe_offset: 0,
         };
         Self {
@@ -73,15 +73,13 @@ impl WrittenPiece {
     }
 
     pub fn list_leases(&self) -> impl Iterator<Item = SegmentLease> {
-        self.fragments
-            .iter()
-            .map(|(_, stripe)| stripe.segment.lease)
+        self.fragments.iter().map(|(_, stripe)| stripe.get_lease())
     }
 
     /// Whether all leases belong to `session`, so that only `session` can commit the piece.
     pub fn is_leased_to(&self, session: SessionId) -> bool {
         self.fragments
             .iter()
-            .all(|(_, stripe)| stripe.segment.session == session)
+            .all(|(_, stripe)| stripe.session == session)
     }
 }

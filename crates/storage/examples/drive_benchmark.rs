@@ -62,6 +62,7 @@ impl Drive {
         let (drive, allocation, epoch) = (self.service.id(), AllocationId(id), LeaseEpoch(1));
         let (segment, column, class) = (SegmentId(id), 0, AllocationClass::Foreground);
         let request = BindZone {
+            is_outer_zone_preferred: true,
             drive,
             allocation,
             segment,

@@ -92,20 +92,15 @@ impl OpenZone {
         pieces
     }
 
-    pub fn hand_over(&mut self, epoch: LeaseEpoch, expected_block_count: u32) -> Result<()> {
-        self.epoch = self.epoch.max(epoch);
+    /// Returns the number of accepted blocks.
+    pub fn raise_epoch(&mut self, epoch: LeaseEpoch) -> Result<u32> {
+        if epoch < self.epoch {
+            let reason = format!("the zone is under {}", self.epoch);
+            return Err(create_refusal(self.location, epoch, reason));
+        }
+        self.epoch = epoch;
         self.progress.send_modify(|_| {});
-        let reason = if epoch < self.epoch {
-            format!("the zone is under {}", self.epoch)
-        } else if self.accepted_block_count != expected_block_count {
-            format!(
-                "the zone has accepted {} blocks, expected {expected_block_count}",
-                self.accepted_block_count
-            )
-        } else {
-            return Ok(());
-        };
-        Err(create_refusal(self.location, epoch, reason))
+        Ok(self.accepted_block_count)
     }
 
     /// Fails every append that is not durable yet.

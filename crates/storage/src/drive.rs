@@ -9,7 +9,7 @@ use futures::FutureExt;
 use parking_lot::MutexGuard;
 use shinglefs_erasure::{BlockAddress, find_crc_failure};
 use shinglefs_protocol::drive::{
-    AllocationClass, AppendBlocks, BindZone, ColumnLocation, DriveReport, FinishZone, HandOverZone,
+    AllocationClass, AppendBlocks, BindZone, ColumnLocation, DriveReport, FenceZone, FinishZone,
     IoClass, MAX_READ_SLACK, ReadBlocks, ResetZone,
 };
 use shinglefs_protocol::{DriveId, Error, Result, ZoneId};
@@ -190,10 +190,10 @@ impl DriveService {
         Ok(zone)
     }
 
-    pub fn hand_over_zone(&self, request: HandOverZone) -> Result<()> {
+    pub fn fence_zone(&self, request: FenceZone) -> Result<u32> {
         self.lock_state(request.location.drive)?
             .get_open_zone(request.location, request.epoch)?
-            .hand_over(request.epoch, request.expected_block_count)
+            .raise_epoch(request.epoch)
     }
 
     fn check_crcs(&self, request: &AppendBlocks, payload: &[u8]) -> Result<()> {

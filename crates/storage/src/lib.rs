@@ -11,6 +11,7 @@
 mod append;
 mod cache;
 mod drive;
+mod drive_choice;
 mod header;
 mod health;
 mod load;

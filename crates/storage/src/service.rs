@@ -3,20 +3,24 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use shinglefs_protocol::drive::{
-    AppendBlocks, BindZone, DriveReport, FinishZone, HandOverZone, ReadBlocks, ResetZone,
+    AppendBlocks, BindNodeZone, BindZone, ColumnLocation, DriveReport, FenceZone, FinishZone,
+    ReadBlocks, ResetZone,
 };
-use shinglefs_protocol::{DriveId, Error, Result, ZoneId};
+use shinglefs_protocol::segment::Stream;
+use shinglefs_protocol::{AllocationId, DriveId, Error, Result};
 use shinglefs_rpc::Router;
 use tokio::sync::watch;
 
 use crate::DriveService;
+use crate::drive_choice::DriveChooser;
 
 #[derive(Default)]
 pub struct StorageService {
     drives: RwLock<BTreeMap<DriveId, Arc<DriveService>>>,
     changed: watch::Sender<()>,
+    chooser: Mutex<DriveChooser>,
 }
 
 impl StorageService {
@@ -60,7 +64,7 @@ impl StorageService {
 
     /// The drives' reserves are pooled, because the cleaner needs zones on distinct nodes, not on
     /// particular drives. A burst can then use every drive that has an empty zone.
-    fn bind_zone(&self, request: BindZone) -> Result<ZoneId> {
+    fn bind_zone(&self, request: BindZone) -> Result<ColumnLocation> {
         let drive = self.get_drive(request.drive)?;
         // Exclusive, so that concurrent binds cannot count the same spare zone.
         let drives = self.drives.write();
@@ -68,16 +72,50 @@ impl StorageService {
         let spare_zone_count = others
             .map(|other| other.count_spare_zones(request.class))
             .sum();
-        drive.bind_zone(request, spare_zone_count)
+        Ok(ColumnLocation {
+            drive: request.drive,
+            allocation: request.allocation,
+            zone: drive.bind_zone(request, spare_zone_count)?,
+        })
+    }
+
+    fn bind_node_zone(&self, request: BindNodeZone) -> Result<ColumnLocation> {
+        let mut chooser = self.chooser.lock();
+        let find_report = |drive| Some(self.get_drive(drive).ok()?.get_report());
+        let mut last_error = Error::InvalidRequest {
+            reason: format!("the bind for {} lists no drives", request.segment),
+        };
+        for drive in chooser.rank_drives(&request, find_report) {
+            let result = self.bind_zone(BindZone {
+                drive,
+                allocation: AllocationId(request.segment.0),
+                segment: request.segment,
+                column: request.column,
+                epoch: request.epoch,
+                class: request.stream.allocation_class(),
+                is_outer_zone_preferred: matches!(request.stream, Stream::Bulk(_)),
+            });
+            match result {
+                Ok(location) => {
+                    chooser.record_bind(&request, drive);
+                    return Ok(location);
+                }
+                Err(error) => last_error = error,
+            }
+        }
+        Err(last_error)
     }
 
     pub fn register_routes(self: &Arc<Self>, router: &mut Router) {
         let service = self.clone();
         router.add(move |request: BindZone| std::future::ready(service.bind_zone(request)));
         let service = self.clone();
-        router.add(move |request: HandOverZone| {
+        router
+            .add(move |request: BindNodeZone| std::future::ready(service.bind_node_zone(request)));
+        let service = self.clone();
+        router.add(move |request: FenceZone| {
             let drive = service.get_drive(request.location.drive);
-            async move { drive?.hand_over_zone(request) }
+            async move { drive?.fence_zone(request) }
         });
         let service = self.clone();
         router.add(move |request: FinishZone| {

@@ -95,8 +95,8 @@ pub(crate) struct ZoneTable {
     drive: DriveId,
     /// Indexed by zone. The entry of the label zone is unused.
     entries: Vec<ZoneEntry>,
-    /// Oldest first, which delays the reuse of a zone that stale readers may still ask for.
-    empty_zones: VecDeque<ZoneId>,
+    /// Low zone numbers are on the outer tracks.
+    empty_zones: BTreeSet<ZoneId>,
     slot_holders: BTreeSet<ZoneId>,
     slot_count: u32,
     usable_zone_count: u32,
@@ -115,7 +115,7 @@ impl ZoneTable {
         Self {
             drive,
             entries: vec![ZoneEntry::new(ZoneState::Offline, 0); zone_count as usize],
-            empty_zones: VecDeque::new(),
+            empty_zones: BTreeSet::new(),
             slot_holders: BTreeSet::new(),
             slot_count,
             usable_zone_count: 0,
@@ -146,7 +146,7 @@ impl ZoneTable {
         let entry = self.get_entry_mut(zone);
         *entry = ZoneEntry::new(state, entry.generation.wrapping_add(1));
         if state == ZoneState::Empty {
-            self.empty_zones.push_back(zone);
+            self.empty_zones.insert(zone);
         }
     }
 
@@ -241,7 +241,11 @@ impl ZoneTable {
             self.refused_bind_count += 1;
             return Err(Error::NoOpenZoneSlot { drive });
         }
-        let zone = self.empty_zones.pop_front().expect("checked above");
+        let zone = match request.is_outer_zone_preferred {
+            true => self.empty_zones.pop_first(),
+            false => self.empty_zones.pop_last(),
+        };
+        let zone = zone.expect("checked above");
         let entry = self.get_entry_mut(zone);
         entry.state = ZoneState::Open;
         entry.header = Some(header);
@@ -271,7 +275,7 @@ impl ZoneTable {
     pub fn retire_zone(&mut self, zone: ZoneId) -> bool {
         let state = std::mem::replace(&mut self.get_entry_mut(zone).state, ZoneState::Offline);
         if state == ZoneState::Empty {
-            self.empty_zones.retain(|&empty_zone| empty_zone != zone);
+            self.empty_zones.remove(&zone);
         }
         self.usable_zone_count -= u32::from(state != ZoneState::Offline);
         state != ZoneState::Offline

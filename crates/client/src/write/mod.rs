@@ -138,11 +138,6 @@ impl WritePipeline {
     pub(crate) fn count_buffered_bytes(&self) -> usize {
         self.context.budget_bytes - self.context.budget.available_permits()
     }
-
-    /// Returns every leased segment to its shard's pool. Call it after the last flush.
-    pub async fn release_segments(&self) {
-        self.context.writer.release_segments().await;
-    }
 }
 
 /// The uncommitted writes of one file.

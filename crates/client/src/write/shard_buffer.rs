@@ -260,9 +260,6 @@ impl ShardBuffer {
     async fn send_commit(self: Arc<Self>, inodes: Vec<InodeId>, request: CommitWrites) {
         let updated_inodes: Vec<_> = request.updates.iter().map(|update| update.inode).collect();
         let result = self.context.sessions.mutate(request).await;
-        if let Err(Error::LeaseLost { segments }) = &result {
-            self.context.writer.discard_leases(segments);
-        }
         let mut state = self.state.lock();
         state.commit_count -= 1;
         for (inode, update_result) in updated_inodes.into_iter().zip(result.iter().flatten()) {

@@ -7,30 +7,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use parking_lot::{Mutex, MutexGuard};
 use rand::seq::IteratorRandom;
 use shinglefs_environment::Environment;
-use shinglefs_protocol::cluster::{
-    ClusterMap, ClusterUsage, GetClusterUsage, NodeLiveness, PlaceColumn, PlaceSegment, Placement,
-};
-use shinglefs_protocol::drive::AllocationClass;
+use shinglefs_protocol::cluster::{ClusterMap, ClusterUsage, GetClusterUsage, NodeLiveness};
 use shinglefs_protocol::session::ShardRequest;
-use shinglefs_protocol::{Address, DriveId, Error, FileError, GroupId, NodeId, Request, Result};
+use shinglefs_protocol::{Address, DriveId, Error, GroupId, Request, Result};
 use shinglefs_rpc::RpcClient;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::Placer;
 use routing::LeaderRouter;
 pub(crate) use view::{View, WATCH_HOLD_TIME};
 
 /// How long a call to an unknown drive waits for a map that has it.
 const UNKNOWN_DRIVE_TIMEOUT: Duration = Duration::from_secs(1);
 const FETCH_USAGE_TIMEOUT: Duration = Duration::from_secs(1);
-const PLACEMENT_TIMEOUT: Duration = Duration::from_millis(200);
-/// Longer than the age of the map leader's summary, so that `NoSpace` reflects earlier deletions.
-const NO_SPACE_CONFIRMATION_DELAY: Duration = Duration::from_millis(500);
 /// One of them may be the second node that has failed.
 const RELAY_CANDIDATE_COUNT: usize = 2;
 
@@ -45,8 +37,6 @@ struct Shared {
     environment: Environment,
     view: Arc<View>,
     router: LeaderRouter,
-    /// Has no drive reports, so it spreads its own grants and is otherwise random.
-    fallback_placer: Mutex<Placer>,
     _poll_task: Option<AbortOnDropHandle<()>>,
 }
 
@@ -100,10 +90,6 @@ impl ClusterClient {
         );
         Self {
             shared: Arc::new(Shared {
-                fallback_placer: Mutex::new(Placer::new(
-                    environment.create_generator(),
-                    Instant::now(),
-                )),
                 rpc,
                 environment,
                 view,
@@ -223,47 +209,6 @@ impl ClusterClient {
         self.rpc()
             .call_with_payload(&address, request, payload, timeout)
             .await
-    }
-
-    /// Asks the map leader. If it does not answer promptly, places on the cached map instead.
-    pub async fn place_segment(&self, mut request: PlaceSegment) -> Result<Placement> {
-        let mut reply = timeout(PLACEMENT_TIMEOUT, self.call_map_leader(&request)).await;
-        if matches!(reply, Ok(Err(Error::File(FileError::NoSpace)))) {
-            sleep(NO_SPACE_CONFIRMATION_DELAY).await;
-            reply = timeout(PLACEMENT_TIMEOUT, self.call_map_leader(&request)).await;
-        }
-        reply.unwrap_or_else(|_| {
-            let usage = self.get_usage();
-            let is_full = usage.capacity_bytes > 0 && usage.available_bytes() == 0;
-            if is_full && request.stream.allocation_class() == AllocationClass::Foreground {
-                return Err(Error::NoWritableSegment {
-                    reason: "the map leader is silent, and the cluster was full".to_owned(),
-                });
-            }
-            request.avoided_nodes.extend(self.find_map_leader_node());
-            self.lock_placer().place_segment(&request, Instant::now())
-        })
-    }
-
-    /// Asks the map leader. If it does not answer promptly, places on the cached map instead.
-    pub async fn place_column(&self, request: PlaceColumn) -> Result<DriveId> {
-        timeout(PLACEMENT_TIMEOUT, self.call_map_leader(&request))
-            .await
-            .unwrap_or_else(|_| self.lock_placer().place_column(&request, Instant::now()))
-    }
-
-    fn lock_placer(&self) -> MutexGuard<'_, Placer> {
-        let mut placer = self.shared.fallback_placer.lock();
-        placer.set_map(self.get_map());
-        placer
-    }
-
-    /// Returns the node of the last known map leader, which no one can declare down meanwhile.
-    fn find_map_leader_node(&self) -> Option<NodeId> {
-        let address = self.shared.router.get_last_address(GroupId::ClusterMap);
-        let map = self.get_map();
-        let (&node, _) = map.nodes.iter().find(|(_, node)| node.address == address)?;
-        Some(node)
     }
 
     async fn resolve_drive(&self, drive: DriveId, timeout: Duration) -> Result<Address> {

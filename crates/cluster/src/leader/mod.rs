@@ -68,7 +68,6 @@ async fn lead_map(context: &Context, group: &Group<MapState>, term: u64) {
         context.config.clone(),
         group.read(|state| state.map.clone()),
         context.client.get_usage(),
-        context.client.environment().create_generator(),
         Instant::now(),
     ));
     let update_map = async {

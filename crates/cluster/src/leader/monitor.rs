@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rand_chacha::ChaCha8Rng;
 use shinglefs_protocol::cluster::{
     ClusterMap, ClusterUpdate, ClusterUsage, DriveInfo, GroupReport, MetadataDriveFault,
     NodeLiveness, NodeMode, ShardReport,
@@ -23,7 +22,7 @@ use super::balance::{
 use super::create_refusal;
 use crate::messages::{Heartbeat, HeartbeatReply, NodeIdentity};
 use crate::state::MapChange;
-use crate::{ClusterConfig, Placer};
+use crate::{ClusterConfig, ColumnPlacer, SpaceTracker};
 
 /// About 20 times what an update of the summary takes.
 const USAGE_AGE_PER_DRIVE: Duration = Duration::from_micros(10);
@@ -48,7 +47,8 @@ pub(super) struct NodeRecord {
 }
 
 pub(crate) struct Monitor {
-    pub placer: Placer,
+    pub space: SpaceTracker,
+    pub columns: ColumnPlacer,
     pub(super) config: ClusterConfig,
     pub(super) map: Arc<ClusterMap>,
     pub(super) nodes: BTreeMap<NodeId, NodeRecord>,
@@ -70,7 +70,6 @@ impl Monitor {
         config: ClusterConfig,
         map: Arc<ClusterMap>,
         usage: Arc<ClusterUsage>,
-        generator: ChaCha8Rng,
         now: Instant,
     ) -> Self {
         let shards = usage
@@ -78,11 +77,9 @@ impl Monitor {
             .iter()
             .map(|report| (report.shard, report.clone()))
             .collect();
-        let mut placer = Placer::new(generator, now);
-        placer.set_map(map.clone());
-        placer.restore_usage(usage, now);
         Self {
-            placer,
+            space: SpaceTracker::new(map.clone(), usage, now),
+            columns: ColumnPlacer::default(),
             config,
             nodes: map
                 .nodes
@@ -109,10 +106,10 @@ impl Monitor {
         if map.nodes != self.map.nodes || map.drives != self.map.drives {
             self.topology_change_time = now;
         }
-        self.placer.set_map(map.clone());
+        self.space.set_map(map.clone());
         let reports = self.nodes.values().flat_map(|node| node.drives.values());
         for report in reports.filter(|report| !self.map.drives.contains_key(&report.drive)) {
-            self.placer.record_report(report, now);
+            self.space.record_report(report);
         }
         self.map = map;
     }
@@ -130,7 +127,7 @@ impl Monitor {
             if let Some(reason) = self.find_drive_refusal(node, &report) {
                 drive_refusals.push((report.drive, reason));
             } else {
-                self.placer.record_report(&report, now);
+                self.space.record_report(&report);
                 drives.insert(report.drive, report);
             }
         }
@@ -162,7 +159,7 @@ impl Monitor {
         Ok(HeartbeatReply {
             update: ClusterUpdate {
                 map: (self.map.version > heartbeat.known_map_version).then(|| self.map.clone()),
-                usage: Some(self.placer.get_usage()).filter(|usage| !usage.shards.is_empty()),
+                usage: Some(self.space.get_usage()).filter(|usage| !usage.shards.is_empty()),
             },
             leader_transfer: transfer.map(|transfer| (transfer.group, transfer.destination)),
             evicted_node: (self.eviction)
@@ -338,7 +335,7 @@ impl Monitor {
         });
         let is_complete =
             list_groups(&self.map).all(|group| self.find_group_report(group, now).is_some());
-        let usage = self.placer.update_usage(shards.collect(), is_complete, now);
+        let usage = self.space.update_usage(shards.collect(), is_complete, now);
         let max_age = USAGE_AGE_PER_DRIVE * self.map.drives.len() as u32;
         self.recent_usage = Some((usage.clone(), now + max_age));
         Ok(usage)

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::placement::MIN_COLUMN_COUNT;
+use shinglefs_protocol::MIN_COLUMN_COUNT;
 use shinglefs_protocol::cluster::{
     ClusterStatus, DriveInfo, Health, MetadataDriveFault, NodeInfo, NodeLiveness, NodeMode,
     Problem, ProblemKind,

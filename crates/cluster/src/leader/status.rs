@@ -17,7 +17,7 @@ impl Monitor {
             GroupId::Shard(shard) if report.leader.is_none() => Some(shard),
             _ => None,
         });
-        let drives: Vec<_> = self.placer.list_reports().cloned().collect();
+        let drives: Vec<_> = self.space.reports.values().cloned().collect();
         let mut status = ClusterStatus {
             health: Health::Healthy,
             problems: Vec::new(),
@@ -42,7 +42,7 @@ impl Monitor {
         let check = HealthCheck {
             status: &status,
             nodes: &self.nodes,
-            writable_node_count: self.placer.count_writable_nodes(),
+            writable_node_count: self.space.nodes.drives.len(),
             drive_failure_time: self.drive_failure_time,
             now,
         };
@@ -65,6 +65,6 @@ impl Monitor {
         let mut map = ClusterMap::clone(&self.map);
         map.drives
             .retain(|_, drive| Some(drive.node) != largest_node);
-        self.placer.compute_capacity(&map).usable_bytes()
+        self.space.compute_capacity(&map).usable_bytes()
     }
 }

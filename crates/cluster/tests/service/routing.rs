@@ -1,20 +1,10 @@
 use std::time::Duration;
 
-use shinglefs_protocol::cluster::{NodeLiveness, PlaceSegment, Placement};
-use shinglefs_protocol::segment::{Lifetime, Stream};
-use shinglefs_protocol::{Error, FileError, GroupId, NodeId, SessionId, ShardId};
+use shinglefs_protocol::cluster::NodeLiveness;
+use shinglefs_protocol::{NodeId, ShardId};
 use tokio::time::{Instant, sleep};
 
 use crate::fixture::*;
-
-const BULK_REQUEST: PlaceSegment = PlaceSegment {
-    stream: Stream::Bulk(Lifetime::Short),
-    avoided_nodes: Vec::new(),
-    filled_segments: Vec::new(),
-    session: SessionId(0),
-    wait_duration: Duration::ZERO,
-    pooled_segments: Vec::new(),
-};
 
 #[tokio::test(start_paused = true)]
 async fn call_reaches_successor_of_silent_leader_within_election_time() {
@@ -83,39 +73,4 @@ async fn client_connects_despite_silent_seeds_and_leaves_node_that_is_cut_off() 
             NodeLiveness::Down
         );
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn placement_avoids_silent_map_leader_without_waiting_for_election() {
-    let cluster = TestCluster::start(12, 1).await;
-    let status = cluster.get_status().await;
-    let leader = find_leader(&status, GroupId::ClusterMap);
-    cluster.network.isolate_host(&get_address(leader));
-    let start_time = Instant::now();
-    let Ok(Placement::New(drives)) = cluster.client().place_segment(BULK_REQUEST).await else {
-        panic!("expected a new segment");
-    };
-    assert!(start_time.elapsed() < Duration::from_millis(300));
-    assert_eq!(drives.len(), 10);
-    assert!(
-        drives
-            .iter()
-            .all(|drive| status.map.drives[drive].node != NodeId(leader))
-    );
-}
-
-#[tokio::test(start_paused = true)]
-async fn placement_returns_no_space_until_data_is_deleted() {
-    let cluster = TestCluster::start(5, 1).await;
-    let usage = cluster.client().fetch_usage().await;
-    cluster.script.lock().shard_report.live_bytes = usage.available_bytes();
-    cluster
-        .wait_for_status(|status| status.usage.available_bytes() == 0)
-        .await;
-    assert_eq!(
-        cluster.client().place_segment(BULK_REQUEST).await,
-        Err(Error::File(FileError::NoSpace))
-    );
-    cluster.script.lock().shard_report.live_bytes = 0;
-    assert!(cluster.client().place_segment(BULK_REQUEST).await.is_ok());
 }

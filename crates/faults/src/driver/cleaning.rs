@@ -137,7 +137,7 @@ pub fn crash_at_each_step(harness: &mut Harness) -> Result<()> {
     harness.stop_workload()?;
     wait_for_conversion(harness, "space", &[])?;
     for (index, &step) in CLEANING_STEPS.iter().enumerate() {
-        if step == "BindZone" {
+        if step == "BindNodeZone" {
             // A restart finishes the zones of the pooled destinations, so the copy needs a new one.
             wait_for_conversion(harness, "space", &[])?;
             harness.kill_nodes(&list_nodes())?;

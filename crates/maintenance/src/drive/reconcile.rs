@@ -167,10 +167,7 @@ impl Reconciler {
         });
         let is_unverified = self.unverified_zones.contains(&location.zone);
         let mut reference = column.reference;
-        if is_unverified
-            && matches!(column.state, SegmentState::Leased(_))
-            && !(is_open && has_header)
-        {
+        if is_unverified && column.state != SegmentState::Sealed && !(is_open && has_header) {
             // Its writer could still commit stripes that the drive acknowledged and has lost since.
             match seal_open_segment(&self.cluster, reference.segment).await {
                 Err(Error::UnknownSegment { .. }) => return Ok(()),

@@ -196,6 +196,7 @@ impl Planner {
             cluster_written_bytes: shards.iter().map(|shard| shard.user_bytes_written).sum(),
             has_writable_segment: self.usage.writable_segment_count > 0,
             is_idle: self.is_idle(),
+            idle_segments: self.leader.list_idle_segments(),
             get_history: &|segment| self.tasks.get_history(Subject::Segment(segment)),
         };
         self.survey = Survey::new(segments.values().map(|segment| &**segment), &input);
@@ -252,6 +253,7 @@ impl Planner {
                 &status.drives,
                 &self.topology,
                 self.count_shards(),
+                self.usage.writable_segment_count > 0,
             )
             .into();
         }
@@ -417,10 +419,11 @@ impl Planner {
     }
 
     fn start_copy(&mut self, kind: TaskKind, segment: SegmentId, class: IoClass) {
-        // A writer may have taken a pooled victim since the survey.
+        // A writer may have used an open victim since the survey.
         if let Some(row) = self.find_segment(segment)
             && (!matches!(kind, TaskKind::Cleaning | TaskKind::YoungCleaning)
-                || !matches!(row.state, SegmentState::Leased(_)))
+                || row.state == SegmentState::Sealed
+                || self.leader.list_idle_segments().contains(&segment))
             && let Some(node) = self.select_worker()
         {
             let preemption = self.create_preemption(segment, class);

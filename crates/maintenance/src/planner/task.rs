@@ -56,9 +56,9 @@ pub async fn clean_segment(
     class: IoClass,
     preemption: DropGuard,
 ) -> Result<()> {
-    // All pooled survivors share one destination, so that each task removes one unwritten tail.
+    // All open survivors share one destination, so that each task removes one unwritten tail.
     let generation = match (segment.state, segment.stream) {
-        (SegmentState::Pooled, Stream::Survivor(_)) => OLDEST_GENERATION,
+        (SegmentState::Shared, Stream::Survivor(_)) => OLDEST_GENERATION,
         _ => select_generation(segment.stream, free_segment_count),
     };
     let layout = seal_segment(&cluster, segment).await?.layout;

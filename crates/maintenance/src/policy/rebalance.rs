@@ -27,6 +27,7 @@ pub fn select_moves<'a>(
     reports: &[DriveReport],
     topology: &Topology,
     shard_count: usize,
+    has_writable_segment: bool,
 ) -> Vec<ColumnMove> {
     let is_writable = |report: &&DriveReport| {
         let node = topology.find_node(report.drive);
@@ -53,7 +54,12 @@ pub fn select_moves<'a>(
         quotas.filter(|(_, quota)| *quota > 0).collect()
     };
     let mut surpluses = compute_quotas(mean_fill, 1.0);
-    let mut deficits = compute_quotas(mean_fill - MAX_FILL_DEFICIT, -1.0);
+    // Empty zones make a segment only on distinct nodes, so then no drive keeps over twice its share (I13).
+    let max_deficit = match has_writable_segment {
+        true => MAX_FILL_DEFICIT,
+        false => MAX_FILL_DEFICIT.min(1.0 - mean_fill),
+    };
+    let mut deficits = compute_quotas(mean_fill - max_deficit, -1.0);
 
     let mut moves = Vec::new();
     for segment in segments {
@@ -112,7 +118,7 @@ mod tests {
         };
         let reports: Vec<_> = (0..11).map(create_report).collect();
         let topology = Topology::new(&create_map(11), &Default::default());
-        select_moves(segments.iter(), &reports, &topology, 2)
+        select_moves(segments.iter(), &reports, &topology, 2, true)
     }
 
     #[test]

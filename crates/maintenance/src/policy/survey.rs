@@ -1,6 +1,6 @@
 //! One pass over a shard's segment table, which yields its report and its queues of work.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use shinglefs_protocol::cluster::MaintenanceReport;
@@ -29,6 +29,8 @@ pub struct SurveyInput<'a> {
     pub has_writable_segment: bool,
     /// Whether mounts have stopped writing to the shard.
     pub is_idle: bool,
+    /// The open segments that no writer is using.
+    pub idle_segments: BTreeSet<SegmentId>,
     pub get_history: &'a dyn Fn(SegmentId) -> TaskHistory,
 }
 
@@ -119,14 +121,14 @@ impl Survey {
 #[derive(Default)]
 struct Candidates {
     reclaimable_zone_count: f64,
-    /// Sealed segments, and the pooled ones of mounts. A tail scores like other garbage, so a
-    /// pooled segment is chosen only after it has been idle.
+    /// Sealed segments, and the open ones of mounts. A tail scores like other garbage, so an
+    /// open segment is chosen only after it has been idle.
     victims: Vec<(f64, SegmentId)>,
     /// With the fraction of their zones that a copy frees.
     tail_victims: Vec<(f64, SegmentId)>,
-    pooled_survivors: Vec<(f64, SegmentId)>,
-    /// A pooled segment of the oldest generation. It receives the pooled victims, so it is none.
-    pooled_destination: Option<SegmentId>,
+    open_survivors: Vec<(f64, SegmentId)>,
+    /// An open segment of the oldest generation. It receives the open victims, so it is none.
+    open_destination: Option<SegmentId>,
     has_blocked_victim: bool,
     staging: VecDeque<SegmentId>,
     narrow: VecDeque<SegmentId>,
@@ -142,9 +144,9 @@ impl Candidates {
             return;
         };
         let is_sealed = match segment.state {
-            SegmentState::Leased(_) => return,
-            SegmentState::Pooled => false,
             SegmentState::Sealed => true,
+            _ if input.idle_segments.contains(&id) => false,
+            _ => return,
         };
         let column_count = segment.layout.columns.len();
         let destination_column_count = topology.get_destination_column_count();
@@ -192,11 +194,11 @@ impl Candidates {
         if is_sealed || !matches!(segment.stream, Stream::Survivor(_)) {
             self.victims.push(entry);
         } else if segment.stream == Stream::Survivor(OLDEST_GENERATION)
-            && self.pooled_destination.is_none()
+            && self.open_destination.is_none()
         {
-            self.pooled_destination = Some(id);
+            self.open_destination = Some(id);
         } else {
-            self.pooled_survivors.push(entry);
+            self.open_survivors.push(entry);
         }
     }
 
@@ -214,11 +216,11 @@ impl Candidates {
             return;
         }
         survey.report.reclaimable_zone_count = self.reclaimable_zone_count as u64;
-        // Copying a pooled survivor segment mostly moves its tail, so it is the last resort.
+        // Copying an open survivor segment mostly moves its tail, so it is the last resort.
         let is_exhausted =
             self.victims.is_empty() && !self.has_blocked_victim && !input.has_writable_segment;
         let victims = match is_exhausted {
-            true => select_best_victims(self.pooled_survivors, 1),
+            true => select_best_victims(self.open_survivors, 1),
             false => select_best_victims(self.victims, MAX_QUEUE_LENGTH),
         };
         // A zero score would turn waiting writers away with ENOSPC while the last victims are copied.
@@ -268,6 +270,7 @@ mod tests {
             cluster_written_bytes: 4000,
             has_writable_segment: true,
             is_idle: false,
+            idle_segments: segments.iter().map(|segment| segment.layout.id).collect(),
             get_history: &|_| TaskHistory::default(),
         };
         adjust(&mut input);
@@ -319,11 +322,11 @@ mod tests {
     }
 
     #[test]
-    fn survey_takes_pooled_survivors_only_when_nothing_is_writable() {
+    fn survey_takes_open_survivors_only_when_nothing_is_writable() {
         let mut segments = [(1, 0.1), (2, 0.3)].map(|(id, live)| create_segment(id, 10, live));
         segments
             .iter_mut()
-            .for_each(|segment| segment.state = SegmentState::Pooled);
+            .for_each(|segment| segment.state = SegmentState::Shared);
         segments[0].stream = Stream::Survivor(OLDEST_GENERATION);
         segments[1].stream = Stream::Survivor(0);
         assert!(
@@ -338,11 +341,11 @@ mod tests {
     }
 
     #[test]
-    fn survey_ranks_pooled_segments_of_mounts_by_idle_time() {
+    fn survey_ranks_open_segments_of_mounts_by_idle_time() {
         let mut segments =
             [(1, 0.2), (2, 0.2), (3, 0.6)].map(|(id, live)| create_segment(id, 10, live));
         for segment in &mut segments[..2] {
-            segment.state = SegmentState::Pooled;
+            segment.state = SegmentState::Shared;
             segment.stream = Stream::Bulk(Default::default());
         }
         segments[0].write_clock_bytes = 990;
@@ -360,7 +363,7 @@ mod tests {
                 segment
             });
         segments[2].write_clock_bytes = 1000;
-        segments[3].state = SegmentState::Pooled;
+        segments[3].state = SegmentState::Shared;
         segments[4].stream = Stream::Bulk(Default::default());
         let survey = run_survey(&create_map(12), &segments, |_| {});
         assert_eq!(list_victims(&survey).last(), Some(&3));

@@ -3,11 +3,9 @@
 //! Invariants:
 //! - An extent is remapped only after its copy is durable, and only where it still maps to the
 //!   source. So a crash at any step, or a concurrent overwrite, loses nothing.
-//! - A task that draws on the cleaner's reserve leases its whole destination first. A partial copy
-//!   would consume the reserve and free nothing.
+//! - A copy reserves its whole destination first, and commits only at its end. So a copy that fails
+//!   leaves no live byte that would keep the reserve in use (I13).
 //! - Stripes have the destination's width. Otherwise their padding would make the copy a victim.
-//! - A task returns its destinations to the pool when it ends, so the number of open survivor
-//!   segments follows the number of running tasks, not the number of nodes.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -21,11 +19,12 @@ use shinglefs_protocol::maintenance::{ExtentMove, LiveExtent, RelocateExtents};
 use shinglefs_protocol::segment::{Extent, OLDEST_GENERATION, SegmentLayout, Stream};
 use shinglefs_protocol::worker::{CleanSegment, DefragmentFile};
 use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, Error, InodeId, Result, SegmentId, ShardId};
-use shinglefs_segment::{SegmentWriter, WriterConfig, WrittenPiece};
+use shinglefs_segment::{SegmentWriter, WrittenPiece};
 
+use super::destination::reserve_destination;
 use super::{STEP_TIMEOUT, Worker};
 use crate::policy::layout::{
-    ColumnRun, Fragment, Piece, StripePacker, add_max_padding, plan_reads, select_short_extents,
+    ColumnRun, Fragment, Piece, StripePacker, plan_reads, select_short_extents,
     take_long_lived_extents,
 };
 use crate::query::{find_segment, list_live_extents, query_shard, run_with_timeout};
@@ -45,7 +44,7 @@ struct Copy<'a> {
     writer: SegmentWriter,
     layouts: BTreeMap<SegmentId, SegmentLayout>,
     shard: ShardId,
-    stream: Stream,
+    generation: u8,
     class: IoClass,
 }
 
@@ -117,24 +116,21 @@ impl Worker {
         generation: u8,
         class: IoClass,
     ) -> Result<()> {
-        let config = WriterConfig {
-            idle_timeout: STEP_TIMEOUT,
-            ..WriterConfig::default()
-        };
+        if extents.is_empty() {
+            return Ok(());
+        }
         let copy = Copy {
             worker: self,
-            writer: SegmentWriter::new(self.sessions.clone(), config),
+            writer: SegmentWriter::new(self.sessions.clone()),
             layouts: layouts
                 .into_iter()
                 .map(|layout| (layout.id, layout))
                 .collect(),
             shard,
-            stream: Stream::Survivor(generation),
+            generation,
             class,
         };
-        let result = copy.copy_windows(&extents).await;
-        copy.writer.release_segments().await;
-        result
+        copy.copy_windows(&extents).await
     }
 }
 
@@ -151,9 +147,22 @@ impl Copy<'_> {
             .sum();
         let memory_bytes = MEMORY_FACTOR * total_bytes.min(window_bytes);
         let _permit = self.worker.copy_memory.reserve_bytes(memory_bytes).await;
-        if total_bytes > 0 && self.worker.cluster.get_usage().writable_segment_count == 0 {
-            self.reserve_space(add_max_padding(total_bytes)).await?;
-        }
+        let victim = self
+            .layouts
+            .values()
+            .next()
+            .filter(|_| self.layouts.len() == 1);
+        let (cluster, writer) = (&self.worker.cluster, &self.writer);
+        let reservation = reserve_destination(
+            cluster,
+            writer,
+            self.shard,
+            self.generation,
+            total_bytes,
+            victim,
+        );
+        let reservation = run_with_timeout(STEP_TIMEOUT, "a reservation", reservation).await?;
+        let mut written = Vec::new();
         let mut packer = StripePacker::default();
         while !extents.is_empty() {
             let mut length_bytes = 0;
@@ -177,28 +186,22 @@ impl Copy<'_> {
                 packer.push_fragment(fragment, data);
             }
             let cell_bytes = parameters.max_cell_payload_bytes();
-            let data_column_count = self.reserve_space(1).await?;
+            let data_column_count = reservation.data_column_count;
             let pop_stripe =
                 || packer.pop_stripe(data_column_count, cell_bytes, extents.is_empty());
             let stripes: Vec<_> = std::iter::from_fn(pop_stripe).collect();
-            let written: Vec<_> = stream::iter(stripes)
-                .map(|pieces| self.write_stripe(pieces))
+            let pieces: Vec<_> = stream::iter(stripes)
+                .map(|pieces| self.write_stripe(reservation.stream, pieces))
                 .buffered(WRITE_CONCURRENCY)
                 .try_concat()
                 .await?;
             tracing::trace!(shard = %self.shard, "copy window written");
-            self.commit_moves(&written).await?;
-            tracing::trace!(shard = %self.shard, "copy window committed");
+            written.extend(pieces);
         }
+        drop(reservation);
+        self.commit_moves(&written).await?;
+        tracing::trace!(shard = %self.shard, "copy committed");
         Ok(())
-    }
-
-    /// Returns the data column count of the segment that takes the next stripe.
-    async fn reserve_space(&self, length_bytes: usize) -> Result<usize> {
-        let reservation = self
-            .writer
-            .reserve_space(self.shard, self.stream, length_bytes);
-        run_with_timeout(STEP_TIMEOUT, "a reservation", reservation).await
     }
 
     async fn read_run(&self, run: ColumnRun) -> Result<Vec<(Fragment, Bytes)>> {
@@ -239,14 +242,18 @@ impl Copy<'_> {
         fragments.into_iter().map(extract_fragment).collect()
     }
 
-    async fn write_stripe(&self, pieces: Vec<Piece>) -> Result<Vec<(Fragment, WrittenPiece)>> {
+    async fn write_stripe(
+        &self,
+        stream: Stream,
+        pieces: Vec<Piece>,
+    ) -> Result<Vec<(Fragment, WrittenPiece)>> {
         let (sources, buffers): (Vec<_>, _) = pieces
             .into_iter()
             .map(|piece| (piece.source, piece.data))
             .unzip();
         let write = self
             .writer
-            .write_pieces(self.shard, self.stream, self.class, buffers);
+            .write_pieces(self.shard, stream, self.class, buffers);
         let written = run_with_timeout(STEP_TIMEOUT, "a stripe write", write).await?;
         let pairs = sources.into_iter().zip(written);
         Ok(pairs

@@ -5,6 +5,7 @@
 
 mod budget;
 mod copy;
+mod destination;
 mod rebuild;
 mod salvage;
 

@@ -1,351 +1,196 @@
-//! Leases segments to writers, with one commit each.
-//!
-//! Invariants:
-//! - An allocation id is pending from before its first bind until its commit is applied (I8).
-//! - A pooled segment is handed over by one request at a time, and is sealed if that fails, because
-//!   some of its columns may have the new epoch (I6).
-//! - Streams share a segment only if placement has refused a bulk or an overdue writer.
+//! Connects the shard's [`Allocator`] to writers, drives and the log.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use shinglefs_protocol::cluster::{MAX_PACING_DELAY, PlaceSegment, Placement};
-use shinglefs_protocol::drive::{
-    AllocationClass, BindZone, ColumnLocation, HandOverZone, ResetZone,
-};
-use shinglefs_protocol::segment::{
-    AcquireSegment, SegmentLayout, SegmentLease, SegmentState, Stream,
-};
-use shinglefs_protocol::session::RequestId;
-use shinglefs_protocol::{AllocationId, DriveId, Error, LeaseEpoch, Request, Result, SegmentId};
+use shinglefs_allocation::{Allocator, FenceTask, OpenTask, Reply, Task};
+use shinglefs_protocol::drive::{BindNodeZone, FenceZone};
+use shinglefs_protocol::grant::{GrantStripe, GrantedStripe, ReportGrants, ReserveSpace};
+use shinglefs_protocol::maintenance::SealSegment;
+use shinglefs_protocol::segment::{SegmentLayout, SegmentState};
+use shinglefs_protocol::{DriveId, Error, Result, SegmentId, SessionId};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep};
 
-use super::{ShardLeader, SoftGuard};
-use crate::state::{Action, Change, RequestResult, get_next_epoch};
+use super::ShardLeader;
+use super::zones::BACKGROUND_DRIVE_TIMEOUT;
+use crate::state::Action;
 
-const MAX_PLACEMENT_COUNT: usize = 16;
-/// The most attempts of one request in which a drive fails or refuses.
-const MAX_FAILED_ATTEMPT_COUNT: u32 = 4;
-/// The timeout of a drive request that no writer waits for.
-pub const BACKGROUND_DRIVE_TIMEOUT: Duration = Duration::from_secs(10);
-
-enum Attempt {
-    Recorded(RequestResult),
-    /// Another request took or sealed the pooled segment.
-    Conflict,
-    Refused(Vec<(DriveId, Error)>),
-}
+/// About the time that a drive takes for one cell.
+const TICK_INTERVAL: Duration = Duration::from_millis(50);
 
 impl ShardLeader {
-    pub(super) async fn call_drive<R: Request>(
-        &self,
-        drive: DriveId,
-        request: &R,
-        timeout: Duration,
-    ) -> Result<R::Response> {
-        Ok(self
-            .cluster
-            .call_drive(drive, request, Vec::new(), timeout)
-            .await?
-            .0)
-    }
-
-    /// Returns a new allocation id, which is pending while the guard exists.
-    pub(super) fn issue_allocation(self: &Arc<Self>) -> (AllocationId, SoftGuard) {
-        let allocation = {
-            let mut soft = self.soft_state.lock();
-            soft.last_allocation_sequence += 1;
-            let allocation =
-                AllocationId::new(self.shard, self.term, soft.last_allocation_sequence);
-            soft.pending_allocations.insert(allocation);
-            allocation
-        };
-        (
-            allocation,
-            self.create_guard(move |soft| _ = soft.pending_allocations.remove(&allocation)),
-        )
-    }
-
-    pub(crate) async fn acquire_segment(
-        self: Arc<Self>,
-        id: RequestId,
-        request: AcquireSegment,
-    ) -> Result<RequestResult> {
-        self.confirm_leadership().await?;
-        if let Some(result) = self.group.read(|state| state.find_result(id))? {
-            return Ok(result);
-        }
-        match self.lease_segment(id, request).await {
-            Err(error) => self.clone().record_failure(id, error).await,
-            result => result,
-        }
-    }
-
-    async fn lease_segment(
-        self: &Arc<Self>,
-        id: RequestId,
-        request: AcquireSegment,
-    ) -> Result<RequestResult> {
-        let AcquireSegment {
-            stream,
-            mut avoided_nodes,
-            filled_segments,
-            wait_duration,
-            ..
-        } = request;
-        let filled_segments: Vec<_> = self.group.read(|state| {
-            let segments = filled_segments
-                .iter()
-                .filter_map(|&id| state.get_segment(id).ok());
-            segments
-                .map(|segment| segment.layout.list_drives().collect())
-                .collect()
-        });
-        let mut failed_attempt_count = 0;
-        let mut reason = format!("other writers took all {MAX_PLACEMENT_COUNT} placed segments");
-        let mut is_last_resort = false;
-        for _ in 0..MAX_PLACEMENT_COUNT {
-            let pooled_segments =
-                self.list_pooled_segments(stream, is_last_resort.then_some(wait_duration));
-            let placement = PlaceSegment {
-                stream,
-                avoided_nodes: avoided_nodes.clone(),
-                pooled_segments,
-                filled_segments: filled_segments.clone(),
-                session: id.session,
-                wait_duration,
-            };
-            let timeout = self.config.bind_timeout * (1 << failed_attempt_count);
-            let placement = match self.cluster.place_segment(placement).await {
-                Err(Error::NoWritableSegment { .. })
-                    if !is_last_resort
-                        && (wait_duration >= MAX_PACING_DELAY
-                            || matches!(stream, Stream::Bulk(_)))
-                        && stream.allocation_class() == AllocationClass::Foreground =>
-                {
-                    is_last_resort = true;
-                    continue;
-                }
-                result => result?,
-            };
-            let attempt = match placement {
-                Placement::Pooled(segment) => self.resume_segment(id, segment, timeout).await?,
-                Placement::New(drives) => self.create_segment(id, stream, drives, timeout).await?,
-            };
-            let failures = match attempt {
-                Attempt::Recorded(result) => return Ok(result),
-                Attempt::Conflict => continue,
-                Attempt::Refused(failures) => failures,
-            };
-            reason = failures[0].1.to_string();
-            tracing::debug!(shard = %self.shard, ?failures, "segment allocation failed");
-            let map = self.cluster.get_map();
-            // Avoiding a node can narrow the segment, so a mere refusal is no reason for it.
-            let faulty = failures.iter().filter(|(_, error)| {
-                error.is_transient() || matches!(error, Error::DriveFailed { .. })
-            });
-            avoided_nodes.extend(faulty.filter_map(|(drive, _)| Some(map.drives.get(drive)?.node)));
-            failed_attempt_count += 1;
-            // Until a segment can be sealed, further placements would only add load.
-            let is_out_of_slots = failures
-                .iter()
-                .all(|(_, error)| matches!(error, Error::NoOpenZoneSlot { .. }));
-            if is_out_of_slots || failed_attempt_count == MAX_FAILED_ATTEMPT_COUNT {
-                break;
+    /// Runs `change` on the current inputs, and starts the tasks that it causes.
+    fn change_allocator(self: &Arc<Self>, change: impl FnOnce(&mut Allocator)) {
+        let mut allocator = self.allocator.lock();
+        allocator.set_inputs(
+            self.cluster.get_map(),
+            self.cluster.get_usage(),
+            Instant::now(),
+        );
+        change(&mut allocator);
+        for task in allocator.take_tasks() {
+            match task {
+                Task::Open(task) => self.spawn_in_term(self.clone().open_segment(task)),
+                Task::Fence(task) => self.spawn_in_term(self.clone().fence_segment(task)),
+                Task::Seal(segments) => self.spawn_in_term(self.clone().seal_segments(segments)),
             }
         }
-        Err(Error::NoWritableSegment { reason })
+    }
+
+    pub(super) fn advance_allocator(self: &Arc<Self>) {
+        self.change_allocator(|allocator| self.group.read(|state| allocator.advance_time(state)));
+    }
+
+    pub(super) async fn run_allocator(self: Arc<Self>) {
+        let pooled_segments: Vec<_> = self.group.read(|state| {
+            let pooled = state
+                .list_open_segments()
+                .filter(|row| row.state == SegmentState::Pooled);
+            pooled.map(|row| row.layout.id).collect()
+        });
+        if !pooled_segments.is_empty() {
+            self.clone().seal_segments(pooled_segments).await;
+        }
+        loop {
+            sleep(TICK_INTERVAL).await;
+            self.advance_allocator();
+        }
+    }
+
+    /// See [`Allocator::list_idle_segments`].
+    pub fn list_idle_segments(&self) -> BTreeSet<SegmentId> {
+        self.allocator.lock().list_idle_segments()
+    }
+
+    pub(crate) async fn grant_stripe(
+        self: Arc<Self>,
+        request: GrantStripe,
+    ) -> Result<GrantedStripe> {
+        self.queue_request(request.session, |allocator, reply| {
+            allocator.request_stripe(request, reply)
+        })
+        .await
+    }
+
+    pub(crate) async fn reserve_space(self: Arc<Self>, request: ReserveSpace) -> Result<u8> {
+        self.queue_request(request.session, |allocator, reply| {
+            allocator.request_reservation(request, reply)
+        })
+        .await
+    }
+
+    pub(crate) async fn report_grants(self: Arc<Self>, request: ReportGrants) -> Result<()> {
+        self.change_allocator(|allocator| allocator.record_events(request.stream, request.events));
+        Ok(())
+    }
+
+    /// A deposed leader's answer is harmless, because its successor fences each segment first.
+    async fn queue_request<T>(
+        self: Arc<Self>,
+        session: SessionId,
+        enqueue: impl FnOnce(&mut Allocator, Reply<T>),
+    ) -> Result<T> {
+        self.group.read(|state| state.get_mount_id(session))?;
+        let (reply, receiver) = oneshot::channel();
+        self.change_allocator(|allocator| enqueue(allocator, reply));
+        receiver.await.unwrap_or_else(|_| {
+            let reason = "a duplicate has replaced this request".to_owned();
+            Err(Error::Unavailable { reason })
+        })
+    }
+
+    async fn open_segment(self: Arc<Self>, task: OpenTask) {
+        let result = self.create_segment(&task).await;
+        tracing::debug!(shard = %self.shard, stream = ?task.stream, ?result, "opened a segment");
+        self.change_allocator(|allocator| allocator.finish_open(task, result));
     }
 
     async fn create_segment(
         self: &Arc<Self>,
-        id: RequestId,
-        stream: Stream,
-        drives: Vec<DriveId>,
-        timeout: Duration,
-    ) -> Result<Attempt> {
+        task: &OpenTask,
+    ) -> Result<SegmentLayout, Vec<(DriveId, Error)>> {
         let (allocation, _pending_guard) = self.issue_allocation();
+        let OpenTask { stream, epoch, .. } = *task;
         let segment = SegmentId(allocation.0);
-        let epoch =
-            get_next_epoch(LeaseEpoch(0), self.term).expect("the term fits an allocation id");
-        let class = stream.allocation_class();
-        let binds: Vec<_> = (0..)
-            .zip(drives)
-            .map(|(column, drive)| BindZone {
-                drive,
-                allocation,
-                segment,
-                column,
-                epoch,
-                class,
-            })
-            .collect();
-        let locations = self.bind_zones(&binds, timeout).await;
-        let attempt = match locations.iter().cloned().collect() {
-            Ok(columns) => {
-                let column_block_count = self.cluster.get_map().parameters.column_block_count();
-                let layout = SegmentLayout {
-                    id: segment,
-                    columns,
-                };
-                match self
-                    .try_change(
-                        id,
-                        Change::CreateSegment {
-                            layout,
-                            stream,
-                            column_block_count,
-                        },
-                    )
-                    .await
-                {
-                    Ok(Some(result)) => return Ok(Attempt::Recorded(result)),
-                    Err(error @ Error::NotLeader { .. }) => return Err(error),
-                    result => result.map(|_| Attempt::Conflict),
-                }
-            }
-            Err(_) => {
-                let results = binds.iter().zip(&locations);
-                let failures =
-                    results.filter_map(|(bind, result)| Some((bind.drive, result.clone().err()?)));
-                Ok(Attempt::Refused(failures.collect()))
-            }
-        };
-        for (bind, location) in binds.into_iter().zip(locations) {
-            self.spawn_in_term(self.clone().release_zone(bind, location));
-        }
-        attempt
-    }
-
-    /// Binds all zones in parallel. If only open-zone slots are missing, it frees those and binds again.
-    async fn bind_zones(
-        &self,
-        binds: &[BindZone],
-        timeout: Duration,
-    ) -> Vec<Result<ColumnLocation>> {
-        let lacks_slot = |result: &Result<_>| matches!(result, Err(Error::NoOpenZoneSlot { .. }));
-        let mut results = join_all(binds.iter().map(|bind| self.bind_zone(bind, timeout))).await;
-        if results
-            .iter()
-            .all(|result| result.is_ok() || lacks_slot(result))
-        {
-            let mut is_slot_freed = false;
-            for (bind, result) in binds
-                .iter()
-                .zip(&mut results)
-                .filter(|(_, result)| result.is_err())
-            {
-                // A segment that was sealed for an earlier column may have had a zone here too.
-                if is_slot_freed {
-                    *result = self.bind_zone(bind, timeout).await;
-                }
-                if lacks_slot(result) && self.free_open_zone_slot(bind.drive, timeout).await {
-                    is_slot_freed = true;
-                    *result = self.bind_zone(bind, timeout).await;
-                }
-                if result.is_err() {
-                    break;
-                }
-            }
-        }
-        results
-    }
-
-    pub(super) async fn bind_zone(
-        &self,
-        bind: &BindZone,
-        timeout: Duration,
-    ) -> Result<ColumnLocation> {
-        let zone = self.call_drive(bind.drive, bind, timeout).await?;
-        Ok(ColumnLocation {
-            drive: bind.drive,
-            zone,
-            allocation: bind.allocation,
-        })
-    }
-
-    /// Resets the zone of a bind that will never be committed. Reconciliation covers a failure.
-    pub(super) async fn release_zone(
-        self: Arc<Self>,
-        bind: BindZone,
-        result: Result<ColumnLocation>,
-    ) -> Result<()> {
-        let location = match result {
-            // The bind may have been executed. Repeating it returns the same zone.
-            Err(Error::Timeout { .. }) => self.bind_zone(&bind, BACKGROUND_DRIVE_TIMEOUT).await?,
-            result => result?,
-        };
-        self.call_drive(
-            location.drive,
-            &ResetZone { location },
-            BACKGROUND_DRIVE_TIMEOUT,
-        )
-        .await
-    }
-
-    async fn resume_segment(
-        self: &Arc<Self>,
-        id: RequestId,
-        segment_id: SegmentId,
-        timeout: Duration,
-    ) -> Result<Attempt> {
-        let reserved = self.read_settled(|soft, state| {
-            let segment = state.get_segment(segment_id).ok().cloned();
-            Ok(segment.filter(|segment| {
-                segment.state == SegmentState::Pooled && soft.reserved_segments.insert(segment_id)
-            }))
-        })?;
-        let Some(segment) = reserved else {
-            return Ok(Attempt::Conflict);
-        };
-        let reservation =
-            self.create_guard(move |soft| _ = soft.reserved_segments.remove(&segment_id));
-        let mut attempt = Ok(Attempt::Conflict);
-        if let Some(epoch) = get_next_epoch(segment.epoch, self.term) {
-            let expected_block_count = segment.committed_block_count;
-            let hand_overs = segment.layout.columns.iter().map(|&location| async move {
-                let request = HandOverZone {
-                    location,
+        let create_bind = |(column, drives): (u8, &Vec<(DriveId, u32)>)| {
+            (
+                drives[0].0,
+                BindNodeZone {
+                    drives: drives.clone(),
+                    segment,
+                    column,
                     epoch,
-                    expected_block_count,
-                };
-                Some((
-                    location.drive,
-                    self.call_drive(location.drive, &request, timeout)
-                        .await
-                        .err()?,
-                ))
-            });
-            let failures = Vec::from_iter(join_all(hand_overs).await.into_iter().flatten());
-            attempt = if failures.is_empty() {
-                match self
-                    .try_change(
-                        id,
-                        Change::ResumeSegment(SegmentLease {
-                            segment: segment_id,
-                            epoch,
-                        }),
-                    )
-                    .await
-                {
-                    Ok(Some(result)) => return Ok(Attempt::Recorded(result)),
-                    result => result.map(|_| Attempt::Conflict),
+                    stream,
+                },
+            )
+        };
+        let binds = Vec::from_iter((0..).zip(&task.columns).map(create_bind));
+        let timeout =
+            (task.wait_duration).clamp(self.config.bind_timeout, BACKGROUND_DRIVE_TIMEOUT);
+        let calls = binds
+            .iter()
+            .map(|(drive, bind)| self.call_drive(*drive, bind, timeout));
+        let results = join_all(calls).await;
+        if let Ok(columns) = results.iter().cloned().collect() {
+            let layout = SegmentLayout {
+                id: segment,
+                columns,
+            };
+            let column_block_count = self.cluster.get_map().parameters.column_block_count();
+            let action = Action::OpenSegment {
+                layout: layout.clone(),
+                stream,
+                column_block_count,
+            };
+            match self.propose(action).await {
+                Ok(Ok(_)) => return Ok(layout),
+                // The segment may still be created, and no allocator of this term would know it.
+                Err(Error::NotLeader { .. }) => {
+                    self.clone().seal_segments(vec![segment]).await;
+                    return Err(Vec::new());
                 }
-            } else {
-                Ok(Attempt::Refused(failures))
-            };
+                _ => sleep(TICK_INTERVAL).await,
+            }
         }
-        let leader = self.clone();
-        self.spawn_in_term(async move {
-            let _reservation = reservation;
-            let lease = SegmentLease {
-                segment: segment_id,
-                epoch: segment.epoch,
+        let mut failures = Vec::new();
+        for ((drive, bind), result) in binds.into_iter().zip(results) {
+            failures.extend(result.clone().err().map(|error| (drive, error)));
+            self.spawn_in_term(self.clone().release_zone(drive, bind, result));
+        }
+        Err(failures)
+    }
+
+    async fn fence_segment(self: Arc<Self>, task: FenceTask) {
+        let fence_zone = async |location| {
+            let request = FenceZone {
+                location,
+                epoch: task.epoch,
             };
-            leader
-                .commit_action(Action::SealPooledSegments(vec![lease]))
+            self.call_drive(request.location.drive, &request, self.config.bind_timeout)
                 .await
-        });
-        attempt
+        };
+        let results = join_all(task.layout.columns.clone().into_iter().map(fence_zone)).await;
+        tracing::debug!(segment = %task.layout.id, ?results, "fenced a segment");
+        self.change_allocator(|allocator| allocator.finish_fence(task, results));
+    }
+
+    async fn seal_segments(self: Arc<Self>, segments: Vec<SegmentId>) {
+        while self
+            .commit_action(Action::SealSegments(segments.clone()))
+            .await
+            .is_err()
+        {
+            sleep(TICK_INTERVAL).await;
+        }
+    }
+
+    pub(crate) async fn seal_segment(self: Arc<Self>, request: SealSegment) -> Result<()> {
+        self.commit_action(Action::SealSegments(vec![request.segment]))
+            .await?;
+        self.advance_allocator();
+        Ok(())
     }
 }

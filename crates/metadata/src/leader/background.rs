@@ -41,6 +41,8 @@ fn update_recovery_tasks<F: Future<Output = Result<()>> + Send + 'static>(
 
 impl ShardLeader {
     pub(super) fn start_background_tasks(self: &Arc<Self>) {
+        self.advance_allocator();
+        self.spawn_in_term(self.clone().run_allocator());
         self.spawn_in_term(self.clone().run_expiry());
         self.spawn_in_term(self.clone().run_garbage_collection());
         self.spawn_in_term(self.clone().run_transaction_recovery());
@@ -52,8 +54,7 @@ impl ShardLeader {
             sleep(EXPIRY_INTERVAL).await;
             self.leases.remove_expired_leases();
             self.expire_pending_columns();
-            let expiry = self.expire_sessions(EXPIRY_INTERVAL).await;
-            if let Err(error) = expiry.and(self.seal_unused_segments(EXPIRY_INTERVAL).await) {
+            if let Err(error) = self.expire_sessions(EXPIRY_INTERVAL).await {
                 tracing::debug!(shard = %self.shard, %error, "expiry failed");
             }
         }

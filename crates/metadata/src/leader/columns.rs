@@ -10,11 +10,11 @@ use shinglefs_protocol::maintenance::{
     AllocateColumn, FindOrphanZones, ReplaceColumn, ReportDamagedColumn,
 };
 use shinglefs_protocol::segment::{SegmentLayout, SegmentState};
-use shinglefs_protocol::{AllocationId, DriveId, Error, LeaseEpoch, Result, SegmentId};
+use shinglefs_protocol::{AllocationId, DriveId, Error, GroupId, LeaseEpoch, Result, SegmentId};
 use tokio::time::Instant;
 
-use super::allocation::BACKGROUND_DRIVE_TIMEOUT;
-use super::{ShardLeader, SoftState};
+use super::zones::BACKGROUND_DRIVE_TIMEOUT;
+use super::{SHARD_CALL_TIMEOUT, ShardLeader, SoftState};
 use crate::state::{Action, ShardState};
 
 /// Exceeds the time to rebuild a whole zone at the repair budget.
@@ -120,7 +120,9 @@ impl ShardLeader {
                 sibling_drives,
                 excluded_drives: excluded_drives.clone(),
             };
-            let drive = self.cluster.place_column(placement).await?;
+            let drive = (self.cluster)
+                .call_group_with_timeout(GroupId::ClusterMap, &placement, SHARD_CALL_TIMEOUT)
+                .await?;
             let (allocation, _pending_guard) = self.issue_allocation();
             let class = AllocationClass::Repair;
             let bind = BindZone {
@@ -130,9 +132,14 @@ impl ShardLeader {
                 column,
                 epoch: LeaseEpoch(0),
                 class,
+                is_outer_zone_preferred: false,
             };
             match self
-                .bind_zone(&bind, self.config.bind_timeout * (1 << attempt_index))
+                .call_drive(
+                    drive,
+                    &bind,
+                    self.config.bind_timeout * (1 << attempt_index),
+                )
                 .await
             {
                 Ok(location) => {
@@ -153,7 +160,7 @@ impl ShardLeader {
                 Err(error) => {
                     reason = error.to_string();
                     excluded_drives.push(drive);
-                    self.spawn_in_term(self.clone().release_zone(bind, Err(error)));
+                    self.spawn_in_term(self.clone().release_zone(drive, bind, Err(error)));
                 }
             }
         }

@@ -16,10 +16,10 @@ mod leased_reads;
 mod leases;
 mod lock_queue;
 mod participant;
-mod pool;
 mod reads;
 mod sessions;
 mod zone_tasks;
+mod zones;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -29,19 +29,21 @@ use bytes::Bytes;
 use imbl::OrdMap;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
+use shinglefs_allocation::Allocator;
 use shinglefs_cluster::ClusterClient;
 use shinglefs_environment::Environment;
 use shinglefs_protocol::cluster::ShardReport;
 use shinglefs_protocol::drive::ColumnLocation;
 use shinglefs_protocol::maintenance::{RelocateExtents, RepairNamespace};
-use shinglefs_protocol::segment::Segment;
+use shinglefs_protocol::segment::{Segment, SegmentState};
 use shinglefs_protocol::session::WORKER_MOUNT_ID;
 use shinglefs_protocol::session::{RequestId, ShardRequest};
 use shinglefs_protocol::{
-    AllocationId, DriveId, Error, GroupId, InodeId, Result, SegmentId, SessionId, ShardId, codec,
+    AllocationId, Error, GroupId, InodeId, Result, SegmentId, SessionId, ShardId, codec,
 };
 use shinglefs_replication::Group;
 use tokio::sync::{Notify, Semaphore};
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::MetadataConfig;
@@ -54,7 +56,6 @@ use handles::HandleTable;
 use keyed_mutex::KeyedMutex;
 use leases::{Leases, list_changed_keys};
 use lock_queue::LockQueues;
-use pool::SegmentAge;
 
 /// The timeout of a request to another shard. It exceeds a lease wait plus a failover.
 const SHARD_CALL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -72,9 +73,6 @@ struct SoftState {
     /// Allocations that a request in progress may still commit (I8).
     pending_allocations: BTreeSet<AllocationId>,
     pending_columns: BTreeMap<AllocationId, PendingColumn>,
-    /// Pooled segments that are being handed over.
-    reserved_segments: BTreeSet<SegmentId>,
-    segment_ages: BTreeMap<SegmentId, SegmentAge>,
     fragmented_inode_cursor: InodeId,
     /// Proposals that failed with `NotLeader`, and so may still be committed.
     indeterminate_proposal_count: u64,
@@ -102,7 +100,8 @@ pub struct ShardLeader {
     /// Makes transactions on one name queue here instead of aborting each other.
     name_mutex: KeyedMutex<(InodeId, Bytes)>,
     segment_mutex: KeyedMutex<SegmentId>,
-    drive_mutex: KeyedMutex<DriveId>,
+    /// Locked before the replicated state is read, and never together with `soft_state`.
+    allocator: Mutex<Allocator>,
     move_permits: Semaphore,
 }
 
@@ -154,12 +153,20 @@ impl ShardLeader {
             finished_zone_tasks: Vec::new(),
             pending_allocations: BTreeSet::new(),
             pending_columns: BTreeMap::new(),
-            reserved_segments: BTreeSet::new(),
-            segment_ages: BTreeMap::new(),
             fragmented_inode_cursor: InodeId::default(),
             indeterminate_proposal_count: 0,
             settled_proposal_count: 0,
         };
+        let allocator = group.read(|state| {
+            let segments = state.list_open_segments().map(|segment| &**segment);
+            let shared_segments = segments.filter(|segment| segment.state == SegmentState::Shared);
+            Allocator::new(
+                term,
+                shared_segments,
+                environment.create_generator(),
+                Instant::now(),
+            )
+        });
         let leader = Arc::new(Self {
             shard,
             term,
@@ -177,7 +184,7 @@ impl ShardLeader {
             request_mutex: KeyedMutex::default(),
             name_mutex: KeyedMutex::default(),
             segment_mutex: KeyedMutex::default(),
-            drive_mutex: KeyedMutex::default(),
+            allocator: Mutex::new(allocator),
             move_permits: Semaphore::new(MAX_PENDING_MOVE_COUNT),
         });
         leader.start_background_tasks();
@@ -200,7 +207,9 @@ impl ShardLeader {
     /// Returns the report without its `maintenance` part.
     pub fn get_report(&self) -> ShardReport {
         let report = self.group.read(ShardState::get_report);
+        let allocation = self.allocator.lock().get_report();
         ShardReport {
+            allocation,
             is_full: report.memory_bytes >= self.get_memory_cap_bytes(),
             ..report
         }

@@ -17,7 +17,7 @@ use shinglefs_protocol::drive::{ColumnLocation, FinishZone, ResetZone};
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use super::ShardLeader;
-use super::allocation::BACKGROUND_DRIVE_TIMEOUT;
+use super::zones::BACKGROUND_DRIVE_TIMEOUT;
 use crate::state::ZoneTask;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);

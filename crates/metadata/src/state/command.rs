@@ -9,10 +9,11 @@ use shinglefs_protocol::file::{
 };
 use shinglefs_protocol::loss::{ColumnLoss, MarkExtentsLost};
 use shinglefs_protocol::maintenance::{NamespaceRepair, RelocateExtents, ReportDamagedColumn};
-use shinglefs_protocol::segment::{ReleaseSegment, SegmentLayout, SegmentLease, Stream};
+use shinglefs_protocol::segment::{SegmentLayout, SegmentLease, Stream};
 use shinglefs_protocol::session::RequestId;
 use shinglefs_protocol::{Error, FileError, InodeId, SegmentId, SessionId, ShardId};
 
+use super::ReleaseSegment;
 use crate::transaction::{
     FinishTransaction, LeaseKey, PrepareTransaction, Step, TransactionId, Vote,
 };
@@ -38,7 +39,7 @@ pub enum Action {
     Prepare(PrepareTransaction),
     Finish(FinishTransaction),
     SealSegments(Vec<SegmentId>),
-    /// Seals those segments that are still pooled under the given epoch.
+    /// See `exclusive_leases`.
     SealPooledSegments(Vec<SegmentLease>),
     MarkDamagedColumn(ReportDamagedColumn),
     /// Has no effect unless the segment still has `expected_layout`.
@@ -52,6 +53,12 @@ pub enum Action {
     CollectGarbage(Garbage),
     RepairNamespace(Vec<NamespaceRepair>),
     MarkExtentsLost(MarkExtentsLost),
+    /// Adds a shared segment whose zones are bound.
+    OpenSegment {
+        layout: SegmentLayout,
+        stream: Stream,
+        column_block_count: u32,
+    },
 }
 
 /// State that the leader has found to be no longer needed.
@@ -84,12 +91,12 @@ pub enum Change {
     SetXattr(SetXattr),
     SetLock(SetLock),
     RelocateExtents(RelocateExtents),
+    /// This variant and the next two are applied by `exclusive_leases`.
     CreateSegment {
         layout: SegmentLayout,
         stream: Stream,
         column_block_count: u32,
     },
-    /// Leases a pooled segment whose columns have accepted the new epoch.
     ResumeSegment(SegmentLease),
     ReleaseSegment(ReleaseSegment),
     /// Records a failure that the leader found, so that a duplicate cannot succeed later.

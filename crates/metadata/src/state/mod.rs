@@ -7,6 +7,7 @@
 
 mod command;
 mod entries;
+mod exclusive_leases;
 mod extents;
 mod files;
 mod inode;
@@ -33,7 +34,7 @@ use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 use shinglefs_protocol::drive::ColumnLocation;
 use shinglefs_protocol::file::Timestamp;
-use shinglefs_protocol::segment::Segment;
+use shinglefs_protocol::segment::{Segment, SegmentState};
 use shinglefs_protocol::{
     Error, FileError, GroupId, InodeId, MAX_DATA_COLUMN_COUNT, Result, SegmentId, SessionId,
     ShardId,
@@ -43,6 +44,7 @@ use shinglefs_replication::StateMachine;
 pub use command::*;
 pub(crate) use entries::is_directory;
 use entries::{Directory, Entry};
+pub use exclusive_leases::{AcquiredSegment, ReleaseSegment};
 use extents::ExtentLocation;
 use inode::Inode;
 use intents::Intent;
@@ -51,7 +53,6 @@ pub use locks::{HeldLock, is_conflicting};
 pub use namespace::Plan;
 use packed_items::PackedItems;
 use paged_map::PagedMap;
-pub(crate) use segments::get_next_epoch;
 use sessions::Session;
 
 use crate::transaction::TransactionId;
@@ -180,6 +181,19 @@ impl ShardState {
             Action::MarkExtentsLost(request) => self.mark_extents_lost(&request),
             Action::CollectGarbage(garbage) => self.collect_garbage(garbage),
             Action::RepairNamespace(repairs) => self.repair_namespace(context.time, repairs),
+            Action::OpenSegment {
+                layout,
+                stream,
+                column_block_count,
+            } => {
+                self.create_segment(
+                    context,
+                    SegmentState::Shared,
+                    layout,
+                    stream,
+                    column_block_count,
+                )?;
+            }
         }
         Ok(Applied::Done)
     }

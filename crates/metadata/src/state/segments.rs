@@ -2,19 +2,19 @@
 //!
 //! Invariants:
 //! - An extent refers to a stripe below its segment's committed length (I3), and is added only
-//!   under the segment's current lease (I6).
+//!   while the segment is open (I6).
 //! - A sealed segment never reopens. It is freed by the command that takes its last live byte.
 //! - Each zone to finish or reset is in `zone_tasks`, so that a new leader continues the work.
 
 use std::sync::Arc;
 
+use shinglefs_allocation::{ShardTables, get_next_epoch};
 use shinglefs_protocol::drive::ColumnLocation;
 use shinglefs_protocol::file::MAX_EXTENT_COUNT;
 use shinglefs_protocol::loss::ColumnLoss;
 use shinglefs_protocol::maintenance::ReportDamagedColumn;
 use shinglefs_protocol::segment::{
-    AcquiredSegment, Extent, ReleaseSegment, Segment, SegmentLayout, SegmentLease, SegmentState,
-    Stream,
+    Extent, Segment, SegmentLayout, SegmentLease, SegmentState, Stream,
 };
 use shinglefs_protocol::{
     AllocationId, BLOCK_PAYLOAD_BYTES, BLOCK_SIZE_BYTES, Error, LeaseEpoch, MAX_DATA_COLUMN_COUNT,
@@ -23,23 +23,14 @@ use shinglefs_protocol::{
 
 use super::{Context, Refusal, ShardState, ZoneTask};
 
-/// An epoch is the issuing leader's term, then this many bits that count hand-overs.
-const EPOCH_TERM_SHIFT: u32 = 10;
+impl ShardTables for ShardState {
+    fn find_open_segment(&self, segment: SegmentId) -> Option<&Segment> {
+        let segment = self.segments.get(&segment)?;
+        (segment.state == SegmentState::Shared).then_some(segment)
+    }
 
-/// Returns an epoch above `previous` that only the leader of `term` can issue, if one is left.
-pub fn get_next_epoch(previous: LeaseEpoch, term: u64) -> Option<LeaseEpoch> {
-    let epoch = (u64::from(previous.0) + 1).max(term << EPOCH_TERM_SHIFT);
-    let epoch = u32::try_from(epoch)
-        .ok()
-        .filter(|_| epoch >> EPOCH_TERM_SHIFT == term);
-    epoch.map(LeaseEpoch)
-}
-
-fn describe_lease(segment: &Segment) -> AcquiredSegment {
-    AcquiredSegment {
-        layout: segment.layout.clone(),
-        epoch: segment.epoch,
-        committed_block_count: segment.committed_block_count,
+    fn has_session(&self, session: SessionId) -> bool {
+        self.sessions.contains_key(&session)
     }
 }
 
@@ -50,17 +41,12 @@ impl ShardState {
             .ok_or(Error::UnknownSegment { segment })
     }
 
-    fn get_segment_mut(&mut self, segment: SegmentId) -> &mut Segment {
+    pub(super) fn get_segment_mut(&mut self, segment: SegmentId) -> &mut Segment {
         Arc::make_mut(
             self.segments
                 .get_mut(&segment)
                 .expect("the segment was validated"),
         )
-    }
-
-    fn has_lease(&self, lease: SegmentLease, state: SegmentState) -> bool {
-        let segment = self.segments.get(&lease.segment);
-        segment.is_some_and(|segment| segment.state == state && segment.epoch == lease.epoch)
     }
 
     pub(super) fn insert_segment(&mut self, segment: Arc<Segment>) {
@@ -75,11 +61,11 @@ impl ShardState {
     pub(super) fn create_segment(
         &mut self,
         context: Context,
-        session: SessionId,
+        state: SegmentState,
         layout: SegmentLayout,
         stream: Stream,
         column_block_count: u32,
-    ) -> Result<AcquiredSegment, Refusal> {
+    ) -> Result<&Segment, Refusal> {
         let data_column_count = layout.columns.len().saturating_sub(PARITY_COLUMN_COUNT);
         // The zones of an id from another term may already have been reset as orphans (I8).
         if AllocationId(layout.id.0).term() != context.term
@@ -92,7 +78,7 @@ impl ShardState {
         let segment = Segment {
             layout,
             stream,
-            state: SegmentState::Leased(session),
+            state,
             epoch: get_next_epoch(LeaseEpoch(0), context.term).ok_or(Refusal::Outdated)?,
             committed_block_count: 0,
             live_bytes: 0,
@@ -101,49 +87,10 @@ impl ShardState {
             creation_time: context.time,
             write_clock_bytes: self.counters.user_bytes_written,
         };
-        let acquired = describe_lease(&segment);
+        let id = segment.layout.id;
         self.counters.column_block_count = column_block_count;
         self.insert_segment(Arc::new(segment));
-        Ok(acquired)
-    }
-
-    pub(super) fn resume_segment(
-        &mut self,
-        session: SessionId,
-        lease: SegmentLease,
-    ) -> Result<AcquiredSegment, Refusal> {
-        let is_available = self.segments.get(&lease.segment).is_some_and(|segment| {
-            segment.state == SegmentState::Pooled && segment.epoch < lease.epoch
-        });
-        if !is_available {
-            return Err(Refusal::Outdated);
-        }
-        let segment = self.get_segment_mut(lease.segment);
-        segment.state = SegmentState::Leased(session);
-        segment.epoch = lease.epoch;
-        Ok(describe_lease(segment))
-    }
-
-    pub(super) fn release_segment(&mut self, session: SessionId, request: &ReleaseSegment) {
-        if !self.has_lease(request.lease, SegmentState::Leased(session)) {
-            return;
-        }
-        let id = request.lease.segment;
-        let column_block_count = self.counters.column_block_count;
-        let segment = self.get_segment_mut(id);
-        let valid_counts = segment.committed_block_count..=column_block_count;
-        let flushed_count = request
-            .flushed_block_count
-            .filter(|count| valid_counts.contains(count));
-        if let Some(count) = flushed_count {
-            segment.committed_block_count = count;
-        }
-        if flushed_count.is_some_and(|count| count < column_block_count) {
-            segment.state = SegmentState::Pooled;
-            self.emptied_segments.push(id);
-        } else {
-            self.seal_segment(id);
-        }
+        Ok(&self.segments[&id])
     }
 
     /// Does nothing unless the segment is open.
@@ -157,14 +104,6 @@ impl ShardState {
             self.zone_tasks.insert(location, ZoneTask::Finish);
         }
         self.emptied_segments.push(id);
-    }
-
-    pub(super) fn seal_pooled_segments(&mut self, leases: &[SegmentLease]) {
-        for lease in leases {
-            if self.has_lease(*lease, SegmentState::Pooled) {
-                self.seal_segment(lease.segment);
-            }
-        }
     }
 
     /// Frees each segment without live bytes that is sealed, or pooled and mostly written.
@@ -182,7 +121,7 @@ impl ShardState {
                 SegmentState::Pooled => {
                     segment.committed_block_count > self.counters.column_block_count / 2
                 }
-                SegmentState::Leased(_) => false,
+                SegmentState::Leased(_) | SegmentState::Shared => false,
             };
             if is_freed {
                 for location in &segment.layout.columns {
@@ -212,9 +151,13 @@ impl ShardState {
         leases: &[SegmentLease],
         extents: impl Iterator<Item = &'a Extent>,
     ) -> Result<()> {
-        let (held, lost): (Vec<SegmentLease>, Vec<_>) = leases
-            .iter()
-            .partition(|lease| self.has_lease(**lease, SegmentState::Leased(session)));
+        let (held, lost): (Vec<SegmentLease>, Vec<_>) =
+            leases.iter().partition(|lease| match lease.session {
+                Some(grantee) => {
+                    grantee == session && self.find_open_segment(lease.segment).is_some()
+                }
+                None => self.has_exclusive_lease(**lease, SegmentState::Leased(session)),
+            });
         if !lost.is_empty() {
             let segments = lost.iter().map(|lease| lease.segment).collect();
             return Err(Error::LeaseLost { segments });

@@ -7,6 +7,7 @@ use shinglefs_protocol::segment::SegmentState;
 use shinglefs_protocol::session::{MAX_PENDING_MUTATION_COUNT, RequestId};
 use shinglefs_protocol::{Error, InodeId, Result, SessionId, codec};
 
+use super::exclusive_leases::describe_lease;
 use super::inode::convert_to_nanoseconds;
 use super::{Change, Context, ReadScope, Refusal, RequestResult, ShardState};
 
@@ -186,13 +187,13 @@ impl ShardState {
                 layout,
                 stream,
                 column_block_count,
-            } => RequestResult::new(&self.create_segment(
+            } => RequestResult::new(&describe_lease(self.create_segment(
                 context,
-                session,
+                SegmentState::Leased(session),
                 layout,
                 stream,
                 column_block_count,
-            )?),
+            )?)),
             Change::ResumeSegment(lease) => {
                 RequestResult::new(&self.resume_segment(session, lease)?)
             }

@@ -178,7 +178,6 @@ impl ShardState {
 mod tests {
     use shinglefs_protocol::file::*;
     use shinglefs_protocol::maintenance::RelocateExtents;
-    use shinglefs_protocol::segment::{AcquireSegment, ReleaseSegment};
     use shinglefs_protocol::session::Mutation;
     use shinglefs_replication::StateMachine;
     use shinglefs_schema::Schema;
@@ -200,8 +199,8 @@ mod tests {
             .add_root::<<SetXattr as Mutation>::Response>("result of SetXattr")
             .add_root::<<SetLock as Mutation>::Response>("result of SetLock")
             .add_root::<<RelocateExtents as Mutation>::Response>("result of RelocateExtents")
-            .add_root::<<AcquireSegment as Mutation>::Response>("result of AcquireSegment")
-            .add_root::<<ReleaseSegment as Mutation>::Response>("result of ReleaseSegment")
+            .add_root::<crate::state::AcquiredSegment>("result of AcquireSegment")
+            .add_root::<()>("result of ReleaseSegment")
             .assert_unchanged("shard");
     }
 }

@@ -106,7 +106,11 @@ async fn start_node(
     };
     cluster.start_heartbeats(create_report, storage.subscribe());
     let service = metadata.clone();
-    tokio::spawn(async move { service.attach_cluster(cluster.wait_for_client().await) });
+    tokio::spawn(async move {
+        service.attach_cluster(cluster.wait_for_client().await);
+        // Dropping `cluster` would end the heartbeats.
+        std::future::pending::<()>().await
+    });
     TestNode {
         address,
         metadata,

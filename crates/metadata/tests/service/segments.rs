@@ -1,84 +1,84 @@
-//! Allocation, the pool, open-zone pressure, column moves and orphan zones.
+//! Stripe grants, fences, open-zone pressure, column moves and orphan zones.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
-use shinglefs_erasure::{BlockAddress, add_outer_trailers};
+use shinglefs_erasure::encode_stripe;
 use shinglefs_protocol::drive::{AppendBlocks, ColumnLocation, IoClass};
 use shinglefs_protocol::file::{CommitWrites, FileUpdate};
-use shinglefs_protocol::maintenance::{AllocateColumn, FindOrphanZones, ReplaceColumn};
-use shinglefs_protocol::segment::{
-    AcquireSegment, AcquiredSegment, Extent, GetSegment, ReleaseSegment, SegmentLease,
-    SegmentState, Stream, StripeAddress,
+use shinglefs_protocol::grant::{GrantEvent, GrantId, GrantStripe, GrantedStripe, ReportGrants};
+use shinglefs_protocol::maintenance::{
+    AllocateColumn, FindOrphanZones, ReplaceColumn, SealSegment,
 };
-use shinglefs_protocol::session::{OpenSession, RequestId, SessionRequest};
-use shinglefs_protocol::{AllocationId, BLOCK_SIZE_BYTES, Error, InodeId, Result, ShardId};
-use tokio::time::sleep;
+use shinglefs_protocol::segment::{
+    Extent, GetSegment, Lifetime, SegmentLease, SegmentState, Stream,
+};
+use shinglefs_protocol::{AllocationId, Error, InodeId, Result, ShardId};
+use tokio::time::Instant;
 
-use crate::fixture::{Mount, TestCluster, wait_until};
+use crate::fixture::{Mount, SHARD_COUNT, TestCluster, wait_until};
 
 const SHARD: ShardId = ShardId::ROOT;
 
-fn build_acquire(shard: ShardId) -> AcquireSegment {
-    AcquireSegment {
+async fn build_request(mount: &Mount, shard: ShardId, stream: Stream) -> GrantStripe {
+    GrantStripe {
         shard,
-        stream: Stream::Staging,
-        avoided_nodes: Vec::new(),
-        filled_segments: Vec::new(),
+        stream,
+        session: mount.sessions.wait_for_session(shard).await,
+        id: GrantId(mount.cluster.environment().generate_u64()),
+        length_bytes: 10,
         wait_duration: Duration::ZERO,
+        lagging_drives: None,
+        reservation: None,
+        events: Vec::new(),
     }
 }
 
-fn get_lease(segment: &AcquiredSegment) -> SegmentLease {
-    SegmentLease {
-        segment: segment.layout.id,
-        epoch: segment.epoch,
-    }
+async fn request_stripe(mount: &Mount) -> (GrantStripe, GrantedStripe) {
+    let request = build_request(mount, SHARD, Stream::Staging).await;
+    let stripe = mount.cluster.call_shard(&request).await.unwrap();
+    (request, stripe)
 }
 
-async fn append_block(
-    mount: &Mount,
-    segment: &AcquiredSegment,
-    location: ColumnLocation,
-) -> Result<()> {
+async fn report_event(mount: &Mount, request: &GrantStripe, event: GrantEvent) {
+    let report = ReportGrants {
+        shard: request.shard,
+        stream: request.stream,
+        events: vec![(request.id, event)],
+    };
+    mount.cluster.call_shard(&report).await.unwrap();
+}
+
+async fn append_cell(mount: &Mount, stripe: &GrantedStripe, column: usize) -> Result<()> {
+    let (location, first_block) = (stripe.layout.columns[column], stripe.address.first_block);
     let request = AppendBlocks {
         location,
-        epoch: segment.epoch,
-        first_block: segment.committed_block_count,
+        epoch: stripe.epoch,
+        first_block,
         class: IoClass::Write,
     };
-    let column = (segment.layout.columns.iter()).position(|column| *column == location);
-    let first = BlockAddress {
-        segment: segment.layout.id,
-        column: column.unwrap() as u8,
-        block: request.first_block,
-    };
-    let payload = vec![add_outer_trailers(first, vec![0; BLOCK_SIZE_BYTES])];
-    mount
+    let payload = encode_stripe(stripe.layout.id, first_block, 1, 1, &[]).remove(column);
+    let call = mount
         .cluster
-        .call_drive(location.drive, &request, payload, Duration::from_secs(5))
-        .await
-        .map(drop)
+        .call_drive(location.drive, &request, payload, Duration::from_secs(5));
+    call.await.map(drop)
 }
 
-/// Acquires a segment, and commits one stripe of it to a new file.
-async fn write_file(mount: &Mount, name: &str) -> AcquiredSegment {
-    let segment = mount.sessions.mutate(build_acquire(SHARD)).await.unwrap();
-    for location in &segment.layout.columns {
-        append_block(mount, &segment, *location).await.unwrap();
+async fn append_stripe(mount: &Mount, stripe: &GrantedStripe) {
+    for column in 0..stripe.layout.columns.len() {
+        append_cell(mount, stripe, column).await.unwrap();
     }
-    let stripe = StripeAddress {
-        segment: segment.layout.id,
-        first_block: segment.committed_block_count,
-        cell_block_count: 1,
-    };
+}
+
+/// Commits `stripe` to a new file, and releases it.
+async fn commit_stripe(mount: &Mount, request: &GrantStripe, stripe: &GrantedStripe, name: &str) {
     let update = FileUpdate {
         inode: mount.create_file(InodeId::ROOT, name).await,
         extents: vec![Extent {
             file_offset: 0,
             length_bytes: 10,
-            stripe,
+            stripe: stripe.address,
             stripe_offset: 0,
         }],
         is_append: false,
@@ -86,61 +86,51 @@ async fn write_file(mount: &Mount, name: &str) -> AcquiredSegment {
         preconditions: Vec::new(),
         modification_time: Default::default(),
     };
-    let request = CommitWrites {
+    let lease = SegmentLease {
+        segment: stripe.layout.id,
+        epoch: stripe.epoch,
+        session: Some(request.session),
+    };
+    let commit = CommitWrites {
         shard: SHARD,
-        leases: vec![get_lease(&segment)],
+        leases: vec![lease],
         updates: vec![update],
     };
-    assert!(mount.sessions.mutate(request).await.unwrap()[0].is_ok());
-    segment
+    assert!(mount.sessions.mutate(commit).await.unwrap()[0].is_ok());
+    report_event(mount, request, GrantEvent::Released).await;
 }
 
-async fn release_segment(
-    mount: &Mount,
-    segment: &AcquiredSegment,
-    flushed_block_count: Option<u32>,
-) {
-    mount
-        .sessions
-        .mutate(ReleaseSegment {
-            lease: get_lease(segment),
-            flushed_block_count,
-        })
-        .await
-        .unwrap();
-    // Placement does not offer a segment again within 100 ms.
-    sleep(Duration::from_millis(200)).await;
+async fn write_file(mount: &Mount, name: &str) -> GrantedStripe {
+    let (request, stripe) = request_stripe(mount).await;
+    append_stripe(mount, &stripe).await;
+    commit_stripe(mount, &request, &stripe, name).await;
+    stripe
 }
 
-async fn get_state(mount: &Mount, segment: &AcquiredSegment) -> Result<SegmentState> {
+async fn get_state(mount: &Mount, stripe: &GrantedStripe) -> Result<SegmentState> {
     Ok(mount
         .cluster
         .call_shard(&GetSegment {
-            segment: segment.layout.id,
+            segment: stripe.layout.id,
         })
         .await?
         .state)
 }
 
 #[tokio::test(start_paused = true)]
-async fn pooled_segment_is_handed_over_then_sealed_when_idle_then_freed() {
+async fn segment_is_shared_by_mounts_then_sealed_when_idle_then_freed() {
     let cluster = TestCluster::start(1).await;
-    let mount = cluster.create_mount("mount").await;
+    let (mount, other_mount) = (
+        cluster.create_mount("mount").await,
+        cluster.create_mount("other").await,
+    );
     let empty_zone_count = cluster.sum_drive_reports(|report| report.empty_zone_count);
     let first = write_file(&mount, "first").await;
-    release_segment(&mount, &first, Some(1)).await;
-    let second = write_file(&mount, "second").await;
+    let second = write_file(&other_mount, "second").await;
     assert_eq!(
-        (&second.layout, second.committed_block_count),
+        (&second.layout, second.address.first_block),
         (&first.layout, 1)
     );
-    let stale = AcquiredSegment {
-        committed_block_count: 2,
-        ..first
-    };
-    let stale_append = append_block(&mount, &stale, stale.layout.columns[0]).await;
-    assert!(matches!(stale_append, Err(Error::AppendRefused { .. })));
-    release_segment(&mount, &second, Some(2)).await;
 
     wait_until(async || cluster.sum_drive_reports(|report| report.open_zone_count) == 0).await;
     assert_eq!(get_state(&mount, &second).await, Ok(SegmentState::Sealed));
@@ -158,66 +148,66 @@ async fn pooled_segment_is_handed_over_then_sealed_when_idle_then_freed() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn hand_over_seals_a_segment_with_an_uncommitted_block() {
+async fn new_leader_keeps_complete_stripes_and_fences_unwritten_ones() {
+    let cluster = TestCluster::start(7).await;
+    let mount = cluster.create_mount("mount").await;
+    let (request, complete) = request_stripe(&mount).await;
+    append_stripe(&mount, &complete).await;
+    let (_, unwritten) = request_stripe(&mount).await;
+    cluster.replace_leader(SHARD).await;
+    wait_until(async || {
+        write_file(&mount, &format!("{:?}", Instant::now()))
+            .await
+            .address
+            == unwritten.address
+    })
+    .await;
+    let stale_append = append_cell(&mount, &unwritten, 0).await;
+    assert!(
+        matches!(stale_append, Err(Error::AppendRefused { .. })),
+        "{stale_append:?}"
+    );
+    commit_stripe(&mount, &request, &complete, "complete").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn torn_stripe_seals_the_segment_once_earlier_stripes_are_committed() {
     let cluster = TestCluster::start(2).await;
     let mount = cluster.create_mount("mount").await;
-    let first = write_file(&mount, "first").await;
-    let continued = AcquiredSegment {
-        committed_block_count: 1,
-        ..first.clone()
-    };
-    append_block(&mount, &continued, first.layout.columns[1])
-        .await
-        .unwrap();
-    release_segment(&mount, &first, Some(1)).await;
-    assert_ne!(
-        write_file(&mount, "second").await.layout.id,
-        first.layout.id
-    );
-    wait_until(async || get_state(&mount, &first).await == Ok(SegmentState::Sealed)).await;
+    let (request, complete) = request_stripe(&mount).await;
+    append_stripe(&mount, &complete).await;
+    let (torn_request, torn) = request_stripe(&mount).await;
+    append_cell(&mount, &torn, 1).await.unwrap();
+    report_event(&mount, &torn_request, GrantEvent::Failed(None)).await;
+    assert_ne!(write_file(&mount, "later").await.layout.id, torn.layout.id);
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    commit_stripe(&mount, &request, &complete, "complete").await;
+    wait_until(async || get_state(&mount, &torn).await == Ok(SegmentState::Sealed)).await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn concurrent_acquires_get_distinct_segments_and_duplicates_get_the_same() {
+async fn concurrent_requests_get_distinct_stripes_of_one_segment_and_duplicates_get_the_same() {
     let cluster = TestCluster::start(3).await;
     let mount = cluster.create_mount("mount").await;
-    release_segment(&mount, &write_file(&mount, "file").await, Some(1)).await;
-    let session = mount
-        .cluster
-        .call_shard(&OpenSession {
-            shard: SHARD,
-            mount_id: 1,
-        })
-        .await
-        .unwrap();
-    let requests = [0, 0, 1, 1, 2, 2, 3, 3].map(|sequence| SessionRequest {
-        id: RequestId {
-            session,
-            sequence,
-            completed_below: 0,
-        },
-        mutation: build_acquire(SHARD),
-    });
-    let results = join_all(
-        requests
-            .iter()
-            .map(|request| mount.cluster.call_shard(request)),
-    )
-    .await;
+    let requests = join_all((0..4).map(|_| build_request(&mount, SHARD, Stream::Staging))).await;
+    let calls = requests
+        .iter()
+        .flat_map(|request| [request; 2])
+        .map(|request| mount.cluster.call_shard(request));
+    let results = join_all(calls).await;
     assert!(results.chunks(2).all(|pair| pair[0] == pair[1]));
-    let segments: BTreeSet<_> = results
+    let blocks = results
         .into_iter()
-        .map(|result| result.unwrap().layout.id)
-        .collect();
-    assert_eq!(segments.len(), 4);
+        .map(|result| result.unwrap().address.first_block);
+    assert_eq!(BTreeSet::from_iter(blocks), BTreeSet::from_iter(0..4));
     assert_eq!(
         cluster.sum_drive_reports(|report| report.open_zone_count),
-        4 * 3
+        3
     );
 }
 
 #[tokio::test(start_paused = true)]
-async fn acquire_avoids_a_silent_node_and_releases_its_partial_binds() {
+async fn placement_avoids_a_silent_node_and_releases_its_partial_binds() {
     let cluster = TestCluster::start(4).await;
     let mount = cluster.create_mount("mount").await;
     let leader_address = cluster.find_leader(SHARD).await.1;
@@ -230,59 +220,60 @@ async fn acquire_avoids_a_silent_node_and_releases_its_partial_binds() {
     cluster
         .network
         .partition_hosts(&leader_address, &silent.address);
-    for result in join_all((0..6).map(|_| mount.sessions.mutate(build_acquire(SHARD)))).await {
-        assert!(
-            result
-                .unwrap()
-                .layout
-                .columns
-                .iter()
-                .all(|column| map.drives[&column.drive].node != *silent_node)
-        );
-    }
+    let request = build_request(&mount, SHARD, Stream::Packed(Lifetime::Long)).await;
+    let layout = mount.cluster.call_shard(&request).await.unwrap().layout;
+    assert!(
+        layout
+            .list_drives()
+            .all(|drive| map.drives[&drive].node != *silent_node)
+    );
     cluster.network.heal_partitions();
-    wait_until(async || cluster.sum_drive_reports(|report| report.open_zone_count) == 6 * 3).await;
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    assert_eq!(
+        cluster.sum_drive_reports(|report| report.open_zone_count),
+        5
+    );
 }
 
 #[tokio::test(start_paused = true)]
-async fn open_zone_pressure_seals_pooled_segments_and_old_leases_of_another_shard() {
+async fn open_zone_pressure_seals_segments_of_other_shards() {
     let cluster = TestCluster::start(5).await;
     let mount = cluster.create_mount("mount").await;
-    let mut segments = Vec::new();
-    while let Ok(segment) = mount.sessions.mutate(build_acquire(ShardId(1))).await {
-        segments.push(segment);
+    let survivors = (0..4).map(Stream::Survivor);
+    let streams = survivors.chain([Lifetime::Long, Lifetime::Short].map(Stream::Packed));
+    let mut stripes = Vec::new();
+    // Each of the 18 segments takes one of the 16 slots of every drive.
+    for shard in (0..SHARD_COUNT).map(ShardId) {
+        for stream in streams.clone() {
+            let request = build_request(&mount, shard, stream).await;
+            let wait_duration =
+                wait_until(async || mount.cluster.call_shard(&request).await.is_ok()).await;
+            assert!(wait_duration < Duration::from_secs(3), "{wait_duration:?}");
+            stripes.push(mount.cluster.call_shard(&request).await.unwrap());
+            report_event(&mount, &request, GrantEvent::Released).await;
+        }
     }
-    let count_leases = async || {
-        let states = join_all(segments.iter().map(|segment| get_state(&mount, segment))).await;
-        states
-            .iter()
-            .filter(|state| matches!(state, Ok(SegmentState::Leased(_))))
-            .count()
-    };
-    assert_eq!(count_leases().await, segments.len());
-    sleep(Duration::from_secs(20)).await;
-    release_segment(&mount, &segments[0], Some(0)).await;
-    for _ in 0..8 {
-        mount
-            .sessions
-            .mutate(build_acquire(ShardId(2)))
-            .await
-            .unwrap();
-    }
-    let freed = Err(Error::UnknownSegment {
-        segment: segments[0].layout.id,
-    });
-    assert_eq!(get_state(&mount, &segments[0]).await, freed);
-    assert!((segments.len() - 16..segments.len() - 4).contains(&count_leases().await));
+    let segment = stripes[0].layout.id;
+    assert_eq!(
+        get_state(&mount, &stripes[0]).await,
+        Err(Error::UnknownSegment { segment })
+    );
+    assert_eq!(
+        get_state(&mount, &stripes[17]).await,
+        Ok(SegmentState::Shared)
+    );
 }
 
 #[tokio::test(start_paused = true)]
 async fn zone_is_an_orphan_only_if_issued_and_neither_referenced_nor_pending() {
     let cluster = TestCluster::start(6).await;
     let mount = cluster.create_mount("mount").await;
-    let acquired = write_file(&mount, "file").await;
-    release_segment(&mount, &acquired, None).await;
-    let (segment, source) = (acquired.layout.id, acquired.layout.columns[0]);
+    let stripe = write_file(&mount, "file").await;
+    let seal = SealSegment {
+        segment: stripe.layout.id,
+    };
+    mount.cluster.call_shard(&seal).await.unwrap();
+    let (segment, source) = (stripe.layout.id, stripe.layout.columns[0]);
     let allocate = AllocateColumn {
         segment,
         column: 0,

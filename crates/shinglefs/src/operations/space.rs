@@ -27,8 +27,7 @@ pub async fn run_space(arguments: AdminArguments) -> Result<()> {
     for shard in map.list_shards() {
         for segment in list_segments(&cluster, shard, None).await? {
             let state = match segment.state {
-                SegmentState::Leased(_) => "leased",
-                SegmentState::Pooled => "pooled",
+                SegmentState::Shared | SegmentState::Leased(_) | SegmentState::Pooled => "open",
                 SegmentState::Sealed => "sealed",
             };
             let data_column_count = u64::from(segment.layout.data_column_count());

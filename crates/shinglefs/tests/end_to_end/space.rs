@@ -284,7 +284,7 @@ fn run_churn_with_node_down(options: ClusterOptions, deleted_twelfth_count: usiz
 }
 
 #[test]
-fn writers_finish_and_survive_kills_while_open_zones_are_exhausted() {
+fn light_writers_share_open_zones_and_survive_kills() {
     const RECORD_BYTES: usize = 600_000;
     const RECORD_COUNT: usize = 3;
     /// Packed, staged and packed.
@@ -353,8 +353,7 @@ fn writers_finish_and_survive_kills_while_open_zones_are_exhausted() {
     assert_eq!(record_counts, vec![RECORD_COUNT; writer_count]);
     verify_records("first", &record_counts);
     let refused_bind_count = sum_status_field(&cluster, "drives", "refused_bind_count");
-    println!("refused_bind_count={refused_bind_count}");
-    assert!(refused_bind_count > 0);
+    assert_eq!(refused_bind_count, 0);
 
     let is_killed = |writer: usize| (writer % mount_count).is_multiple_of(4);
     let synced_count = AtomicUsize::new(0);

@@ -1,7 +1,8 @@
 mod cleaner;
+mod cleaner_reserve;
 mod creation_lease;
+mod fence_model;
 mod fixture;
-mod hand_over_model;
 mod lost_blocks;
 mod metadata_drives;
 mod metadata_recovery;

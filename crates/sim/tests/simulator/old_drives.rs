@@ -6,7 +6,7 @@ use shinglefs_protocol::drive::IoClass;
 use shinglefs_protocol::file::CommitWrites;
 use shinglefs_protocol::segment::Stream;
 use shinglefs_protocol::{Error, ShardId};
-use shinglefs_segment::{SegmentWriter, WriterConfig};
+use shinglefs_segment::SegmentWriter;
 use shinglefs_session::Sessions;
 use shinglefs_sim::{Cluster, ClusterOptions};
 
@@ -17,7 +17,7 @@ fn late_commit_is_refused_if_a_drive_has_lost_its_stripe() {
         let (shard, stream) = (ShardId(0), Stream::Survivor(0));
         let (sessions, writer) = cluster.run_on_client(0, async |client| {
             let sessions = Sessions::new(client.cluster().clone());
-            let writer = SegmentWriter::new(sessions.clone(), WriterConfig::default());
+            let writer = SegmentWriter::new(sessions.clone());
             (sessions, writer)
         });
         let write_stripe = |cluster: &mut Cluster| {

@@ -7,7 +7,7 @@ use shinglefs_client::Client;
 use shinglefs_protocol::drive::IoClass;
 use shinglefs_protocol::segment::Stream;
 use shinglefs_protocol::{GroupId, InodeId, ShardId};
-use shinglefs_segment::{SegmentWriter, WriterConfig};
+use shinglefs_segment::SegmentWriter;
 use shinglefs_session::Sessions;
 use shinglefs_sim::files::{
     create_path, generate_content, open_path, read_file, read_to_end, write_file,
@@ -116,10 +116,7 @@ fn client_is_relayed_to_a_leader_and_to_drives_until_its_partition_ends() {
 fn cleaner_leaves_a_segment_with_a_slow_drive() {
     let mut cluster = start_cluster_with_file(4, 12);
     let writer = cluster.run_on_client(0, async |client| {
-        SegmentWriter::new(
-            Sessions::for_worker(client.cluster().clone()),
-            WriterConfig::default(),
-        )
+        SegmentWriter::new(Sessions::for_worker(client.cluster().clone()))
     });
     let copy_bytes = |cluster: &mut Cluster, length_bytes| {
         let (writer, pieces) = (writer.clone(), vec![vec![1; length_bytes].into()]);
@@ -137,6 +134,7 @@ fn cleaner_leaves_a_segment_with_a_slow_drive() {
     set_drive_latency(&cluster, &nodes, 3000, 0);
     // A drive is listed only after it has completed a slow command.
     copy_bytes(&mut cluster, 100_000);
+    cluster.run_for(Duration::from_secs(5));
     assert_eq!(count_slow_drives(&mut cluster), 2);
     let duration = measure_duration(&mut cluster, |cluster| copy_bytes(cluster, 3_000_000));
     assert!(duration < MAX_OPERATION_DURATION, "{duration:?}");

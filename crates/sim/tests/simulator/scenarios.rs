@@ -1,16 +1,12 @@
 //! Directed tests of the client, session and segment layers on a simulated cluster.
 
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use shinglefs_client::{Access, Client, File, WritePosition};
-use shinglefs_protocol::drive::IoClass;
 use shinglefs_protocol::file::{FileLock, LockMode, SetAttributes};
 use shinglefs_protocol::segment::Stream;
 use shinglefs_protocol::session::SESSION_TIMEOUT;
-use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, Error, ShardId};
-use shinglefs_segment::{SegmentWriter, WriterConfig};
-use shinglefs_session::Sessions;
+use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, Error};
 use shinglefs_sim::audit::Auditor;
 use shinglefs_sim::files::{find_inode, generate_content, read_file};
 use shinglefs_sim::{Cluster, ClusterOptions};
@@ -126,11 +122,6 @@ fn segments_are_narrow_with_eight_nodes_and_are_widened_when_two_return() {
     assert_eq!(list_widths(&mut cluster), [6]);
     cluster.start_node(0);
     cluster.start_node(1);
-    // A pooled segment is sealed at its age limit, and only a sealed one is widened.
-    for host in &cluster.hosts {
-        host.wall_clock_offset_ms
-            .store(3_600_000, Ordering::Relaxed);
-    }
     cluster.run_for(Duration::from_secs(30));
     assert_eq!(list_widths(&mut cluster), [8]);
     cluster.cut_power(2);
@@ -409,25 +400,4 @@ fn columns_are_separated_after_a_drive_moves_to_another_node() {
     cluster.cut_power(nodes[1]);
     cluster.cut_power(nodes[2]);
     verify_files(&mut cluster, &[100_000]);
-}
-
-#[test]
-fn releasing_segments_does_not_starve_a_pending_write() {
-    let mut cluster = Cluster::start(11, ClusterOptions::default());
-    cluster.run_on_client(0, async |client| {
-        let sessions = Sessions::new(client.cluster().clone());
-        let writer = SegmentWriter::new(sessions, WriterConfig::default());
-        let write = async {
-            let pieces = vec![vec![1; 100].into()];
-            let write = writer.write_pieces(ShardId(0), Stream::Staging, IoClass::Write, pieces);
-            write.await.map(drop)
-        };
-        let release = async {
-            tokio::time::sleep(Duration::from_millis(1)).await;
-            writer.release_segments().await
-        };
-        // The release is polled first when the acquired segment wakes both.
-        let ((), result) = futures::future::join(release, write).await;
-        assert_eq!(result, Ok(()));
-    });
 }

@@ -20,7 +20,7 @@ fn fixed_seeds_keep_all_promises_and_cover_maintenance() {
         "RelocateExtents",
         "ReplaceColumn",
         "replacing a voter",
-        "HandOverZone",
+        "FenceZone",
         "PrepareTransaction",
     ] {
         assert!(

@@ -180,12 +180,6 @@ fn files_are_intact_after_a_crash_at_each_step_of_cleaning() {
             ..ClusterOptions::default()
         };
         let mut cluster = Cluster::start(seed, options);
-        if step == "HandOverZone" {
-            // An earlier copy leaves its destination in the pool.
-            write_files(&mut cluster, &[100]);
-            let victim = find_staging_segment(&mut cluster);
-            wait_until_freed(&mut cluster, victim.layout.id);
-        }
         let (victim, open_file) = write_victim(&mut cluster);
         crash_at_event(&mut cluster, step);
         change_victim_files(&mut cluster);

@@ -3,7 +3,7 @@
 use shinglefs_protocol::ShardId;
 use shinglefs_protocol::drive::IoClass;
 use shinglefs_protocol::segment::Stream;
-use shinglefs_segment::{SegmentWriter, WriterConfig};
+use shinglefs_segment::SegmentWriter;
 use shinglefs_session::Sessions;
 use shinglefs_sim::{Cluster, ClusterOptions};
 
@@ -33,7 +33,7 @@ fn write_to_slow_drives(slow_node_count: usize) {
     set_latency(&cluster, COMMAND_LATENCY_MS);
     let sessions = cluster.run_on_client(0, async |client| Sessions::new(client.cluster().clone()));
     let write = cluster.spawn_task(NODE_COUNT, async move {
-        let writer = SegmentWriter::new(sessions, WriterConfig::default());
+        let writer = SegmentWriter::new(sessions);
         let pieces = vec![vec![1; 100].into()];
         let write = writer.write_pieces(ShardId(0), Stream::Staging, IoClass::Write, pieces);
         write.await.map(drop)

@@ -74,25 +74,23 @@ async fn duplicate_is_acknowledged_only_if_content_matches() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn hand_over_fences_old_epoch_even_if_it_fails() {
+async fn fence_refuses_old_epoch_and_returns_accepted_block_count() {
     let fixture = Fixture::start().await;
     let location = fixture.write_column(1, 2).await;
-    let hand_over = |epoch, expected_block_count| {
-        let epoch = LeaseEpoch(epoch);
-        fixture.drive.hand_over_zone(HandOverZone {
+    let fence_zone = |epoch| {
+        fixture.drive.fence_zone(FenceZone {
             location,
-            epoch,
-            expected_block_count,
+            epoch: LeaseEpoch(epoch),
         })
     };
     let (early_result, ()) = tokio::join!(fixture.append_blocks(location, 3, 1), async {
-        assert_refused(hand_over(2, 1));
+        assert_eq!(fence_zone(2), Ok(2));
     });
     assert_refused(early_result);
     assert_refused(fixture.append_blocks(location, 2, 1).await);
-    hand_over(3, 2).unwrap();
-    hand_over(3, 2).unwrap();
-    assert_refused(hand_over(2, 2));
+    assert_eq!(fence_zone(3), Ok(2));
+    assert_eq!(fence_zone(3), Ok(2));
+    assert_refused(fence_zone(2).map(drop));
     let payload = create_expected(location, 2, 1);
     assert_refused(
         fixture
@@ -104,7 +102,7 @@ async fn hand_over_fences_old_epoch_even_if_it_fails() {
         .await
         .unwrap();
     fixture.finish_column(location).await.unwrap();
-    assert_refused(hand_over(4, 3));
+    assert_refused(fence_zone(4).map(drop));
 }
 
 #[tokio::test(start_paused = true)]
@@ -161,13 +159,8 @@ async fn routes_reach_drive_and_signal_changes() {
     let timeout = Duration::from_secs(5);
 
     let mut bind = fixture.create_bind(1, AllocationClass::Foreground);
-    let zone = client.call(&address, &bind, timeout).await.unwrap();
+    let location = client.call(&address, &bind, timeout).await.unwrap();
     assert!(changed.has_changed().unwrap());
-    let location = ColumnLocation {
-        drive: bind.drive,
-        zone,
-        allocation: bind.allocation,
-    };
     let (first_block, block_count, class) = (0, 200, IoClass::Write);
     let data = create_expected(location, first_block, block_count);
     let append = AppendBlocks {

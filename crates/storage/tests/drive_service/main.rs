@@ -81,6 +81,7 @@ impl Fixture {
 
     fn create_bind(&self, allocation: u64, class: AllocationClass) -> BindZone {
         BindZone {
+            is_outer_zone_preferred: true,
             drive: self.drive.id(),
             allocation: AllocationId(allocation),
             segment: SegmentId(allocation),

@@ -2,10 +2,10 @@
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use shinglefs_allocation::get_next_epoch;
 use shinglefs_protocol::LeaseEpoch;
 use shinglefs_protocol::file::{ChangeRange, FileLock, LockMode, SetAttributes, SetLock};
 use shinglefs_protocol::maintenance::{ExtentMove, ListLiveExtents, RelocateExtents};
-use shinglefs_protocol::segment::ReleaseSegment;
 
 use super::*;
 
@@ -100,7 +100,9 @@ fn writes_holes_and_stale_relocations_match_byte_model() {
                         segment: lease.segment,
                         after: None,
                     });
-                    release_segment(&mut shard, lease, None);
+                    shard
+                        .apply(Action::SealSegments(vec![lease.segment]))
+                        .unwrap();
                     lease = shard.create_segment();
                     shard.restore_from_snapshot();
                 }
@@ -162,7 +164,9 @@ fn writes_holes_and_stale_relocations_match_byte_model() {
                 assert_eq!(read_byte_map(&shard.state, *inode), *bytes);
             }
         }
-        release_segment(&mut shard, lease, None);
+        shard
+            .apply(Action::SealSegments(vec![lease.segment]))
+            .unwrap();
         for name in ["a", "b"] {
             shard.remove_entry(InodeId::ROOT, name, false);
         }
@@ -179,10 +183,40 @@ fn writes_holes_and_stale_relocations_match_byte_model() {
 }
 
 #[test]
+fn shared_segment_takes_commits_of_each_grantee_until_it_is_sealed() {
+    let mut shard = TestShard::new(ShardId::ROOT);
+    let inode = shard.create_file("file");
+    let first_lease = shard.create_segment();
+    let segments = vec![first_lease.segment];
+    let extent = build_extent(first_lease.segment, 0, 0, 10);
+    let lease_lost = Err(Error::LeaseLost {
+        segments: segments.clone(),
+    });
+    shard
+        .commit_extent(first_lease, inode, extent, false)
+        .unwrap();
+    shard
+        .apply(Action::EndSessions(vec![shard.session]))
+        .unwrap();
+    shard.session = shard.open_session();
+    assert_eq!(
+        shard.commit_extent(first_lease, inode, extent, false),
+        lease_lost
+    );
+    let lease = SegmentLease {
+        session: Some(shard.session),
+        ..first_lease
+    };
+    shard.commit_extent(lease, inode, extent, false).unwrap();
+    shard.apply(Action::SealSegments(segments)).unwrap();
+    assert_eq!(shard.commit_extent(lease, inode, extent, false), lease_lost);
+}
+
+#[test]
 fn commit_fails_after_hand_over_or_session_end() {
     let mut shard = TestShard::new(ShardId::ROOT);
     let inode = shard.create_file("file");
-    let old_lease = shard.create_segment();
+    let old_lease = shard.create_exclusive_segment();
     let extent = build_extent(old_lease.segment, 0, 0, 10);
     shard
         .commit_extent(old_lease, inode, extent, false)
@@ -217,7 +251,7 @@ fn commit_fails_after_hand_over_or_session_end() {
 fn dead_pooled_segment_is_freed_only_if_mostly_written() {
     let mut shard = TestShard::new(ShardId::ROOT);
     for (flushed_block_count, is_kept) in [(10, true), (200, false)] {
-        let lease = shard.create_segment();
+        let lease = shard.create_exclusive_segment();
         release_segment(&mut shard, lease, Some(flushed_block_count));
         assert_eq!(shard.state.segments.contains_key(&lease.segment), is_kept);
     }

@@ -14,7 +14,7 @@ use shinglefs_protocol::file::{
     Attributes, CommitWrites, CreateInode, CreatedEntry, FileKind, FileUpdate, RemoveEntry,
 };
 use shinglefs_protocol::segment::{
-    AcquiredSegment, Extent, SegmentLayout, SegmentLease, SegmentState, Stream, StripeAddress,
+    Extent, SegmentLayout, SegmentLease, SegmentState, Stream, StripeAddress,
 };
 use shinglefs_protocol::session::RequestId;
 use shinglefs_protocol::{AllocationId, DriveId, ZoneId, codec};
@@ -193,18 +193,41 @@ impl TestShard {
         .unwrap();
     }
 
-    /// Leases a new 1+2 segment.
-    fn create_segment(&mut self) -> SegmentLease {
+    fn create_layout(&mut self) -> SegmentLayout {
+        self.last_sequence += 1;
         let allocation = AllocationId::new(self.state.shard, self.term, self.last_sequence);
         let columns = (0..3).map(|drive| ColumnLocation {
             drive: DriveId(drive),
             zone: ZoneId(1),
             allocation,
         });
-        let layout = SegmentLayout {
+        SegmentLayout {
             id: SegmentId(allocation.0),
             columns: columns.collect(),
-        };
+        }
+    }
+
+    /// Opens a 1+2 segment.
+    fn create_segment(&mut self) -> SegmentLease {
+        let layout = self.create_layout();
+        let (segment, stream, column_block_count) =
+            (layout.id, Stream::Staging, COLUMN_BLOCK_COUNT);
+        self.apply(Action::OpenSegment {
+            layout,
+            stream,
+            column_block_count,
+        })
+        .unwrap();
+        SegmentLease {
+            segment,
+            epoch: self.state.segments[&segment].epoch,
+            session: Some(self.session),
+        }
+    }
+
+    /// Leases a new 1+2 segment as 8881a29 did.
+    fn create_exclusive_segment(&mut self) -> SegmentLease {
+        let layout = self.create_layout();
         let change = Change::CreateSegment {
             layout,
             stream: Stream::Staging,
@@ -214,6 +237,7 @@ impl TestShard {
         SegmentLease {
             segment: acquired.layout.id,
             epoch: acquired.epoch,
+            session: None,
         }
     }
 

@@ -1,21 +1,18 @@
 //! Capacity, writable space, and the amount of it that the cleaner maintains.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
+use std::collections::BTreeMap;
 
 use shinglefs_protocol::cluster::{ClusterMap, DriveHealth, DriveInfo};
-use shinglefs_protocol::{DriveId, MAX_COLUMN_COUNT, NodeId, PARITY_COLUMN_COUNT};
-use tokio::time::Instant;
-
-use super::MIN_COLUMN_COUNT;
+use shinglefs_protocol::{
+    DriveId, MAX_COLUMN_COUNT, MIN_COLUMN_COUNT, NodeId, PARITY_COLUMN_COUNT,
+};
 
 /// The share of the capacity that stays free, so that the cleaner always has a net yield.
 const MIN_RESERVE_FRACTION: f64 = 0.04;
-const BUCKET_DURATION: Duration = Duration::from_secs(2);
-/// Longer than the interval between checkpoints.
-const BURST_MEMORY: Duration = Duration::from_secs(3600);
-/// A burst that has not recurred while mounts wrote one in this many segments is forgotten.
-const BURST_MEMORY_CAPACITY_DIVISOR: u64 = 8;
+/// The cleaner keeps one segment in this many writable.
+const TARGET_CAPACITY_DIVISOR: u64 = 512;
+/// On small drives it keeps this many zones each, which a burst at the drives' full rate fills in 5 s.
+const TARGET_ZONES_PER_DRIVE: u64 = 4;
 
 /// Returns how many segments of `width` columns on distinct nodes fit into `node_zone_counts`.
 ///
@@ -108,87 +105,14 @@ impl Capacity {
         self.total_bytes() - self.reserved_bytes
     }
 
-    /// Returns the writable segments to maintain: 1.5 bursts, within a fifth of the free space.
-    pub fn compute_target(&self, live_bytes: u64, burst_segment_count: u64) -> u64 {
+    /// Returns the writable segments to maintain. They take at most a fifth of the free space, because
+    /// the rest must age as garbage for cleaning to be cheap.
+    pub fn compute_target(&self, live_bytes: u64, drive_count: usize) -> u64 {
         let free_segment_count =
             self.total_bytes().saturating_sub(live_bytes) / self.segment_bytes.max(1);
-        let idle_target = (self.segment_count / 512).max(4);
-        (3 * burst_segment_count)
-            .div_ceil(2)
-            .max(idle_target)
+        (TARGET_ZONES_PER_DRIVE * drive_count as u64 / MAX_COLUMN_COUNT as u64)
+            .max(self.segment_count / TARGET_CAPACITY_DIVISOR)
             .min(free_segment_count / 5)
             .max(2)
-    }
-}
-
-/// Measures bursts of new bulk segments.
-///
-/// A burst is the count in a window of two buckets minus the count in the busier adjacent window.
-/// So sustained ingest is no burst: empty zones that are held for it would only cost cleaning.
-pub(crate) struct BurstHistory {
-    bucket_start_time: Instant,
-    /// The last one is current.
-    buckets: [u64; 6],
-    /// All segments that mounts have opened.
-    clock_segment_count: u64,
-    /// Sizes descend and times ascend, so the front is the largest that is remembered.
-    bursts: VecDeque<Burst>,
-}
-
-struct Burst {
-    segment_count: u64,
-    time: Instant,
-    clock_segment_count: u64,
-}
-
-impl BurstHistory {
-    pub fn new(now: Instant) -> Self {
-        Self {
-            bucket_start_time: now,
-            buckets: [0; 6],
-            clock_segment_count: 0,
-            bursts: VecDeque::new(),
-        }
-    }
-
-    pub fn record_segment(&mut self, is_bulk: bool) {
-        self.clock_segment_count += 1;
-        self.buckets[5] += u64::from(is_bulk);
-    }
-
-    pub fn record_burst(&mut self, segment_count: u64, now: Instant) {
-        while self
-            .bursts
-            .pop_back_if(|burst| burst.segment_count <= segment_count)
-            .is_some()
-        {}
-        self.bursts.push_back(Burst {
-            segment_count,
-            time: now,
-            clock_segment_count: self.clock_segment_count,
-        });
-    }
-
-    pub fn advance_time(&mut self, now: Instant, capacity_segment_count: u64) {
-        while now >= self.bucket_start_time + BUCKET_DURATION {
-            self.bucket_start_time += BUCKET_DURATION;
-            let sum_window = |index: usize| self.buckets[index] + self.buckets[index + 1];
-            let excess_count = sum_window(2).saturating_sub(sum_window(0).max(sum_window(4)));
-            self.record_burst(excess_count, now);
-            self.buckets.rotate_left(1);
-            self.buckets[5] = 0;
-        }
-        let is_expired = |burst: &mut Burst| {
-            // The next burst is measured only after it has advanced the clock.
-            let max_age_segment_count = (capacity_segment_count / BURST_MEMORY_CAPACITY_DIVISOR)
-                .max(2 * burst.segment_count);
-            now > burst.time + BURST_MEMORY
-                || self.clock_segment_count - burst.clock_segment_count > max_age_segment_count
-        };
-        while self.bursts.pop_front_if(is_expired).is_some() {}
-    }
-
-    pub fn get_largest_burst(&self) -> u64 {
-        self.bursts.front().map_or(0, |burst| burst.segment_count)
     }
 }

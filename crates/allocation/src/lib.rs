@@ -1,0 +1,209 @@
+//! Decides which segments a shard has open, and which writer gets their next stripes.
+//!
+//! It does no I/O and reads no clock: the shard's leader runs the [`Task`]s and reports their results.
+//!
+//! Invariants:
+//! - Under one epoch of a segment, no block is granted twice (I6).
+//! - A new epoch starts only where all columns have accepted the same number of blocks. So the blocks
+//!   below it are whole stripes (I2), whoever granted them.
+//! - A segment is sealed only after its durable stripes are released, or their sessions have ended.
+//! - Avoiding a drive is a preference. A writer that gets no other segment gets one on that drive (I13).
+
+mod drive_backlog;
+mod epoch;
+mod open_segment;
+mod pacing;
+mod placement;
+mod pool;
+mod reservations;
+mod segment_set;
+mod task;
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand_chacha::ChaCha8Rng;
+use shinglefs_protocol::cluster::{AllocationReport, ClusterMap, ClusterUsage};
+use shinglefs_protocol::grant::{GrantEvent, GrantId, GrantStripe, GrantedStripe, ReserveSpace};
+use shinglefs_protocol::segment::{Segment, SegmentLayout, Stream};
+use shinglefs_protocol::{DriveId, Error, Result, SegmentId, SessionId};
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+
+pub use epoch::get_next_epoch;
+use pacing::Pacer;
+use placement::Placer;
+use pool::Pool;
+pub use task::{FenceTask, OpenTask, Task};
+
+/// While a shard lacks open-zone slots, each shard closes one segment per heartbeat.
+const EVICTION_INTERVAL: Duration = Duration::from_millis(250);
+
+pub type Reply<T> = oneshot::Sender<Result<T>>;
+
+/// The replicated state that the allocator follows.
+pub trait ShardTables {
+    /// Returns `None` if the segment is sealed or freed.
+    fn find_open_segment(&self, segment: SegmentId) -> Option<&Segment>;
+    fn has_session(&self, session: SessionId) -> bool;
+}
+
+/// What the pools of all streams share.
+struct Context {
+    term: u64,
+    now: Instant,
+    placer: Placer,
+    pacer: Pacer,
+    tasks: Vec<Task>,
+}
+
+/// The allocation state of one shard in one term.
+pub struct Allocator {
+    context: Context,
+    pools: BTreeMap<Stream, Pool>,
+    next_eviction_time: Instant,
+}
+
+impl Allocator {
+    /// `segments` are the shared segments of earlier terms.
+    pub fn new<'a>(
+        term: u64,
+        segments: impl Iterator<Item = &'a Segment>,
+        generator: ChaCha8Rng,
+        now: Instant,
+    ) -> Self {
+        let mut pools = BTreeMap::new();
+        for segment in segments {
+            let pool = (pools.entry(segment.stream)).or_insert_with(|| Pool::new(segment.stream));
+            pool.segments.inherit_segment(segment, now);
+        }
+        let context = Context {
+            term,
+            now,
+            placer: Placer::new(generator),
+            pacer: Pacer::default(),
+            tasks: Vec::new(),
+        };
+        Self {
+            context,
+            pools,
+            next_eviction_time: now,
+        }
+    }
+
+    /// Call it before every other method.
+    pub fn set_inputs(&mut self, map: Arc<ClusterMap>, usage: Arc<ClusterUsage>, now: Instant) {
+        self.context.now = now;
+        self.context.placer.set_inputs(map, usage, now);
+    }
+
+    /// Returns the I/O that the calls so far require.
+    pub fn take_tasks(&mut self) -> Vec<Task> {
+        std::mem::take(&mut self.context.tasks)
+    }
+
+    pub fn request_stripe(&mut self, mut request: GrantStripe, reply: Reply<GrantedStripe>) {
+        self.change_pool(request.stream, |pool, context| {
+            pool.record_events(std::mem::take(&mut request.events), context);
+            pool.add_waiter(request, reply, context);
+        });
+    }
+
+    pub fn request_reservation(&mut self, request: ReserveSpace, reply: Reply<u8>) {
+        self.change_pool(request.stream, |pool, _| {
+            pool.reservations.add_request(request, reply)
+        });
+    }
+
+    pub fn record_events(&mut self, stream: Stream, events: Vec<(GrantId, GrantEvent)>) {
+        self.change_pool(stream, |pool, context| pool.record_events(events, context));
+    }
+
+    /// `result` has the committed layout, or a drive of each node that failed to bind a zone.
+    pub fn finish_open(
+        &mut self,
+        task: OpenTask,
+        result: Result<SegmentLayout, Vec<(DriveId, Error)>>,
+    ) {
+        self.change_pool(task.stream, |pool, context| {
+            for (drive, error) in result.as_ref().err().into_iter().flatten() {
+                context.placer.record_refusal(*drive, error, context.now);
+            }
+            pool.segments.finish_open(&task, result.ok(), context);
+        });
+    }
+
+    /// `results` has the accepted block count of each column.
+    pub fn finish_fence(&mut self, task: FenceTask, results: Vec<Result<u32>>) {
+        self.change_pool(task.stream, |pool, context| {
+            for (drive, result) in task.layout.list_drives().zip(&results) {
+                if let Err(error) = result {
+                    context.placer.record_failure(drive, error, context.now);
+                }
+            }
+            pool.segments
+                .finish_fence(task.layout.id, &results, context);
+        });
+    }
+
+    /// Follows `tables`, the inputs and the time. Call it periodically.
+    pub fn advance_time(&mut self, tables: &impl ShardTables) {
+        self.context.pacer.expire_sessions(self.context.now);
+        self.evict_segment();
+        // The longest wait gets the first of the segments that have been freed.
+        let mut pools = Vec::from_iter(self.pools.values_mut());
+        pools.sort_by_key(|pool| Reverse(pool.get_longest_wait(self.context.now)));
+        for pool in pools {
+            pool.reservations.expire_sessions(tables);
+            let is_reserved = !pool.reservations.is_empty();
+            pool.segments
+                .follow_tables(tables, is_reserved, &mut self.context);
+            pool.dispatch_requests(&mut self.context);
+        }
+    }
+
+    pub fn get_report(&self) -> AllocationReport {
+        let mut report = AllocationReport::default();
+        for pool in self.pools.values() {
+            pool.add_to_report(&mut report, &self.context);
+        }
+        report
+    }
+
+    /// Lists the open segments that no writer is using, which the cleaner may seal.
+    pub fn list_idle_segments(&self) -> BTreeSet<SegmentId> {
+        let segments = self.pools.values().flat_map(|pool| pool.segments.iter());
+        let idle_segments = segments.filter(|segment| segment.is_idle(self.context.now));
+        idle_segments.map(|segment| segment.layout.id).collect()
+    }
+
+    /// Closes the least recently used segment, if any shard waits for an open-zone slot.
+    fn evict_segment(&mut self) {
+        let (now, shards) = (self.context.now, &self.context.placer.usage.shards);
+        if now < self.next_eviction_time
+            || !shards.iter().any(|shard| shard.allocation.lacks_open_zones)
+        {
+            return;
+        }
+        self.next_eviction_time = now + EVICTION_INTERVAL;
+        let segments = self
+            .pools
+            .values_mut()
+            .flat_map(|pool| pool.segments.iter_mut());
+        let candidates = segments.filter(|segment| segment.is_evictable(now));
+        if let Some(segment) = candidates.min_by_key(|segment| segment.use_time) {
+            segment.close();
+        }
+    }
+
+    fn change_pool(&mut self, stream: Stream, change: impl FnOnce(&mut Pool, &mut Context)) {
+        let pool = self
+            .pools
+            .entry(stream)
+            .or_insert_with(|| Pool::new(stream));
+        change(pool, &mut self.context);
+        pool.dispatch_requests(&mut self.context);
+    }
+}

@@ -1,0 +1,270 @@
+//! The soft state of one open segment: its next free block, its backlog and its condition.
+
+use std::time::Duration;
+
+use shinglefs_protocol::cluster::{ClusterParameters, DriveHealth, NodeMode};
+use shinglefs_protocol::grant::GrantedStripe;
+use shinglefs_protocol::segment::{Segment, SegmentLayout, Stream, StripeAddress};
+use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, LeaseEpoch, Result};
+use tokio::time::Instant;
+
+use crate::drive_backlog::BacklogShare;
+use crate::{Context, get_next_epoch};
+
+/// A healthy drive completes an append within this time, even behind another shard's burst.
+const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// A segment outlasts an outage that is shorter than this. Sealing turns its tail into garbage, and
+/// on a small cluster one node is in half of all open segments. Appends time out after as long.
+const OUTAGE_TIMEOUT: Duration = Duration::from_secs(15);
+const FENCE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
+/// After this long without a grant, a staging segment is sealed so that it can be converted. So is
+/// any segment while open-zone slots are scarce.
+const SEALING_IDLE_TIMEOUT: Duration = Duration::from_secs(20);
+/// Bounds the mixing of data of different ages.
+const MAX_AGE: Duration = Duration::from_secs(600);
+/// A segment in use keeps its open-zone slots for this long, so that waiting shards cannot take them
+/// from each other faster than they commit.
+const MIN_EVICTION_AGE: Duration = Duration::from_secs(3);
+/// The writers of an earlier leader's grants retry their commits within this time.
+const INHERITED_GRANT_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Phase {
+    /// The lengths of the columns are unknown. A fence may start at the given time.
+    Unfenced(Instant),
+    Fencing,
+    Writable,
+    /// It takes no further stripe, and is sealed once its grants have ended.
+    Closed,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Condition {
+    Healthy,
+    /// It has stalled or has an avoided drive, and is used only if no healthy one can be opened.
+    Impaired,
+    /// A node is down or in maintenance.
+    Unavailable,
+}
+
+pub(crate) struct OpenSegment {
+    pub layout: SegmentLayout,
+    pub epoch: LeaseEpoch,
+    pub phase: Phase,
+    pub condition: Condition,
+    pub backlog_share: BacklogShare,
+    /// The grants that have not ended.
+    pub grant_count: usize,
+    /// When a writer last had or could expect a grant.
+    pub use_time: Instant,
+    granted_block_count: u32,
+    durable_block_count: u32,
+    open_time: Instant,
+    min_seal_time: Instant,
+    /// When the backlog last fell or was empty.
+    progress_time: Instant,
+    /// When the segment was last available and writable.
+    writable_time: Instant,
+}
+
+impl OpenSegment {
+    pub fn new(
+        layout: SegmentLayout,
+        epoch: LeaseEpoch,
+        backlog_share: BacklogShare,
+        now: Instant,
+    ) -> Self {
+        Self {
+            layout,
+            epoch,
+            phase: Phase::Writable,
+            condition: Condition::Healthy,
+            backlog_share,
+            grant_count: 0,
+            use_time: now,
+            granted_block_count: 0,
+            durable_block_count: 0,
+            open_time: now,
+            min_seal_time: now,
+            progress_time: now,
+            writable_time: now,
+        }
+    }
+
+    /// Returns a segment whose stripes an earlier leader granted.
+    pub fn inherit(row: &Segment, backlog_share: BacklogShare, now: Instant) -> Self {
+        Self {
+            phase: Phase::Unfenced(now),
+            min_seal_time: now + INHERITED_GRANT_TIMEOUT,
+            ..Self::new(row.layout.clone(), row.epoch, backlog_share, now)
+        }
+    }
+
+    /// Returns the blocks of each column that are granted and not durable.
+    pub fn get_backlog(&self) -> u32 {
+        self.granted_block_count
+            .saturating_sub(self.durable_block_count)
+    }
+
+    pub fn get_free_bytes(&self, parameters: &ClusterParameters) -> u64 {
+        u64::from(parameters.column_block_count() - self.granted_block_count) * self.get_row_bytes()
+    }
+
+    pub fn get_row_bytes(&self) -> u64 {
+        u64::from(self.layout.data_column_count()) * BLOCK_PAYLOAD_BYTES as u64
+    }
+
+    pub fn is_idle(&self, now: Instant) -> bool {
+        self.grant_count == 0 && now >= self.use_time + IDLE_TIMEOUT
+    }
+
+    pub fn is_evictable(&self, now: Instant) -> bool {
+        self.phase != Phase::Closed
+            && (self.is_idle(now) || now >= self.open_time + MIN_EVICTION_AGE)
+    }
+
+    pub fn is_sealable(&self, now: Instant) -> bool {
+        self.phase == Phase::Closed && self.grant_count == 0 && now >= self.min_seal_time
+    }
+
+    pub fn close(&mut self) {
+        self.phase = Phase::Closed;
+    }
+
+    pub fn grant_stripe(
+        &mut self,
+        length_bytes: u64,
+        parameters: &ClusterParameters,
+        now: Instant,
+    ) -> GrantedStripe {
+        assert_eq!(self.phase, Phase::Writable, "{} (I6)", self.layout.id);
+        let free_block_count = parameters.column_block_count() - self.granted_block_count;
+        let max_block_count = parameters.max_cell_block_count().min(free_block_count);
+        let row_count = length_bytes.div_ceil(self.get_row_bytes());
+        let address = StripeAddress {
+            segment: self.layout.id,
+            first_block: self.granted_block_count,
+            cell_block_count: row_count.clamp(1, max_block_count.into()) as u32,
+        };
+        if self.get_backlog() == 0 {
+            self.progress_time = now;
+        }
+        if address.cell_block_count == free_block_count {
+            self.close();
+        }
+        self.granted_block_count = address.end_block();
+        self.grant_count += 1;
+        self.use_time = now;
+        GrantedStripe {
+            layout: self.layout.clone(),
+            epoch: self.epoch,
+            address,
+        }
+    }
+
+    pub fn record_durable_blocks(&mut self, block_count: u32, now: Instant) {
+        if block_count > self.durable_block_count {
+            (self.durable_block_count, self.progress_time) = (block_count, now);
+        }
+    }
+
+    /// Stops the grants until a fence, because a stripe may be missing from some columns.
+    pub fn require_fence(&mut self, now: Instant) {
+        self.durable_block_count = self.granted_block_count;
+        if self.phase == Phase::Writable {
+            self.phase = Phase::Unfenced(now);
+        }
+    }
+
+    /// Raises the epoch and returns `true` if a fence is due.
+    pub fn start_fence(&mut self, context: &Context) -> bool {
+        let is_due = matches!(self.phase, Phase::Unfenced(time) if context.now >= time);
+        if !is_due || self.condition == Condition::Unavailable {
+            return false;
+        }
+        match get_next_epoch(self.epoch, context.term) {
+            Some(epoch) => (self.epoch, self.phase) = (epoch, Phase::Fencing),
+            None => self.close(),
+        }
+        self.phase == Phase::Fencing
+    }
+
+    pub fn finish_fence(&mut self, results: &[Result<u32>], context: &Context) {
+        let block_counts = Vec::from_iter(results.iter().flatten().copied());
+        let is_refused =
+            |result: &Result<u32>| result.as_ref().is_err_and(|error| !error.is_transient());
+        let column_block_count = context.placer.map.parameters.column_block_count();
+        if self.phase != Phase::Fencing
+            || results.iter().any(is_refused)
+            || block_counts
+                .iter()
+                .any(|&count| count != block_counts[0] || count >= column_block_count)
+        {
+            self.close();
+        } else if block_counts.len() < results.len() {
+            self.phase = Phase::Unfenced(context.now + FENCE_RETRY_INTERVAL);
+        } else {
+            self.phase = Phase::Writable;
+            (self.granted_block_count, self.durable_block_count) =
+                (block_counts[0], block_counts[0]);
+        }
+    }
+
+    /// Recomputes the condition, and closes a segment that cannot recover.
+    pub fn update_condition(&mut self, context: &Context) {
+        let (placer, now) = (&context.placer, context.now);
+        if self.get_backlog() == 0 {
+            self.progress_time = now;
+        }
+        let is_impaired = now >= self.progress_time + STALL_TIMEOUT
+            || self
+                .layout
+                .list_drives()
+                .any(|drive| placer.is_avoided(drive));
+        self.condition = if is_impaired {
+            Condition::Impaired
+        } else {
+            Condition::Healthy
+        };
+        for column in &self.layout.columns {
+            let mode = placer
+                .map
+                .find_drive_node(column.drive)
+                .map(|(_, node)| node.mode);
+            match placer.map.get_drive_health(column.drive) {
+                DriveHealth::Healthy if mode == Some(NodeMode::Active) => {}
+                DriveHealth::Healthy | DriveHealth::Down => self.condition = Condition::Unavailable,
+                DriveHealth::Draining | DriveHealth::Lost => self.phase = Phase::Closed,
+            }
+        }
+        if now >= self.progress_time + OUTAGE_TIMEOUT {
+            self.require_fence(now);
+        }
+        if self.phase == Phase::Writable && self.condition != Condition::Unavailable {
+            self.writable_time = now;
+        } else if now >= self.writable_time + OUTAGE_TIMEOUT {
+            self.close();
+        }
+    }
+
+    /// Whether the zones or the open-zone slots are worth more than the unwritten tail.
+    pub fn is_expired(&self, row: &Segment, context: &Context) -> bool {
+        let (placer, now) = (&context.placer, context.now);
+        let half_block_count = placer.map.parameters.column_block_count() / 2;
+        let is_unused =
+            row.live_bytes == 0 && !(1..=half_block_count).contains(&self.granted_block_count);
+        let has_timed_out = (row.stream == Stream::Staging || placer.usage.are_open_zones_scarce)
+            && now >= self.use_time + SEALING_IDLE_TIMEOUT;
+        let is_needlessly_narrow = row.stream != Stream::Staging
+            && self.layout.columns.len() < placer.nodes.get_width()
+            && self.layout.columns.len() < placer.count_unavoided_nodes()
+            && placer.usage.writable_segment_count > 0;
+        let max_age = if is_needlessly_narrow {
+            OUTAGE_TIMEOUT
+        } else {
+            MAX_AGE
+        };
+        now >= self.open_time + max_age || self.is_idle(now) && (is_unused || has_timed_out)
+    }
+}

@@ -1,0 +1,177 @@
+//! Chooses the nodes of a new segment, from the published space and this shard's own failures.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::Rng;
+use rand::seq::SliceRandom;
+use rand_chacha::ChaCha8Rng;
+use shinglefs_cluster::WritableNodes;
+use shinglefs_protocol::cluster::{ClusterMap, ClusterUsage};
+use shinglefs_protocol::drive::AllocationClass;
+use shinglefs_protocol::{DriveId, Error, NodeId};
+use tokio::time::Instant;
+
+/// Covers the time that the map leader needs to declare a node down or a drive slow.
+const SUSPICION_DURATION: Duration = Duration::from_secs(3);
+/// Covers the time until the published space reflects a refused bind.
+const REFUSAL_DURATION: Duration = Duration::from_millis(100);
+
+pub(crate) struct PlacementRequest<'a> {
+    /// Only nodes that have a zone for this class are chosen.
+    pub class: AllocationClass,
+    pub min_column_count: usize,
+    pub max_column_count: usize,
+    pub are_avoided_drives_allowed: bool,
+    /// Whether each node must have a drive that `node_column_counts` leaves unused.
+    pub is_disjoint: bool,
+    /// The columns that the stream's usable segments have on each node.
+    pub node_column_counts: &'a BTreeMap<NodeId, u32>,
+}
+
+pub(crate) struct Placer {
+    pub map: Arc<ClusterMap>,
+    pub usage: Arc<ClusterUsage>,
+    pub nodes: WritableNodes,
+    /// Until when each drive that failed or delayed a request is avoided.
+    suspected_drives: BTreeMap<DriveId, Instant>,
+    /// The same for each node that did not answer. A bind there would probably fail, so it comes last.
+    silent_nodes: BTreeMap<NodeId, Instant>,
+    /// Until when each node that failed a bind is not asked again, and its error.
+    refusals: BTreeMap<NodeId, (Instant, Error)>,
+    generator: ChaCha8Rng,
+}
+
+impl Placer {
+    pub fn new(generator: ChaCha8Rng) -> Self {
+        Self {
+            map: Arc::default(),
+            usage: Arc::default(),
+            nodes: WritableNodes::new(&ClusterMap::default()),
+            suspected_drives: BTreeMap::new(),
+            silent_nodes: BTreeMap::new(),
+            refusals: BTreeMap::new(),
+            generator,
+        }
+    }
+
+    pub fn set_inputs(&mut self, map: Arc<ClusterMap>, usage: Arc<ClusterUsage>, now: Instant) {
+        if map.version > self.map.version {
+            (self.nodes, self.map) = (WritableNodes::new(&map), map);
+        }
+        self.usage = usage;
+        self.suspected_drives.retain(|_, end_time| now < *end_time);
+        self.silent_nodes.retain(|_, end_time| now < *end_time);
+        self.refusals.retain(|_, (end_time, _)| now < *end_time);
+    }
+
+    pub fn is_avoided(&self, drive: DriveId) -> bool {
+        self.suspected_drives.contains_key(&drive) || self.usage.slow_drives.contains(&drive)
+    }
+
+    /// Counts the writable nodes that have a drive that is not avoided.
+    pub fn count_unavoided_nodes(&self) -> usize {
+        let is_usable =
+            |drives: &&Vec<DriveId>| drives.iter().any(|&drive| !self.is_avoided(drive));
+        self.nodes.drives.values().filter(is_usable).count()
+    }
+
+    pub fn suspect_drives(&mut self, drives: impl IntoIterator<Item = DriveId>, now: Instant) {
+        let entries = drives
+            .into_iter()
+            .map(|drive| (drive, now + SUSPICION_DURATION));
+        self.suspected_drives.extend(entries);
+    }
+
+    /// Suspects `drive` or its whole node, unless `error` is a mere refusal.
+    pub fn record_failure(&mut self, drive: DriveId, error: &Error, now: Instant) {
+        if error.is_transient()
+            && let Some(node) = self.find_node(drive)
+        {
+            self.silent_nodes.insert(node, now + SUSPICION_DURATION);
+            self.suspect_drives(
+                self.nodes.drives.get(&node).cloned().unwrap_or_default(),
+                now,
+            );
+        } else if matches!(error, Error::DriveFailed { .. }) {
+            self.suspect_drives([drive], now);
+        }
+    }
+
+    /// Records that the node of `drive` failed a bind.
+    pub fn record_refusal(&mut self, drive: DriveId, error: &Error, now: Instant) {
+        self.record_failure(drive, error, now);
+        let refusal = (now + REFUSAL_DURATION, error.clone());
+        self.refusals
+            .extend(self.find_node(drive).map(|node| (node, refusal)));
+    }
+
+    pub fn find_node(&self, drive: DriveId) -> Option<NodeId> {
+        Some(self.map.drives.get(&drive)?.node)
+    }
+
+    pub fn lacks_open_zones(&self) -> bool {
+        (self.refusals.values()).any(|(_, error)| matches!(error, Error::NoOpenZoneSlot { .. }))
+    }
+
+    /// Returns the node of each column with the drives that it may use, or why there are too few.
+    ///
+    /// It prefers the nodes on which the stream uses the smallest share of the drives, so that its
+    /// segments share no drive while others are unused, and then those with more empty zones.
+    pub fn choose_nodes(
+        &mut self,
+        request: &PlacementRequest,
+    ) -> Result<Vec<(NodeId, Vec<DriveId>)>, String> {
+        let mut candidates = Vec::new();
+        for (&node, all_drives) in &self.nodes.drives {
+            let mut drives = all_drives.clone();
+            drives.retain(|&drive| request.are_avoided_drives_allowed || !self.is_avoided(drive));
+            let zone_count = self.usage.count_available_zones(node, request.class);
+            let column_count = request.node_column_counts.get(&node).copied().unwrap_or(0);
+            let used_share = f64::from(column_count) / drives.len() as f64;
+            if drives.is_empty()
+                || zone_count == 0
+                || self.refusals.contains_key(&node)
+                || request.is_disjoint && used_share >= 1.0
+            {
+                continue;
+            }
+            // All shards see the same counts, and without the noise would choose the same nodes.
+            let space = f64::from(zone_count) * self.generator.random_range(0.5..1.0);
+            candidates.push((
+                (self.silent_nodes.contains_key(&node), used_share, -space),
+                node,
+                drives,
+            ));
+        }
+        if candidates.len() < request.min_column_count {
+            let refusal = self.refusals.values().next();
+            return Err(format!(
+                "{} nodes can take a column for {:?}, but {} are required{}",
+                candidates.len(),
+                request.class,
+                request.min_column_count,
+                refusal.map_or_else(String::new, |(_, error)| format!("; {error}")),
+            ));
+        }
+        candidates.sort_by(|left, right| left.0.partial_cmp(&right.0).expect("no rank is NaN"));
+        let width = candidates.len().min(request.max_column_count);
+        let rack_limit = self.nodes.get_rack_limit(width);
+        let mut rack_counts = BTreeMap::<&String, usize>::new();
+        let rank_by_rack = |(_, node, drives)| {
+            let excess_count = self.map.nodes[&node].rack.as_ref().map_or(0, |rack| {
+                let count = rack_counts.entry(rack).or_default();
+                *count += 1;
+                count.saturating_sub(rack_limit)
+            });
+            (excess_count, (node, drives))
+        };
+        let mut columns = Vec::from_iter(candidates.into_iter().map(rank_by_rack));
+        columns.sort_by_key(|(excess_count, _)| *excess_count);
+        columns.truncate(width);
+        // Parity columns serve no reads, so every node gets its share of them.
+        columns.shuffle(&mut self.generator);
+        Ok(columns.into_iter().map(|(_, column)| column).collect())
+    }
+}

@@ -1,0 +1,408 @@
+//! Serves the requests of one stream in arrival order, and opens segments as their backlog requires.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use shinglefs_protocol::cluster::AllocationReport;
+use shinglefs_protocol::drive::AllocationClass;
+use shinglefs_protocol::grant::{GrantEvent, GrantId, GrantStripe, GrantedStripe};
+use shinglefs_protocol::segment::Stream;
+use shinglefs_protocol::{
+    Error, FileError, MAX_COLUMN_COUNT, MIN_COLUMN_COUNT, PARITY_COLUMN_COUNT, Result,
+};
+use tokio::time::Instant;
+
+use crate::open_segment::Condition;
+use crate::placement::PlacementRequest;
+use crate::reservations::Reservations;
+use crate::segment_set::SegmentSet;
+use crate::{Context, Reply};
+
+/// A request is answered within this time, which is below the timeout after which its sender resends it.
+const MAX_HOLD_DURATION: Duration = Duration::from_secs(2);
+/// Longer than a deletion takes to reach the published space, so that `NoSpace` reflects earlier ones.
+const MIN_SPACE_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A writer that has waited this long for the cleaner accepts a segment with two columns fewer.
+const NARROWING_DELAY: Duration = Duration::from_secs(3);
+/// See [`AllocationReport::has_refused_writes`].
+const NO_SPACE_REPORT_DURATION: Duration = Duration::from_secs(10);
+
+struct Waiter {
+    request: GrantStripe,
+    arrival_time: Instant,
+    reply: Reply<GrantedStripe>,
+}
+
+impl Waiter {
+    fn get_wait_duration(&self, now: Instant) -> Duration {
+        self.request
+            .wait_duration
+            .saturating_add(now - self.arrival_time)
+    }
+
+    fn is_admitted(&self, context: &Context) -> bool {
+        context.now >= self.arrival_time + context.pacer.get_delay(&self.request, &context.placer)
+    }
+
+    fn is_hedge(&self) -> bool {
+        self.request.lagging_drives.is_some()
+    }
+}
+
+/// Why a segment is opened.
+#[derive(Clone, Copy, PartialEq)]
+enum Purpose {
+    /// No healthy segment has space.
+    Space,
+    /// The same, after no placement without avoided drives was found.
+    LastResort,
+    /// The healthy segments have a backlog.
+    Throughput,
+}
+
+pub(crate) struct Pool {
+    stream: Stream,
+    pub segments: SegmentSet,
+    pub reservations: Reservations,
+    /// The longest wait first.
+    waiters: VecDeque<Waiter>,
+    /// Why no segment can be opened for requests that have none.
+    refusal: Option<String>,
+    no_space_time: Option<Instant>,
+}
+
+impl Pool {
+    pub fn new(stream: Stream) -> Self {
+        Self {
+            stream,
+            segments: SegmentSet::new(stream),
+            reservations: Reservations::default(),
+            waiters: VecDeque::new(),
+            refusal: None,
+            no_space_time: None,
+        }
+    }
+
+    pub fn get_longest_wait(&self, now: Instant) -> Duration {
+        (self.waiters.front()).map_or(Duration::ZERO, |waiter| waiter.get_wait_duration(now))
+    }
+
+    pub fn add_waiter(
+        &mut self,
+        request: GrantStripe,
+        reply: Reply<GrantedStripe>,
+        context: &mut Context,
+    ) {
+        if let Some(stripe) = self.segments.find_grant(request.id) {
+            let _ = reply.send(Ok(stripe));
+            return;
+        }
+        let now = context.now;
+        if let Some(drives) = &request.lagging_drives {
+            context
+                .placer
+                .suspect_drives(drives.iter().copied().take(PARITY_COLUMN_COUNT), now);
+            self.segments.update_conditions(context);
+        }
+        self.waiters
+            .retain(|waiter| waiter.request.id != request.id);
+        let index = (self.waiters)
+            .partition_point(|other| other.get_wait_duration(now) >= request.wait_duration);
+        self.waiters.insert(
+            index,
+            Waiter {
+                request,
+                arrival_time: now,
+                reply,
+            },
+        );
+    }
+
+    pub fn record_events(&mut self, events: Vec<(GrantId, GrantEvent)>, context: &mut Context) {
+        for (id, event) in events {
+            self.reservations.remove_reservation(id);
+            self.segments.record_event(id, event, context);
+        }
+    }
+
+    pub fn add_to_report(&self, report: &mut AllocationReport, context: &Context) {
+        let now = context.now;
+        report.has_refused_writes |=
+            (self.no_space_time).is_some_and(|time| now < time + NO_SPACE_REPORT_DURATION);
+        report.lacks_open_zones |= self.refusal.is_some() && context.placer.lacks_open_zones();
+        if self.refusal.is_some() && self.is_foreground() {
+            report.waiting_request_count += self.waiters.len() as u64;
+            report.longest_wait = report.longest_wait.max(self.get_longest_wait(now));
+        }
+    }
+
+    fn is_foreground(&self) -> bool {
+        self.stream.allocation_class() == AllocationClass::Foreground
+    }
+
+    /// Opens segments and answers requests until neither is possible.
+    pub fn dispatch_requests(&mut self, context: &mut Context) {
+        loop {
+            let worst = self.open_segments(context);
+            self.answer_reservations(worst, context);
+            if !self.answer_waiters(worst, context) {
+                return;
+            }
+        }
+    }
+
+    /// Returns the worst condition of the segments that must be used.
+    fn open_segments(&mut self, context: &mut Context) -> Condition {
+        self.refusal = None;
+        if self.is_foreground() && context.placer.usage.is_full() {
+            return Condition::Healthy;
+        }
+        let data_column_count = self.get_max_width(context) - PARITY_COLUMN_COUNT;
+        let stripe_bytes =
+            (context.placer.map.parameters.max_cell_payload_bytes() * data_column_count) as u64;
+        let (mut waiting_bytes, mut has_first_copy) = (0, false);
+        for waiter in self
+            .waiters
+            .iter()
+            .filter(|waiter| waiter.is_admitted(context))
+        {
+            waiting_bytes += waiter.request.length_bytes.clamp(1, stripe_bytes);
+            has_first_copy |= !waiter.is_hedge();
+        }
+        if self
+            .open_for_space(Purpose::Space, waiting_bytes > 0, context)
+            .is_err()
+        {
+            self.refusal = self
+                .open_for_space(Purpose::LastResort, has_first_copy, context)
+                .err();
+            return Condition::Impaired;
+        }
+        // Each further segment holds an unwritten tail, so only bursts get them from the last space.
+        let usage = &context.placer.usage;
+        let min_writable_count = match self.stream {
+            Stream::Bulk(_) => 1,
+            Stream::Packed(_) | Stream::Staging => usage.target_writable_segment_count / 2,
+            Stream::Survivor(_) => u64::MAX,
+        };
+        if waiting_bytes > 0
+            && !self.segments.is_saturated
+            && usage.writable_segment_count > min_writable_count
+        {
+            let supply = self.segments.get_supply(Condition::Healthy, context);
+            let needed_count = (waiting_bytes + supply.backlog_bytes).div_ceil(stripe_bytes);
+            self.segments.is_saturated = (supply.segment_count..needed_count).any(|_| {
+                self.open_segment(Purpose::Throughput, None, context)
+                    .is_err()
+            });
+        }
+        Condition::Healthy
+    }
+
+    /// Opens segments until they cover the reservations, and have any space if `has_waiter`.
+    fn open_for_space(
+        &mut self,
+        purpose: Purpose,
+        has_waiter: bool,
+        context: &mut Context,
+    ) -> Result<(), String> {
+        while has_waiter || !self.reservations.is_empty() {
+            let free_bytes = self
+                .segments
+                .get_supply(get_condition(purpose), context)
+                .free_bytes;
+            let reserved_width = self.reservations.find_uncovered_width(free_bytes);
+            if reserved_width.is_none() && (free_bytes > 0 || !has_waiter) {
+                break;
+            }
+            self.open_segment(purpose, reserved_width, context)?;
+        }
+        Ok(())
+    }
+
+    fn get_max_width(&self, context: &Context) -> usize {
+        match self.stream {
+            Stream::Staging => MIN_COLUMN_COUNT,
+            _ => context.placer.nodes.get_width(),
+        }
+    }
+
+    fn open_segment(
+        &mut self,
+        purpose: Purpose,
+        reserved_width: Option<usize>,
+        context: &mut Context,
+    ) -> Result<(), String> {
+        let wait_duration = self.get_longest_wait(context.now);
+        self.check_turn(purpose, wait_duration, context)?;
+        let placer = &context.placer;
+        let width = placer.nodes.get_min_width();
+        let reduced_width = (width - PARITY_COLUMN_COUNT).max(MIN_COLUMN_COUNT);
+        let narrowing_delay =
+            NARROWING_DELAY.min(placer.usage.space_timeout.unwrap_or(Duration::MAX));
+        // Mounts give up columns to avoid a drive, but not at once for space. The cleaner does the opposite.
+        let min_column_count = match (self.is_foreground(), purpose) {
+            (true, Purpose::LastResort) if wait_duration >= narrowing_delay => reduced_width,
+            (true, Purpose::LastResort) => width,
+            (true, _) => width.min(placer.count_unavoided_nodes()).max(reduced_width),
+            (false, Purpose::LastResort) => reduced_width
+                .min(reserved_width.unwrap_or(width))
+                .max(MIN_COLUMN_COUNT),
+            (false, _) => placer.nodes.get_width(),
+        };
+        let max_column_count = self.get_max_width(context);
+        let is_last_resort = purpose == Purpose::LastResort;
+        let request = PlacementRequest {
+            // The reserve is never spent on avoiding a drive (I13).
+            class: if is_last_resort {
+                self.stream.allocation_class()
+            } else {
+                AllocationClass::Foreground
+            },
+            min_column_count: match purpose {
+                Purpose::Throughput => max_column_count
+                    .min(placer.count_unavoided_nodes())
+                    .max(min_column_count),
+                _ => min_column_count,
+            }
+            .min(max_column_count),
+            max_column_count,
+            are_avoided_drives_allowed: is_last_resort,
+            is_disjoint: purpose == Purpose::Throughput,
+            node_column_counts: &self.segments.count_node_columns(context),
+        };
+        let columns = context.placer.choose_nodes(&request)?;
+        self.segments
+            .start_open(columns, get_condition(purpose), wait_duration, context);
+        Ok(())
+    }
+
+    /// Fails if other shards have waited longer for the writable segments, or if so many segments have
+    /// stalled that the cause is overload.
+    fn check_turn(
+        &self,
+        purpose: Purpose,
+        wait_duration: Duration,
+        context: &Context,
+    ) -> Result<(), String> {
+        let placer = &context.placer;
+        let stalled_count = (self.segments.iter())
+            .filter(|segment| segment.condition == Condition::Impaired && segment.get_backlog() > 0)
+            .count();
+        let max_stalled_count =
+            placer.map.drives.len() / MAX_COLUMN_COUNT + 2 * PARITY_COLUMN_COUNT;
+        if purpose != Purpose::LastResort && stalled_count > max_stalled_count {
+            return Err(format!("{stalled_count} segments have stalled"));
+        }
+        let earlier_count = (placer.usage.shards.iter())
+            .filter(|shard| shard.allocation.longest_wait > wait_duration + MIN_SPACE_TIMEOUT)
+            .count() as u64;
+        let writable_count = placer.usage.writable_segment_count;
+        if matches!(self.stream, Stream::Bulk(_) | Stream::Packed(_))
+            && earlier_count >= writable_count.max(1)
+        {
+            return Err(format!(
+                "{writable_count} segments are writable, and {earlier_count} shards have waited longer"
+            ));
+        }
+        Ok(())
+    }
+
+    fn answer_reservations(&mut self, worst: Condition, context: &Context) {
+        if self.reservations.is_empty() {
+            return;
+        }
+        let supply = self.segments.get_supply(worst, context);
+        let next_segment = self.segments.choose_segment(worst, usize::MAX, context);
+        let column_count = next_segment.map_or(self.get_max_width(context), |segment| {
+            segment.layout.columns.len()
+        });
+        let is_final = supply.writable_bytes == supply.free_bytes;
+        self.reservations.answer_requests(
+            supply.writable_bytes,
+            (column_count - PARITY_COLUMN_COUNT) as u8,
+            self.refusal.as_deref().filter(|_| is_final),
+        );
+    }
+
+    /// Returns whether it granted a stripe.
+    fn answer_waiters(&mut self, worst: Condition, context: &mut Context) -> bool {
+        let is_full = self.is_foreground() && context.placer.usage.is_full();
+        let (mut has_granted, mut may_grant) = (false, !is_full);
+        let mut index = 0;
+        while let Some(waiter) = self.waiters.get(index) {
+            let mut stripe = None;
+            let is_admitted = waiter.is_admitted(context);
+            if may_grant && is_admitted {
+                // A second copy on an impaired segment would be no faster than the first.
+                let own_worst = if waiter.is_hedge() {
+                    Condition::Healthy
+                } else {
+                    worst
+                };
+                stripe = self.segments.grant_stripe(
+                    &waiter.request,
+                    own_worst,
+                    self.waiters.len(),
+                    context,
+                );
+                may_grant = stripe.is_some() || own_worst != worst;
+            }
+            let granted_bytes = stripe.as_ref().map_or(0, GrantedStripe::capacity_bytes) as u64;
+            if stripe.is_some() || !is_admitted || self.refusal.is_some() {
+                context
+                    .pacer
+                    .record_activity(waiter.request.session, granted_bytes, context.now);
+                self.reservations
+                    .consume_bytes(waiter.request.reservation, granted_bytes);
+            }
+            has_granted |= stripe.is_some();
+            let Some(result) = stripe
+                .map(Ok)
+                .or_else(|| self.find_timeout(waiter, is_full, context).map(Err))
+            else {
+                index += 1;
+                continue;
+            };
+            if result == Err(FileError::NoSpace.into()) {
+                self.no_space_time = Some(context.now);
+            }
+            let _ = self
+                .waiters
+                .remove(index)
+                .expect("the index was checked")
+                .reply
+                .send(result);
+        }
+        has_granted
+    }
+
+    /// Returns the error for a `waiter` that must not wait any longer.
+    fn find_timeout(&self, waiter: &Waiter, is_full: bool, context: &Context) -> Option<Error> {
+        let space_timeout = match is_full {
+            true => Some(Duration::ZERO),
+            false => (context.placer.usage.space_timeout)
+                .filter(|_| self.refusal.is_some() && self.is_foreground()),
+        };
+        let wait_duration = waiter.get_wait_duration(context.now);
+        if space_timeout.is_some_and(|timeout| wait_duration >= timeout.max(MIN_SPACE_TIMEOUT)) {
+            return Some(FileError::NoSpace.into());
+        }
+        (context.now >= waiter.arrival_time + MAX_HOLD_DURATION).then(|| {
+            let reason = self
+                .refusal
+                .as_deref()
+                .unwrap_or("the drives of all open segments are busy");
+            Error::NoWritableSegment {
+                reason: reason.to_owned(),
+            }
+        })
+    }
+}
+
+fn get_condition(purpose: Purpose) -> Condition {
+    match purpose {
+        Purpose::LastResort => Condition::Impaired,
+        Purpose::Space | Purpose::Throughput => Condition::Healthy,
+    }
+}

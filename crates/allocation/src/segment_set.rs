@@ -1,0 +1,359 @@
+//! The open segments of one stream, and the grants that writers hold on them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use shinglefs_protocol::grant::{GrantEvent, GrantId, GrantStripe, GrantedStripe};
+use shinglefs_protocol::segment::{Segment, SegmentLayout, Stream};
+use shinglefs_protocol::{
+    DriveId, LeaseEpoch, NodeId, PARITY_COLUMN_COUNT, Result, SegmentId, SessionId,
+};
+use tokio::time::Instant;
+
+use crate::drive_backlog::DriveBacklogs;
+use crate::open_segment::{Condition, OpenSegment, Phase};
+use crate::{Context, FenceTask, OpenTask, ShardTables, Task, get_next_epoch};
+
+/// The full cells that may wait for one drive. It writes two with each flush, and the others keep it
+/// busy until their successors have been granted, encoded and sent.
+const MAX_BACKLOG_CELL_COUNT: u32 = 4;
+
+/// A bind and a commit take less than this, which is about the time that a drive needs for a cell.
+const OPENING_DURATION: Duration = Duration::from_millis(40);
+
+struct Grant {
+    session: SessionId,
+    stripe: GrantedStripe,
+    is_durable: bool,
+}
+
+/// A segment whose [`OpenTask`] is running.
+struct Opening {
+    nodes: Vec<NodeId>,
+    condition: Condition,
+    start_time: Instant,
+}
+
+/// The segments that take stripes now or soon.
+#[derive(Default)]
+pub(crate) struct Supply {
+    pub segment_count: u64,
+    pub free_bytes: u64,
+    /// The part of `free_bytes` that can be granted now.
+    pub writable_bytes: u64,
+    /// The payload of the stripes that are granted and not durable.
+    pub backlog_bytes: u64,
+}
+
+pub(crate) struct SegmentSet {
+    stream: Stream,
+    /// The oldest first.
+    segments: BTreeMap<SegmentId, OpenSegment>,
+    openings: BTreeMap<u64, Opening>,
+    last_opening_sequence: u64,
+    grants: BTreeMap<GrantId, Grant>,
+    backlogs: DriveBacklogs,
+    /// Whether a further disjoint segment was refused, and no drive has become unused since.
+    pub is_saturated: bool,
+}
+
+impl SegmentSet {
+    pub fn new(stream: Stream) -> Self {
+        Self {
+            stream,
+            segments: BTreeMap::new(),
+            openings: BTreeMap::new(),
+            last_opening_sequence: 0,
+            grants: BTreeMap::new(),
+            backlogs: DriveBacklogs::default(),
+            is_saturated: false,
+        }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &OpenSegment> {
+        self.segments.values()
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut OpenSegment> {
+        self.segments.values_mut()
+    }
+
+    pub fn inherit_segment(&mut self, row: &Segment, now: Instant) {
+        let share = self.backlogs.create_share(&row.layout);
+        self.segments
+            .insert(row.layout.id, OpenSegment::inherit(row, share, now));
+    }
+
+    fn list_usable_segments(&self, worst: Condition) -> impl Iterator<Item = &OpenSegment> {
+        self.iter().filter(move |segment| {
+            matches!(segment.phase, Phase::Writable | Phase::Fencing) && segment.condition <= worst
+        })
+    }
+
+    pub fn get_supply(&self, worst: Condition, context: &Context) -> Supply {
+        let parameters = &context.placer.map.parameters;
+        let mut supply = Supply::default();
+        for segment in self.list_usable_segments(worst) {
+            let free_bytes = segment.get_free_bytes(parameters);
+            supply.segment_count += 1;
+            supply.free_bytes += free_bytes;
+            supply.writable_bytes += free_bytes * u64::from(segment.phase == Phase::Writable);
+            supply.backlog_bytes += u64::from(segment.get_backlog()) * segment.get_row_bytes();
+        }
+        for opening in self
+            .openings
+            .values()
+            .filter(|opening| opening.condition <= worst)
+        {
+            let data_column_count = (opening.nodes.len() - PARITY_COLUMN_COUNT) as u64;
+            supply.segment_count += 1;
+            supply.free_bytes += data_column_count * parameters.column_payload_bytes();
+        }
+        supply
+    }
+
+    fn list_used_drives(&self) -> impl Iterator<Item = DriveId> {
+        (self.list_usable_segments(Condition::Healthy))
+            .flat_map(|segment| segment.layout.list_drives())
+    }
+
+    pub fn count_node_columns(&self, context: &Context) -> BTreeMap<NodeId, u32> {
+        let nodes = self
+            .list_used_drives()
+            .filter_map(|drive| context.placer.find_node(drive));
+        count_values(
+            nodes.chain(
+                self.openings
+                    .values()
+                    .flat_map(|opening| opening.nodes.iter().copied()),
+            ),
+        )
+    }
+
+    pub fn start_open(
+        &mut self,
+        columns: Vec<(NodeId, Vec<DriveId>)>,
+        condition: Condition,
+        wait_duration: Duration,
+        context: &mut Context,
+    ) {
+        let segment_counts = count_values(self.list_used_drives());
+        let add_count = |drive| (drive, segment_counts.get(&drive).copied().unwrap_or(0));
+        let (nodes, columns) = (columns.into_iter())
+            .map(|(node, drives)| (node, drives.into_iter().map(add_count).collect()))
+            .unzip();
+        self.last_opening_sequence += 1;
+        self.openings.insert(
+            self.last_opening_sequence,
+            Opening {
+                nodes,
+                condition,
+                start_time: context.now,
+            },
+        );
+        context.tasks.push(Task::Open(OpenTask {
+            sequence: self.last_opening_sequence,
+            stream: self.stream,
+            epoch: get_next_epoch(LeaseEpoch(0), context.term)
+                .expect("the term fits an allocation id"),
+            columns,
+            wait_duration,
+        }));
+    }
+
+    pub fn finish_open(
+        &mut self,
+        task: &OpenTask,
+        layout: Option<SegmentLayout>,
+        context: &mut Context,
+    ) {
+        self.openings.remove(&task.sequence);
+        let Some(layout) = layout else {
+            return self.update_conditions(context);
+        };
+        let share = self.backlogs.create_share(&layout);
+        let mut segment = OpenSegment::new(layout, task.epoch, share, context.now);
+        segment.update_condition(context);
+        self.segments.insert(segment.layout.id, segment);
+    }
+
+    pub fn finish_fence(&mut self, id: SegmentId, results: &[Result<u32>], context: &mut Context) {
+        self.change_segment(id, |segment| segment.finish_fence(results, context));
+        if results.iter().any(Result::is_err) {
+            self.update_conditions(context);
+        }
+    }
+
+    pub fn find_grant(&self, id: GrantId) -> Option<GrantedStripe> {
+        Some(self.grants.get(&id)?.stripe.clone())
+    }
+
+    /// Returns the writable segment whose drives have the least to do, or the oldest of equals.
+    /// The cleaner fills its segments in order, so that only the last one has a tail.
+    /// If `waiter_count` segments are about to be opened, the waiters do not queue behind a full cell.
+    pub fn choose_segment(
+        &self,
+        worst: Condition,
+        waiter_count: usize,
+        context: &Context,
+    ) -> Option<&OpenSegment> {
+        let is_recent = |opening: &&Opening| context.now < opening.start_time + OPENING_DURATION;
+        let max_cell_count = match self.openings.values().filter(is_recent).count() >= waiter_count
+        {
+            true => 1,
+            false => MAX_BACKLOG_CELL_COUNT,
+        };
+        let max_backlog = max_cell_count * context.placer.map.parameters.max_cell_block_count();
+        let is_ordered = matches!(self.stream, Stream::Survivor(_));
+        let candidates = self.list_usable_segments(worst).filter_map(|segment| {
+            let backlog = self
+                .backlogs
+                .get_max_backlog(&segment.backlog_share)
+                .max(segment.get_backlog());
+            let rank = (segment.condition, if is_ordered { 0 } else { backlog });
+            (segment.phase == Phase::Writable && backlog < max_backlog).then_some((rank, segment))
+        });
+        Some(candidates.min_by_key(|(rank, _)| *rank)?.1)
+    }
+
+    pub fn grant_stripe(
+        &mut self,
+        request: &GrantStripe,
+        worst: Condition,
+        waiter_count: usize,
+        context: &Context,
+    ) -> Option<GrantedStripe> {
+        let parameters = &context.placer.map.parameters;
+        let id = self.choose_segment(worst, waiter_count, context)?.layout.id;
+        let stripe = self.change_segment(id, |segment| {
+            segment.grant_stripe(request.length_bytes, parameters, context.now)
+        })?;
+        let grant = Grant {
+            session: request.session,
+            stripe: stripe.clone(),
+            is_durable: false,
+        };
+        self.grants.insert(request.id, grant);
+        Some(stripe)
+    }
+
+    /// Ignores an unknown `id`: its grant has ended, or is one of an earlier leader.
+    pub fn record_event(&mut self, id: GrantId, event: GrantEvent, context: &mut Context) {
+        let now = context.now;
+        if let GrantEvent::Failed(Some((drive, error))) = &event {
+            context.placer.record_failure(*drive, error, now);
+        }
+        if let Some(grant) = self.grants.get_mut(&id) {
+            context.pacer.record_activity(grant.session, 0, now);
+            grant.is_durable = true;
+            let GrantedStripe { address, epoch, .. } = grant.stripe;
+            let has_ended = event != GrantEvent::Durable && self.grants.remove(&id).is_some();
+            self.change_segment(address.segment, |segment| {
+                segment.grant_count -= usize::from(has_ended);
+                segment.use_time = now;
+                match event {
+                    _ if epoch != segment.epoch => {}
+                    GrantEvent::Failed(_) => segment.require_fence(now),
+                    _ => segment.record_durable_blocks(address.end_block(), now),
+                }
+            });
+        }
+        if matches!(event, GrantEvent::Failed(_)) {
+            self.update_conditions(context);
+        }
+    }
+
+    /// Forgets sealed segments and the grants of ended sessions, and closes expired segments.
+    pub fn follow_tables(
+        &mut self,
+        tables: &impl ShardTables,
+        is_reserved: bool,
+        context: &mut Context,
+    ) {
+        let now = context.now;
+        let abandoned = self
+            .grants
+            .iter()
+            .filter(|(_, grant)| !tables.has_session(grant.session));
+        let events = Vec::from_iter(abandoned.map(|(&id, grant)| {
+            let address = grant.stripe.address;
+            let is_committed = (tables.find_open_segment(address.segment))
+                .is_none_or(|row| row.committed_block_count >= address.end_block());
+            match grant.is_durable || is_committed {
+                true => (id, GrantEvent::Released),
+                false => (id, GrantEvent::Failed(None)),
+            }
+        }));
+        for (id, event) in events {
+            self.record_event(id, event, context);
+        }
+        self.segments.retain(|&id, segment| {
+            let Some(row) = tables.find_open_segment(id) else {
+                self.backlogs.set_share(&mut segment.backlog_share, 0);
+                return false;
+            };
+            segment.record_durable_blocks(row.committed_block_count, now);
+            if is_reserved {
+                segment.use_time = now;
+            }
+            if segment.is_expired(row, context) {
+                segment.close();
+            }
+            true
+        });
+        self.grants
+            .retain(|_, grant| self.segments.contains_key(&grant.stripe.address.segment));
+        self.update_conditions(context);
+    }
+
+    /// Reassesses every segment, and starts the fences and seals that are due.
+    pub fn update_conditions(&mut self, context: &mut Context) {
+        self.is_saturated = false;
+        let mut sealed_segments = Vec::new();
+        self.segments.retain(|&id, segment| {
+            segment.update_condition(context);
+            if segment.start_fence(context) {
+                let (stream, layout, epoch) = (self.stream, segment.layout.clone(), segment.epoch);
+                context.tasks.push(Task::Fence(FenceTask {
+                    stream,
+                    layout,
+                    epoch,
+                }));
+            }
+            let is_sealed = segment.is_sealable(context.now);
+            if is_sealed {
+                segment.condition = Condition::Unavailable;
+                sealed_segments.push(id);
+            }
+            update_backlog(&mut self.backlogs, segment);
+            !is_sealed
+        });
+        if !sealed_segments.is_empty() {
+            context.tasks.push(Task::Seal(sealed_segments));
+        }
+    }
+
+    fn change_segment<T>(
+        &mut self,
+        id: SegmentId,
+        change: impl FnOnce(&mut OpenSegment) -> T,
+    ) -> Option<T> {
+        let segment = self.segments.get_mut(&id)?;
+        let result = change(segment);
+        update_backlog(&mut self.backlogs, segment);
+        self.is_saturated &= segment.phase == Phase::Writable;
+        Some(result)
+    }
+}
+
+/// The backlog of a segment that is not healthy waits for one or two drives, and the others are idle.
+fn update_backlog(backlogs: &mut DriveBacklogs, segment: &mut OpenSegment) {
+    let block_count = segment.get_backlog() * u32::from(segment.condition == Condition::Healthy);
+    backlogs.set_share(&mut segment.backlog_share, block_count);
+}
+
+fn count_values<T: Ord>(values: impl Iterator<Item = T>) -> BTreeMap<T, u32> {
+    let mut counts = BTreeMap::new();
+    values.for_each(|value| *counts.entry(value).or_default() += 1);
+    counts
+}

@@ -1,0 +1,33 @@
+//! The I/O that the allocator asks of the shard's leader.
+
+use std::time::Duration;
+
+use shinglefs_protocol::segment::{SegmentLayout, Stream};
+use shinglefs_protocol::{DriveId, LeaseEpoch, SegmentId};
+
+#[derive(Debug)]
+pub enum Task {
+    Open(OpenTask),
+    Fence(FenceTask),
+    Seal(Vec<SegmentId>),
+}
+
+/// Binds a zone for each column and commits the segment. Ends with [`crate::Allocator::finish_open`].
+#[derive(Debug)]
+pub struct OpenTask {
+    pub(crate) sequence: u64,
+    pub stream: Stream,
+    pub epoch: LeaseEpoch,
+    /// The `BindNodeZone::drives` of each column.
+    pub columns: Vec<Vec<(DriveId, u32)>>,
+    /// How long the oldest request has waited.
+    pub wait_duration: Duration,
+}
+
+/// Installs `epoch` on each column. Ends with [`crate::Allocator::finish_fence`].
+#[derive(Debug)]
+pub struct FenceTask {
+    pub stream: Stream,
+    pub layout: SegmentLayout,
+    pub epoch: LeaseEpoch,
+}

@@ -1,0 +1,153 @@
+//! Which requests get stripes, in which order, and on how many segments.
+
+use std::collections::BTreeSet;
+
+use shinglefs_protocol::SessionId;
+use shinglefs_protocol::grant::{GrantEvent, GrantStripe};
+
+use super::*;
+
+#[test]
+fn burst_of_any_mount_count_uses_every_drive_once() {
+    for mount_count in [1, 4, 48] {
+        let mut model = Model::new(20, 6, 1000, mount_count);
+        set_available_zones(&mut model, 0..30, 3);
+        let stripes =
+            Vec::from_iter((0..36).map(|index| model.grant_stripe(BULK, index % mount_count).1));
+        let drives = BTreeSet::from_iter(
+            stripes[..12]
+                .iter()
+                .flat_map(|stripe| stripe.layout.list_drives()),
+        );
+        assert_eq!((drives.len(), model.tables.open_segments.len()), (120, 12));
+    }
+}
+
+#[test]
+fn light_writers_share_one_segment() {
+    let mut model = Model::new(20, 6, 1000, 1);
+    for session in 0..512 {
+        let request = GrantStripe {
+            length_bytes: 100_000,
+            ..model.build_request(PACKED, session)
+        };
+        assert!(model.send_request(request).try_recv().unwrap().is_ok());
+    }
+    assert_eq!(model.tables.open_segments.len(), 1);
+}
+
+#[test]
+fn longest_wait_gets_the_next_stripe_of_busy_drives() {
+    let mut model = Model::new(10, 1, 1000, 2);
+    let (first_id, _) = model.grant_stripe(BULK, 0);
+    let mut send_request = |wait_duration| {
+        let request = GrantStripe {
+            wait_duration,
+            ..model.build_request(BULK, 1)
+        };
+        model.send_request(request)
+    };
+    let newer =
+        std::iter::repeat_with(|| send_request(Duration::ZERO)).find(|pending| pending.is_empty());
+    let older = send_request(SECOND);
+    model.report_event(BULK, first_id, GrantEvent::Durable);
+    assert!(!older.is_empty() && newer.unwrap().is_empty());
+    assert_eq!(model.allocator.get_report().waiting_request_count, 0);
+}
+
+#[test]
+fn hedge_avoids_the_lagging_drive_and_the_late_segment_continues_afterwards() {
+    let mut model = Model::new(12, 1, 1000, 3);
+    let (late_id, late) = model.grant_stripe(BULK, 0);
+    let lagging_drive = late.layout.columns[0].drive;
+    let request = GrantStripe {
+        lagging_drives: Some(vec![lagging_drive]),
+        ..model.build_request(BULK, 0)
+    };
+    assert!(
+        !model
+            .place_request(request)
+            .unwrap()
+            .contains(&(lagging_drive.0 as usize))
+    );
+    model.advance_time(10 * SECOND);
+    model.report_event(BULK, late_id, GrantEvent::Released);
+    model.advance_time(TICK);
+    assert_eq!(
+        model.grant_stripe(BULK, 0).1.address.first_block,
+        late.address.end_block()
+    );
+}
+
+#[test]
+fn unwritten_stripe_of_a_dead_mount_diverts_other_writers_until_its_session_ends() {
+    let mut model = Model::new(12, 1, 1000, 4);
+    let blocked = model.grant_stripe(BULK, 7).1.layout.id;
+    model.advance_time(SECOND);
+    assert_ne!(model.grant_stripe(BULK, 0).1.layout.id, blocked);
+    model.tables.ended_session = Some(SessionId(7));
+    model.advance_time(2 * TICK);
+    assert!(!model.tables.open_segments.contains_key(&blocked));
+}
+
+#[test]
+fn writer_without_a_pause_leaves_the_last_segments_to_a_burst() {
+    let mut model = Model::new(20, 2, 1000, 5);
+    model.shard.maintenance.reclaimable_zone_count = 1000;
+    for _ in 0..10 * 32 {
+        let (id, _) = model.grant_stripe(BULK, 0);
+        model.report_event(BULK, id, GrantEvent::Released);
+    }
+    set_available_zones(&mut model, 0..40, 1);
+    let request = model.build_request(BULK, 0);
+    let paced = model.send_request(request);
+    model.grant_stripe(BULK, 1);
+    model.advance_time(9 * TICK);
+    assert!(paced.is_empty());
+    model.advance_time(TICK);
+    assert!(!paced.is_empty());
+}
+
+#[test]
+fn freed_segment_goes_to_the_shard_with_the_longest_wait() {
+    let mut model = Model::new(10, 1, 1000, 6);
+    model.shard.allocation.longest_wait = 5 * SECOND;
+    set_available_zones(&mut model, 0..10, 1);
+    let request = model.build_request(BULK, 0);
+    let pending = model.send_request(request);
+    model.advance_time(SECOND);
+    let report = model.allocator.get_report();
+    assert_eq!(
+        (report.waiting_request_count, report.longest_wait),
+        (1, SECOND)
+    );
+    set_available_zones(&mut model, 0..10, 2);
+    assert!(!pending.is_empty());
+}
+
+#[test]
+fn reservation_is_whole_or_refused_and_its_unused_segments_return() {
+    let mut model = Model::new(10, 1, 100, 7);
+    set_available_zones(&mut model, 0..10, 0);
+    let first = model.reserve_segments(0.9, 10).unwrap();
+    assert!(is_waiting(model.reserve_segments(1.2, 10)));
+    let second = model.reserve_segments(1.0, 10).unwrap();
+    model.advance_time(30 * SECOND);
+    assert_eq!(model.tables.open_segments.len(), 2);
+    for id in [first, second] {
+        model.report_event(Stream::Survivor(0), id, GrantEvent::Released);
+    }
+    model.advance_time(2 * SECOND);
+    assert!(model.tables.open_segments.is_empty());
+}
+
+#[test]
+fn reservation_uses_zones_on_few_nodes_only_if_it_accepts_that_width() {
+    let mut model = Model::new(12, 1, 100, 8);
+    model.reports[4..]
+        .iter_mut()
+        .for_each(|report| report.empty_zone_count = 0);
+    model.advance_time(TICK);
+    assert!(is_waiting(model.reserve_segments(0.1, 5)));
+    assert!(model.reserve_segments(0.1, 3).is_ok());
+}

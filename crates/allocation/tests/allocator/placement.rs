@@ -1,0 +1,305 @@
+//! The nodes and the width of new segments and columns, and when writers get `NoSpace`.
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use shinglefs_protocol::cluster::{NodeLiveness, NodeMode, PlaceColumn};
+use shinglefs_protocol::grant::GrantStripe;
+use shinglefs_protocol::{DriveId, NodeId};
+
+use super::*;
+
+/// Allocates `batch_size` segments per tick until `NoSpace`, and returns the used share of all zones.
+fn fill_cluster(model: &mut Model, stream: Stream, batch_size: usize) -> f64 {
+    let segment_bytes = 8 * model.map.parameters.column_payload_bytes();
+    loop {
+        for _ in 0..batch_size {
+            match model.allocate_segment(stream) {
+                Ok(drives) => {
+                    assert_eq!(drives.len(), 10);
+                    model.shard.live_bytes += segment_bytes;
+                }
+                Err(NO_SPACE) => {
+                    assert!(
+                        model
+                            .reports
+                            .iter()
+                            .all(|report| report.empty_zone_count >= report.reserved_zone_count)
+                    );
+                    let zone_count: u32 =
+                        model.reports.iter().map(|report| report.zone_count).sum();
+                    return (model.shard.live_bytes / segment_bytes * 10) as f64
+                        / f64::from(zone_count);
+                }
+                Err(_) => break,
+            }
+        }
+        model.advance_time(TICK);
+    }
+}
+
+fn set_slow_drives(model: &mut Model, slow_count: usize) {
+    for (index, report) in model.reports.iter_mut().enumerate() {
+        report.seconds_per_byte = if index < slow_count { 5e-8 } else { 5e-9 };
+    }
+    model.advance_time(TICK);
+}
+
+#[test]
+fn cluster_fills_to_its_reserve_at_any_rate_and_from_uneven_start() {
+    for (stream, batch_size) in [(BULK, 1), (BULK, 60), (PACKED, 1), (PACKED, 60)] {
+        let mut model = Model::new(12, 2, 1023, 2);
+        // Drive 0 is a blank replacement among drives that are 10% full.
+        for report in &mut model.reports[1..] {
+            report.empty_zone_count -= 100;
+        }
+        model.shard.live_bytes = 230 * 8 * model.map.parameters.column_payload_bytes();
+        model.advance_time(TICK);
+        let fill = fill_cluster(&mut model, stream, batch_size);
+        assert!(fill > 0.955, "{stream:?}, batch_size {batch_size}: {fill}");
+        let fill = fill_cluster(&mut Model::new(20, 6, 63, 2), stream, batch_size.min(5));
+        assert!(fill > 0.945, "{stream:?}, batch_size {batch_size}: {fill}");
+    }
+}
+
+#[test]
+fn no_space_ends_the_wait_for_a_cleaner_that_makes_nothing_writable() {
+    let mut model = Model::new(12, 1, 1000, 6);
+    model.shard.live_bytes = model.advance_time(TICK).capacity_bytes / 10 * 9;
+    model.shard.maintenance.reclaimable_zone_count = 50;
+    model.shard.maintenance.best_victim_score = 1.0;
+    set_available_zones(&mut model, 0..5, 0);
+    model.advance_time(100 * SECOND);
+    assert_eq!(model.allocate_segment(BULK), Err(NO_SPACE));
+}
+
+#[test]
+fn slow_drives_are_published_only_while_they_are_few() {
+    let mut model = Model::new(20, 1, 1000, 7);
+    for (slow_count, expected_count) in [(0, 0), (2, 2), (3, 0), (1, 1)] {
+        set_slow_drives(&mut model, slow_count);
+        let usage = model.advance_time(TICK);
+        let expected = model.reports[..expected_count]
+            .iter()
+            .map(|report| report.drive);
+        assert_eq!(usage.slow_drives, expected.collect());
+    }
+}
+
+#[test]
+fn segment_has_at_most_two_columns_in_each_of_five_racks() {
+    let mut model = Model::new(30, 1, 1000, 9);
+    model.change_map(|map| {
+        for (id, node) in &mut map.nodes {
+            node.rack = Some(format!("rack-{}", id.0 % 5));
+        }
+    });
+    for _ in 0..50 {
+        let mut drives = model.allocate_segment(BULK).unwrap();
+        assert!((0..5).all(|rack| drives.iter().filter(|&drive| drive % 5 == rack).count() == 2));
+        let lost_drive = drives.pop().unwrap();
+        let request = PlaceColumn {
+            sibling_drives: drives.iter().map(|&drive| DriveId(drive as u64)).collect(),
+            excluded_drives: vec![DriveId(lost_drive as u64)],
+        };
+        let destination = model.place_column(&request).unwrap().0 as usize;
+        assert!(
+            destination % 5 == lost_drive % 5
+                && destination != lost_drive
+                && !drives.contains(&destination)
+        );
+    }
+}
+
+#[test]
+fn rebuild_spreads_over_all_drives_despite_one_blank_drive() {
+    let mut model = Model::new(20, 6, 1000, 10);
+    set_available_zones(&mut model, 1..120, 100);
+    let mut generator = ChaCha8Rng::seed_from_u64(10);
+    let mut column_counts = [0; 120];
+    for _ in 0..600 {
+        let sibling_nodes = rand::seq::index::sample(&mut generator, 20, 9).into_vec();
+        let request = PlaceColumn {
+            sibling_drives: sibling_nodes
+                .iter()
+                .map(|&node| DriveId(6 * node as u64))
+                .collect(),
+            excluded_drives: Vec::new(),
+        };
+        let drive = model.place_column(&request).unwrap().0 as usize;
+        assert!(!sibling_nodes.contains(&(drive / 6)));
+        column_counts[drive] += 1;
+        model.advance_time(TICK);
+    }
+    assert!(
+        column_counts.iter().all(|&count| count > 0),
+        "{column_counts:?}"
+    );
+    assert!(
+        column_counts
+            .chunks(6)
+            .all(|node| node.iter().sum::<u32>() <= 45),
+        "{column_counts:?}"
+    );
+}
+
+#[test]
+fn ten_nodes_keep_their_capacity_after_one_of_two_drives_fails() {
+    let mut model = Model::new(10, 2, 1000, 1);
+    let capacity_bytes = model.advance_time(TICK).capacity_bytes;
+    model.shard.live_bytes = capacity_bytes / 2;
+    model.change_map(|map| map.drives.get_mut(&DriveId(0)).unwrap().is_failed = true);
+    assert!(model.advance_time(TICK).capacity_bytes > capacity_bytes / 10 * 9);
+    assert_eq!(model.allocate_segment(BULK).unwrap().len(), 9);
+}
+
+#[test]
+fn width_narrows_for_down_or_slow_nodes_but_not_for_full_ones() {
+    let mut model = Model::new(10, 1, 1000, 4);
+    assert_eq!(model.allocate_segment(Stream::Staging).unwrap().len(), 3);
+    set_slow_drives(&mut model, 1);
+    let drives = model.allocate_segment(BULK).unwrap();
+    assert!(drives.len() == 9 && !drives.contains(&0));
+    assert_eq!(
+        model.allocate_segment(Stream::Survivor(0)).unwrap().len(),
+        10
+    );
+
+    model.reports[0].empty_zone_count = 0;
+    set_slow_drives(&mut model, 0);
+    assert!(is_waiting(model.allocate_segment(BULK)));
+    assert_eq!(
+        model.allocate_segment(Stream::Survivor(0)).unwrap().len(),
+        9
+    );
+    let request = GrantStripe {
+        wait_duration: 3 * SECOND,
+        ..model.build_request(BULK, 0)
+    };
+    assert_eq!(model.place_request(request).unwrap().len(), 9);
+
+    model.change_map(|map| {
+        map.nodes.get_mut(&NodeId(0)).unwrap().liveness = NodeLiveness::Down;
+        map.nodes.get_mut(&NodeId(1)).unwrap().mode = NodeMode::Maintenance;
+    });
+    let drives = model.allocate_segment(BULK).unwrap();
+    assert!(drives.len() == 8 && drives.iter().all(|&drive| drive >= 2));
+
+    model.change_map(|map| {
+        map.drives
+            .values_mut()
+            .skip(4)
+            .for_each(|drive| drive.is_failed = true)
+    });
+    assert!(is_waiting(model.allocate_segment(Stream::Staging)));
+}
+
+#[test]
+fn slow_nodes_are_avoided_until_the_others_have_only_their_reserve() {
+    let mut model = Model::new(12, 1, 1000, 7);
+    set_slow_drives(&mut model, 2);
+    for stream in [BULK, Stream::Survivor(0)] {
+        assert!(
+            model
+                .allocate_segment(stream)
+                .unwrap()
+                .iter()
+                .all(|&drive| drive >= 2)
+        );
+    }
+    set_available_zones(&mut model, 2..12, 0);
+    for _ in 0..10 {
+        let drives = model.allocate_segment(Stream::Survivor(0)).unwrap();
+        assert!(drives.contains(&0) && drives.contains(&1), "{drives:?}");
+    }
+}
+
+#[test]
+fn reserves_are_granted_by_allocation_class() {
+    let mut model = Model::new(10, 1, 1000, 5);
+    let request = PlaceColumn {
+        sibling_drives: (1..10).map(DriveId).collect(),
+        excluded_drives: Vec::new(),
+    };
+    set_available_zones(&mut model, 0..10, 0);
+    assert!(is_waiting(model.allocate_segment(PACKED)));
+    for index in 0..15 {
+        assert_eq!(model.place_column(&request).is_ok(), index < 10);
+        assert!(model.allocate_segment(Stream::Survivor(0)).is_ok());
+        model.advance_time(TICK);
+    }
+    assert!(is_waiting(model.allocate_segment(Stream::Survivor(0))));
+}
+
+#[test]
+fn only_urgent_repair_takes_the_last_zone_from_waiting_writers() {
+    let mut model = Model::new(10, 1, 1000, 5);
+    let request = PlaceColumn {
+        sibling_drives: (1..10).map(DriveId).collect(),
+        excluded_drives: Vec::new(),
+    };
+    model.shard.allocation.waiting_request_count = 1;
+    set_available_zones(&mut model, 0..10, 1);
+    assert!(is_waiting(model.place_column(&request)));
+    model.change_map(|map| map.drives.get_mut(&DriveId(1)).unwrap().is_failed = true);
+    assert_eq!(model.place_column(&request), Ok(DriveId(0)));
+}
+
+#[test]
+fn no_space_is_deferred_while_garbage_is_reclaimable_and_follows_narrowing() {
+    let mut model = Model::new(12, 1, 1000, 6);
+    model.shard.live_bytes = model.advance_time(TICK).capacity_bytes / 10 * 9;
+    model.shard.maintenance.reclaimable_zone_count = 50;
+    model.shard.maintenance.best_victim_score = 1.0;
+    set_available_zones(&mut model, 0..4, 0);
+    assert_eq!(model.advance_time(30 * SECOND).writable_segment_count, 0);
+    assert!(is_waiting(model.allocate_segment(BULK)));
+    model.shard.maintenance = Default::default();
+    assert!(is_waiting(model.allocate_segment(BULK)));
+    model.advance_time(4 * SECOND);
+    assert_eq!(model.allocate_segment(BULK).unwrap().len(), 8);
+    set_available_zones(&mut model, 0..5, 0);
+    assert!(!model.allocator.get_report().has_refused_writes);
+    assert_eq!(model.allocate_segment(BULK), Err(NO_SPACE));
+    assert!(model.allocator.get_report().has_refused_writes);
+    assert!(model.allocate_segment(Stream::Survivor(0)).is_ok());
+}
+
+#[test]
+fn wait_on_a_nearly_full_cluster_ends_with_no_space_unless_a_node_is_down() {
+    for is_node_down in [false, true] {
+        let mut model = Model::new(12, 1, 1000, 6);
+        model.shard.live_bytes = model.advance_time(TICK).available_bytes() / 100 * 99;
+        model.shard.maintenance.reclaimable_zone_count = 50;
+        model.shard.maintenance.best_victim_score = 1.0;
+        set_available_zones(&mut model, 0..12, 0);
+        if is_node_down {
+            model.change_map(|map| {
+                map.nodes.get_mut(&NodeId(0)).unwrap().liveness = NodeLiveness::Down
+            });
+        }
+        let request = GrantStripe {
+            wait_duration: 19 * SECOND,
+            ..model.build_request(BULK, 0)
+        };
+        assert_eq!(model.place_request(request) == Err(NO_SPACE), !is_node_down);
+    }
+}
+
+#[test]
+fn full_cluster_returns_no_space_unless_a_deletion_arrives_in_time() {
+    let mut model = Model::new(12, 1, 1000, 6);
+    model.shard.live_bytes = model.advance_time(TICK).available_bytes();
+    model.advance_time(TICK);
+    assert_eq!(model.allocate_segment(BULK), Err(NO_SPACE));
+    model.shard.live_bytes = 0;
+    assert!(model.allocate_segment(BULK).is_ok());
+}
+
+#[test]
+fn target_is_four_zones_per_drive_within_a_fifth_of_the_free_space() {
+    let mut model = Model::new(20, 6, 128, 11);
+    let usage = model.advance_time(TICK);
+    assert_eq!(usage.target_writable_segment_count, 48);
+    model.shard.live_bytes = usage.capacity_bytes / 10 * 9;
+    assert_eq!(model.advance_time(TICK).target_writable_segment_count, 30);
+}

@@ -1,0 +1,121 @@
+//! Summarizes the reports of drives and shards, for the shards that place segments. It does no I/O.
+
+mod capacity;
+mod exhaustion;
+mod slow_drives;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use shinglefs_protocol::DriveId;
+use shinglefs_protocol::cluster::{ClusterMap, ClusterUsage, NodeSpace, ShardReport};
+use shinglefs_protocol::drive::{AllocationClass, DriveReport};
+use tokio::time::Instant;
+
+use crate::WritableNodes;
+pub use capacity::compute_full_width;
+use capacity::{Capacity, count_segments};
+use exhaustion::ExhaustionTimer;
+
+/// Below this, a copy that opens two destinations could take the last of the cleaner's reserve.
+const LOW_RESERVE_SEGMENT_COUNT: u64 = 3;
+
+/// The latest report of each drive, and the summary of them.
+pub struct SpaceTracker {
+    pub(crate) map: Arc<ClusterMap>,
+    pub(crate) nodes: WritableNodes,
+    pub(crate) reports: BTreeMap<DriveId, DriveReport>,
+    usage: Arc<ClusterUsage>,
+    exhaustion: ExhaustionTimer,
+}
+
+impl SpaceTracker {
+    /// `usage` is the summary of an earlier map leader.
+    pub fn new(map: Arc<ClusterMap>, usage: Arc<ClusterUsage>, now: Instant) -> Self {
+        Self {
+            nodes: WritableNodes::new(&map),
+            map,
+            reports: BTreeMap::new(),
+            usage,
+            exhaustion: ExhaustionTimer::new(now),
+        }
+    }
+
+    pub fn set_map(&mut self, map: Arc<ClusterMap>) {
+        self.reports
+            .retain(|drive, _| map.drives.contains_key(drive));
+        self.nodes = WritableNodes::new(&map);
+        self.map = map;
+    }
+
+    /// Ignores a drive that the map lacks.
+    pub fn record_report(&mut self, report: &DriveReport) {
+        if self.map.drives.contains_key(&report.drive) {
+            self.reports.insert(report.drive, report.clone());
+        }
+    }
+
+    pub(crate) fn get_usage(&self) -> Arc<ClusterUsage> {
+        self.usage.clone()
+    }
+
+    /// Returns the capacity that `map`, which may be hypothetical, gives with the known reserves.
+    pub(crate) fn compute_capacity(&self, map: &ClusterMap) -> Capacity {
+        Capacity::from_map(map, |drive| {
+            (self.reports.get(&drive)).map_or(0, |report| report.reserved_zone_count)
+        })
+    }
+
+    /// Recomputes the summary. `is_complete` says that every shard's report is recent.
+    pub fn update_usage(
+        &mut self,
+        shards: Vec<ShardReport>,
+        is_complete: bool,
+        now: Instant,
+    ) -> Arc<ClusterUsage> {
+        let capacity = self.compute_capacity(&self.map);
+        let sum_drives =
+            |get_count: fn(&DriveReport) -> u32| self.reports.values().map(get_count).sum::<u32>();
+        let mut usage = ClusterUsage {
+            capacity_bytes: capacity.total_bytes(),
+            reserved_bytes: capacity.reserved_bytes,
+            are_open_zones_scarce: 2 * sum_drives(|report| report.open_zone_count)
+                > sum_drives(|report| report.foreground_open_zone_limit),
+            nodes: (self.nodes.drives.iter())
+                .filter_map(|(&node, drives)| Some((node, self.sum_node_space(drives)?)))
+                .collect(),
+            shards,
+            slow_drives: slow_drives::list_slow_drives(&self.map, &self.reports),
+            ..ClusterUsage::default()
+        };
+        usage.writable_segment_count =
+            self.count_available_segments(&usage, AllocationClass::Foreground);
+        usage.target_writable_segment_count =
+            capacity.compute_target(usage.live_bytes(), self.map.drives.len());
+        usage.is_reserve_low = usage.writable_segment_count == 0
+            && self.count_available_segments(&usage, AllocationClass::Clean)
+                < LOW_RESERVE_SEGMENT_COUNT;
+        let has_absent_node = self.nodes.absent_node_count > 0;
+        usage.space_timeout =
+            (self.exhaustion).update_timeout(&usage, is_complete, has_absent_node, now);
+        self.usage = Arc::new(usage);
+        self.get_usage()
+    }
+
+    /// Returns `None` unless all `drives` have reported.
+    fn sum_node_space(&self, drives: &[DriveId]) -> Option<NodeSpace> {
+        drives.iter().try_fold(NodeSpace::default(), |sum, drive| {
+            let report = self.reports.get(drive)?;
+            Some(NodeSpace {
+                empty_zone_count: sum.empty_zone_count + report.empty_zone_count,
+                reserved_zone_count: sum.reserved_zone_count + report.reserved_zone_count,
+            })
+        })
+    }
+
+    fn count_available_segments(&self, usage: &ClusterUsage, class: AllocationClass) -> u64 {
+        let nodes = self.nodes.drives.keys();
+        let zone_counts = nodes.map(|&node| u64::from(usage.count_available_zones(node, class)));
+        count_segments(&Vec::from_iter(zone_counts), self.nodes.get_width())
+    }
+}

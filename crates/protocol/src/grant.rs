@@ -1,0 +1,88 @@
+//! The requests with which writers get stripes of a shard's open segments.
+//!
+//! Grants and reservations are soft state of the shard's leader, so no request here is a log entry.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::segment::{SegmentLayout, Stream, StripeAddress};
+use crate::{DriveId, Error, LeaseEpoch, SessionId, ShardId, define_queries};
+
+/// Names a grant or a reservation. The writer draws it at random, and a repeated request gets the
+/// same answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct GrantId(pub u64);
+
+/// Waits for a stripe of up to `length_bytes`. The writer must append it at once, because the later
+/// stripes of its segment wait for its blocks, and must then report a [`GrantEvent`].
+///
+/// Fails with `Error::NoWritableSegment` when the caller should ask again, and with
+/// `FileError::NoSpace` when waiting cannot help.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GrantStripe {
+    pub shard: ShardId,
+    pub stream: Stream,
+    pub session: SessionId,
+    pub id: GrantId,
+    pub length_bytes: u64,
+    /// How long earlier requests for this stripe have waited.
+    pub wait_duration: Duration,
+    /// Set for a hedge: the drives that delay the first copy.
+    pub lagging_drives: Option<Vec<DriveId>>,
+    /// The reservation that the stripe is taken from.
+    pub reservation: Option<GrantId>,
+    /// Saves a [`ReportGrants`].
+    pub events: Vec<(GrantId, GrantEvent)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct GrantedStripe {
+    pub layout: SegmentLayout,
+    pub epoch: LeaseEpoch,
+    pub address: StripeAddress,
+}
+
+impl GrantedStripe {
+    pub fn capacity_bytes(&self) -> usize {
+        self.address.cell_payload_bytes() as usize * usize::from(self.layout.data_column_count())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum GrantEvent {
+    /// All columns have flushed the stripe.
+    Durable,
+    /// The stripe is durable, and is committed or no longer needed. Also ends a reservation.
+    Released,
+    /// The stripe is incomplete. Names the drive that failed, if one did.
+    Failed(Option<(DriveId, Error)>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportGrants {
+    pub shard: ShardId,
+    pub stream: Stream,
+    pub events: Vec<(GrantId, GrantEvent)>,
+}
+
+/// Opens segments of `stream` until they hold `length_bytes` beyond all earlier reservations.
+/// Returns the data column count of the segment that takes the next stripe.
+///
+/// Fails with `Error::NoWritableSegment`, and reserves nothing, if only a part is available.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReserveSpace {
+    pub shard: ShardId,
+    pub stream: Stream,
+    pub session: SessionId,
+    pub id: GrantId,
+    pub length_bytes: u64,
+    /// The fewest columns of a segment that is opened for this reservation.
+    pub min_column_count: usize,
+}
+
+define_queries! {
+    500: GrantStripe => GrantedStripe, Client, |request| request.shard;
+    501: ReportGrants => (), Client, |request| request.shard;
+    510: ReserveSpace => u8, Node, |request| request.shard;
+}

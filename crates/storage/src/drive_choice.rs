@@ -1,0 +1,74 @@
+//! Chooses which of a node's drives takes a column of a new segment. It does no I/O.
+
+use std::cmp::Reverse;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use shinglefs_protocol::drive::{BindNodeZone, DriveReport};
+use shinglefs_protocol::segment::Stream;
+use shinglefs_protocol::{DriveId, SegmentId};
+use tokio::time::Instant;
+
+/// For this long a bind may be missing from its shard's counts and from the drive's write load.
+/// No drive fills a zone sooner.
+const RECENT_BIND_DURATION: Duration = Duration::from_secs(1);
+/// A repeated bind gets the same drive until this many other binds have passed.
+const REMEMBERED_BIND_COUNT: usize = 1024;
+
+struct Bind {
+    segment: SegmentId,
+    stream: Stream,
+    drive: DriveId,
+    time: Instant,
+}
+
+#[derive(Default)]
+pub(crate) struct DriveChooser {
+    /// The newest first.
+    binds: VecDeque<Bind>,
+}
+
+impl DriveChooser {
+    /// Returns the drives to try, the best first: that with the fewest open segments of the same shard
+    /// and stream, then the fewest other writers, then the most empty zones.
+    pub fn rank_drives(
+        &self,
+        request: &BindNodeZone,
+        find_report: impl Fn(DriveId) -> Option<DriveReport>,
+    ) -> Vec<DriveId> {
+        if let Some(bind) = self
+            .binds
+            .iter()
+            .find(|bind| bind.segment == request.segment)
+        {
+            return vec![bind.drive];
+        }
+        let now = Instant::now();
+        let is_recent = |bind: &&Bind| now < bind.time + RECENT_BIND_DURATION;
+        let is_sibling = |bind: &&Bind| {
+            (bind.segment.shard(), bind.stream) == (request.segment.shard(), request.stream)
+        };
+        let mut drives = request.drives.clone();
+        drives.sort_by_cached_key(|&(drive, segment_count)| {
+            let report = find_report(drive).unwrap_or_default();
+            let binds =
+                (self.binds.iter().take_while(is_recent)).filter(|bind| bind.drive == drive);
+            (
+                segment_count as usize + binds.clone().filter(is_sibling).count(),
+                binds.count() + report.write_load.round() as usize,
+                Reverse(report.empty_zone_count),
+            )
+        });
+        drives.into_iter().map(|(drive, _)| drive).collect()
+    }
+
+    pub fn record_bind(&mut self, request: &BindNodeZone, drive: DriveId) {
+        self.binds.truncate(REMEMBERED_BIND_COUNT - 1);
+        self.binds.push_front(Bind {
+            segment: request.segment,
+            stream: request.stream,
+            drive,
+            time: Instant::now(),
+        });
+    }
+}

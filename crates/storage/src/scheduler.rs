@@ -23,8 +23,9 @@ const CLASSES: [IoClass; CLASS_COUNT] = [
     IoClass::Clean,
     IoClass::Scrub,
 ];
-/// The write classes, and all other classes together.
-const GROUP_WEIGHTS: [f64; WRITE_CLASS_COUNT + 1] = [3.0, 3.0, 1.0];
+/// Of the write classes, against 1 for all other classes together.
+const BULK_WEIGHT: f64 = 3.0;
+const WRITE_WEIGHT: f64 = 3.0;
 /// The other classes. Repair takes 8% of the time from saturating readers.
 const CLASS_WEIGHTS: [f64; OTHER_CLASS_COUNT] = [64.0, 128.0, 5.5, 24.0, 1.0];
 /// A longer batch was a stall of the drive, which is not the fault of its class.
@@ -39,6 +40,9 @@ const MAX_REPAIR_CREDIT: Duration = Duration::from_millis(200);
 const MAX_WRITE_BURST_TIME: Duration = Duration::from_millis(800);
 /// The burst's allowance returns while bulk writes take less than this share of the drive.
 const WRITE_BURST_RATE: f64 = 0.15;
+
+/// A burst yields to other writes once in this time. Their two seeks and flush cost it a sixth of the drive.
+const SMALL_WRITE_INTERVAL: Duration = Duration::from_millis(130);
 
 /// A token bucket of drive time.
 struct TimeBudget {
@@ -111,13 +115,16 @@ pub(crate) struct Scheduler {
     classes: FairShare<OTHER_CLASS_COUNT>,
     repair_budget: TimeBudget,
     write_burst_budget: TimeBudget,
+    /// When a write of class `Write` last was served or none was queued.
+    small_write_time: Instant,
 }
 
 impl Scheduler {
     pub fn new(max_repair_share: f64, now: Instant) -> Self {
         Self {
-            groups: FairShare::new(GROUP_WEIGHTS),
+            groups: FairShare::new([BULK_WEIGHT, WRITE_WEIGHT, 1.0]),
             classes: FairShare::new(CLASS_WEIGHTS),
+            small_write_time: now,
             repair_budget: TimeBudget {
                 rate: max_repair_share * REPAIR_PACING_FACTOR,
                 fill_time: MAX_REPAIR_CREDIT,
@@ -134,8 +141,16 @@ impl Scheduler {
     pub fn choose_class(&mut self, is_queued: impl Fn(IoClass) -> bool, now: Instant) -> Decision {
         let is_repair_allowed = self.repair_budget.is_available(now);
         let is_ready = |class| is_queued(class) && (class != IoClass::Repair || is_repair_allowed);
+        if !is_queued(IoClass::Write) {
+            self.small_write_time = now;
+        }
         if is_queued(IoClass::Bulk) && self.write_burst_budget.is_available(now) {
-            return Decision::Serve(IoClass::Bulk);
+            let is_write_due = now >= self.small_write_time + SMALL_WRITE_INTERVAL;
+            return Decision::Serve(if is_write_due {
+                IoClass::Write
+            } else {
+                IoClass::Bulk
+            });
         }
         let (write_classes, other_classes) = CLASSES.split_at(WRITE_CLASS_COUNT);
         let group = self
@@ -168,6 +183,7 @@ impl Scheduler {
         }
         match class {
             IoClass::Bulk => self.write_burst_budget.charge_time(start, drive_time),
+            IoClass::Write => self.small_write_time = start + drive_time,
             IoClass::Repair => self.repair_budget.charge_time(start, drive_time),
             _ => {}
         }

@@ -19,8 +19,8 @@ pub(super) const MAX_QUEUE_TIME: Duration = Duration::from_secs(2);
 const BULK_CELL_COUNT: usize = 2;
 /// Further flushes wait for one of these stripes and then share the next one.
 const MAX_PARTIAL_STRIPE_COUNT: usize = 2;
-/// Keeps each of a burst's segments busy until its last flush.
-const MAX_PARTIAL_BULK_STRIPE_COUNT: usize = 8;
+/// The same for large files: one stripe for each rank of a host.
+const MAX_LARGE_PARTIAL_STRIPE_COUNT: usize = 8;
 /// The longest that a flush waits for one more file to complete a dense 8+2 stripe.
 const BATCH_DELAY: Duration = Duration::from_millis(100);
 /// The longest that it waits in all, while files keep arriving and new data displaces garbage.
@@ -164,14 +164,21 @@ pub(super) fn take_batches(
             (!is_due(&files[inode]), Reverse(files[inode].queued_bytes))
         });
         let is_bulk = matches!(queue, Stream::Bulk(_));
-        let max_partial_count = if is_bulk {
-            MAX_PARTIAL_BULK_STRIPE_COUNT
-        } else {
-            MAX_PARTIAL_STRIPE_COUNT
-        };
+        let cell_bytes = parameters.max_cell_payload_bytes();
         loop {
             let queued_bytes: usize = inodes.iter().map(|inode| files[inode].queued_bytes).sum();
             let is_partial = queued_bytes < stripe_bytes;
+            let file_count = inodes
+                .iter()
+                .filter(|inode| files[inode].queued_bytes > 0)
+                .count();
+            // Files of a cell or more gain nothing from sharing a stripe with later ones.
+            let is_large = is_bulk || queued_bytes >= file_count * cell_bytes;
+            let max_partial_count = if is_large {
+                MAX_LARGE_PARTIAL_STRIPE_COUNT
+            } else {
+                MAX_PARTIAL_STRIPE_COUNT
+            };
             let batch_count = batch_counts.entry((queue, is_partial)).or_default();
             if is_partial
                 && (*batch_count >= max_partial_count
@@ -179,8 +186,7 @@ pub(super) fn take_batches(
             {
                 break;
             }
-            let cell_bytes = parameters.max_cell_payload_bytes();
-            let selection = match is_partial && !is_bulk {
+            let selection = match is_partial && !is_large {
                 true => delay.select_files(files, &inodes, is_stalled, cell_bytes),
                 false => Some((inodes.clone(), false)),
             };

@@ -129,7 +129,11 @@ async fn serve_mount(
     tokio::spawn(follow_revocations(cluster.clone(), connector.network));
 
     let settings = &config.mount_settings;
-    let budgets = Budgets::new(config.cluster.zone_size, config.cluster.scale);
+    let (zone_size, scale) = (config.cluster.zone_size, config.cluster.scale);
+    let budgets = match settings.memory {
+        Some(memory) => Budgets::with_mount_memory(zone_size, scale, memory),
+        None => Budgets::new(zone_size, scale),
+    };
     let client_config = ClientConfig {
         write_buffer_bytes: budgets.write_buffer.resolve_bytes(settings.write_buffer) as usize,
         read_buffer_bytes: budgets.read_buffer.resolve_bytes(settings.read_buffer) as usize,

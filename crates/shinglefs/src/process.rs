@@ -27,6 +27,14 @@ pub enum LogFormat {
     Json,
 }
 
+/// Returns the RAM, or the container's limit if that is lower.
+pub fn get_host_memory_bytes() -> u64 {
+    let system = rustix::system::sysinfo();
+    let limit = std::fs::read_to_string("/sys/fs/cgroup/memory.max").unwrap_or_default();
+    let total_bytes = system.totalram * u64::from(system.mem_unit);
+    total_bytes.min(limit.trim().parse().unwrap_or(u64::MAX))
+}
+
 /// Returns freed memory to the kernel whenever the resident set grows beyond `buffer_bytes`.
 /// Reads and writes allocate different sizes, so one cannot reuse all that the other has freed.
 pub async fn limit_free_memory(buffer_bytes: usize) -> procfs::ProcResult<Infallible> {

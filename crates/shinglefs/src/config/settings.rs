@@ -14,8 +14,10 @@ use shinglefs_rpc::{Credentials, Encryption, Link, TlsNetwork};
 use shinglefs_zone::{DEFAULT_MAX_OPEN_ZONE_COUNT, DeviceGeometry, DriveKind, TimingModel};
 
 use super::{DriveModel, Endpoint, HexClusterId, KeyError, Period, Size, ZoneSize, ensure_key};
+use crate::process::get_host_memory_bytes;
 
 const DEFAULT_READ_CACHE_BYTES: u64 = 256 << 20;
+const MAX_DEFAULT_MOUNT_BYTES: u64 = 4 << 30;
 const MIN_DATA_ZONE_COUNT: u64 = 8;
 const MAX_DATA_ZONE_COUNT: u64 = 1 << 24;
 const MIN_METADATA_DRIVE_SIZE: Size = Size(16 << 20);
@@ -181,6 +183,8 @@ pub struct NodeSettings {
 #[serde(deny_unknown_fields)]
 pub struct MountSettings {
     pub worker_threads: Option<NonZeroU8>,
+    /// Sets the defaults of both buffers.
+    pub memory: Option<Size>,
     pub write_buffer: Option<Size>,
     pub read_buffer: Option<Size>,
     /// See `MountOptions::is_privileged_content_allowed`.
@@ -221,7 +225,16 @@ pub struct Budgets {
 }
 
 impl Budgets {
+    /// A mount takes 1/128 of the host's memory, from 1 to 4 GiB. A scale model assumes a large host.
     pub fn new(zone_size: ZoneSize, scale: NonZeroU32) -> Self {
+        let mount_bytes = match scale.get() {
+            1 => (get_host_memory_bytes() / 128).clamp(1 << 30, MAX_DEFAULT_MOUNT_BYTES),
+            scale => MAX_DEFAULT_MOUNT_BYTES / u64::from(scale),
+        };
+        Self::with_mount_memory(zone_size, scale, Size(mount_bytes))
+    }
+
+    pub fn with_mount_memory(zone_size: ZoneSize, scale: NonZeroU32, mount_memory: Size) -> Self {
         let parameters = ClusterParameters {
             zone_size_bytes: zone_size.0,
             ..ClusterParameters::default()
@@ -229,6 +242,11 @@ impl Budgets {
         let stripe_bytes = (parameters.max_stripe_payload_bytes() as u64).next_power_of_two();
         let create_budget = |unscaled_bytes: u64, min_bytes: u64| Budget {
             default_bytes: (unscaled_bytes / u64::from(scale.get())).max(min_bytes),
+            min_bytes,
+        };
+        // The defaults of `ClientConfig` fit into 1 GiB.
+        let create_mount_budget = |bytes_per_gib: usize, min_bytes: u64| Budget {
+            default_bytes: ((mount_memory.0 >> 10) * (bytes_per_gib as u64 >> 20)).max(min_bytes),
             min_bytes,
         };
         let (maintenance, client) = (MaintenanceConfig::default(), ClientConfig::default());
@@ -239,8 +257,8 @@ impl Budgets {
                 4 * stripe_bytes,
             ),
             repair_memory: create_budget(maintenance.repair_memory_bytes as u64, 4 * stripe_bytes),
-            write_buffer: create_budget(client.write_buffer_bytes as u64, 2 * stripe_bytes),
-            read_buffer: create_budget(client.read_buffer_bytes as u64, stripe_bytes),
+            write_buffer: create_mount_budget(client.write_buffer_bytes, 2 * stripe_bytes),
+            read_buffer: create_mount_budget(client.read_buffer_bytes, stripe_bytes),
         }
     }
 
@@ -273,6 +291,12 @@ impl Budgets {
 
     pub(super) fn validate_mount(&self, settings: &MountSettings) -> Result<(), KeyError> {
         let create_key = |name| format!("mount_settings.{name}");
+        let min_bytes = 2 * self.write_buffer.min_bytes;
+        Budget {
+            default_bytes: min_bytes,
+            min_bytes,
+        }
+        .validate(create_key("memory"), settings.memory)?;
         self.write_buffer
             .validate(create_key("write_buffer"), settings.write_buffer)?;
         self.read_buffer

@@ -12,14 +12,6 @@ const NODE_SHRINK_LEAD: f64 = 8.0;
 const SHRINK_STEP: f64 = 0.9;
 const MIN_FACTOR: f64 = 1e-6;
 
-/// Returns the RAM, or the container's limit if that is lower.
-pub fn get_host_memory_bytes() -> u64 {
-    let system = rustix::system::sysinfo();
-    let limit = std::fs::read_to_string("/sys/fs/cgroup/memory.max").unwrap_or_default();
-    let total_bytes = system.totalram * u64::from(system.mem_unit);
-    total_bytes.min(limit.trim().parse().unwrap_or(u64::MAX))
-}
-
 /// Shard replicas may use a third of the limit, and buffers and caches the rest.
 pub fn fit_memory(
     budgets: Budgets,
@@ -91,8 +83,8 @@ mod tests {
     fn budgets_are_divided_by_scale() {
         let (node, mount) = fit_memory(create_budgets(4 << 20, 64), (20, 12, 4), 24 << 30).unwrap();
         assert_eq!(node.read_cache, Some(Size(4 << 20)));
-        assert_eq!(mount.write_buffer, Some(Size((608 << 20) / 64)));
-        assert_eq!(mount.read_buffer, Some(Size(12 << 20)));
+        assert_eq!(mount.write_buffer, Some(Size(4 * (608 << 20) / 64)));
+        assert_eq!(mount.read_buffer, Some(Size(48 << 20)));
     }
 
     #[test]

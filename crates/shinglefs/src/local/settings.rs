@@ -9,13 +9,14 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::{Deserialize, Serialize};
 use shinglefs_environment::Environment;
 
-use super::memory::{fit_memory, get_host_memory_bytes};
+use super::memory::fit_memory;
 use crate::config::{
     Budgets, ClusterDefinition, ConfigFile, DEFAULT_METADATA_DRIVE_SIZE, DEFAULT_SHARD_COUNT,
     DriveModel, EmulatorSettings, Endpoint, KeyError, NodeDefinition, Period, Size, ZoneSize,
 };
 use crate::mount::MAX_DEFAULT_WORKER_COUNT;
 use crate::process::count_cores;
+use crate::process::get_host_memory_bytes;
 
 /// Below the kernel's ephemeral ports, which start at 32768, also with the most nodes.
 const BASE_PORTS: std::ops::Range<u64> = 10_000..30_000;

@@ -111,7 +111,7 @@ impl OpenSegment {
         u64::from(parameters.column_block_count() - self.granted_block_count) * self.get_row_bytes()
     }
 
-    pub fn get_row_bytes(&self) -> u64 {
+    fn get_row_bytes(&self) -> u64 {
         u64::from(self.layout.data_column_count()) * BLOCK_PAYLOAD_BYTES as u64
     }
 

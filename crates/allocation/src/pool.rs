@@ -8,7 +8,8 @@ use shinglefs_protocol::drive::AllocationClass;
 use shinglefs_protocol::grant::{GrantEvent, GrantId, GrantStripe, GrantedStripe};
 use shinglefs_protocol::segment::Stream;
 use shinglefs_protocol::{
-    Error, FileError, MAX_COLUMN_COUNT, MIN_COLUMN_COUNT, PARITY_COLUMN_COUNT, Result,
+    BLOCK_PAYLOAD_BYTES, Error, FileError, MAX_COLUMN_COUNT, MIN_COLUMN_COUNT, PARITY_COLUMN_COUNT,
+    Result,
 };
 use tokio::time::Instant;
 
@@ -157,20 +158,20 @@ impl Pool {
         if self.is_foreground() && context.placer.usage.is_full() {
             return Condition::Healthy;
         }
-        let data_column_count = self.get_max_width(context) - PARITY_COLUMN_COUNT;
-        let stripe_bytes =
-            (context.placer.map.parameters.max_cell_payload_bytes() * data_column_count) as u64;
-        let (mut waiting_bytes, mut has_first_copy) = (0, false);
+        let row_bytes = (self.get_max_width(context) - PARITY_COLUMN_COUNT) * BLOCK_PAYLOAD_BYTES;
+        let busy_backlog = u64::from(self.segments.get_busy_backlog(context));
+        let (mut waiting_row_count, mut has_first_copy) = (0, false);
         for waiter in self
             .waiters
             .iter()
             .filter(|waiter| waiter.is_admitted(context))
         {
-            waiting_bytes += waiter.request.length_bytes.clamp(1, stripe_bytes);
+            waiting_row_count +=
+                (waiter.request.length_bytes.div_ceil(row_bytes as u64)).clamp(1, busy_backlog);
             has_first_copy |= !waiter.is_hedge();
         }
         if self
-            .open_for_space(Purpose::Space, waiting_bytes > 0, context)
+            .open_for_space(Purpose::Space, waiting_row_count > 0, context)
             .is_err()
         {
             self.refusal = self
@@ -185,12 +186,12 @@ impl Pool {
             Stream::Packed(_) | Stream::Staging => usage.target_writable_segment_count / 2,
             Stream::Survivor(_) => u64::MAX,
         };
-        if waiting_bytes > 0
+        if waiting_row_count > 0
             && !self.segments.is_saturated
             && usage.writable_segment_count > min_writable_count
         {
             let supply = self.segments.get_supply(Condition::Healthy, context);
-            let needed_count = (waiting_bytes + supply.backlog_bytes).div_ceil(stripe_bytes);
+            let needed_count = (waiting_row_count + supply.backlog).div_ceil(busy_backlog);
             self.segments.is_saturated = (supply.segment_count..needed_count).any(|_| {
                 self.open_segment(Purpose::Throughput, None, context)
                     .is_err()

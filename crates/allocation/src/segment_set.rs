@@ -41,8 +41,8 @@ pub(crate) struct Supply {
     pub free_bytes: u64,
     /// The part of `free_bytes` that can be granted now.
     pub writable_bytes: u64,
-    /// The payload of the stripes that are granted and not durable.
-    pub backlog_bytes: u64,
+    /// The segments' backlogs, each up to [`SegmentSet::get_busy_backlog`].
+    pub backlog: u64,
 }
 
 pub(crate) struct SegmentSet {
@@ -90,6 +90,16 @@ impl SegmentSet {
         })
     }
 
+    /// Returns the backlog at which the next stripe is worth another segment: a quarter cell, which takes
+    /// as long as a seek. Staged stripes are so short that they gain more from sharing that seek.
+    pub fn get_busy_backlog(&self, context: &Context) -> u32 {
+        let cell_block_count = context.placer.map.parameters.max_cell_block_count();
+        match self.stream {
+            Stream::Staging => MAX_BACKLOG_CELL_COUNT * cell_block_count,
+            _ => cell_block_count.div_ceil(4),
+        }
+    }
+
     pub fn get_supply(&self, worst: Condition, context: &Context) -> Supply {
         let parameters = &context.placer.map.parameters;
         let mut supply = Supply::default();
@@ -98,7 +108,7 @@ impl SegmentSet {
             supply.segment_count += 1;
             supply.free_bytes += free_bytes;
             supply.writable_bytes += free_bytes * u64::from(segment.phase == Phase::Writable);
-            supply.backlog_bytes += u64::from(segment.get_backlog()) * segment.get_row_bytes();
+            supply.backlog += u64::from(segment.get_backlog().min(self.get_busy_backlog(context)));
         }
         for opening in self
             .openings

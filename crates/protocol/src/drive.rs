@@ -125,7 +125,7 @@ pub struct ReadBlocks {
 }
 
 /// Bounds the time for which later reads can overtake a queued one.
-pub const MAX_READ_SLACK: Duration = Duration::from_secs(1);
+pub const MAX_READ_SLACK: Duration = Duration::from_secs(4);
 
 define_requests! {
     200: BindZone => ColumnLocation, Node, Control;

@@ -243,7 +243,9 @@ mod tests {
         let batch_time = Duration::from_millis(10);
         for _ in 0..2 {
             let start = now;
-            while scheduler.choose_class(|_| true, now) == Decision::Serve(IoClass::Bulk) {
+            while scheduler.choose_class(|class| class != IoClass::Write, now)
+                == Decision::Serve(IoClass::Bulk)
+            {
                 scheduler.charge_class(IoClass::Bulk, now, batch_time);
                 now += batch_time;
             }
@@ -254,6 +256,29 @@ mod tests {
                 scheduler.charge_class(IoClass::Write, now, batch_time);
                 now += batch_time;
             }
+        }
+    }
+
+    #[test]
+    fn small_writes_interrupt_a_burst_at_their_interval() {
+        let start = Instant::now();
+        let (mut now, mut scheduler) = (start, Scheduler::new(0.3, start));
+        let batch_time = Duration::from_millis(10);
+        for turn_count in 1..4 {
+            while scheduler.choose_class(|_| true, now) == Decision::Serve(IoClass::Bulk) {
+                scheduler.charge_class(IoClass::Bulk, now, batch_time);
+                now += batch_time;
+            }
+            assert_eq!(
+                scheduler.choose_class(|_| true, now),
+                Decision::Serve(IoClass::Write)
+            );
+            scheduler.charge_class(IoClass::Write, now, batch_time);
+            now += batch_time;
+            assert_eq!(
+                now - start,
+                turn_count * (SMALL_WRITE_INTERVAL + batch_time)
+            );
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -21,6 +22,9 @@ use crate::zones::ZoneTable;
 pub(crate) const BLOCK_BYTES: u64 = BLOCK_SIZE_BYTES as u64;
 /// Limit on the jobs of one class, and on the queued pieces of one zone.
 pub(crate) const MAX_QUEUE_LENGTH: usize = 8192;
+
+/// Covers a batch of appends and the reads that become due at about the same time.
+const READ_DEADLINE_MARGIN: Duration = Duration::from_millis(300);
 
 pub(crate) type Reply<T> = oneshot::Sender<Result<T>>;
 
@@ -201,6 +205,19 @@ impl DriveState {
             |job: &&Job| matches!(job, Job::Read(other) if other.deadline > read.deadline);
         let later_count = queue.iter().rev().take_while(is_later).count();
         queue.insert(queue.len() - later_count, Job::Read(read));
+    }
+
+    /// While bulk appends are queued, a prefetch is due only shortly before its reader needs it.
+    pub fn has_due_job(&self, class: IoClass, now: Instant) -> bool {
+        self.queues[class as usize]
+            .front()
+            .is_some_and(|job| match job {
+                Job::Read(read) => {
+                    read.deadline <= now + READ_DEADLINE_MARGIN
+                        || self.queues[IoClass::Bulk as usize].is_empty()
+                }
+                Job::Mutation(_) => true,
+            })
     }
 
     pub fn queue_mutation(&mut self, class: IoClass, zone: ZoneId, mutation: Mutation) {

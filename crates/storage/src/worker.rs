@@ -76,9 +76,9 @@ impl Worker {
             }
             let start = Instant::now();
             let decision = {
-                let queues = &self.shared.state.lock().queues;
-                let is_queued = |class| !queues[class as usize].is_empty();
-                self.scheduler.choose_class(is_queued, start)
+                let state = self.shared.state.lock();
+                self.scheduler
+                    .choose_class(|class| state.has_due_job(class, start), start)
             };
             let shared = self.shared.clone();
             let job_queued = shared.job_queued.notified();

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use shinglefs_protocol::cluster::{ClusterParameters, ClusterUsage};
+use shinglefs_protocol::drive::IoClass;
 use shinglefs_protocol::segment::Stream;
 use shinglefs_protocol::{InodeId, MAX_DATA_COLUMN_COUNT};
 use tokio::time::Instant;
@@ -98,6 +99,7 @@ pub(super) struct Batch {
     /// The stream of the files. A small batch is written to `Stream::Staging` instead.
     pub(super) queue: Stream,
     pub(super) stream: Stream,
+    pub(super) class: IoClass,
     pub(super) is_partial: bool,
     pub(super) chunks: Vec<(InodeId, u64)>,
     pub(super) pieces: Vec<Bytes>,
@@ -147,8 +149,10 @@ pub(super) fn take_batches(
                 .is_some_and(|time| is_starved || time >= MAX_QUEUE_TIME)
     };
     let mut queues: BTreeMap<Stream, Vec<InodeId>> = BTreeMap::new();
+    let mut backlog_bytes = 0;
     for inode in dirty_inodes {
         let file = &files[&inode];
+        backlog_bytes += file.burst_bytes;
         let queue = select_queue(file, parameters);
         // A small file that is still being written may yet become bulk data, or be completed.
         if file.queued_bytes > 0 && (matches!(queue, Stream::Bulk(_)) || is_due(file)) {
@@ -195,9 +199,15 @@ pub(super) fn take_batches(
             };
             *batch_count += 1;
             let stream = if is_staged { Stream::Staging } else { queue };
+            let is_burst = is_bulk || is_large && 2 * backlog_bytes >= stripe_bytes;
             let mut batch = Batch {
                 queue,
                 stream,
+                class: if is_burst {
+                    IoClass::Bulk
+                } else {
+                    IoClass::Write
+                },
                 is_partial,
                 chunks: Vec::new(),
                 pieces: Vec::new(),

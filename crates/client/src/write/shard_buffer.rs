@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use shinglefs_protocol::drive::IoClass;
 use shinglefs_protocol::file::{CommitWrites, MAX_EXTENT_COUNT};
 use shinglefs_protocol::segment::{Lifetime, Stream};
 use shinglefs_protocol::{Error, FileError, InodeId, Result, ShardId};
@@ -195,17 +194,13 @@ impl ShardBuffer {
     }
 
     async fn write_batch(self: Arc<Self>, batch: Batch) {
-        let class = match batch.stream {
-            Stream::Bulk(_) => IoClass::Bulk,
-            _ => IoClass::Write,
-        };
-        if class == IoClass::Bulk && !batch.is_partial {
+        if matches!(batch.stream, Stream::Bulk(_)) && !batch.is_partial {
             *self.context.burst_shard.lock() = Some(self.shard);
         }
         let result = self
             .context
             .writer
-            .write_pieces(self.shard, batch.stream, class, batch.pieces)
+            .write_pieces(self.shard, batch.stream, batch.class, batch.pieces)
             .await;
         let mut result = result.map(Vec::into_iter);
         let mut state = self.state.lock();

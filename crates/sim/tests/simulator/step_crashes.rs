@@ -16,7 +16,7 @@ use shinglefs_sim::{Cluster, ClusterOptions, CrashTrigger};
 use shinglefs_zone::Fault;
 use tokio::time::sleep;
 
-use crate::fixture::{get_path, list_live_segments, write_files};
+use crate::fixture::{get_path, list_column_nodes, list_live_segments, write_files};
 
 /// Runs until a node emits `event` and loses power, and restarts that node.
 fn crash_at_event(cluster: &mut Cluster, event: &'static str) {
@@ -217,7 +217,10 @@ fn delayed_copy_loses_no_change_and_survives_rebuild() {
             let status = cluster.run_on_admin(async |auditor| auditor.get_status().await);
             let mut nodes = (victim.layout.columns.iter())
                 .map(|column| status.map.drives[&column.drive].node.0 as usize);
-            let node = nodes.find(|&node| node != worker).unwrap();
+            let repaired_nodes = list_column_nodes(&mut cluster);
+            let node = nodes
+                .find(|node| *node != worker && repaired_nodes.contains(node))
+                .unwrap();
             for drive in &cluster.hosts[node].drives[1..] {
                 drive.inject_fault(Fault::DeadDrive);
             }

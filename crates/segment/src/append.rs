@@ -20,11 +20,7 @@ use crate::grants::StripeGuard;
 /// An append outlasts a pause of its node that is shorter than this, and the segment then continues.
 /// A hedge serves the writer meanwhile.
 const APPEND_TIMEOUT: Duration = Duration::from_secs(15);
-/// How far one column can trail the others on healthy drives: by a long read and a batch of writes.
-const FOREGROUND_MAX_LAG: Duration = Duration::from_millis(250);
-/// The same for maintenance, which also waits for a whole burst.
-const BACKGROUND_MAX_LAG: Duration = Duration::from_secs(2);
-/// If all columns take this many times the lag, an earlier stripe of the segment is probably missing.
+/// If all columns take this many times `max_lag`, an earlier stripe of the segment is probably missing.
 const GAP_LAG_FACTOR: u32 = 4;
 
 /// Says that an append is worth a second copy.
@@ -55,6 +51,7 @@ fn track_payload(payload: &mut Vec<Bytes>) -> oneshot::Receiver<()> {
 }
 
 /// Returns the stripe once every column is durable. Holds `send_permit` until k cells have been sent.
+/// Sends to `late` if the last two columns trail the others by `max_lag`, and by their own time.
 ///
 /// This must run to completion, because the segment's later stripes wait for its blocks.
 pub(crate) async fn append_stripe(
@@ -62,6 +59,7 @@ pub(crate) async fn append_stripe(
     mut guard: StripeGuard,
     buffers: Vec<Bytes>,
     class: IoClass,
+    max_lag: Duration,
     mut send_permit: Option<OwnedSemaphorePermit>,
     late: oneshot::Sender<Lateness>,
 ) -> Option<StripeGuard> {
@@ -98,10 +96,6 @@ pub(crate) async fn append_stripe(
     };
     let mut appends =
         FuturesUnordered::from_iter(std::iter::zip(layout.columns, cells).map(append_cell));
-    let max_lag = match class {
-        IoClass::Bulk | IoClass::Write => FOREGROUND_MAX_LAG,
-        _ => BACKGROUND_MAX_LAG,
-    };
     let (start_time, mut late, mut maps) = (Instant::now(), Some(late), cluster.watch_map());
     let mut late_time = start_time + GAP_LAG_FACTOR * max_lag;
     let (drive, error) = loop {

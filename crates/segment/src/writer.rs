@@ -25,6 +25,10 @@ use crate::{Reservation, WrittenPiece};
 /// The full stripes of one stream that wait for a grant, for the encoder or for the link. That keeps
 /// each of them busy. With more, the stripes that other writers were granted next would wait for them.
 const MAX_UNSENT_STRIPE_COUNT: usize = 4;
+/// How far one column can trail the others on healthy drives: by a long read and a batch of writes.
+const FOREGROUND_MAX_LAG: Duration = Duration::from_millis(250);
+/// The same for maintenance, which also waits for a whole burst.
+const BACKGROUND_MAX_LAG: Duration = Duration::from_secs(2);
 const HEDGES_PER_STRIPE: f64 = 0.1;
 /// Enough for all pending stripes of a burst when one node goes silent.
 const MAX_HEDGE_BURST: f64 = 16.0;
@@ -41,6 +45,8 @@ struct Inner {
     sessions: Sessions,
     max_stripe_bytes: usize,
     hedge_budget: HedgeBudget,
+    /// The moving average of the appends that were not hedged. Busy drives differ by about as much.
+    append_duration: Mutex<Duration>,
     /// With one permit for each byte of [`MAX_UNSENT_STRIPE_COUNT`] stripes.
     streams: Mutex<BTreeMap<(ShardId, Stream), StreamEntry>>,
 }
@@ -57,6 +63,7 @@ impl SegmentWriter {
                 .max_stripe_payload_bytes(),
             sessions,
             hedge_budget: HedgeBudget::new(HEDGES_PER_STRIPE, MAX_HEDGE_BURST),
+            append_duration: Mutex::default(),
             streams: Mutex::default(),
         }))
     }
@@ -239,6 +246,11 @@ impl<'a> Write<'a> {
         let (grants, cluster) = (self.grants.clone(), self.writer.sessions.cluster().clone());
         let ((capacity_sender, capacity), (late_sender, late)) =
             (oneshot::channel(), oneshot::channel());
+        let min_lag = match class {
+            IoClass::Bulk | IoClass::Write => FOREGROUND_MAX_LAG,
+            _ => BACKGROUND_MAX_LAG,
+        };
+        let max_lag = min_lag.max(2 * *self.writer.append_duration.lock());
         let task = tokio::spawn(async move {
             let is_abandoned = || capacity_sender.is_closed();
             let grant = grants
@@ -259,6 +271,7 @@ impl<'a> Write<'a> {
                 grant.ok()?,
                 buffers,
                 class,
+                max_lag,
                 send_permit,
                 late_sender,
             )
@@ -276,11 +289,13 @@ impl<'a> Write<'a> {
 
     /// Returns `Attempt::Failed` only after a backoff.
     async fn wait_for_append(self, mut append: Append, failure_count: u32) -> Attempt {
+        let start_time = Instant::now();
         let wait_for_hedge = async {
             let lateness = append.late.await.ok()?;
             if !self.writer.hedge_budget.try_take_token() {
                 sleep(lateness.elapsed * UNBUDGETED_HEDGE_DELAY_FACTOR).await;
             }
+            tracing::debug!(elapsed = ?lateness.elapsed, drives = ?lateness.lagging_drives, "hedging a stripe");
             Some(lateness.lagging_drives)
         };
         let result = tokio::select! {
@@ -288,7 +303,10 @@ impl<'a> Write<'a> {
             result = &mut append.result => result,
             Some(lagging_drives) = wait_for_hedge => return Attempt::Late(append.result, lagging_drives),
         };
-        if result.is_none() {
+        if result.is_some() {
+            let mut average = self.writer.append_duration.lock();
+            *average = (3 * *average + start_time.elapsed()) / 4;
+        } else {
             sleep(MAX_RETRY_BACKOFF.min(RETRY_BACKOFF_STEP * failure_count)).await;
         }
         result.map_or(Attempt::Failed, Attempt::Written)

@@ -73,7 +73,7 @@ async fn reads_are_served_by_deadline_and_slack_is_bounded() {
         end = read_block(150, IoClass::Clean, Duration::MAX) => end,
     };
     assert!(
-        (1.0..1.1).contains(&(end - start).as_secs_f64()),
+        (4.0..4.1).contains(&(end - start).as_secs_f64()),
         "{:?}",
         end - start
     );

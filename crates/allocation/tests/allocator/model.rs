@@ -213,6 +213,7 @@ impl Model {
             damaged_columns: 0,
             creation_time: Default::default(),
             write_clock_bytes: 0,
+            loss: Default::default(),
         };
         self.tables.open_segments.insert(layout.id, row);
         Ok(layout)

@@ -12,6 +12,8 @@ use crate::{AllocationId, DriveId, LeaseEpoch, SegmentId, ZoneId, define_request
 pub enum IoClass {
     /// Appends of a mount that streams large files, such as a checkpoint.
     Bulk,
+    /// Appends of flushes below a cell, which alone interrupt a burst.
+    SmallWrite,
     /// Other appends of mounts, and finishes and resets.
     Write,
     Read,

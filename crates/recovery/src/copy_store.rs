@@ -251,7 +251,7 @@ impl CopyStore {
             })?;
         let allocation = self.generate_allocation();
         let request = BindZone {
-is_outer_zone_preferred: false,
+            is_outer_zone_preferred: false,
             drive: drive.id(),
             allocation,
             segment,

@@ -247,7 +247,7 @@ impl<'a> Write<'a> {
         let ((capacity_sender, capacity), (late_sender, late)) =
             (oneshot::channel(), oneshot::channel());
         let min_lag = match class {
-            IoClass::Bulk | IoClass::Write => FOREGROUND_MAX_LAG,
+            IoClass::Bulk | IoClass::SmallWrite | IoClass::Write => FOREGROUND_MAX_LAG,
             _ => BACKGROUND_MAX_LAG,
         };
         let max_lag = min_lag.max(2 * *self.writer.append_duration.lock());

@@ -9,13 +9,14 @@ use std::time::Duration;
 use shinglefs_protocol::drive::IoClass;
 use tokio::time::Instant;
 
-pub(crate) const CLASS_COUNT: usize = 7;
+pub(crate) const CLASS_COUNT: usize = 8;
 /// The leading classes, each of which is a group of its own.
-const WRITE_CLASS_COUNT: usize = 2;
+const WRITE_CLASS_COUNT: usize = 3;
 const OTHER_CLASS_COUNT: usize = CLASS_COUNT - WRITE_CLASS_COUNT;
 /// In the order of [`IoClass`], which breaks ties.
 const CLASSES: [IoClass; CLASS_COUNT] = [
     IoClass::Bulk,
+    IoClass::SmallWrite,
     IoClass::Write,
     IoClass::Read,
     IoClass::UrgentRepair,
@@ -115,14 +116,14 @@ pub(crate) struct Scheduler {
     classes: FairShare<OTHER_CLASS_COUNT>,
     repair_budget: TimeBudget,
     write_burst_budget: TimeBudget,
-    /// When a write of class `Write` last was served or none was queued.
+    /// When a write of class `SmallWrite` last was served or none was queued.
     small_write_time: Instant,
 }
 
 impl Scheduler {
     pub fn new(max_repair_share: f64, now: Instant) -> Self {
         Self {
-            groups: FairShare::new([BULK_WEIGHT, WRITE_WEIGHT, 1.0]),
+            groups: FairShare::new([BULK_WEIGHT, WRITE_WEIGHT, WRITE_WEIGHT, 1.0]),
             classes: FairShare::new(CLASS_WEIGHTS),
             small_write_time: now,
             repair_budget: TimeBudget {
@@ -141,13 +142,13 @@ impl Scheduler {
     pub fn choose_class(&mut self, is_queued: impl Fn(IoClass) -> bool, now: Instant) -> Decision {
         let is_repair_allowed = self.repair_budget.is_available(now);
         let is_ready = |class| is_queued(class) && (class != IoClass::Repair || is_repair_allowed);
-        if !is_queued(IoClass::Write) {
+        if !is_queued(IoClass::SmallWrite) {
             self.small_write_time = now;
         }
         if is_queued(IoClass::Bulk) && self.write_burst_budget.is_available(now) {
             let is_write_due = now >= self.small_write_time + SMALL_WRITE_INTERVAL;
             return Decision::Serve(if is_write_due {
-                IoClass::Write
+                IoClass::SmallWrite
             } else {
                 IoClass::Bulk
             });
@@ -183,7 +184,7 @@ impl Scheduler {
         }
         match class {
             IoClass::Bulk => self.write_burst_budget.charge_time(start, drive_time),
-            IoClass::Write => self.small_write_time = start + drive_time,
+            IoClass::SmallWrite => self.small_write_time = start + drive_time,
             IoClass::Repair => self.repair_budget.charge_time(start, drive_time),
             _ => {}
         }
@@ -231,7 +232,7 @@ mod tests {
     fn write_classes_get_equal_shares_and_no_class_starves() {
         let shares = measure_shares(&CLASSES.map(|class| (class, 12 + 15 * class as u64)));
         for share in &shares[..WRITE_CLASS_COUNT] {
-            assert!((share - 3.0 / 7.0).abs() < 0.01, "{shares:?}");
+            assert!((share - 0.3).abs() < 0.01, "{shares:?}");
         }
         assert!(shares.iter().all(|&share| share > 0.0), "{shares:?}");
     }
@@ -243,7 +244,7 @@ mod tests {
         let batch_time = Duration::from_millis(10);
         for _ in 0..2 {
             let start = now;
-            while scheduler.choose_class(|class| class != IoClass::Write, now)
+            while scheduler.choose_class(|class| class != IoClass::SmallWrite, now)
                 == Decision::Serve(IoClass::Bulk)
             {
                 scheduler.charge_class(IoClass::Bulk, now, batch_time);
@@ -271,7 +272,7 @@ mod tests {
             }
             assert_eq!(
                 scheduler.choose_class(|_| true, now),
-                Decision::Serve(IoClass::Write)
+                Decision::Serve(IoClass::SmallWrite)
             );
             scheduler.charge_class(IoClass::Write, now, batch_time);
             now += batch_time;

@@ -205,6 +205,8 @@ pub(super) fn take_batches(
                 stream,
                 class: if is_burst {
                     IoClass::Bulk
+                } else if is_staged {
+                    IoClass::SmallWrite
                 } else {
                     IoClass::Write
                 },

@@ -8,7 +8,6 @@ use shinglefs_protocol::segment::{Segment, SegmentLayout, Stream, StripeAddress}
 use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, LeaseEpoch, Result};
 use tokio::time::Instant;
 
-use crate::drive_backlog::BacklogShare;
 use crate::{Context, get_next_epoch};
 
 /// A healthy drive completes an append within this time, even behind another shard's burst.
@@ -53,7 +52,8 @@ pub(crate) struct OpenSegment {
     pub epoch: LeaseEpoch,
     pub phase: Phase,
     pub condition: Condition,
-    pub backlog_share: BacklogShare,
+    /// Whether the segment is in its stream's set of healthy segments that share no drive.
+    pub is_active: bool,
     /// The grants that have not ended.
     pub grant_count: usize,
     /// When a writer last had or could expect a grant.
@@ -69,18 +69,13 @@ pub(crate) struct OpenSegment {
 }
 
 impl OpenSegment {
-    pub fn new(
-        layout: SegmentLayout,
-        epoch: LeaseEpoch,
-        backlog_share: BacklogShare,
-        now: Instant,
-    ) -> Self {
+    pub fn new(layout: SegmentLayout, epoch: LeaseEpoch, now: Instant) -> Self {
         Self {
             layout,
             epoch,
             phase: Phase::Writable,
             condition: Condition::Healthy,
-            backlog_share,
+            is_active: false,
             grant_count: 0,
             use_time: now,
             granted_block_count: 0,
@@ -93,11 +88,11 @@ impl OpenSegment {
     }
 
     /// Returns a segment whose stripes an earlier leader granted.
-    pub fn inherit(row: &Segment, backlog_share: BacklogShare, now: Instant) -> Self {
+    pub fn inherit(row: &Segment, now: Instant) -> Self {
         Self {
             phase: Phase::Unfenced(now),
             min_seal_time: now + INHERITED_GRANT_TIMEOUT,
-            ..Self::new(row.layout.clone(), row.epoch, backlog_share, now)
+            ..Self::new(row.layout.clone(), row.epoch, now)
         }
     }
 
@@ -113,6 +108,11 @@ impl OpenSegment {
 
     fn get_row_bytes(&self) -> u64 {
         u64::from(self.layout.data_column_count()) * BLOCK_PAYLOAD_BYTES as u64
+    }
+
+    /// Whether the segment takes stripes now or after its fence.
+    pub fn is_usable(&self, worst: Condition) -> bool {
+        matches!(self.phase, Phase::Writable | Phase::Fencing) && self.condition <= worst
     }
 
     pub fn is_idle(&self, now: Instant) -> bool {
@@ -212,7 +212,7 @@ impl OpenSegment {
     }
 
     /// Recomputes the condition, and closes a segment that cannot recover.
-    pub fn update_condition(&mut self, context: &Context) {
+    pub fn update_condition(&mut self, stream: Stream, context: &Context) {
         let (placer, now) = (&context.placer, context.now);
         if self.get_backlog() == 0 {
             self.progress_time = now;
@@ -221,7 +221,7 @@ impl OpenSegment {
             || self
                 .layout
                 .list_drives()
-                .any(|drive| placer.is_avoided(drive));
+                .any(|drive| placer.is_avoided(drive, stream));
         self.condition = if is_impaired {
             Condition::Impaired
         } else {
@@ -258,7 +258,7 @@ impl OpenSegment {
             && now >= self.use_time + SEALING_IDLE_TIMEOUT;
         let is_needlessly_narrow = row.stream != Stream::Staging
             && self.layout.columns.len() < placer.nodes.get_width()
-            && self.layout.columns.len() < placer.count_unavoided_nodes()
+            && self.layout.columns.len() < placer.count_unavoided_nodes(row.stream)
             && placer.usage.writable_segment_count > 0;
         let max_age = if is_needlessly_narrow {
             OUTAGE_TIMEOUT

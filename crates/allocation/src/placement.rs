@@ -10,6 +10,7 @@ use rand_chacha::ChaCha8Rng;
 use shinglefs_cluster::WritableNodes;
 use shinglefs_protocol::cluster::{ClusterMap, ClusterUsage};
 use shinglefs_protocol::drive::AllocationClass;
+use shinglefs_protocol::segment::Stream;
 use shinglefs_protocol::{DriveId, Error, NodeId};
 use tokio::time::Instant;
 
@@ -19,6 +20,7 @@ const SUSPICION_DURATION: Duration = Duration::from_secs(3);
 const REFUSAL_DURATION: Duration = Duration::from_millis(100);
 
 pub(crate) struct PlacementRequest<'a> {
+    pub stream: Stream,
     /// Only nodes that have a zone for this class are chosen.
     pub class: AllocationClass,
     pub min_column_count: usize,
@@ -34,8 +36,9 @@ pub(crate) struct Placer {
     pub map: Arc<ClusterMap>,
     pub usage: Arc<ClusterUsage>,
     pub nodes: WritableNodes,
-    /// Until when each drive that failed or delayed a request is avoided.
-    suspected_drives: BTreeMap<DriveId, Instant>,
+    /// Until when each drive that failed or delayed a request is avoided. A delay counts only for its
+    /// own stream, because drives serve the streams with different priorities.
+    suspected_drives: BTreeMap<(DriveId, Option<Stream>), Instant>,
     /// The same for each node that did not answer. A bind there would probably fail, so it comes last.
     silent_nodes: BTreeMap<NodeId, Instant>,
     /// Until when each node that failed a bind is not asked again, and its error.
@@ -66,21 +69,29 @@ impl Placer {
         self.refusals.retain(|_, (end_time, _)| now < *end_time);
     }
 
-    pub fn is_avoided(&self, drive: DriveId) -> bool {
-        self.suspected_drives.contains_key(&drive) || self.usage.slow_drives.contains(&drive)
+    pub fn is_avoided(&self, drive: DriveId, stream: Stream) -> bool {
+        [None, Some(stream)]
+            .iter()
+            .any(|&stream| self.suspected_drives.contains_key(&(drive, stream)))
+            || self.usage.slow_drives.contains(&drive)
     }
 
     /// Counts the writable nodes that have a drive that is not avoided.
-    pub fn count_unavoided_nodes(&self) -> usize {
+    pub fn count_unavoided_nodes(&self, stream: Stream) -> usize {
         let is_usable =
-            |drives: &&Vec<DriveId>| drives.iter().any(|&drive| !self.is_avoided(drive));
+            |drives: &&Vec<DriveId>| drives.iter().any(|&drive| !self.is_avoided(drive, stream));
         self.nodes.drives.values().filter(is_usable).count()
     }
 
-    pub fn suspect_drives(&mut self, drives: impl IntoIterator<Item = DriveId>, now: Instant) {
+    pub fn suspect_drives(
+        &mut self,
+        drives: impl IntoIterator<Item = DriveId>,
+        stream: Option<Stream>,
+        now: Instant,
+    ) {
         let entries = drives
             .into_iter()
-            .map(|drive| (drive, now + SUSPICION_DURATION));
+            .map(|drive| ((drive, stream), now + SUSPICION_DURATION));
         self.suspected_drives.extend(entries);
     }
 
@@ -92,10 +103,11 @@ impl Placer {
             self.silent_nodes.insert(node, now + SUSPICION_DURATION);
             self.suspect_drives(
                 self.nodes.drives.get(&node).cloned().unwrap_or_default(),
+                None,
                 now,
             );
         } else if matches!(error, Error::DriveFailed { .. }) {
-            self.suspect_drives([drive], now);
+            self.suspect_drives([drive], None, now);
         }
     }
 
@@ -126,7 +138,9 @@ impl Placer {
         let mut candidates = Vec::new();
         for (&node, all_drives) in &self.nodes.drives {
             let mut drives = all_drives.clone();
-            drives.retain(|&drive| request.are_avoided_drives_allowed || !self.is_avoided(drive));
+            drives.retain(|&drive| {
+                request.are_avoided_drives_allowed || !self.is_avoided(drive, request.stream)
+            });
             let zone_count = self.usage.count_available_zones(node, request.class);
             let column_count = request.node_column_counts.get(&node).copied().unwrap_or(0);
             let used_share = f64::from(column_count) / drives.len() as f64;

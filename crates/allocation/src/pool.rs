@@ -100,9 +100,11 @@ impl Pool {
         }
         let now = context.now;
         if let Some(drives) = &request.lagging_drives {
-            context
-                .placer
-                .suspect_drives(drives.iter().copied().take(PARITY_COLUMN_COUNT), now);
+            context.placer.suspect_drives(
+                drives.iter().copied().take(PARITY_COLUMN_COUNT),
+                Some(self.stream),
+                now,
+            );
             self.segments.update_conditions(context);
         }
         self.waiters
@@ -155,6 +157,7 @@ impl Pool {
     /// Returns the worst condition of the segments that must be used.
     fn open_segments(&mut self, context: &mut Context) -> Condition {
         self.refusal = None;
+        self.segments.activate_segments();
         if self.is_foreground() && context.placer.usage.is_full() {
             return Condition::Healthy;
         }
@@ -245,7 +248,9 @@ impl Pool {
         let min_column_count = match (self.is_foreground(), purpose) {
             (true, Purpose::LastResort) if wait_duration >= narrowing_delay => reduced_width,
             (true, Purpose::LastResort) => width,
-            (true, _) => width.min(placer.count_unavoided_nodes()).max(reduced_width),
+            (true, _) => width
+                .min(placer.count_unavoided_nodes(self.stream))
+                .max(reduced_width),
             (false, Purpose::LastResort) => reduced_width
                 .min(reserved_width.unwrap_or(width))
                 .max(MIN_COLUMN_COUNT),
@@ -254,6 +259,7 @@ impl Pool {
         let max_column_count = self.get_max_width(context);
         let is_last_resort = purpose == Purpose::LastResort;
         let request = PlacementRequest {
+            stream: self.stream,
             // The reserve is never spent on avoiding a drive (I13).
             class: if is_last_resort {
                 self.stream.allocation_class()
@@ -262,7 +268,7 @@ impl Pool {
             },
             min_column_count: match purpose {
                 Purpose::Throughput => max_column_count
-                    .min(placer.count_unavoided_nodes())
+                    .min(placer.count_unavoided_nodes(self.stream))
                     .max(min_column_count),
                 _ => min_column_count,
             }
@@ -273,8 +279,13 @@ impl Pool {
             node_column_counts: &self.segments.count_node_columns(context),
         };
         let columns = context.placer.choose_nodes(&request)?;
-        self.segments
-            .start_open(columns, get_condition(purpose), wait_duration, context);
+        self.segments.start_open(
+            columns,
+            get_condition(purpose),
+            request.is_disjoint,
+            wait_duration,
+            context,
+        );
         Ok(())
     }
 

@@ -1,6 +1,6 @@
 //! The open segments of one stream, and the grants that writers hold on them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use shinglefs_protocol::grant::{GrantEvent, GrantId, GrantStripe, GrantedStripe};
@@ -10,7 +10,6 @@ use shinglefs_protocol::{
 };
 use tokio::time::Instant;
 
-use crate::drive_backlog::DriveBacklogs;
 use crate::open_segment::{Condition, OpenSegment, Phase};
 use crate::{Context, FenceTask, OpenTask, ShardTables, Task, get_next_epoch};
 
@@ -52,9 +51,10 @@ pub(crate) struct SegmentSet {
     openings: BTreeMap<u64, Opening>,
     last_opening_sequence: u64,
     grants: BTreeMap<GrantId, Grant>,
-    backlogs: DriveBacklogs,
     /// Whether a further disjoint segment was refused, and no drive has become unused since.
     pub is_saturated: bool,
+    /// Whether a segment may have become usable or unusable since [`Self::activate_segments`].
+    has_changed: bool,
 }
 
 impl SegmentSet {
@@ -65,8 +65,8 @@ impl SegmentSet {
             openings: BTreeMap::new(),
             last_opening_sequence: 0,
             grants: BTreeMap::new(),
-            backlogs: DriveBacklogs::default(),
             is_saturated: false,
+            has_changed: false,
         }
     }
 
@@ -79,15 +79,34 @@ impl SegmentSet {
     }
 
     pub fn inherit_segment(&mut self, row: &Segment, now: Instant) {
-        let share = self.backlogs.create_share(&row.layout);
         self.segments
-            .insert(row.layout.id, OpenSegment::inherit(row, share, now));
+            .insert(row.layout.id, OpenSegment::inherit(row, now));
     }
 
     fn list_usable_segments(&self, worst: Condition) -> impl Iterator<Item = &OpenSegment> {
-        self.iter().filter(move |segment| {
-            matches!(segment.phase, Phase::Writable | Phase::Fencing) && segment.condition <= worst
-        })
+        self.iter().filter(move |segment| segment.is_usable(worst))
+    }
+
+    /// Extends the active segments to a maximal set. The others wait until their drives are unused,
+    /// because one that overlaps several active segments would slow all of them.
+    pub fn activate_segments(&mut self) {
+        if !std::mem::take(&mut self.has_changed) {
+            return;
+        }
+        self.is_saturated = false;
+        let mut segments = Vec::from_iter(self.segments.values_mut());
+        segments.sort_by_key(|segment| !segment.is_active);
+        let mut used_drives = BTreeSet::new();
+        for segment in segments {
+            segment.is_active = segment.is_usable(Condition::Healthy)
+                && segment
+                    .layout
+                    .list_drives()
+                    .all(|drive| !used_drives.contains(&drive));
+            if segment.is_active {
+                used_drives.extend(segment.layout.list_drives());
+            }
+        }
     }
 
     /// Returns the backlog at which the next stripe is worth another segment: a quarter cell, which takes
@@ -123,35 +142,48 @@ impl SegmentSet {
     }
 
     fn list_used_drives(&self) -> impl Iterator<Item = DriveId> {
-        (self.list_usable_segments(Condition::Healthy))
+        self.iter()
+            .filter(|segment| segment.is_active)
             .flat_map(|segment| segment.layout.list_drives())
     }
 
+    /// Counts the columns of the active segments and the running opens on each node.
     pub fn count_node_columns(&self, context: &Context) -> BTreeMap<NodeId, u32> {
         let nodes = self
             .list_used_drives()
             .filter_map(|drive| context.placer.find_node(drive));
-        count_values(
-            nodes.chain(
-                self.openings
-                    .values()
-                    .flat_map(|opening| opening.nodes.iter().copied()),
-            ),
-        )
+        let opening_nodes = self
+            .openings
+            .values()
+            .flat_map(|opening| opening.nodes.iter().copied());
+        let mut counts = BTreeMap::new();
+        nodes
+            .chain(opening_nodes)
+            .for_each(|node| *counts.entry(node).or_default() += 1);
+        counts
     }
 
     pub fn start_open(
         &mut self,
         columns: Vec<(NodeId, Vec<DriveId>)>,
         condition: Condition,
+        is_disjoint: bool,
         wait_duration: Duration,
         context: &mut Context,
     ) {
-        let segment_counts = count_values(self.list_used_drives());
-        let add_count = |drive| (drive, segment_counts.get(&drive).copied().unwrap_or(0));
-        let (nodes, columns) = (columns.into_iter())
-            .map(|(node, drives)| (node, drives.into_iter().map(add_count).collect()))
-            .unzip();
+        let used_drives = BTreeSet::from_iter(self.list_used_drives());
+        let mark_drives = |(node, drives): (NodeId, Vec<DriveId>)| {
+            let marked = drives
+                .into_iter()
+                .map(|drive| (drive, used_drives.contains(&drive)));
+            (
+                node,
+                marked
+                    .filter(|&(_, is_used)| !(is_disjoint && is_used))
+                    .collect(),
+            )
+        };
+        let (nodes, columns) = columns.into_iter().map(mark_drives).unzip();
         self.last_opening_sequence += 1;
         self.openings.insert(
             self.last_opening_sequence,
@@ -181,10 +213,10 @@ impl SegmentSet {
         let Some(layout) = layout else {
             return self.update_conditions(context);
         };
-        let share = self.backlogs.create_share(&layout);
-        let mut segment = OpenSegment::new(layout, task.epoch, share, context.now);
-        segment.update_condition(context);
+        let mut segment = OpenSegment::new(layout, task.epoch, context.now);
+        segment.update_condition(self.stream, context);
         self.segments.insert(segment.layout.id, segment);
+        self.has_changed = true;
     }
 
     pub fn finish_fence(&mut self, id: SegmentId, results: &[Result<u32>], context: &mut Context) {
@@ -198,7 +230,7 @@ impl SegmentSet {
         Some(self.grants.get(&id)?.stripe.clone())
     }
 
-    /// Returns the writable segment whose drives have the least to do, or the oldest of equals.
+    /// Returns the writable segment with the smallest backlog, or the oldest of equals.
     /// The cleaner fills its segments in order, so that only the last one has a tail.
     /// If `waiter_count` segments are about to be opened, the waiters do not queue behind a full cell.
     pub fn choose_segment(
@@ -215,15 +247,17 @@ impl SegmentSet {
         };
         let max_backlog = max_cell_count * context.placer.map.parameters.max_cell_block_count();
         let is_ordered = matches!(self.stream, Stream::Survivor(_));
-        let candidates = self.list_usable_segments(worst).filter_map(|segment| {
-            let backlog = self
-                .backlogs
-                .get_max_backlog(&segment.backlog_share)
-                .max(segment.get_backlog());
-            let rank = (segment.condition, if is_ordered { 0 } else { backlog });
-            (segment.phase == Phase::Writable && backlog < max_backlog).then_some((rank, segment))
+        let candidates = self.list_usable_segments(worst).filter(|segment| {
+            (segment.is_active || is_ordered || worst != Condition::Healthy)
+                && segment.phase == Phase::Writable
+                && segment.get_backlog() < max_backlog
         });
-        Some(candidates.min_by_key(|(rank, _)| *rank)?.1)
+        candidates.min_by_key(|segment| {
+            (
+                segment.condition,
+                if is_ordered { 0 } else { segment.get_backlog() },
+            )
+        })
     }
 
     pub fn grant_stripe(
@@ -299,7 +333,6 @@ impl SegmentSet {
         }
         self.segments.retain(|&id, segment| {
             let Some(row) = tables.find_open_segment(id) else {
-                self.backlogs.set_share(&mut segment.backlog_share, 0);
                 return false;
             };
             segment.record_durable_blocks(row.committed_block_count, now);
@@ -318,10 +351,10 @@ impl SegmentSet {
 
     /// Reassesses every segment, and starts the fences and seals that are due.
     pub fn update_conditions(&mut self, context: &mut Context) {
-        self.is_saturated = false;
+        self.has_changed = true;
         let mut sealed_segments = Vec::new();
         self.segments.retain(|&id, segment| {
-            segment.update_condition(context);
+            segment.update_condition(self.stream, context);
             if segment.start_fence(context) {
                 let (stream, layout, epoch) = (self.stream, segment.layout.clone(), segment.epoch);
                 context.tasks.push(Task::Fence(FenceTask {
@@ -332,10 +365,8 @@ impl SegmentSet {
             }
             let is_sealed = segment.is_sealable(context.now);
             if is_sealed {
-                segment.condition = Condition::Unavailable;
                 sealed_segments.push(id);
             }
-            update_backlog(&mut self.backlogs, segment);
             !is_sealed
         });
         if !sealed_segments.is_empty() {
@@ -349,21 +380,9 @@ impl SegmentSet {
         change: impl FnOnce(&mut OpenSegment) -> T,
     ) -> Option<T> {
         let segment = self.segments.get_mut(&id)?;
+        let phase = segment.phase;
         let result = change(segment);
-        update_backlog(&mut self.backlogs, segment);
-        self.is_saturated &= segment.phase == Phase::Writable;
+        self.has_changed |= segment.phase != phase;
         Some(result)
     }
-}
-
-/// The backlog of a segment that is not healthy waits for one or two drives, and the others are idle.
-fn update_backlog(backlogs: &mut DriveBacklogs, segment: &mut OpenSegment) {
-    let block_count = segment.get_backlog() * u32::from(segment.condition == Condition::Healthy);
-    backlogs.set_share(&mut segment.backlog_share, block_count);
-}
-
-fn count_values<T: Ord>(values: impl Iterator<Item = T>) -> BTreeMap<T, u32> {
-    let mut counts = BTreeMap::new();
-    values.for_each(|value| *counts.entry(value).or_default() += 1);
-    counts
 }

@@ -19,7 +19,7 @@ pub struct OpenTask {
     pub stream: Stream,
     pub epoch: LeaseEpoch,
     /// The `BindNodeZone::drives` of each column.
-    pub columns: Vec<Vec<(DriveId, u32)>>,
+    pub columns: Vec<Vec<(DriveId, bool)>>,
     /// How long the oldest request has waited.
     pub wait_duration: Duration,
 }

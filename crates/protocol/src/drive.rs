@@ -71,9 +71,8 @@ pub struct BindZone {
 /// Like [`BindZone`], but the node chooses the drive.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BindNodeZone {
-    /// The drives to choose from, each with the number of open segments that the shard has there
-    /// for `stream`.
-    pub drives: Vec<(DriveId, u32)>,
+    /// The drives to choose from, each with whether the shard already writes `stream` there.
+    pub drives: Vec<(DriveId, bool)>,
     /// Its id is also the allocation id.
     pub segment: SegmentId,
     pub column: u8,

@@ -49,12 +49,12 @@ impl DriveChooser {
             (bind.segment.shard(), bind.stream) == (request.segment.shard(), request.stream)
         };
         let mut drives = request.drives.clone();
-        drives.sort_by_cached_key(|&(drive, segment_count)| {
+        drives.sort_by_cached_key(|&(drive, is_used)| {
             let report = find_report(drive).unwrap_or_default();
             let binds =
                 (self.binds.iter().take_while(is_recent)).filter(|bind| bind.drive == drive);
             (
-                segment_count as usize + binds.clone().filter(is_sibling).count(),
+                usize::from(is_used) + binds.clone().filter(is_sibling).count(),
                 binds.count() + report.write_load.round() as usize,
                 Reverse(report.empty_zone_count),
             )

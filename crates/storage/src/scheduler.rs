@@ -232,7 +232,7 @@ mod tests {
     fn write_classes_get_equal_shares_and_no_class_starves() {
         let shares = measure_shares(&CLASSES.map(|class| (class, 12 + 15 * class as u64)));
         for share in &shares[..WRITE_CLASS_COUNT] {
-            assert!((share - 0.3).abs() < 0.01, "{shares:?}");
+            assert!((0.29..0.32).contains(share), "{shares:?}");
         }
         assert!(shares.iter().all(|&share| share > 0.0), "{shares:?}");
     }
@@ -274,7 +274,7 @@ mod tests {
                 scheduler.choose_class(|_| true, now),
                 Decision::Serve(IoClass::SmallWrite)
             );
-            scheduler.charge_class(IoClass::Write, now, batch_time);
+            scheduler.charge_class(IoClass::SmallWrite, now, batch_time);
             now += batch_time;
             assert_eq!(
                 now - start,

@@ -172,7 +172,7 @@ impl Model {
     ) -> Result<SegmentLayout, Vec<(DriveId, Error)>> {
         let allocation = AllocationId::new(ShardId::ROOT, 1, self.generate_id().0);
         let class = task.stream.allocation_class();
-        let count_spare_zones = |&(drive, _): &(DriveId, u32)| {
+        let count_spare_zones = |&(drive, _): &(DriveId, bool)| {
             let report = &self.reports[drive.0 as usize];
             report
                 .empty_zone_count
@@ -183,7 +183,7 @@ impl Model {
             let usable_drives = drives.iter().filter(|entry| count_spare_zones(entry) > 0);
             let best = usable_drives.min_by_key(|entry| {
                 (
-                    entry.1 + u32::from(bound_drives.contains(&entry.0)),
+                    entry.1 || bound_drives.contains(&entry.0),
                     Reverse(count_spare_zones(entry)),
                 )
             });

@@ -115,7 +115,7 @@ impl ShardLeader {
         let (allocation, _pending_guard) = self.issue_allocation();
         let OpenTask { stream, epoch, .. } = *task;
         let segment = SegmentId(allocation.0);
-        let create_bind = |(column, drives): (u8, &Vec<(DriveId, u32)>)| {
+        let create_bind = |(column, drives): (u8, &Vec<(DriveId, bool)>)| {
             (
                 drives[0].0,
                 BindNodeZone {

@@ -59,7 +59,9 @@ fn wrong_parity_with_valid_crc_is_found_and_repaired() {
     }
     cluster.run_on_admin(async |auditor| auditor.scrub_drives().await);
     cluster.run_for(Duration::from_secs(5));
-    assert_eq!(cluster.observer.get_event_count("ReplaceColumn"), 2);
+    let repaired_columns = list_live_segments(&mut cluster).remove(0).layout.columns;
+    let moved_columns = (0..10).filter(|&column| repaired_columns[column] != columns[column]);
+    assert_eq!(Vec::from_iter(moved_columns), [8, 9]);
     for &location in &columns[..2] {
         find_drive(&cluster, location).inject_fault(Fault::DeadDrive);
     }

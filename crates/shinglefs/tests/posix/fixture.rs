@@ -4,7 +4,6 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
@@ -13,62 +12,86 @@ use memmap2::MmapMut;
 use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rustix::io::Errno;
-use shinglefs_bench::{ClusterOptions, LocalCluster};
+use shinglefs_bench::{Admin, ClusterOptions, LocalCluster};
 use shinglefs_protocol::InodeId;
+use tempfile::TempDir;
 
+use crate::mount::Mount;
+
+pub const BINARY_PATH: &str = env!("CARGO_BIN_EXE_shinglefs");
+/// Names a directory with the `mount.toml` and `admin.toml` of a running cluster, which the tests then use.
+pub const CLUSTER_VARIABLE: &str = "SHINGLEFS_TEST_CLUSTER";
 pub const MOUNT_COUNT: usize = 3;
 const WAIT_TIMEOUT: Duration = Duration::from_secs(90);
 /// Longer than the time for which a mount keeps creating directories on one shard.
 const SHARD_BATCH_TIMEOUT: Duration = Duration::from_millis(300);
 
 pub struct Fixture {
-    cluster: LocalCluster,
+    mounts: Vec<Mount>,
+    /// It holds the mount points.
+    pub directory: TempDir,
+    pub config_directory: PathBuf,
+    /// `None` with [`CLUSTER_VARIABLE`].
+    pub cluster: Option<LocalCluster>,
 }
 
 /// One test's directory. Its subdirectories `a` and `b` are on different shards.
 pub struct Workspace<'a> {
-    pub cluster: &'a LocalCluster,
-    name: &'a str,
-}
-
-/// Gives each mount in `SHINGLEFS_ISOLATED_MOUNTS` its own pid namespace. Root's default is mount 1.
-fn isolate_mounts(binary: &Path, directory: &Path) -> Result<()> {
-    let default = if rustix::process::geteuid().is_root() {
-        "1"
-    } else {
-        ""
-    };
-    let mounts = std::env::var("SHINGLEFS_ISOLATED_MOUNTS").unwrap_or(default.into());
-    let script = include_str!("../../../../tests/posix/isolate-mounts");
-    let mut command = Command::new("sh");
-    command
-        .args(["-c", script, "isolate-mounts"])
-        .args([binary, directory]);
-    let status = command.args(mounts.split_whitespace()).status()?;
-    ensure!(status.success(), "isolate-mounts {mounts} failed: {status}");
-    Ok(())
+    pub fixture: &'a Fixture,
+    pub mounts: &'a [Mount],
+    pub name: &'a str,
 }
 
 impl Fixture {
+    /// The mounts in `SHINGLEFS_ISOLATED_MOUNTS` get their own pid namespaces. Root's default is mount 1.
     pub fn start() -> Result<Self> {
+        let directory = tempfile::tempdir()?;
+        fs::set_permissions(&directory, fs::Permissions::from_mode(0o755))?;
         let options = ClusterOptions {
             drives_per_node: 1,
             zones_per_drive: 96,
             zone_size_bytes: 1 << 20,
-            mount_count: MOUNT_COUNT,
+            mount_count: 0,
             ..ClusterOptions::default()
         };
-        let directory = tempfile::tempdir()?.keep();
-        fs::set_permissions(&directory, fs::Permissions::from_mode(0o755))?;
-        let binary = Path::new(env!("CARGO_BIN_EXE_shinglefs"));
-        let cluster = LocalCluster::start(binary, &directory, options)?;
-        isolate_mounts(binary, cluster.directory())?;
-        Ok(Self { cluster })
+        let (cluster, config_directory) = match std::env::var_os(CLUSTER_VARIABLE) {
+            Some(path) => (None, path.into()),
+            None => {
+                let path = directory.path().join("cluster");
+                (
+                    Some(LocalCluster::start(BINARY_PATH.as_ref(), &path, options)?),
+                    path,
+                )
+            }
+        };
+        let is_isolated = |index: usize| match std::env::var("SHINGLEFS_ISOLATED_MOUNTS") {
+            Ok(indexes) => indexes
+                .split_whitespace()
+                .any(|word| word.parse() == Ok(index)),
+            Err(_) => index == 1 && rustix::process::geteuid().is_root(),
+        };
+        let start_mount = |index: usize| {
+            Mount::start(
+                config_directory.join("mount.toml"),
+                directory.path().join(index.to_string()),
+                is_isolated(index),
+            )
+        };
+        let mounts = (0..MOUNT_COUNT).map(start_mount).collect::<Result<_>>()?;
+        Ok(Self {
+            mounts,
+            directory,
+            config_directory,
+            cluster,
+        })
     }
 
     pub fn create_workspace<'a>(&'a self, name: &'a str) -> Result<Workspace<'a>> {
-        let cluster = &self.cluster;
-        let workspace = Workspace { cluster, name };
+        let workspace = Workspace {
+            fixture: self,
+            mounts: &self.mounts,
+            name,
+        };
         let create_directory = |name| -> Result<_> {
             let path = workspace.get_path(0, name);
             fs::create_dir_all(&path)?;
@@ -89,8 +112,7 @@ impl Fixture {
 
 impl Workspace<'_> {
     pub fn get_path(&self, mount: usize, relative_path: impl AsRef<Path>) -> PathBuf {
-        let mount_path = self.cluster.mount_path(mount);
-        mount_path.join(self.name).join(relative_path)
+        self.mounts[mount].path.join(self.name).join(relative_path)
     }
 
     /// Opens a file for reading and writing, and creates it if it is absent.
@@ -101,7 +123,11 @@ impl Workspace<'_> {
     }
 
     pub fn get_live_bytes(&self) -> Result<u64> {
-        Ok(self.cluster.admin().get_status()?.live_bytes)
+        let admin = Admin {
+            binary: BINARY_PATH.into(),
+            config: self.fixture.config_directory.join("admin.toml"),
+        };
+        Ok(admin.get_status()?.live_bytes)
     }
 }
 

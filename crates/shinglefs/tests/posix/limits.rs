@@ -66,7 +66,9 @@ pub fn full_filesystem_reports_enospc_and_recovers(workspace: &Workspace) -> Res
     mapped.set_len(4 * content.len() as u64)?;
     let mut mapping = map_shared(&mapped)?;
     drop(mapped);
-    let max_file_count = workspace.cluster.options().raw_capacity_bytes() / content.len() as u64;
+    let statistics = rustix::fs::statvfs(&mapped_path)?;
+    // More than the drives hold, parity included.
+    let max_file_count = 2 * statistics.f_blocks * statistics.f_frsize / content.len() as u64;
     let failure =
         (0..max_file_count).find_map(|index| Some((index, get_errno(write_file(index))?)));
     let (file_count, errno) = failure.expect("the files exceed the capacity");

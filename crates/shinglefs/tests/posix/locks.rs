@@ -160,8 +160,8 @@ pub fn session_expiry_releases_locks_and_fails_buffered_writes(
     let mut next_holder = workspace.open_writable(0, "a/paused")?;
     let waiter = workspace.open_writable(0, "b/killed")?;
     paused_holder.write_all(b"stale")?;
-    workspace.cluster.pause_mount(1)?;
-    workspace.cluster.kill_mount(2)?;
+    workspace.mounts[1].pause_process()?;
+    workspace.mounts[2].end_process(rustix::process::Signal::KILL)?;
     drop(killed_holder);
 
     assert!(next_holder.try_lock().is_err());
@@ -171,8 +171,8 @@ pub fn session_expiry_releases_locks_and_fails_buffered_writes(
     });
     next_holder.write_all(b"fresh")?;
     next_holder.sync_all()?;
-    workspace.cluster.resume_mount(1)?;
-    workspace.cluster.start_missing_processes()?;
+    workspace.mounts[1].resume_process()?;
+    workspace.mounts[2].restart_process()?;
     result?;
 
     assert_eq!(get_errno(paused_holder.sync_all()), Some(Errno::IO));

@@ -9,6 +9,7 @@ mod limits;
 mod locks;
 mod mappings;
 mod model;
+mod mount;
 mod namespace;
 mod renames;
 mod scheduling;
@@ -20,7 +21,7 @@ use std::sync::{Arc, OnceLock};
 
 use libtest_mimic::{Arguments, Trial};
 
-use fixture::{Fixture, Workspace};
+use fixture::{CLUSTER_VARIABLE, Fixture, Workspace};
 
 type TestFunction = fn(&Workspace) -> anyhow::Result<()>;
 
@@ -137,7 +138,10 @@ fn main() -> ExitCode {
                 .and_then(|workspace| run_test(&workspace))
                 .map_err(|error| format!("{error:?}").into())
         })
-        .with_ignored_flag(ROOT_TESTS.contains(&name) && !rustix::process::geteuid().is_root())
+        .with_ignored_flag(
+            ROOT_TESTS.contains(&name) && !rustix::process::geteuid().is_root()
+                || name.starts_with("stalls::") && std::env::var_os(CLUSTER_VARIABLE).is_some(),
+        )
     });
     let arguments = Arguments {
         test_threads: Some(1),

@@ -64,9 +64,9 @@ pub fn open_never_fails_during_rename_over_on_stalling_mount(workspace: &Workspa
     read_during_rename_over(workspace, || {
         for run_time_us in [20_000, 500, 1000, 1500, 2000, 3000] {
             std::thread::sleep(Duration::from_micros(run_time_us));
-            workspace.cluster.pause_mount(1)?;
+            workspace.mounts[1].pause_process()?;
             std::thread::sleep(Duration::from_millis(1200));
-            workspace.cluster.resume_mount(1)?;
+            workspace.mounts[1].resume_process()?;
         }
         Ok(())
     })

@@ -56,9 +56,9 @@ pub fn seek_to_end_sees_growth_although_older_reply_is_applied_late(
     workspace: &Workspace,
 ) -> Result<()> {
     let (cpu_index, barrier) = (sched_getcpu(), Barrier::new(2));
-    let (cluster, local) = (workspace.cluster, workspace.open_writable(0, "a/file")?);
+    let local = workspace.open_writable(0, "a/file")?;
     let remote = workspace.open_writable(1, "a/file")?;
-    cluster.pause_mount(0)?;
+    workspace.mounts[0].pause_process()?;
     run_threads(3, |index| match index {
         0 => {
             pin_thread(cpu_index)?;
@@ -68,19 +68,21 @@ pub fn seek_to_end_sees_growth_although_older_reply_is_applied_late(
             std::thread::sleep(Duration::from_millis(100));
             let result = occupy_cpu(cpu_index, || {
                 barrier.wait();
-                cluster.resume_mount(0)
+                workspace.mounts[0].resume_process()
             });
             std::thread::sleep(Duration::from_millis(100));
             barrier.wait();
             // Also after an error, because the other threads would wait forever.
-            result.and(cluster.resume_mount(0))
+            result.and(workspace.mounts[0].resume_process())
         }
         _ => {
             avoid_cpu(cpu_index)?;
             barrier.wait();
             std::thread::sleep(Duration::from_millis(100));
             let result = remote.set_len(100);
-            let result = result.map_err(Into::into).and(cluster.pause_mount(0));
+            let result = result
+                .map_err(Into::into)
+                .and(workspace.mounts[0].pause_process());
             let offset = std::thread::scope(|scope| {
                 scope.spawn(|| barrier.wait());
                 (&local).seek(SeekFrom::End(0))

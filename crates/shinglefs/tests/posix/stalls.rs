@@ -2,12 +2,12 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt};
-use std::process::Command;
 
-use anyhow::{Result, ensure};
-use rustix::process::{Pid, Signal, kill_process};
+use anyhow::{Context, Result, ensure};
+use rustix::process::Pid;
 
 use crate::fixture::{Workspace, assert_same_bytes, read_all, run_threads, wait_until};
+use crate::mount::Mount;
 
 const WRITER_COUNT: usize = 160;
 /// One request, at any alignment.
@@ -15,7 +15,7 @@ const WRITE_BYTES: usize = 1020 << 10;
 /// The write buffer, and the default memory for stalled writes.
 const MEMORY_BYTES: u64 = (32 + 64) << 20;
 
-fn count_spilled_bytes(process_id: u32) -> Result<u64> {
+fn count_spilled_bytes(process_id: Pid) -> Result<u64> {
     let links = fs::read_dir(format!("/proc/{process_id}/fd"))?;
     let files = links.filter_map(|link| fs::metadata(link.ok()?.path()).ok());
     Ok(files
@@ -25,28 +25,22 @@ fn count_spilled_bytes(process_id: u32) -> Result<u64> {
 }
 
 pub fn stalled_writers_delay_no_reader_and_stay_within_memory(workspace: &Workspace) -> Result<()> {
-    let cluster = workspace.cluster;
-    let [default_path, config_path, mount_point] =
-        ["mount.toml", "stalling.toml", "stalling"].map(|name| cluster.directory().join(name));
+    let fixture = workspace.fixture;
+    let cluster = fixture
+        .cluster
+        .as_ref()
+        .context("the nodes run elsewhere")?;
+    let [default_path, config_path] =
+        ["mount.toml", "stalling.toml"].map(|name| fixture.config_directory.join(name));
     let mut config: toml::Table = fs::read_to_string(default_path)?.parse()?;
     config["mount_settings"] = toml::toml! { write_buffer = "32MiB" }.into();
     fs::write(&config_path, config.to_string())?;
-    fs::create_dir(&mount_point)?;
-    let mut command = Command::new(env!("CARGO_BIN_EXE_shinglefs"));
-    command
-        .args(["mount", "--config"])
-        .args([&config_path, &mount_point]);
-    let log = File::create(cluster.directory().join("logs/stalling.log"))?;
-    let process = scopeguard::guard(command.stderr(log).spawn()?, |mut process| {
-        kill_process(Pid::from_child(&process), Signal::TERM).expect("it is a child");
-        process.wait().expect("it is a child");
-    });
-    let directory = mount_point.join(
-        workspace
-            .get_path(0, "a")
-            .strip_prefix(cluster.mount_path(0))?,
-    );
-    wait_until("the mount has started", || Ok(directory.exists()))?;
+    let mount = Mount::start(
+        config_path,
+        fixture.directory.path().join("stalling"),
+        false,
+    )?;
+    let directory = mount.path.join(workspace.name).join("a");
 
     let create_file = |index: usize| File::create_new(directory.join(index.to_string()));
     let files = (0..=WRITER_COUNT)
@@ -73,7 +67,7 @@ pub fn stalled_writers_delay_no_reader_and_stay_within_memory(workspace: &Worksp
             return Ok(writer.write_all_at(&content[index..][..WRITE_BYTES], 0)?);
         }
         let result = wait_until("the data above the memory limit is spilled", || {
-            let is_spilled = count_spilled_bytes(process.id())? + MEMORY_BYTES
+            let is_spilled = count_spilled_bytes(mount.get_pid())? + MEMORY_BYTES
                 >= (WRITER_COUNT * WRITE_BYTES) as u64;
             let mut buffer = [0; 8];
             reader.read_exact_at(&mut buffer, 0)?;

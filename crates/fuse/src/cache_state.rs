@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use shinglefs_client::Fingerprint;
 
 /// A thread applies a reply when it next runs, which on a busy CPU is after a few scheduler ticks.
-pub const REPLY_DELAY: Duration = Duration::from_millis(20);
+pub const REPLY_DELAY: Duration = Duration::from_millis(15);
 
 /// How a handle can use the kernel's pages.
 #[derive(Clone, Copy)]
@@ -37,6 +37,8 @@ pub struct CacheState {
     fill_count: u64,
     /// No cached page has padding below this offset.
     padding_offset: u64,
+    /// When the latest fill of a padded page through a cached handle ended.
+    pub padding_time: Option<Instant>,
     /// The kernel's size is at least this.
     min_size_bytes: u64,
     /// The latest distinct sizes that the kernel was told, newest first.

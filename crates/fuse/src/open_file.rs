@@ -90,11 +90,15 @@ impl OpenFile {
         if end_offset == range.end {
             return Ok(buffers);
         }
+        let is_reader = self.mode.is_cached && !self.mode.is_mappable;
         // After a truncation, the kernel takes its size from a short fill. If anything else has changed
         // the inode since the request, it returns the padding as data instead.
         let (is_size_restored, is_truncating) = {
             let mut state = self.cache.state.lock();
             state.limit_size(end_offset);
+            if is_reader {
+                state.padding_time = Some(Instant::now());
+            }
             (
                 end_offset < written_size_bytes && state.has_append_after(start_time),
                 state.is_truncating(),
@@ -108,7 +112,7 @@ impl OpenFile {
         {
             return Err(Errno::ENODATA.into());
         }
-        if self.mode.is_cached && !self.mode.is_mappable {
+        if is_reader {
             if is_truncating {
                 tokio::time::sleep(REPLY_DELAY).await;
             } else if is_size_restored {

@@ -17,7 +17,7 @@ use shinglefs_protocol::InodeId;
 use shinglefs_protocol::file::Attributes;
 use tokio::sync::RwLock;
 
-use crate::cache_state::CacheState;
+use crate::cache_state::{CacheState, REPLY_DELAY};
 use crate::convert::{RequestResult, run_blocking};
 use crate::kernel::Kernel;
 
@@ -77,7 +77,7 @@ impl PageCache {
         let Some(padding_offset) = padding_offset else {
             return Ok(());
         };
-        self.drop_pages(padding_offset..size_bytes).await?;
+        self.drop_padding(padding_offset..size_bytes).await?;
         let cache = self.clone();
         run_blocking(move || {
             let _guard = cache.size_lock.blocking_read();
@@ -144,6 +144,17 @@ impl PageCache {
     pub async fn collect_stores(&self, range: Range<u64>) -> RequestResult<()> {
         if self.may_have_stores() {
             self.drop_pages(range).await?;
+        }
+        Ok(())
+    }
+
+    /// Drops the pages of `range` before the size rises to its end. A read takes its page before it
+    /// loads the size, so one that has just received the padded page gets time to finish.
+    pub async fn drop_padding(&self, range: Range<u64>) -> RequestResult<()> {
+        self.drop_pages(range).await?;
+        let padding_time = self.state.lock().padding_time;
+        if let Some(delay) = padding_time.and_then(|time| REPLY_DELAY.checked_sub(time.elapsed())) {
+            tokio::time::sleep(delay).await;
         }
         Ok(())
     }

@@ -68,7 +68,7 @@ async fn drop_written_pages(
         .lock()
         .record_write_end(range.end, is_append);
     let affected_range = open.cache.state.lock().get_affected_range(range);
-    open.cache.drop_pages(affected_range).await?;
+    open.cache.drop_padding(affected_range).await?;
     open.cache.state.lock().finish_write(range.end, is_append);
     Ok(())
 }

@@ -58,9 +58,10 @@ add_modules() {
 
 # Usage: boot_machine TIMEOUT_SECONDS MEMORY_MIB [QEMU_ARGUMENT...]. Fails unless /init prints "kernel tests passed".
 # QEMU_ACCELERATOR=kvm is faster, where the host supports it.
+# The emulation of cmpxchg16b in qemu 7.2 can corrupt the flags, and so crash the kernel.
 boot_machine() {
     (cd "$root_directory" && find . | cpio --create --format=newc --owner=0:0 --quiet) > "$machine_directory/initrd"
-    timeout "$1" qemu-system-x86_64 -accel "${QEMU_ACCELERATOR:-tcg}" -cpu max -smp 4 -m "$2" "${@:3}" \
+    timeout "$1" qemu-system-x86_64 -accel "${QEMU_ACCELERATOR:-tcg}" -cpu max,cx16=off -smp 4 -m "$2" "${@:3}" \
         -nodefaults -display none -no-reboot -serial stdio -kernel "$kernel_image" \
         -initrd "$machine_directory/initrd" -append 'console=ttyS0 quiet panic=-1 tsc=reliable mitigations=off' < /dev/null |
         tee "$machine_directory/console.log"

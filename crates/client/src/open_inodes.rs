@@ -36,6 +36,7 @@ pub(crate) struct OpenInode {
     pub mapped_pages: MappedPages,
     /// Set if a mapped page could not be merged with another mount's change.
     pub has_lost_stores: AtomicBool,
+    pub has_small_read_cache: AtomicBool,
     is_writable: AtomicBool,
     /// Keeps the inode alive on its shard after its last link is removed.
     _handle: OpenHandle,
@@ -81,6 +82,7 @@ impl Client {
                 locks: LockState::default(),
                 mapped_pages: MappedPages::default(),
                 has_lost_stores: AtomicBool::new(false),
+                has_small_read_cache: AtomicBool::new(false),
                 is_writable: AtomicBool::new(false),
                 _handle: handle,
             }),

@@ -164,12 +164,12 @@ impl FileHandles {
         Ok(file)
     }
 
-    /// A file that this mount writes bypasses the page cache, so that its writes need no invalidation.
+    /// A volatile file bypasses the page cache: its followers are then exact, and delay no writer.
     /// Where that forbids shared mappings, only the handles that need it do: the kernel would split a
     /// cached append at a page boundary.
-    fn select_mode(&self, inode: InodeId, flags: OpenFlags) -> HandleMode {
+    fn select_mode(&self, file: &File, flags: OpenFlags) -> HandleMode {
         let is_direct = match (self.features.is_direct_handle_mappable, flags.acc_mode()) {
-            (true, _) => has_flag(flags, OFlags::DIRECT) || self.client.is_writable(inode),
+            (true, _) => has_flag(flags, OFlags::DIRECT) || file.is_volatile(),
             (false, OpenAccMode::O_RDONLY) => false,
             (false, OpenAccMode::O_WRONLY) => true,
             (false, OpenAccMode::O_RDWR) => has_flag(flags, OFlags::APPEND),
@@ -185,7 +185,10 @@ impl FileHandles {
     ) -> RequestResult<(FileHandle, FopenFlags)> {
         let (handle, inode) = (FileHandle(file.id()), file.get_cached_attributes().inode);
         let cache = self.nodes.find_cache(inode).ok_or(Errno::ESTALE)?;
-        let mode = self.select_mode(inode, flags);
+        let mode = self.select_mode(&file, flags);
+        if !mode.is_cached {
+            file.enable_small_read_cache();
+        }
         let had_mappable_handle = cache.state.lock().is_mappable();
         let open = OpenFile::new(file, cache, mode);
         // Older pages have no base for a merge. The kernel drops them when it maps a direct handle.

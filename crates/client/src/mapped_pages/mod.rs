@@ -45,9 +45,24 @@ struct State {
     bases: PageBases,
     /// Every page includes the changes up to this version.
     page_version: u64,
+    /// The zeros after the end of the file in the latest partial page that was filled.
+    padding_range: Range<u64>,
     changing_ranges: Vec<Range<u64>>,
     write_back_ids: BTreeSet<u64>,
     write_back_count: u64,
+}
+
+impl State {
+    /// Records that the pages of `range` have new content, with `padding_range` at its end.
+    fn replace_padding(&mut self, range: &Range<u64>, padding_range: Range<u64>) {
+        if !padding_range.is_empty() || self.has_padding(range) {
+            self.padding_range = padding_range;
+        }
+    }
+
+    fn has_padding(&self, range: &Range<u64>) -> bool {
+        range.start.max(self.padding_range.start) < range.end.min(self.padding_range.end)
+    }
 }
 
 /// A write or hole punch in progress. Drop it after the kernel has dropped the pages of its range.
@@ -115,6 +130,13 @@ impl File {
         let buffers = self.read(range.start, length_bytes as usize).await?;
         if self.inode.is_writable() {
             let mut content = buffers.concat();
+            let end_offset = range.start + content.len() as u64;
+            let padding_range = end_offset..end_offset.next_multiple_of(PAGE_BYTES as u64);
+            self.inode
+                .mapped_pages
+                .state
+                .lock()
+                .replace_padding(&range, padding_range);
             content.resize(range_bytes as usize, 0);
             self.record_bases(range.start, content.into(), data_version);
         }
@@ -123,6 +145,11 @@ impl File {
 
     /// Records the whole pages of a write that the kernel has also copied into its cache.
     pub fn record_cached_write(&self, offset: u64, data: &Bytes) {
+        self.inode
+            .mapped_pages
+            .state
+            .lock()
+            .replace_padding(&(offset..offset + data.len() as u64), 0..0);
         let page_offset = offset.next_multiple_of(PAGE_BYTES as u64);
         let mut pages = data.slice(data.len().min((page_offset - offset) as usize)..);
         pages.truncate(pages.len() / PAGE_BYTES * PAGE_BYTES);
@@ -255,6 +282,11 @@ impl WriteBack {
                 parts.push(PagePart { range, base });
             }
         }
-        (parts, data_version.max(state.page_version))
+        // A kernel that has missed a truncation writes padding, which this mount's appends may have
+        // replaced. The version 0 makes the commit merge it.
+        match state.has_padding(&(offset..offset + pages.len() as u64)) {
+            true => (parts, 0),
+            false => (parts, data_version.max(state.page_version)),
+        }
     }
 }

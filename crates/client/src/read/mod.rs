@@ -8,6 +8,7 @@
 mod consumer_pace;
 mod extent_cache;
 mod fingerprint;
+mod growth;
 mod prefetch_cache;
 mod readahead;
 mod snapshot;
@@ -15,6 +16,7 @@ mod snapshot;
 use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -214,7 +216,7 @@ impl OpenInode {
             .filter(|extent| {
                 u64::from(extent.length_bytes) == length_bytes
                     && length_bytes <= MAX_SMALL_READ_BYTES
-                    && self.is_writable()
+                    && (self.is_writable() || self.has_small_read_cache.load(Ordering::Relaxed))
             });
         let Some(extent) = extent else {
             return self.read_page(page, range, output).await;

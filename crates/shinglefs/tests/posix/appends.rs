@@ -109,9 +109,11 @@ pub fn cached_reader_gets_no_truncated_bytes_during_appends(workspace: &Workspac
     })
 }
 
-pub fn cached_reader_follows_log_that_is_truncated(workspace: &Workspace) -> Result<()> {
+pub fn direct_reader_follows_log_that_is_truncated(workspace: &Workspace) -> Result<()> {
     fs::write(workspace.get_path(1, "a/log"), [])?;
     let reader = File::open(workspace.get_path(0, "a/log"))?;
+    // Needed before Linux 6.6.
+    rustix::fs::fcntl_setfl(&reader, rustix::fs::OFlags::DIRECT)?;
     let mut file = open_appending(workspace, 0)?;
     let append_record = || {
         std::thread::sleep(Duration::from_millis(2));

@@ -69,7 +69,7 @@ pub fn removed_file_stays_usable_until_last_close(workspace: &Workspace) -> Resu
 
 pub fn tailing_readers_never_see_size_before_bytes(workspace: &Workspace) -> Result<()> {
     let writer = workspace.open_writable(0, "a/log")?;
-    // One reader shares the writer's mount, and the others share a page cache.
+    // One reader shares the writer's mount.
     let open_reader = |index| File::open(workspace.get_path(usize::from(index > 0), "a/log"));
     check_tailing_readers(&writer, (0..7).map(open_reader).collect::<Result<_, _>>()?)
 }
@@ -79,7 +79,7 @@ pub fn tailing_readers_follow_file_that_is_reopened_for_writing(
     workspace: &Workspace,
 ) -> Result<()> {
     fs::write(workspace.get_path(2, "a/log"), "")?;
-    let open_reader = |index| File::open(workspace.get_path(usize::from(index > 1), "a/log"));
+    let open_reader = |index| workspace.open_cached(usize::from(index > 1), "a/log");
     let readers = (0..7).map(open_reader).collect::<Result<_, _>>()?;
     let _idle_writer = workspace.open_writable(1, "a/log")?;
     check_tailing_readers(&workspace.open_writable(0, "a/log")?, readers)
@@ -288,7 +288,7 @@ pub fn holes_are_punched_and_found_on_other_mount(workspace: &Workspace) -> Resu
 pub fn open_sees_no_zeros_after_reads_that_raced_with_rewrite(workspace: &Workspace) -> Result<()> {
     const SIZE_BYTES: usize = 30_000;
     fs::write(workspace.get_path(1, "a/file"), [])?;
-    let file = File::open(workspace.get_path(0, "a/file"))?;
+    let file = workspace.open_cached(0, "a/file")?;
     let read_file = || {
         rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
         Ok(file.read_at(&mut [0; SIZE_BYTES], 0).map(drop)?)

@@ -108,7 +108,7 @@ fn grow_file_beside_preempted_reader(workspace: &Workspace) -> Result<bool> {
     let writer = File::create(workspace.get_path(0, "a/log"))?;
     writer.write_all_at(b"one", 0)?;
     writer.sync_data()?;
-    let reader = File::open(workspace.get_path(1, "a/log"))?;
+    let reader = workspace.open_cached(1, "a/log")?;
     reader.read_exact_at(&mut [0; 3], 0)?;
     writer.write_all_at(b"two", 3)?;
     writer.sync_data()?;

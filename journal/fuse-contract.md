@@ -1,0 +1,64 @@
+# A mount that watches no other process
+
+## Problem
+
+The workarounds of [fuse-gaps.md](fuse-gaps.md), [growing-files.md](growing-files.md) and [unknown-calls.md](unknown-calls.md) read `/proc` and waited for other threads.
+A 5-byte append took 3.3 s beside a low-priority `tail`, and a mount in a container dropped ordinary writes. No test had run on the kernels that users have: on Linux 6.12 a counter
+under `flock` reached 5 instead of 10, and on 6.1 no writable mapping worked. Commit 8881a29 has the old design, and 1b6fa29 the rewrite. The kernel's side was read in Debian's 6.1.197 and 6.12.124.
+
+## Raising the kernel's size
+
+| Option | Result |
+|---|---|
+| Only report the size | The kernel drops all pages if it accepts the reply, and ends a read early if it ignores it |
+| The same with `FUSE_EXPLICIT_INVAL_DATA` | Not built. A delayed thread zeroes the last page from its older size on, and the page then stays |
+| Store the last byte, as before | It costs a drive read. It can replace a store to a mapping unless the mount knows that the writer has resumed, which took `/proc` |
+| Store a byte from a null pointer (chosen) | The kernel raises the size and then fails the copy. That order is not documented; `offset_after_append_under_lock_is_end_of_file` depends on it, and passes on 6.1, 6.12 and 7.3 |
+
+An open used to drop all pages after any change. It now keeps the prefix whose extents are unchanged, so an append by any mount costs one page.
+
+## Zeros for followers
+
+The first guess was that dropping the padded page before the raise suffices, because the remaining race had never been seen. Four following processes beside an appender on
+their mount, with one append every 2 ms, on Linux 7.3 at load averages of 40 to 60:
+
+| Version | Reads with zeros | Median append |
+|---|---|---|
+| Drop, then raise | 3 in 16,000 appends | 1.4 to 2.3 ms |
+| Also wait until 15 ms after the padded page's fill | 0 in 71,000 | 0.9 to 1.3 ms, but the slowest took 68 to 174 ms |
+| Also bypass the cache for a file that has recently changed in small steps | 0 in 5,800; no page is involved | 0.2 ms, and 14 ms at most |
+
+Bypassing every recently changed file was rejected, because each `mmap` of a direct handle drops the file's pages, and ranks map a new checkpoint together. Before Linux 6.6 a direct
+handle cannot be mapped at all, so readers there have only the second row. Such a kernel splits a cached write at its first page boundary, so appenders stay direct.
+
+A follower on the appender's mount waits for the commit that assigns the offsets: 15 ms in the median without a drive model, and 63 ms on `hdd`. Guessing them would show records twice when another mount appends.
+
+## Truncations
+
+Without the calls on its own files, the mount cannot lower the kernel's size. `FUSE_ATOMIC_O_TRUNC` is now off, so a local truncation excludes appends. A fill that ends below a size which local
+appends keep restoring fails with `EINTR`. Doing that for every recently reported size was rejected: it also fails a plain `open` and `read` after another mount's rewrite. A reader that races with
+a rewrite beside two `fstat` loops saw zeros in one of two runs of 500 rewrites.
+
+On Linux 6.1, a mapped page's padding replaced appended bytes in one of two runs. The appends counted as this mount's changes, so the page committed without a merge. Such a page is now always merged.
+
+## Write-back before Linux 6.16
+
+| Option | Result |
+|---|---|
+| Wait for the write-backs that have arrived | Misses those in the kernel's queue, or between another thread's `read` and its handler |
+| Close a descriptor of the file | `FLUSH` needs the inode's lock, which `rename`, `link` and `lseek` hold |
+| One FUSE thread | It would limit all copies to one core |
+| Track request ids | They have gaps |
+| Send markers until every thread has had one (chosen) | A `getxattr` on the mount point, only for files that may have stores |
+
+Reasoned, not observed: a write-back that another thread's `fsync` holds back is outside the queue. `max_background` is now 65,535, so that it holds none back.
+
+## Stalled writers
+
+The kernel sends a write with its data. Blocking the reading thread delays all requests, a short write loses data in programs that ignore it, and `FUSE_NOTIFY_RESEND` needs Linux 6.9 and repeats every request
+in progress. So data above the limit waits in temporary files.
+
+## Killed callers
+
+`FUSE_INTERRUPT` does not say whether a signal is fatal. Ignoring it would make `ls` unkillable in an outage, and obeying it at once would fail a job for each `SIGCHLD` during a failover. A request now ends 30 s after its signal.
+The watchdog stays, because invalidations still wait for pages.

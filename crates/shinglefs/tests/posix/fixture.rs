@@ -28,11 +28,11 @@ const SHARD_BATCH_TIMEOUT: Duration = Duration::from_millis(300);
 
 pub struct Fixture {
     mounts: Vec<Mount>,
-    /// It holds the mount points.
-    pub directory: TempDir,
-    pub config_directory: PathBuf,
     /// `None` with [`CLUSTER_VARIABLE`].
     pub cluster: Option<LocalCluster>,
+    /// It holds the mount points and the cluster, so it is dropped after them.
+    pub directory: TempDir,
+    pub config_directory: PathBuf,
 }
 
 /// One test's directory. Its subdirectories `a` and `b` are on different shards.

@@ -53,6 +53,22 @@ On Linux 6.1, a mapped page's padding replaced appended bytes in one of two runs
 
 Reasoned, not observed: a write-back that another thread's `fsync` holds back is outside the queue. `max_background` is now 65,535, so that it holds none back.
 
+## Cost of the merge
+
+Pages are now hashed and copied once for each request. The mounts' CPU seconds for a mapping of 512 MiB, in three alternating runs at load averages above 30, so elapsed times say nothing:
+
+| | 8881a29, release build | Now, development build |
+|---|---|---|
+| Fill and `msync` | 3.3 to 4.9 | 2.4 to 3.2 |
+| Change 20,000 random pages and `msync` | 0.7 to 0.8 | 0.7 to 1.1 |
+| Load through `O_RDWR` on another mount | 4.2 to 6.3 | 3.4 to 3.5 |
+
+Loading a sequentially written file takes 1.3 to 1.5 through `O_RDWR`, and 1.0 to 1.2 through `O_RDONLY`, which records no base.
+
+## Tests under qemu
+
+Twelve nodes saturated four emulated CPUs, and the first test took 181 s. The TSC, a simpler CPU model and eight CPUs did not bring it under a minute. With the nodes on the host it takes 16 s, and all tests about 20 minutes for each kernel.
+
 ## Stalled writers
 
 The kernel sends a write with its data. Blocking the reading thread delays all requests, a short write loses data in programs that ignore it, and `FUSE_NOTIFY_RESEND` needs Linux 6.9 and repeats every request

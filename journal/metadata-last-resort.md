@@ -15,7 +15,7 @@ leader's drive blocked the 93rd of 400 `setxattr` calls until it ended, and full
 | **3 minutes whenever a peer is silent and no leader is confirmed** | One rule. The two cases in which nothing can be lost, all peers answering and a confirmed leader, never waited. A restart with a dead voter costs 3 minutes |
 
 Beyond that wait an entry can still be lost, so zone resets wait until every live voter holds their entry. The model confirms that with two peers
-destroyed and one old drive, entries are lost but none whose zones were reset. The wait ends after 2.4 s, because a voter that answers heartbeats
+destroyed and one old drive, entries are lost but none whose zones were reset. The wait ends after the term timeout, because a voter that answers heartbeats
 and never catches up would otherwise stop the return of space. The model does not cover such a voter.
 
 ## Full drives

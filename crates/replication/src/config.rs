@@ -12,7 +12,7 @@ pub(crate) const MIN_REPORTED_STALL_DURATION: Duration = Duration::from_secs(4);
 #[derive(Clone, Debug)]
 pub struct ReplicationConfig {
     /// How long a follower refuses to vote after a message from its leader. Heartbeats are sent
-    /// four times per lease, and a silent leader is replaced after 1.6 to 2 leases.
+    /// four times per lease, and a silent leader is replaced shortly after one lease.
     pub leader_lease: Duration,
     /// How long a restarted replica waits for a silent peer before it counts that peer as failed.
     /// It applies only without a leader, and covers the spread of boot times after a power cut.
@@ -29,7 +29,7 @@ pub struct ReplicationConfig {
 impl Default for ReplicationConfig {
     fn default() -> Self {
         Self {
-            leader_lease: Duration::from_millis(800),
+            leader_lease: Duration::from_millis(360),
             recovery_timeout: Duration::from_secs(180),
             replacement_grace: Duration::from_secs(300),
             snapshot_log_bytes: 16 << 20,
@@ -49,7 +49,7 @@ impl ReplicationConfig {
         }
         Err(Error::InvalidRequest {
             reason: format!(
-                "{self:?}: leader_lease must be at least 40 ms, recovery_timeout at least 4 times \
+                "{self:?}: leader_lease must be at least 40 ms, recovery_timeout at least 8 times \
                  leader_lease, and snapshot_log_bytes positive"
             ),
         })
@@ -64,14 +64,19 @@ impl ReplicationConfig {
         self.leader_lease * 7 / 8
     }
 
+    /// How long a peer may take to answer a request that needs no drive I/O.
+    pub(crate) fn get_response_timeout(&self) -> Duration {
+        self.leader_lease * 2
+    }
+
     /// How long a candidate or leader may use its term without hearing from a quorum.
     pub(crate) fn get_term_timeout(&self) -> Duration {
-        self.leader_lease * 3
+        self.get_response_timeout() * 3
     }
 
     /// Silence after which a follower knows that it no longer extends any leader's term.
     pub(crate) fn get_leader_silence_timeout(&self) -> Duration {
-        self.get_term_timeout() + self.leader_lease
+        self.get_term_timeout() + self.get_response_timeout()
     }
 
     pub(crate) fn create_raft_config(&self, group: GroupId) -> openraft::Config {
@@ -88,7 +93,7 @@ impl ReplicationConfig {
             enable_local_lease_read: Some(true),
             broadcast_submitted_on_append: Some(true),
             enable_pre_vote: Some(true),
-            // The lost-state rule enables elections.
+            // The `election` module starts them. openraft would wait for more than 1.5 leases.
             enable_elect: false,
             enable_leader_restore: Some(false),
             allow_log_reversion: Some(true),

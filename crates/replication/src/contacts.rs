@@ -31,9 +31,19 @@ pub(crate) struct Contacts {
     /// Since when each peer has reported in `term` that its drive is too full to follow the log.
     full_times: BTreeMap<ReplicaId, Instant>,
     /// From the last reply of each peer in `term`.
-    pub readiness: BTreeMap<ReplicaId, Readiness>,
-    /// From the last reply of each peer in `term`.
-    pub fill_ratios: BTreeMap<ReplicaId, f64>,
+    pub reports: BTreeMap<ReplicaId, PeerReport>,
+    /// The longest round trip to each peer since [`Self::take_link_delay`].
+    max_round_trips: BTreeMap<ReplicaId, Duration>,
+}
+
+/// See [`crate::messages::AppendReply`].
+#[derive(Clone, Copy)]
+pub(crate) struct PeerReport {
+    pub readiness: Readiness,
+    pub fill_ratio: f64,
+    pub delay: Duration,
+    /// Without the time that the peer took.
+    pub round_trip: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -64,8 +74,8 @@ impl Contacts {
             resume_time: None,
             responses: BTreeMap::new(),
             full_times: BTreeMap::new(),
-            readiness: BTreeMap::new(),
-            fill_ratios: BTreeMap::new(),
+            reports: BTreeMap::new(),
+            max_round_trips: BTreeMap::new(),
         }
     }
 
@@ -78,8 +88,7 @@ impl Contacts {
             self.resume_time = resume_time;
             self.responses.clear();
             self.full_times.clear();
-            self.readiness.clear();
-            self.fill_ratios.clear();
+            self.reports.clear();
         }
         if term == self.term && now < self.term_deadline && resume_time == self.resume_time {
             return Ok(());
@@ -107,6 +116,20 @@ impl Contacts {
         self.responses.insert(peer, (Instant::now(), has_replica));
     }
 
+    pub fn record_report(&mut self, peer: ReplicaId, report: PeerReport) {
+        let max_round_trip = self.max_round_trips.entry(peer).or_default();
+        *max_round_trip = report.round_trip.max(*max_round_trip);
+        self.reports.insert(peer, report);
+    }
+
+    /// Returns the delay that the replies of all peers have had since the previous call, which only
+    /// this node's link explains. Returns `None` if there was no reply.
+    pub fn take_link_delay(&mut self) -> Option<Duration> {
+        std::mem::take(&mut self.max_round_trips)
+            .into_values()
+            .min()
+    }
+
     pub fn record_drive_state(&mut self, peer: ReplicaId, is_full: bool) {
         if is_full {
             self.full_times.entry(peer).or_insert_with(Instant::now);
@@ -126,7 +149,7 @@ impl Contacts {
 
     /// Whether `peer` has reported that it lacks the space to lead or to follow.
     pub fn is_out_of_space(&self, peer: ReplicaId) -> bool {
-        self.readiness.get(&peer) == Some(&Readiness::OutOfSpace)
+        (self.reports.get(&peer)).is_some_and(|report| report.readiness == Readiness::OutOfSpace)
             || self.full_times.contains_key(&peer)
     }
 

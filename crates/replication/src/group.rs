@@ -136,6 +136,7 @@ impl<S: StateMachine> Group<S> {
         &self,
         operation: impl FnOnce(u64) -> F,
     ) -> Result<T> {
+        self.replica.context.delays.record_activity();
         let leadership = *self.replica.leadership.borrow();
         let term = leadership.ok_or_else(|| self.replica.create_not_leader_error())?;
         let wait_for_term_end = async {
@@ -202,7 +203,8 @@ impl<S: StateMachine> Group<S> {
             let resume_age = (context.environment.get_resume_time())
                 .map_or(Duration::MAX, |time| time.elapsed());
             let max_age = context.config.get_read_lease().min(resume_age);
-            let option = LinearizerOption::new(Some(max_age), true);
+            let option = LinearizerOption::new(Some(max_age), true)
+                .with_wait_timeout(context.config.get_response_timeout());
             if let Ok(linearizer) = self.raft.get_local_read_linearizer(option).await
                 && linearizer.read_log_id().committed_leader_id().term == term
                 && linearizer.await_ready(&self.raft).await.is_ok()
@@ -258,10 +260,9 @@ impl<S: StateMachine> Group<S> {
             .membership_config
             .clone();
         let contacts = self.replica.contacts.lock();
-        let mut ratios = Vec::from_iter(
-            (membership.voter_ids())
-                .map(|voter| *contacts.fill_ratios.get(&voter).unwrap_or(&own_ratio)),
-        );
+        let mut ratios = Vec::from_iter((membership.voter_ids()).map(|voter| {
+            (contacts.reports.get(&voter)).map_or(own_ratio, |report| report.fill_ratio)
+        }));
         ratios.sort_by(f64::total_cmp);
         ratios.get(ratios.len() / 2).copied().unwrap_or(own_ratio)
     }

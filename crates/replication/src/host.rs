@@ -21,8 +21,11 @@ use tokio::sync::{Semaphore, watch};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::config::{MIN_REPORTED_STALL_DURATION, ReplicationConfig};
+use crate::delay::DelayMonitor;
 use crate::group::{GroupRegistry, GroupSet, GroupStatus};
-use crate::messages::{CreateReplica, Envelope, InitializeGroup, PollReplica, SnapshotStep};
+use crate::messages::{
+    CreateReplica, Envelope, InitializeGroup, MeasureRoundTrip, PollReplica, SnapshotStep,
+};
 use crate::replacement::Candidate;
 use crate::replica::Replica;
 use crate::scrub::Scrubber;
@@ -42,6 +45,7 @@ pub(crate) struct HostContext {
     pub candidates: Mutex<Arc<BTreeMap<NodeId, Candidate>>>,
     pub proposal_bytes: Semaphore,
     pub scrubber: Scrubber,
+    pub delays: DelayMonitor,
 }
 
 impl HostContext {
@@ -82,7 +86,7 @@ pub struct ReplicaHost {
     /// Serializes the creation and deletion of replicas.
     life_cycle_lock: tokio::sync::Mutex<()>,
     _writer: AbortOnDropHandle<()>,
-    _scrub_task: AbortOnDropHandle<()>,
+    _monitor_task: AbortOnDropHandle<()>,
 }
 
 impl ReplicaHost {
@@ -111,11 +115,17 @@ impl ReplicaHost {
             candidates: Mutex::default(),
             proposal_bytes,
             scrubber: Scrubber::default(),
+            delays: DelayMonitor::new(),
         });
         let host = Arc::new_cyclic(|host| Self {
-            _scrub_task: AbortOnDropHandle::new(tokio::spawn({
+            _monitor_task: AbortOnDropHandle::new(tokio::spawn({
                 let (context, host) = (context.clone(), host.clone());
-                async move { context.scrubber.run_passes(&context, host).await }
+                async move {
+                    futures::join!(
+                        context.scrubber.run_passes(&context, host),
+                        context.delays.take_samples(&context)
+                    );
+                }
             })),
             context,
             replicas: RwLock::default(),
@@ -337,6 +347,9 @@ impl ReplicaHost {
         });
         self.add_replica_route(router, |replica, body| async move {
             replica.handle_transfer(body).await
+        });
+        self.add_replica_route(router, |replica, _: MeasureRoundTrip| async move {
+            replica.measure_round_trip().await
         });
 
         let host = self.clone();

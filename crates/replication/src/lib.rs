@@ -7,6 +7,8 @@
 mod bootstrap;
 mod config;
 mod contacts;
+mod delay;
+mod election;
 mod group;
 mod host;
 mod lost_state;

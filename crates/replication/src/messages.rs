@@ -1,5 +1,7 @@
 //! The RPCs of replication.
 
+use std::time::Duration;
+
 use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, TransferLeaderRequest,
     TransferLeaderResponse, VoteRequest, VoteResponse,
@@ -33,6 +35,10 @@ pub(crate) struct AppendReply {
     /// See [`crate::store::Store::get_fill_ratio`].
     pub fill_ratio: f64,
     pub readiness: Readiness,
+    /// The recent delay of the node's process and drive, or zero if they are not slow.
+    pub delay: Duration,
+    /// The time between the request's arrival and this reply.
+    pub handling_duration: Duration,
 }
 
 /// Whether a replica could take over as the leader and accept commands.
@@ -43,8 +49,8 @@ pub(crate) enum Readiness {
     Recovering,
     /// Its drive has no space for commands or for its snapshot.
     OutOfSpace,
-    /// Its drive is stalled.
-    Slow,
+    /// Its node was recently slow, paused, cut off or deposed.
+    Unreliable,
 }
 
 /// The serializable form of [`AppendResult`].
@@ -96,6 +102,10 @@ pub(crate) struct SnapshotStep {
     pub meta: Option<SnapshotMeta>,
 }
 
+/// Asks a replica for its shortest round trip to another voter.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct MeasureRoundTrip;
+
 /// Asks a node for the state of its replica of `group`, whichever id that has.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PollReplica {
@@ -142,4 +152,5 @@ define_requests! {
     104: Envelope<RequestVote> => Option<VoteResponse<RaftTypes>>, Node, Control;
     105: Envelope<TransferLeaderRequest<RaftTypes>> => Option<TransferLeaderResponse<RaftTypes>>, Node, Control;
     106: Envelope<SnapshotStep> => Option<Vote>, Node, Bulk;
+    107: Envelope<MeasureRoundTrip> => Option<Duration>, Node, Control;
 }

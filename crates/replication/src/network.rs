@@ -17,6 +17,7 @@ use openraft::{LogIdOptionExt, RaftNetworkFactory, RaftNetworkV2};
 use shinglefs_protocol::{Error, Request, Result};
 use tokio::time::{Instant, timeout_at};
 
+use crate::contacts::PeerReport;
 use crate::messages::{Append, Envelope, RequestVote, SnapshotStep};
 use crate::replica::Replica;
 use crate::state_machine::{Snapshot, SnapshotData};
@@ -45,8 +46,8 @@ impl RaftNetworkFactory<RaftTypes> for ConnectionFactory {
 }
 
 pub(crate) struct PeerConnection {
-    replica: Arc<Replica>,
-    target: Member,
+    pub replica: Arc<Replica>,
+    pub target: Member,
 }
 
 fn convert_error(error: Error) -> RPCError<RaftTypes> {
@@ -76,7 +77,7 @@ fn coalesce_commit_notifications(
 }
 
 impl PeerConnection {
-    async fn call<B, T>(&self, body: B, payload: Vec<Bytes>, timeout: Duration) -> Result<T>
+    pub async fn call<B, T>(&self, body: B, payload: Vec<Bytes>, timeout: Duration) -> Result<T>
     where
         Envelope<B>: Request<Response = Option<T>>,
     {
@@ -130,10 +131,11 @@ impl PeerConnection {
         // The next heartbeat is sent only after this one has returned.
         let is_heartbeat = request.entries.is_empty() && !is_pipelined;
         let timeout = if is_heartbeat {
-            self.replica.context.config.leader_lease
+            self.replica.context.config.get_response_timeout()
         } else {
             APPEND_TIMEOUT
         };
+        let start_time = Instant::now();
         let first_index = request.prev_log_id.next_index();
         let mut min_index = self.replica.min_replicated_index.subscribe();
         let response = tokio::select! {
@@ -146,8 +148,13 @@ impl PeerConnection {
         let reply = response.map_err(convert_error)?;
         let mut contacts = self.replica.contacts.lock();
         contacts.record_drive_state(self.target.replica, reply.is_drive_full);
-        (contacts.readiness).insert(self.target.replica, reply.readiness);
-        (contacts.fill_ratios).insert(self.target.replica, reply.fill_ratio);
+        let report = PeerReport {
+            readiness: reply.readiness,
+            fill_ratio: reply.fill_ratio,
+            delay: reply.delay,
+            round_trip: start_time.elapsed().saturating_sub(reply.handling_duration),
+        };
+        contacts.record_report(self.target.replica, report);
         Ok(reply.response.into())
     }
 
@@ -233,7 +240,7 @@ impl RaftNetworkV2<RaftTypes> for PeerConnection {
         request: VoteRequest<RaftTypes>,
         _: RPCOption,
     ) -> RaftResult<VoteResponse<RaftTypes>> {
-        let timeout = self.replica.context.config.leader_lease;
+        let timeout = self.replica.context.config.get_response_timeout();
         self.call(
             RequestVote {
                 request,

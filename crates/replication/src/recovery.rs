@@ -70,7 +70,7 @@ impl BestMembership {
         addresses: Vec<Address>,
     ) -> Vec<Result<Option<ReplicaReport>>> {
         let context = &replica.context;
-        let timeout = context.config.leader_lease;
+        let timeout = context.config.get_response_timeout();
         let deadline = Instant::now() + timeout;
         let polls = addresses.iter().map(|address| async move {
             let report = poll_replica(
@@ -81,7 +81,7 @@ impl BestMembership {
                 timeout,
             )
             .await?;
-            // The answers of a round are at most one lease apart, even if this process is paused.
+            // The answers of a round are at most `timeout` apart, even if this process is paused.
             if Instant::now() > deadline {
                 return Err(Error::Timeout {
                     address: address.clone(),
@@ -164,7 +164,7 @@ impl<'a> Recovery<'a> {
             sleep(replica.context.config.get_heartbeat_interval()).await;
             if !replica.permits_candidate(replica.log.get_last_log_id()?)
                 && replica.contacts.lock().leader_contact_time.elapsed()
-                    > replica.context.config.leader_lease
+                    > replica.context.config.get_response_timeout()
                 && let Some(floor) = self.poll_peers().await?
             {
                 *replica.floor.lock() = Some(floor);

@@ -59,7 +59,7 @@ pub(crate) async fn replace_voters(replica: &Replica, raft: &Raft) -> Result<()>
         };
         let run_steps = async {
             loop {
-                sleep(replica.context.config.leader_lease).await;
+                sleep(replica.context.config.get_response_timeout()).await;
                 if let Err(error) = replacer.run_step().await {
                     tracing::warn!(group = %replica.group, %error, "cannot change the voters");
                 }
@@ -197,9 +197,11 @@ impl Replacer<'_> {
                 lost.push((member.clone(), true));
             } else if candidate.is_some_and(|candidate| candidate.is_in_maintenance) {
                 continue;
-            } else if !health.is_responsive(config.replacement_grace.max(config.leader_lease)) {
+            } else if !health
+                .is_responsive(config.replacement_grace.max(config.get_response_timeout()))
+            {
                 unreachable.push((member.clone(), false));
-            } else if health.is_responsive(config.leader_lease)
+            } else if health.is_responsive(config.get_response_timeout())
                 && candidate.is_some_and(|candidate| !candidate.is_available)
             {
                 let start_time = previous_draining_times

@@ -13,6 +13,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Duration, Instant, timeout};
 
 use crate::contacts::Contacts;
+use crate::election::ElectionTimer;
 use crate::host::HostContext;
 use crate::lost_state::Floor;
 use crate::messages::{Append, AppendReply, ReplicaReport, RequestVote};
@@ -20,7 +21,8 @@ use crate::snapshots::IncomingSnapshot;
 use crate::state_machine::RaftAdapter;
 use crate::store::{RaftLog, StoreError};
 use crate::types::{
-    LogId, Member, Membership, Raft, RaftTypes, ReplicaId, create_membership, get_entry_size_bytes,
+    LogId, Member, Membership, Raft, RaftTypes, ReplicaId, Vote, create_membership,
+    get_entry_size_bytes,
 };
 
 pub(crate) struct Replica {
@@ -38,6 +40,7 @@ pub(crate) struct Replica {
     /// The peers to poll while the log is empty, learned from incoming messages.
     pub membership_hint: watch::Sender<Membership>,
     pub contacts: Mutex<Contacts>,
+    pub election_timer: Mutex<ElectionTimer>,
     pub leadership: watch::Sender<Option<u64>>,
     pub incoming_snapshot: tokio::sync::Mutex<Option<IncomingSnapshot>>,
     pub snapshot_request: Notify,
@@ -81,6 +84,7 @@ impl Replica {
                 context.environment.clone(),
                 context.config.get_term_timeout(),
             )),
+            election_timer: Mutex::new(ElectionTimer::new()),
             leadership: watch::Sender::default(),
             incoming_snapshot: tokio::sync::Mutex::default(),
             snapshot_request: Notify::new(),
@@ -144,6 +148,17 @@ impl Replica {
         self.contacts.lock().leader_contact_time = Instant::now();
     }
 
+    /// Ignores the `vote` of a deposed leader.
+    fn restart_election_timer(&self, vote: Vote) {
+        let lease = self.context.config.leader_lease;
+        // A leader that outlasts a silence of a lease has reached the others meanwhile.
+        if vote.leader_id.term >= self.get_stored_term()
+            && (self.election_timer.lock()).record_leader(vote.leader_id.voted_for, lease) > lease
+        {
+            self.context.delays.record_fault();
+        }
+    }
+
     pub fn is_leader_silent(&self) -> bool {
         self.contacts.lock().leader_contact_time.elapsed()
             >= self.context.config.get_leader_silence_timeout()
@@ -172,7 +187,9 @@ impl Replica {
         }: Append,
     ) -> Result<AppendReply> {
         let raft = self.get_raft()?;
+        let (start_time, vote) = (Instant::now(), request.vote);
         self.record_leader_contact();
+        self.restart_election_timer(vote);
         let commands = request
             .entries
             .iter()
@@ -185,7 +202,7 @@ impl Replica {
         if is_pipelined {
             // RPC handlers run concurrently, so the preceding request may not have been appended yet.
             let preceding = self.log.wait_for_log_id(request.prev_log_id);
-            timeout(self.context.config.leader_lease, preceding)
+            timeout(self.context.config.get_response_timeout(), preceding)
                 .await
                 .map_err(convert_raft_error)??;
         }
@@ -194,7 +211,13 @@ impl Replica {
         if has_entries && result.is_ok() {
             self.is_drive_full.store(false, Ordering::Relaxed);
         }
+        // The leader sends its next heartbeat only after this reply, which has waited for the drive.
+        if start_time.elapsed() > self.context.config.get_heartbeat_interval() {
+            self.restart_election_timer(vote);
+        }
         Ok(AppendReply {
+            delay: self.context.delays.get_recent_delay(),
+            handling_duration: start_time.elapsed(),
             response: result.into(),
             is_drive_full: self.is_drive_full.load(Ordering::Relaxed)
                 || self.context.store.is_nearly_full(),
@@ -217,7 +240,18 @@ impl Replica {
         } else {
             raft.vote(request).await
         };
-        response.map_err(convert_raft_error)
+        let response = response.map_err(convert_raft_error)?;
+        if response.vote_granted {
+            // The candidate needs a round trip after a pre-vote, and a flush after a vote.
+            let config = &self.context.config;
+            let delay = if is_pre_vote {
+                config.get_heartbeat_interval()
+            } else {
+                config.leader_lease
+            };
+            self.election_timer.lock().postpone_election(delay);
+        }
+        Ok(response)
     }
 
     pub async fn handle_transfer(
@@ -254,7 +288,7 @@ impl Replica {
             let confirmation =
                 raft.ensure_linearizable(LinearizerOption::new(Some(Duration::ZERO), true));
             if let Ok(Ok(read_log_id)) =
-                timeout(self.context.config.leader_lease / 2, confirmation).await
+                timeout(self.context.config.get_response_timeout() / 2, confirmation).await
             {
                 confirmed_term = Some(read_log_id.committed_leader_id().term);
                 let metrics = raft.metrics();

@@ -114,17 +114,16 @@ async fn run_raft(
             .expect("a task was spawned")
             .map_err(convert_raft_error)?
     };
-    let enable_elections = async {
+    let run_elections = async {
         recovery.wait_for_catch_up().await?;
-        raft.runtime_config().elect(true);
-        Ok(())
+        replica.run_election_timer(raft).await
     };
     futures::try_join!(
         track_leadership(replica, raft),
         enforce_timeouts(replica, raft),
-        enable_elections,
+        run_elections,
         replace_voters(replica, raft),
-        replica.transfer_leadership_when_unready(),
+        replica.transfer_leadership_when_unfit(),
         track_progress(replica, raft),
         wait_for_compaction
     )?;
@@ -180,7 +179,7 @@ async fn track_progress(replica: &Replica, raft: &Raft) -> Result<()> {
 /// Ends the term of a leader that has no quorum. openraft would let it lead indefinitely, and its
 /// heartbeats would keep followers that it cannot hear from electing another leader.
 async fn enforce_timeouts(replica: &Replica, raft: &Raft) -> Result<()> {
-    let mut ticks = interval(replica.context.config.leader_lease / 2);
+    let mut ticks = interval(replica.context.config.leader_lease);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let receiver = raft.metrics();
     loop {

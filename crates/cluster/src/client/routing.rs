@@ -23,7 +23,7 @@ use tokio::time::{Instant, sleep};
 
 /// A request that is outstanding for this long starts the probes.
 const FIRST_PROBE_DELAY: Duration = Duration::from_millis(200);
-const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(50);
+const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(25);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const PROBED_SEED_COUNT: usize = 5;
@@ -144,13 +144,14 @@ impl LeaderRouter {
         let start_time = Instant::now();
         let mut attempt_timeout = FIRST_ATTEMPT_TIMEOUT;
         let mut retry_delay = Duration::ZERO;
+        let mut failed_term = 0;
         let mut is_repeated = false;
         loop {
-            let address = {
+            let target = {
                 let route = receiver.borrow_and_update();
-                (route.state != RouteState::Invalid).then(|| route.address.clone())
+                (route.state != RouteState::Invalid).then(|| (route.address.clone(), route.term))
             };
-            let Some(address) = address else {
+            let Some((address, term)) = target else {
                 tokio::select! {
                     biased;
                     _ = receiver.changed() => {}
@@ -171,13 +172,22 @@ impl LeaderRouter {
             };
             match result {
                 Some(Err(error)) if error.is_transient() => {
+                    if std::mem::replace(&mut failed_term, term) < term {
+                        retry_delay = Duration::ZERO;
+                    }
                     if matches!(error, Error::Timeout { .. }) {
                         attempt_timeout = (attempt_timeout * 2).min(MAX_ATTEMPT_TIMEOUT);
                     }
                     group_route
                         .route
                         .send_if_modified(|route| route.apply_failure(&address, &error));
-                    sleep(self.environment.add_jitter(retry_delay)).await;
+                    // The backoff spares a leader that refuses, and does not apply to its successor.
+                    tokio::select! {
+                        biased;
+                        () = sleep(self.environment.add_jitter(retry_delay)) => {}
+                        _ = receiver.wait_for(|route| route.term > term) => {}
+                        () = self.run_probe_loop(group, &group_route, start_time) => {}
+                    }
                     retry_delay = (retry_delay * 2).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
                 }
                 Some(result) => return (result, is_repeated),
@@ -259,9 +269,18 @@ impl LeaderRouter {
                 .cloned()
                 .collect();
         }
-        let voters = map.get_voters(group);
-        (voters.get(voter_cursor % voters.len().max(1)).into_iter())
-            .filter_map(|node| Some(map.nodes.get(node)?.address.clone()))
-            .collect()
+        let voters = map.get_voters(group).iter();
+        let mut addresses =
+            Vec::from_iter(voters.filter_map(|node| Some(&map.nodes.get(node)?.address)));
+        // The last leader is the one that has failed or is slow to answer.
+        if addresses.len() > 1 {
+            let last_address = self.get_last_address(group);
+            addresses.retain(|address| **address != last_address);
+        }
+        Vec::from_iter(
+            addresses
+                .get(voter_cursor % addresses.len().max(1))
+                .map(|&address| address.clone()),
+        )
     }
 }

@@ -87,12 +87,13 @@ impl ShardLeader {
         Ok(())
     }
 
-    /// A deposed leader's answer is harmless, because its successor fences each segment first.
+    /// A deposed leader's answer only wastes a write, because its successor fences each segment first.
     async fn queue_request<T>(
         self: Arc<Self>,
         session: SessionId,
         enqueue: impl FnOnce(&mut Allocator, Reply<T>),
     ) -> Result<T> {
+        self.confirm_leadership().await?;
         self.group.read(|state| state.get_mount_id(session))?;
         let (reply, receiver) = oneshot::channel();
         self.change_allocator(|allocator| enqueue(allocator, reply));

@@ -123,14 +123,20 @@ struct StoreState {
     queue: Vec<u8>,
     completions: Vec<Completion>,
     failure: Option<StoreError>,
-    /// The start of the batch or probe in progress.
+    /// The start of the frame, the probe or the wait for the drive that is in progress.
     io_start_time: Option<Instant>,
+    /// The service times of the last two frames or probes.
+    io_durations: [Duration; 2],
 }
 
 impl StoreState {
     fn queue_record(&mut self, replica: ReplicaId, record: Record) {
         encode_record(&mut self.queue, replica, &record);
         apply_record(&mut self.logs, replica, record, self.batch);
+    }
+
+    fn record_io_duration(&mut self, start_time: Instant) {
+        self.io_durations = [self.io_durations[1], start_time.elapsed()];
     }
 
     fn get_log(&self, replica: ReplicaId) -> Result<&ReplicaLog, StoreError> {
@@ -262,9 +268,20 @@ impl Store {
         self.state.lock().check_failure()
     }
 
-    /// Returns how long the log writer has waited for its current batch or probe.
+    /// Returns how long the log writer has waited for the drive.
     pub fn get_stall_duration(&self) -> Duration {
         (self.state.lock().io_start_time).map_or(Duration::ZERO, |time| time.elapsed())
+    }
+
+    /// Returns how long the drive takes for a commit. It ignores a single slow one, and the
+    /// delay that a snapshot explains.
+    pub fn get_write_delay(&self) -> Duration {
+        let [previous, last] = self.state.lock().io_durations;
+        let is_writing_snapshot = [&self.build_permit, &self.receive_permit]
+            .iter()
+            .any(|permit| permit.available_permits() == 0);
+        (previous.min(last))
+            .saturating_sub(snapshot::MAX_COMMIT_DELAY * u32::from(is_writing_snapshot))
     }
 
     pub fn list_replicas(&self) -> Vec<(GroupId, ReplicaId)> {

@@ -4,6 +4,7 @@
 //! released when the last [`SnapshotFile`] handle is dropped, so a transfer outlives a replacement.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -16,6 +17,8 @@ use super::zones::ZonePool;
 
 /// Bounds the snapshot data that a flush of the log has to wait for.
 const FLUSH_INTERVAL_BYTES: u64 = 8 << 20;
+/// The time of that data and two seeks on the inner zones of a hard disk.
+pub const MAX_COMMIT_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct SnapshotLayout {

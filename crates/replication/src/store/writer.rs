@@ -53,8 +53,9 @@ pub async fn write_batches(store: &Store) -> Result<(), StoreError> {
             store.state.lock().io_start_time = None;
             let record_queued = store.queue_signal.notified();
             if timeout(IDLE_PROBE_INTERVAL, record_queued).await.is_err() {
-                store.state.lock().io_start_time = Some(Instant::now());
+                let start_time = *store.state.lock().io_start_time.insert(Instant::now());
                 probe_drive(store.pool.get_device()?).await?;
+                store.state.lock().record_io_duration(start_time);
             }
         } else {
             writer.write_batch(store).await?;
@@ -170,10 +171,12 @@ impl LogWriter {
                 .last_batch = number;
             self.next_sequence += 1;
             is_first = false;
+            let start_time = *store.state.lock().io_start_time.insert(Instant::now());
             pool.get_device()?
                 .write(position.zone, position.offset_bytes, vec![frame])
                 .await?;
             pool.get_device()?.flush().await?;
+            store.state.lock().record_io_duration(start_time);
         }
         Ok(())
     }

@@ -58,11 +58,13 @@ struct Endpoint {
 struct LatencyModel {
     range: RangeInclusive<Duration>,
     generator: ChaCha8Rng,
+    host_delays: BTreeMap<HostName, Duration>,
 }
 
 impl LatencyModel {
-    fn generate_latency(&mut self) -> Duration {
-        self.generator.random_range(self.range.clone())
+    fn generate_latency(&mut self, sender: &str) -> Duration {
+        let delay = self.host_delays.get(sender).copied().unwrap_or_default();
+        delay + self.generator.random_range(self.range.clone())
     }
 }
 
@@ -97,6 +99,7 @@ impl MemoryNetwork {
         let latency = LatencyModel {
             range: Duration::ZERO..=Duration::ZERO,
             generator: ChaCha8Rng::seed_from_u64(seed),
+            host_delays: BTreeMap::new(),
         };
         Self {
             state: Arc::default(),
@@ -122,6 +125,11 @@ impl MemoryNetwork {
     /// Delays each later write by a uniform one-way latency. Tokio rounds it up to milliseconds.
     pub fn set_latency(&self, range: RangeInclusive<Duration>) {
         self.latency.lock().range = range;
+    }
+
+    /// Adds `delay` to the latency of each later write of `host`.
+    pub fn set_host_delay(&self, host: &str, delay: Duration) {
+        self.latency.lock().host_delays.insert(host.into(), delay);
     }
 
     /// Holds the traffic from `source` to `destination`.
@@ -206,10 +214,12 @@ impl MemoryHost {
         if state.is_blocked(&outbound) || state.is_blocked(&inbound) {
             return Ok(None);
         }
+        let (client, server) = outbound.clone();
         let (outbound, inbound) = (state.create_pipe(outbound), state.create_pipe(inbound));
-        let create_end = |incoming, outgoing, peer| Connection {
+        let create_end = |host, incoming, outgoing, peer| Connection {
             link: crate::Link::default(),
             stream: Box::new(MemoryStream::new(
+                host,
                 incoming,
                 outgoing,
                 self.network.latency.clone(),
@@ -218,16 +228,21 @@ impl MemoryHost {
             revocation: future::pending().boxed(),
         };
         queue
-            .try_send(create_end(outbound.clone(), inbound.clone(), self.identity))
+            .try_send(create_end(
+                server,
+                outbound.clone(),
+                inbound.clone(),
+                self.identity,
+            ))
             .map_err(|_| io::ErrorKind::ConnectionRefused)?;
-        Ok(Some(create_end(inbound, outbound, server_identity)))
+        Ok(Some(create_end(client, inbound, outbound, server_identity)))
     }
 }
 
 #[async_trait]
 impl Network for MemoryHost {
     async fn connect(&self, address: &str) -> io::Result<Connection> {
-        let latency = self.network.latency.lock().generate_latency();
+        let latency = self.network.latency.lock().generate_latency(&self.name);
         tokio::time::sleep(CONNECT_DELAY + 2 * latency).await;
         loop {
             let partitions_changed = self.network.partitions_changed.notified();

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, Sleep};
 
-use super::LatencyModel;
+use super::{HostName, LatencyModel};
 
 /// A write waits while this many bytes are in transit.
 const WINDOW_BYTES: usize = 4 << 20;
@@ -57,6 +57,7 @@ fn wake_task(waker: &mut Option<Waker>) {
 
 /// One end of a connection. The other end learns that it was dropped by reading end-of-file.
 pub(super) struct MemoryStream {
+    host: HostName,
     incoming: Arc<Mutex<Pipe>>,
     outgoing: Arc<Mutex<Pipe>>,
     latency: Arc<Mutex<LatencyModel>>,
@@ -65,12 +66,14 @@ pub(super) struct MemoryStream {
 
 impl MemoryStream {
     pub fn new(
+        host: HostName,
         incoming: Arc<Mutex<Pipe>>,
         outgoing: Arc<Mutex<Pipe>>,
         latency: Arc<Mutex<LatencyModel>>,
     ) -> Self {
         let delivery_timer = Box::pin(tokio::time::sleep_until(Instant::now()));
         Self {
+            host,
             incoming,
             outgoing,
             latency,
@@ -147,7 +150,7 @@ impl AsyncWrite for MemoryStream {
             for slice in slices {
                 chunk.extend_from_slice(&slice[..slice.len().min(length_bytes - chunk.len())]);
             }
-            let delivery_time = Instant::now() + self.latency.lock().generate_latency();
+            let delivery_time = Instant::now() + self.latency.lock().generate_latency(&self.host);
             pipe.chunks.push_back((delivery_time, chunk.into()));
             pipe.queued_bytes += length_bytes;
             wake_task(&mut pipe.reader_waker);

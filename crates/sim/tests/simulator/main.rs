@@ -1,6 +1,7 @@
 mod cleaner;
 mod cleaner_reserve;
 mod creation_lease;
+mod failover;
 mod fence_model;
 mod fixture;
 mod lost_blocks;

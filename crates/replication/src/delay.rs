@@ -1,0 +1,143 @@
+//! How much a node delays its commands: by pauses of its process, by its drive, or by its link.
+//!
+//! Queueing behind the node's own work does not count, because it would follow the leadership.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use crate::host::HostContext;
+
+/// Ten commits of a hard disk, and more than a transfer of leadership takes.
+pub(crate) const SLOW_DELAY: Duration = Duration::from_millis(50);
+/// Equal drives and links differ by less than this factor, whatever their load.
+const SLOW_FACTOR: u32 = 4;
+/// Longer than the longest pause that a leader survives, so that no single pause is sustained.
+const SUSTAINED_DURATION: Duration = Duration::from_secs(1);
+/// How long a node avoids leadership after it was slow. A fault that recurs less often than this
+/// costs a group about 1% of its time.
+const PENALTY_DURATION: Duration = Duration::from_secs(60);
+
+/// An idle runtime rounds a deadline and its wake-up to milliseconds.
+const TIMER_SLACK: Duration = Duration::from_millis(2);
+/// A call and its reply pass through the caller's run queue at most this often.
+const QUEUE_PASS_COUNT: u32 = 8;
+
+/// Whether `delay` is worth a change of leader, if the next one has `other_delay`.
+pub(crate) fn is_much_slower(delay: Duration, other_delay: Duration) -> bool {
+    delay > SLOW_DELAY.max(other_delay.saturating_mul(SLOW_FACTOR))
+}
+
+#[derive(Default)]
+pub(crate) struct DelayEstimate {
+    /// The time in slow samples, less a quarter of that in the others.
+    slow_duration: Duration,
+    last_slow_delay: Duration,
+}
+
+impl DelayEstimate {
+    /// `elapsed` is the time since the previous sample.
+    pub fn add_sample(&mut self, delay: Duration, elapsed: Duration) {
+        if delay > SLOW_DELAY {
+            self.slow_duration = (self.slow_duration + elapsed).min(SUSTAINED_DURATION * 5 / 4);
+            self.last_slow_delay = delay;
+        } else {
+            self.slow_duration = self.slow_duration.saturating_sub(elapsed / 4);
+        }
+    }
+
+    /// Returns the last slow sample if it is recent, and otherwise zero.
+    fn get_recent_delay(&self) -> Duration {
+        self.last_slow_delay * u32::from(!self.slow_duration.is_zero())
+    }
+
+    /// Returns the last slow sample if such samples persist, and otherwise zero.
+    pub fn get_sustained_delay(&self) -> Duration {
+        self.last_slow_delay * u32::from(self.slow_duration >= SUSTAINED_DURATION)
+    }
+}
+
+/// The delay of a node's process and drive, which all of its replicas share.
+pub(crate) struct DelayMonitor {
+    start_time: Instant,
+    /// The last request or sample, in milliseconds since `start_time`.
+    activity_ms: AtomicU64,
+    /// The longest time without a request since the last sample.
+    max_gap_ms: AtomicU64,
+    /// The moving average of the time by which samples were late.
+    queue_delay: Mutex<Duration>,
+    estimate: Mutex<DelayEstimate>,
+    fault_time: Mutex<Option<Instant>>,
+}
+
+impl DelayMonitor {
+    pub fn new() -> Self {
+        Self {
+            start_time: Instant::now(),
+            activity_ms: AtomicU64::new(0),
+            max_gap_ms: AtomicU64::new(0),
+            queue_delay: Mutex::default(),
+            estimate: Mutex::default(),
+            fault_time: Mutex::default(),
+        }
+    }
+
+    /// Shows that the process is not paused. It writes shared memory once a millisecond at most.
+    pub fn record_activity(&self) {
+        let now_ms = self.start_time.elapsed().as_millis() as u64;
+        if now_ms > self.activity_ms.load(Ordering::Relaxed) {
+            let previous_ms = self.activity_ms.fetch_max(now_ms, Ordering::Relaxed);
+            (self.max_gap_ms).fetch_max(now_ms.saturating_sub(previous_ms), Ordering::Relaxed);
+        }
+    }
+
+    /// Never returns.
+    pub async fn take_samples(&self, context: &HostContext) {
+        loop {
+            // A sample misses up to one interval of a pause, so they are frequent after late ones.
+            // A fixed interval could be in phase with periodic pauses.
+            let queue_delay = *self.queue_delay.lock();
+            let divisor = if queue_delay > TIMER_SLACK * 4 { 5 } else { 1 };
+            let interval = context.environment.add_jitter(SLOW_DELAY / divisor);
+            let start_time = Instant::now();
+            sleep(interval).await;
+            let elapsed = start_time.elapsed();
+            let lateness = elapsed.saturating_sub(interval + TIMER_SLACK);
+            *self.queue_delay.lock() = (lateness + queue_delay * 3) / 4;
+            self.record_activity();
+            let max_gap = Duration::from_millis(self.max_gap_ms.swap(0, Ordering::Relaxed));
+            let delay = lateness
+                .min(max_gap)
+                .max(self.subtract_queueing(context.store.get_write_delay()));
+            let mut estimate = self.estimate.lock();
+            estimate.add_sample(delay, elapsed);
+            if delay > context.config.leader_lease || !estimate.get_sustained_delay().is_zero() {
+                self.record_fault();
+            }
+        }
+    }
+
+    /// Returns the part of an I/O's `duration` that the load of this process does not explain.
+    pub fn subtract_queueing(&self, duration: Duration) -> Duration {
+        duration.saturating_sub(*self.queue_delay.lock() * QUEUE_PASS_COUNT)
+    }
+
+    pub fn get_recent_delay(&self) -> Duration {
+        self.estimate.lock().get_recent_delay()
+    }
+
+    pub fn get_sustained_delay(&self) -> Duration {
+        self.estimate.lock().get_sustained_delay()
+    }
+
+    /// Starts the penalty.
+    pub fn record_fault(&self) {
+        *self.fault_time.lock() = Some(Instant::now());
+    }
+
+    pub fn has_penalty(&self) -> bool {
+        (self.fault_time.lock()).is_some_and(|time| time.elapsed() < PENALTY_DURATION)
+    }
+}

@@ -1,0 +1,102 @@
+//! When a follower stands for election.
+//!
+//! The timing affects only availability: every voter refuses its vote until its own lease has ended.
+//! All leases end at about the same time, so the voters stand in turn, which avoids a split vote.
+
+use std::time::Duration;
+
+use shinglefs_protocol::Result;
+use tokio::time::{Instant, sleep_until};
+
+use crate::messages::Readiness;
+use crate::replica::{Replica, convert_raft_error};
+use crate::types::{Raft, ReplicaId};
+
+/// A turn is this fraction of the lease. It covers a round trip, and the spread of the leases' ends.
+const TURN_DIVISOR: u32 = 20;
+/// The most leases between two attempts. The wait doubles, so that slow drives complete their votes.
+const MAX_RETRY_FACTOR: u32 = 4;
+
+pub(crate) struct ElectionTimer {
+    /// The start of the first turn.
+    start_time: Instant,
+    /// The leader that has reached this replica last, and when.
+    leader: Option<(ReplicaId, Instant)>,
+    retry_factor: u32,
+}
+
+impl ElectionTimer {
+    pub fn new() -> Self {
+        Self {
+            start_time: Instant::now(),
+            leader: None,
+            retry_factor: 1,
+        }
+    }
+
+    /// Starts no election within `delay`.
+    pub fn postpone_election(&mut self, delay: Duration) {
+        self.start_time = self.start_time.max(Instant::now() + delay);
+    }
+
+    /// Returns the time since the previous message, or zero if that came from another leader.
+    pub fn record_leader(&mut self, leader: ReplicaId, lease: Duration) -> Duration {
+        let now = Instant::now();
+        (self.start_time, self.retry_factor) = (now + lease, 1);
+        let previous = self.leader.replace((leader, now));
+        (previous.filter(|(previous, _)| *previous == leader))
+            .map_or(Duration::ZERO, |(_, time)| now - time)
+    }
+}
+
+impl Replica {
+    /// Returns the start of this replica's turn. One that is unfit to lead comes after all others.
+    fn get_election_time(&self) -> Result<Instant> {
+        let (voters, is_ready) = (
+            self.list_voters()?,
+            self.get_readiness() == Readiness::Ready,
+        );
+        let timer = self.election_timer.lock();
+        let leader = timer.leader.map(|(leader, _)| leader);
+        let predecessors = (voters.iter())
+            .filter(|voter| voter.replica < self.member.replica && Some(voter.replica) != leader);
+        let turn = 1 + predecessors.count() + if is_ready { 0 } else { voters.len() };
+        Ok(timer.start_time + self.context.config.leader_lease * turn as u32 / TURN_DIVISOR)
+    }
+
+    /// Runs until Raft stops.
+    pub async fn run_election_timer(&self, raft: &Raft) -> Result<()> {
+        let config = &self.context.config;
+        let (lease, heartbeat_interval) = (config.leader_lease, config.get_heartbeat_interval());
+        self.election_timer.lock().postpone_election(lease);
+        let mut was_paused = false;
+        loop {
+            let wake_time = self.get_election_time()?.min(Instant::now() + lease);
+            sleep_until(wake_time).await;
+            // Never twice in succession, or an overloaded group would hold no election.
+            was_paused = !was_paused && wake_time.elapsed() > heartbeat_interval;
+            if raft.is_leader() {
+                self.election_timer
+                    .lock()
+                    .record_leader(self.member.replica, 2 * lease);
+            } else if was_paused {
+                // The leader's messages may be unread.
+                self.election_timer
+                    .lock()
+                    .postpone_election(heartbeat_interval);
+            } else if self.get_election_time()? <= Instant::now() {
+                raft.trigger()
+                    .elect(true)
+                    .await
+                    .map_err(convert_raft_error)?;
+                let mut timer = self.election_timer.lock();
+                let delay = self
+                    .context
+                    .environment
+                    .add_jitter(lease * timer.retry_factor);
+                timer.postpone_election(delay);
+                timer.retry_factor = MAX_RETRY_FACTOR.min(2 * timer.retry_factor);
+            }
+        }
+    }
+}

@@ -1,0 +1,47 @@
+# Failover, and leaders that are slow
+
+## Problem
+
+A leader that ran for 50 ms in every 950 ms sent just enough heartbeats to stay, and stopped its shard for as long as it stuttered. A clean failure cost 1.4 to 1.7 s.
+Unless noted, figures are the longest call of a client in the simulator (`crates/sim/tests/simulator/failover.rs`).
+
+## Election
+
+openraft waits for the lease and then for a random election timeout of up to another lease. The first part is needed for lease reads, and the second only against split votes.
+The followers now stand in a fixed order, a twentieth of the lease apart, and one that grants a vote postpones its own turn.
+
+| Election timer | Lease | Kill, power loss or pause | Inbound partition | New terms in 3 groups, with a pause of up to 250 ms each second |
+|---|---|---|---|---|
+| openraft's | 800 ms | 1.40 to 1.67 s | 2.27 to 3.29 s | |
+| In turn | 800 ms | 0.94 to 1.25 s | 1.02 to 1.31 s | |
+| In turn | 400 ms | 0.51 to 0.64 s | 0.57 to 0.76 s | |
+| In turn, and clients probe every 25 ms instead of 50 | **360 ms** | 0.45 to 0.57 s | 0.50 to 0.65 s | 0 in 30 min (2.4 million calls) |
+| The same | 300 ms | 0.37 to 0.51 s | 0.46 to 0.57 s | 0 in 5 min |
+| The same | 200 ms | 0.28 to 0.39 s | 0.31 to 0.46 s | 27 in 5 min |
+
+360 ms is the longest of these leases that stays below 0.7 s. The timeouts of polls and terms kept about their length, because they do not affect a failover.
+
+## Slow leaders
+
+A short lease deposes only a leader whose pauses exceed it. Below that, the leader measures itself.
+
+| Fault of the leader | Longest call after the first 5 s: before | After |
+|---|---|---|
+| Paused for 900 of 950 ms | 4.0 s | 37 ms |
+| Paused for 238 of 288 ms | 352 ms | 31 ms |
+| Cut off for 161 of 322 ms | 190 ms | 31 ms |
+| Link delay of 60 ms; of 541 ms | 149 ms; 6.5 s | 41 ms; 30 ms |
+| Flushes take 467 ms longer | 89 ms | 30 ms |
+
+A slow drive matters least, because the followers commit without the leader until its log is full.
+
+What failed:
+
+| Attempt | Result | Change |
+|---|---|---|
+| Timer lateness and round trips, compared with the followers' | Passed in the simulator, which has no CPU cost. A real node under 4,096 concurrent requests is late by the same measure: 38 new terms in 70 s | A pause is a time without any request. Round trips and drive times count less eight times the mean lateness |
+| Only the second of those corrections | 16 new terms in 70 s | With both, none |
+| The drive's delay includes the batch in progress | 2 new terms in 30 simulated minutes without faults. A batch can include resets and a wait for a snapshot | Only completed frames count, less what a snapshot explains |
+| An interval without replies repeats the last sample | A link that is down half of the time was never slow | The next reply accounts for the whole interval |
+
+Not tried: probes between followers, which would let them depose a leader without its help, at the cost of constant traffic. A leader too slow to hand over loses its lease anyway.

@@ -91,7 +91,6 @@ impl Client {
         if access == Access::ReadWrite && !inode.is_writable.swap(true, Ordering::Relaxed) {
             table.writable_inodes.insert(id, Arc::downgrade(&inode));
             table.write_clock.begin_change(&id);
-            (self.state.pipeline).set_writable_file_count(table.writable_inodes.len());
         }
         table.next_file_id += 1;
         table.last_open_time = Some(Instant::now());
@@ -153,6 +152,5 @@ impl Drop for OpenInode {
                 inodes.remove(&self.id);
             }
         }
-        (state.pipeline).set_writable_file_count(table.writable_inodes.len());
     }
 }

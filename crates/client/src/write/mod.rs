@@ -14,7 +14,6 @@ mod shard_buffer;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -33,15 +32,10 @@ use shard_buffer::ShardBuffer;
 
 /// Charged to the budget for each write, to bound the bookkeeping of tiny writes.
 const WRITE_OVERHEAD_BYTES: usize = 128;
-/// With more files open for writing, a quarter of the budget stays unused. It covers the data of
-/// stalled writes, which their callers hold.
-const MAX_FULL_BUDGET_FILE_COUNT: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum WritePosition {
     At(u64),
-    /// Like `At`, but the commit fails with `WriteConflict` if the range holds data.
-    Exclusive(u64),
     /// At the end of the file when the write commits.
     Append,
 }
@@ -49,7 +43,7 @@ pub enum WritePosition {
 impl WritePosition {
     pub(crate) fn get_offset(self) -> Option<u64> {
         match self {
-            Self::At(offset) | Self::Exclusive(offset) => Some(offset),
+            Self::At(offset) => Some(offset),
             Self::Append => None,
         }
     }
@@ -71,7 +65,6 @@ struct Context {
     parameters: ClusterParameters,
     budget: Arc<Semaphore>,
     budget_bytes: usize,
-    is_budget_reduced: AtomicBool,
     /// The number of writes that wait for `budget`.
     stalled_write_count: watch::Sender<usize>,
     /// The shard of the latest full bulk stripe.
@@ -94,7 +87,6 @@ impl WritePipeline {
             sessions,
             budget: Arc::new(Semaphore::new(buffer_bytes)),
             budget_bytes: buffer_bytes,
-            is_budget_reduced: AtomicBool::new(false),
             stalled_write_count: watch::Sender::new(0),
             burst_shard: Mutex::default(),
         };
@@ -128,11 +120,6 @@ impl WritePipeline {
     /// Returns the shard to which this mount last wrote a full stripe of bulk data.
     pub fn get_burst_shard(&self) -> Option<ShardId> {
         *self.context.burst_shard.lock()
-    }
-
-    pub(crate) fn set_writable_file_count(&self, file_count: usize) {
-        let is_reduced = file_count > MAX_FULL_BUDGET_FILE_COUNT;
-        (self.context.is_budget_reduced).store(is_reduced, Ordering::Relaxed);
     }
 
     pub(crate) fn count_buffered_bytes(&self) -> usize {
@@ -316,12 +303,7 @@ impl FileBuffer {
     }
 
     fn calculate_charge(&self, data: &[u8]) -> u32 {
-        let context = &self.0.shard.context;
-        let mut charge_bytes = data.len() + WRITE_OVERHEAD_BYTES;
-        if context.is_budget_reduced.load(Ordering::Relaxed) {
-            charge_bytes += charge_bytes / 3;
-        }
-        charge_bytes.min(context.budget_bytes) as u32
+        (data.len() + WRITE_OVERHEAD_BYTES).min(self.0.shard.context.budget_bytes) as u32
     }
 
     /// Copies a large write, through `to_bytes`, before it takes the shard's lock.

@@ -8,7 +8,7 @@ use shinglefs_sim::{Cluster, ClusterOptions};
 const WRITE_BYTES: usize = 32 << 10;
 
 #[test]
-fn quarter_of_the_budget_is_unused_while_many_files_are_writable() {
+fn whole_budget_is_usable_by_any_number_of_files() {
     let mut options = ClusterOptions::default();
     options.client.write_buffer_bytes = 100 * WRITE_BYTES + WRITE_BYTES / 2;
     Cluster::start(1, options).run_on_client(0, async |client| {
@@ -17,7 +17,7 @@ fn quarter_of_the_budget_is_unused_while_many_files_are_writable() {
             (client.create_file(new_inode, Access::ReadWrite).await).unwrap()
         };
         let (mut files, data) = (Vec::new(), vec![1; WRITE_BYTES]);
-        for (file_count, expected_write_count) in [(64, 100), (65, 75), (8, 100)] {
+        for file_count in [100, 8] {
             files.truncate(file_count);
             while files.len() < file_count {
                 files.push(create_file().await);
@@ -25,7 +25,7 @@ fn quarter_of_the_budget_is_unused_while_many_files_are_writable() {
             let writes = std::iter::from_fn(|| files[0].try_write(WritePosition::Append, &data));
             assert_eq!(
                 writes.take_while(Result::is_ok).count(),
-                expected_write_count
+                100
             );
             files[0].flush().await.unwrap();
         }

@@ -314,16 +314,15 @@ impl FileState {
                 break;
             }
             let is_append = chunk.position == WritePosition::Append;
-            let is_exclusive = matches!(chunk.position, WritePosition::Exclusive(_));
             if updates.last().is_none_or(|last| {
-                (last.inode, last.is_append, last.is_exclusive) != (inode, is_append, is_exclusive)
+                (last.inode, last.is_append) != (inode, is_append)
             }) {
                 updates.push(FileUpdate {
                     inode,
                     extents: Vec::new(),
                     is_append,
                     modification_time: chunk.time,
-                    is_exclusive,
+                    is_exclusive: false,
                     preconditions: Vec::new(),
                 });
             }
@@ -417,7 +416,7 @@ pub(super) fn split_write(
     chunk_bytes: usize,
 ) -> impl Iterator<Item = (WritePosition, Bytes)> {
     let step_bytes = match position {
-        WritePosition::At(_) | WritePosition::Exclusive(_) => chunk_bytes,
+        WritePosition::At(_) => chunk_bytes,
         WritePosition::Append => usize::MAX,
     };
     (0..data.len()).step_by(step_bytes).map(move |start| {
@@ -429,7 +428,6 @@ pub(super) fn split_write(
 fn advance_position(position: WritePosition, length_bytes: usize) -> WritePosition {
     match position {
         WritePosition::At(offset) => WritePosition::At(offset + length_bytes as u64),
-        WritePosition::Exclusive(offset) => WritePosition::Exclusive(offset + length_bytes as u64),
         WritePosition::Append => WritePosition::Append,
     }
 }

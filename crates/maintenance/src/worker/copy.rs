@@ -10,6 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
 use shinglefs_erasure::{BlockAddress, extract_payload};
 use shinglefs_protocol::drive::IoClass;
@@ -29,8 +30,8 @@ use crate::policy::layout::{
 };
 use crate::query::{find_segment, list_live_extents, query_shard, run_with_timeout};
 
-/// Bytes in memory per byte of a window: its payload, the previous window's remainder, and either
-/// the blocks being read or the stripes being written.
+/// Bytes in memory per byte of a window: its payload, the blocks being read, and the previous window,
+/// which is being written.
 pub const MEMORY_FACTOR: usize = 3;
 /// A victim with more extents takes several tasks.
 const MAX_TASK_EXTENT_COUNT: usize = 1 << 19;
@@ -164,24 +165,8 @@ impl Copy<'_> {
         let reservation = run_with_timeout(STEP_TIMEOUT, "a reservation", reservation).await?;
         let mut written = Vec::new();
         let mut packer = StripePacker::default();
-        while !extents.is_empty() {
-            let mut length_bytes = 0;
-            let last_index = extents.iter().position(|(_, extent)| {
-                length_bytes += extent.length_bytes as usize;
-                length_bytes >= window_bytes
-            });
-            let window;
-            (window, extents) =
-                extents.split_at(last_index.map_or(extents.len(), |index| index + 1));
-
-            let mut fragments: Vec<_> =
-                stream::iter(plan_reads(window, parameters.max_cell_block_count()))
-                    .map(|run| self.read_run(run))
-                    .buffer_unordered(READ_CONCURRENCY)
-                    .try_concat()
-                    .await?;
-            tracing::trace!(shard = %self.shard, "copy window read");
-            fragments.sort_by_key(|(fragment, _)| (fragment.inode, fragment.extent.file_offset));
+        let mut next_window = self.read_window(&mut extents, window_bytes).await?;
+        while let Some(fragments) = next_window {
             for (fragment, data) in fragments {
                 packer.push_fragment(fragment, data);
             }
@@ -190,11 +175,13 @@ impl Copy<'_> {
             let pop_stripe =
                 || packer.pop_stripe(data_column_count, cell_bytes, extents.is_empty());
             let stripes: Vec<_> = std::iter::from_fn(pop_stripe).collect();
-            let pieces: Vec<_> = stream::iter(stripes)
+            let write = stream::iter(stripes)
                 .map(|pieces| self.write_stripe(reservation.stream, pieces))
                 .buffered(WRITE_CONCURRENCY)
-                .try_concat()
-                .await?;
+                .try_concat();
+            let pieces;
+            (pieces, next_window) =
+                try_join(write, self.read_window(&mut extents, window_bytes)).await?;
             tracing::trace!(shard = %self.shard, "copy window written");
             written.extend(pieces);
         }
@@ -202,6 +189,38 @@ impl Copy<'_> {
         self.commit_moves(&written).await?;
         tracing::trace!(shard = %self.shard, "copy committed");
         Ok(())
+    }
+
+    /// Removes about `window_bytes` from the front of `extents`, and returns their data in file order.
+    async fn read_window(
+        &self,
+        extents: &mut &[(InodeId, Extent)],
+        window_bytes: usize,
+    ) -> Result<Option<Vec<(Fragment, Bytes)>>> {
+        if extents.is_empty() {
+            return Ok(None);
+        }
+        let mut length_bytes = 0;
+        let last_index = extents.iter().position(|(_, extent)| {
+            length_bytes += extent.length_bytes as usize;
+            length_bytes >= window_bytes
+        });
+        let window;
+        (window, *extents) = extents.split_at(last_index.map_or(extents.len(), |index| index + 1));
+        let cell_block_count = self
+            .worker
+            .cluster
+            .get_map()
+            .parameters
+            .max_cell_block_count();
+        let mut fragments: Vec<_> = stream::iter(plan_reads(window, cell_block_count))
+            .map(|run| self.read_run(run))
+            .buffer_unordered(READ_CONCURRENCY)
+            .try_concat()
+            .await?;
+        tracing::trace!(shard = %self.shard, "copy window read");
+        fragments.sort_by_key(|(fragment, _)| (fragment.inode, fragment.extent.file_offset));
+        Ok(Some(fragments))
     }
 
     async fn read_run(&self, run: ColumnRun) -> Result<Vec<(Fragment, Bytes)>> {

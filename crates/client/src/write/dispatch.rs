@@ -198,18 +198,19 @@ pub(super) fn take_batches(
                 break;
             };
             *batch_count += 1;
-            let stream = if is_staged { Stream::Staging } else { queue };
-            let is_burst = is_bulk || is_large && 2 * backlog_bytes >= stripe_bytes;
+            let (stream, class) = match queue {
+                _ if is_staged => (Stream::Staging, IoClass::SmallWrite),
+                // Many files of a few cells make a burst too.
+                Stream::Packed(lifetime) if is_large && 2 * backlog_bytes >= stripe_bytes => {
+                    (Stream::Bulk(lifetime), IoClass::Bulk)
+                }
+                Stream::Bulk(_) => (queue, IoClass::Bulk),
+                _ => (queue, IoClass::Write),
+            };
             let mut batch = Batch {
                 queue,
                 stream,
-                class: if is_burst {
-                    IoClass::Bulk
-                } else if is_staged {
-                    IoClass::SmallWrite
-                } else {
-                    IoClass::Write
-                },
+                class,
                 is_partial,
                 chunks: Vec::new(),
                 pieces: Vec::new(),

@@ -314,9 +314,10 @@ impl FileState {
                 break;
             }
             let is_append = chunk.position == WritePosition::Append;
-            if updates.last().is_none_or(|last| {
-                (last.inode, last.is_append) != (inode, is_append)
-            }) {
+            if updates
+                .last()
+                .is_none_or(|last| (last.inode, last.is_append) != (inode, is_append))
+            {
                 updates.push(FileUpdate {
                     inode,
                     extents: Vec::new(),

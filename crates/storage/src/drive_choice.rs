@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use shinglefs_protocol::drive::{BindNodeZone, DriveReport};
-use shinglefs_protocol::segment::Stream;
+use shinglefs_protocol::segment::{Lifetime, Stream};
 use shinglefs_protocol::{DriveId, SegmentId};
 use tokio::time::Instant;
 
@@ -14,6 +14,9 @@ use tokio::time::Instant;
 const RECENT_BIND_DURATION: Duration = Duration::from_secs(1);
 /// A repeated bind gets the same drive until this many other binds have passed.
 const REMEMBERED_BIND_COUNT: usize = 1024;
+
+/// One drive in this many takes a node's staging columns while it is not busy.
+const STAGING_DRIVE_DIVISOR: usize = 6;
 
 struct Bind {
     segment: SegmentId,
@@ -31,9 +34,13 @@ pub(crate) struct DriveChooser {
 impl DriveChooser {
     /// Returns the drives to try, the best first: that with the fewest open segments of the same shard
     /// and stream, then the fewest other writers, then the most empty zones.
+    ///
+    /// Staged flushes interrupt a burst, and a segment is as slow as its slowest drive. So staging columns
+    /// go to the first of `node_drives`, which short-lived bulk segments take last, and thus together.
     pub fn rank_drives(
         &self,
         request: &BindNodeZone,
+        node_drives: &[DriveId],
         find_report: impl Fn(DriveId) -> Option<DriveReport>,
     ) -> Vec<DriveId> {
         if let Some(bind) = self
@@ -48,6 +55,7 @@ impl DriveChooser {
         let is_sibling = |bind: &&Bind| {
             (bind.segment.shard(), bind.stream) == (request.segment.shard(), request.stream)
         };
+        let staging_drives = &node_drives[..node_drives.len() / STAGING_DRIVE_DIVISOR];
         let mut drives = request.drives.clone();
         drives.sort_by_cached_key(|&(drive, is_used)| {
             let report = find_report(drive).unwrap_or_default();
@@ -55,6 +63,11 @@ impl DriveChooser {
                 (self.binds.iter().take_while(is_recent)).filter(|bind| bind.drive == drive);
             (
                 usize::from(is_used) + binds.clone().filter(is_sibling).count(),
+                match request.stream {
+                    Stream::Staging => !staging_drives.contains(&drive) || report.write_load > 0.5,
+                    Stream::Bulk(Lifetime::Short) => staging_drives.contains(&drive),
+                    _ => false,
+                },
                 binds.count() + report.write_load.round() as usize,
                 Reverse(report.empty_zone_count),
             )

@@ -85,7 +85,8 @@ impl StorageService {
         let mut last_error = Error::InvalidRequest {
             reason: format!("the bind for {} lists no drives", request.segment),
         };
-        for drive in chooser.rank_drives(&request, find_report) {
+        let node_drives = Vec::from_iter(self.drives.read().keys().copied());
+        for drive in chooser.rank_drives(&request, &node_drives, find_report) {
             let result = self.bind_zone(BindZone {
                 drive,
                 allocation: AllocationId(request.segment.0),

@@ -23,10 +23,7 @@ fn whole_budget_is_usable_by_any_number_of_files() {
                 files.push(create_file().await);
             }
             let writes = std::iter::from_fn(|| files[0].try_write(WritePosition::Append, &data));
-            assert_eq!(
-                writes.take_while(Result::is_ok).count(),
-                100
-            );
+            assert_eq!(writes.take_while(Result::is_ok).count(), 100);
             files[0].flush().await.unwrap();
         }
     });

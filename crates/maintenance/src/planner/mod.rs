@@ -17,7 +17,7 @@ use shinglefs_protocol::cluster::{
     ClusterUsage, GetClusterStatus, MaintenanceReport, NodeLiveness,
 };
 use shinglefs_protocol::drive::IoClass;
-use shinglefs_protocol::segment::{OLDEST_GENERATION, Segment, SegmentState, Stream};
+use shinglefs_protocol::segment::{Segment, SegmentState};
 use shinglefs_protocol::worker::DefragmentFile;
 use shinglefs_protocol::{DriveId, InodeId, MAX_DATA_COLUMN_COUNT, NodeId, SegmentId};
 use tokio::time::{Instant, sleep_until, timeout};
@@ -386,22 +386,11 @@ impl Planner {
         let task_count =
             compute_task_count(self.get_deficit(), max_task_count, comparable_count + 1);
         let task_count = task_count.saturating_sub(self.tasks.count_tasks(TaskKind::TailCleaning));
-        loop {
-            let young_count = self.tasks.count_tasks(TaskKind::YoungCleaning);
-            if self.tasks.count_tasks(TaskKind::Cleaning) + young_count >= task_count {
-                return;
-            }
-            let victims = &mut self.survey.victims;
-            let Some((_, segment)) = victims.pop_front_if(|victim| victim.0 >= min_score) else {
-                return;
-            };
-            // Concurrent tasks each open a destination, which these small streams fill slowly.
-            let stream = self.find_segment(segment).map(|row| row.stream);
-            if !matches!(stream, Some(Stream::Survivor(..OLDEST_GENERATION))) {
-                self.start_copy(TaskKind::Cleaning, segment, IoClass::Clean);
-            } else if young_count < task_count.div_ceil(4) {
-                self.start_copy(TaskKind::YoungCleaning, segment, IoClass::Clean);
-            }
+        while self.tasks.count_tasks(TaskKind::Cleaning) < task_count
+            && let Some((_, segment)) =
+                (self.survey.victims).pop_front_if(|victim| victim.0 >= min_score)
+        {
+            self.start_copy(TaskKind::Cleaning, segment, IoClass::Clean);
         }
     }
 
@@ -421,7 +410,7 @@ impl Planner {
     fn start_copy(&mut self, kind: TaskKind, segment: SegmentId, class: IoClass) {
         // A writer may have used an open victim since the survey.
         if let Some(row) = self.find_segment(segment)
-            && (!matches!(kind, TaskKind::Cleaning | TaskKind::YoungCleaning)
+            && (kind != TaskKind::Cleaning
                 || row.state == SegmentState::Sealed
                 || self.leader.list_idle_segments().contains(&segment))
             && let Some(node) = self.select_worker()

@@ -21,8 +21,6 @@ pub enum TaskKind {
     Rebuild,
     Evacuation,
     Cleaning,
-    /// Cleaning of a survivor generation other than the oldest.
-    YoungCleaning,
     /// Cleaning of a segment that was sealed with a long unwritten tail.
     TailCleaning,
     Conversion,

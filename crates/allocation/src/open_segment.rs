@@ -115,6 +115,13 @@ impl OpenSegment {
         matches!(self.phase, Phase::Writable | Phase::Fencing) && self.condition <= worst
     }
 
+    /// Whether another segment on the same drives would compete with this one. A full segment keeps them
+    /// until its last batch, of two cells, which leaves time to open the next.
+    pub fn occupies_drives(&self, cell_block_count: u32) -> bool {
+        self.is_usable(Condition::Healthy)
+            || self.condition == Condition::Healthy && self.get_backlog() > 2 * cell_block_count
+    }
+
     pub fn is_idle(&self, now: Instant) -> bool {
         self.grant_count == 0 && now >= self.use_time + IDLE_TIMEOUT
     }

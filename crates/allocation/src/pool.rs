@@ -157,7 +157,7 @@ impl Pool {
     /// Returns the worst condition of the segments that must be used.
     fn open_segments(&mut self, context: &mut Context) -> Condition {
         self.refusal = None;
-        self.segments.activate_segments();
+        self.segments.activate_segments(context);
         if self.is_foreground() && context.placer.usage.is_full() {
             return Condition::Healthy;
         }

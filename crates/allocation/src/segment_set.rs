@@ -36,6 +36,7 @@ struct Opening {
 /// The segments that take stripes now or soon.
 #[derive(Default)]
 pub(crate) struct Supply {
+    /// Of those that are active or being opened.
     pub segment_count: u64,
     pub free_bytes: u64,
     /// The part of `free_bytes` that can be granted now.
@@ -89,16 +90,17 @@ impl SegmentSet {
 
     /// Extends the active segments to a maximal set. The others wait until their drives are unused,
     /// because one that overlaps several active segments would slow all of them.
-    pub fn activate_segments(&mut self) {
+    pub fn activate_segments(&mut self, context: &Context) {
         if !std::mem::take(&mut self.has_changed) {
             return;
         }
         self.is_saturated = false;
         let mut segments = Vec::from_iter(self.segments.values_mut());
         segments.sort_by_key(|segment| !segment.is_active);
+        let cell_block_count = context.placer.map.parameters.max_cell_block_count();
         let mut used_drives = BTreeSet::new();
         for segment in segments {
-            segment.is_active = segment.is_usable(Condition::Healthy)
+            segment.is_active = segment.occupies_drives(cell_block_count)
                 && segment
                     .layout
                     .list_drives()
@@ -124,7 +126,7 @@ impl SegmentSet {
         let mut supply = Supply::default();
         for segment in self.list_usable_segments(worst) {
             let free_bytes = segment.get_free_bytes(parameters);
-            supply.segment_count += 1;
+            supply.segment_count += u64::from(segment.is_active);
             supply.free_bytes += free_bytes;
             supply.writable_bytes += free_bytes * u64::from(segment.phase == Phase::Writable);
             supply.backlog += u64::from(segment.get_backlog().min(self.get_busy_backlog(context)));
@@ -382,7 +384,7 @@ impl SegmentSet {
         let segment = self.segments.get_mut(&id)?;
         let phase = segment.phase;
         let result = change(segment);
-        self.has_changed |= segment.phase != phase;
+        self.has_changed |= segment.phase != phase || segment.is_active && phase == Phase::Closed;
         Some(result)
     }
 }

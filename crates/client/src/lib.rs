@@ -24,14 +24,14 @@ use shinglefs_protocol::file::Timestamp;
 use shinglefs_protocol::segment::StripeAddress;
 use shinglefs_protocol::{InodeId, Result};
 use shinglefs_segment::{SegmentReader, SegmentWriter};
-use shinglefs_session::{Leases, RecallListener, Sessions};
+use shinglefs_session::{Leases, Sessions};
 
 pub use directory::Directory;
 pub use file::{Access, File};
 pub use mapped_pages::{PAGE_BYTES, RangeChange, WriteBack};
 pub use namespace::{Entry, NewInode};
 pub use read::{Fingerprint, SeekTarget};
-pub use shinglefs_session::{LeasedAttributes, OpenHandle};
+pub use shinglefs_session::{KernelRecall, LeasedAttributes, OpenHandle, RecallListener};
 pub use space::SpaceStatistics;
 pub use write::WritePosition;
 

@@ -22,6 +22,7 @@ mod nodes;
 mod open_file;
 mod page_cache;
 mod privileges;
+mod recalls;
 mod recent_lookups;
 mod renames;
 mod replies;

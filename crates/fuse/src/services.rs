@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use fuser::INodeNo;
 use shinglefs_client::Client;
 use tokio::runtime::Handle;
 
@@ -15,6 +14,7 @@ use crate::files::FileHandles;
 use crate::kernel::Kernel;
 use crate::lost_stores::LostStores;
 use crate::nodes::Nodes;
+use crate::recalls::create_recall_listener;
 use crate::renames::Publisher;
 use crate::stalled_writes::StalledWrites;
 use crate::writes::FileWriter;
@@ -37,14 +37,7 @@ impl Services {
     pub fn new(
         client: Client, kernel: Arc<Kernel>, options: &MountOptions, runtime: Handle,
     ) -> Self {
-        let weak_kernel = Arc::downgrade(&kernel);
-        client.set_recall_listener(Box::new(move |directory| {
-            if let Some(kernel) = weak_kernel.upgrade()
-                && let Err(error) = kernel.invalidate_attributes(INodeNo(directory.0))
-            {
-                tracing::debug!(%directory, %error, "cannot invalidate recalled attributes");
-            }
-        }));
+        client.set_recall_listener(create_recall_listener(&kernel, runtime.clone()));
         let nodes = Arc::new(Nodes::new(client.clone(), kernel.clone()));
         let lost_stores = Arc::<LostStores>::default();
         let entries = Arc::new(Entries {

@@ -16,9 +16,9 @@ use shinglefs_protocol::lease::{
 use shinglefs_protocol::{FileError, InodeId, Result, SessionId, ShardId};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep};
 
-use crate::lease_cache::{Lease, LeaseCache, LeasedAttributes, RecallListener};
+use crate::lease_cache::{KernelCopy, Lease, LeaseCache, LeasedAttributes, RecallListener};
 use crate::{OpenHandle, PendingHandle};
 
 /// The result of a lookup.
@@ -83,9 +83,9 @@ impl Leases {
 
     /// Waits until the kernel uses no name of `shard` that is no longer leased.
     pub async fn wait_for_kernel(&self, shard: ShardId) {
-        let expiry = self.holder.cache.lock().get_kernel_expiry(shard);
-        if let Some(expiry) = expiry {
-            sleep_until(expiry).await;
+        let find_copy = || self.holder.cache.lock().find_kernel_copy(shard);
+        while let Some(copy) = find_copy() {
+            copy.wait_for_end().await;
         }
     }
 
@@ -245,16 +245,16 @@ impl Leases {
 }
 
 impl Holder {
-    /// Also returns the time at which further recalls can be acknowledged.
-    fn acknowledge_recalls(&self, shard: ShardId) -> (LeaseHolder, Option<Instant>) {
-        let (acknowledged, next_time) = self.cache.lock().acknowledge_recalls(shard);
+    /// Also returns a copy that must end before further recalls are acknowledged.
+    fn acknowledge_recalls(&self, shard: ShardId) -> (LeaseHolder, Option<KernelCopy>) {
+        let (acknowledged, copy) = self.cache.lock().acknowledge_recalls(shard);
         let mount_id = self.mount_id;
         (
             LeaseHolder {
                 mount_id,
                 acknowledged,
             },
-            next_time,
+            copy,
         )
     }
 
@@ -265,9 +265,9 @@ impl Holder {
                 renewed.notified().await;
                 continue;
             }
-            let (holder, next_time) = self.acknowledge_recalls(shard);
-            if let Some(next_time) = next_time {
-                sleep_until(next_time).await;
+            let (holder, copy) = self.acknowledge_recalls(shard);
+            if let Some(copy) = copy {
+                copy.wait_for_end().await;
                 continue;
             }
             let request = WaitForRecalls { shard, holder };

@@ -313,3 +313,24 @@ async fn directory_moves_outlast_a_silent_holder_together() {
         assert!(duration < 2 * DIRECTORY_DURATION, "{duration:?}");
     }
 }
+
+/// A kernel sends the lookups and creates of one directory in turn. Each create waits for at most the
+/// flush in progress and its own.
+#[tokio::test(start_paused = true)]
+async fn creates_of_a_checkpoint_share_their_flushes() {
+    let cluster = TestCluster::start_with_timing(8, Some(TimingModel::for_hard_disk(1))).await;
+    let names = Vec::from_iter((0..64).map(|index| format!("mount-{index}")));
+    let mounts = join_all(names.iter().map(|name| cluster.create_mount(name))).await;
+    let directory = mounts[0].create_directory(ROOT, "step", 1).await.unwrap();
+    let start = Instant::now();
+    let create_files = async |(mount, name): (&Mount, &String)| {
+        for rank in 0..8 {
+            let name = format!("{name}-{rank}");
+            mount.look_up(directory, &name).await.unwrap_err();
+            mount.create_file(directory, &name).await;
+        }
+    };
+    join_all(mounts.iter().zip(&names).map(create_files)).await;
+    println!("{:?}", start.elapsed());
+    assert!(start.elapsed() < Duration::from_millis(100));
+}

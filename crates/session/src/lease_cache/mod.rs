@@ -9,6 +9,8 @@
 //! - A file's attributes are cached only while the entry is with which they were leased.
 //! - A recall is acknowledged only once the kernel's copy has ended too.
 
+mod kernel_names;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,17 +27,14 @@ use tokio::time::Instant;
 
 use crate::OpenHandle;
 use crate::change_clock::{ChangeClock, LogicalTime};
+pub(crate) use kernel_names::KernelCopy;
+use kernel_names::NameUse;
+pub use kernel_names::{KernelRecall, RecallListener};
 
 /// The most records and entries of listings together, about 20 MB. A full cache is cleared.
 const MAX_WEIGHT: usize = 96 * 1024;
 /// No lease covers a directory's times and link count. With the kernel's copy they are at most 1 s old.
 const MAX_DIRECTORY_AGE: Duration = Duration::from_millis(880);
-/// The rest of `KERNEL_CACHE_DURATION` covers two ticks of the kernel's timer, and the delay until
-/// the calling thread resumes and starts the TTL.
-const KERNEL_TTL: Duration = Duration::from_millis(10);
-/// The kernel's copy of a name cannot be recalled, because that takes the parent's lock, so a rename
-/// must wait for it. The kernel gets a name only once its round trips have cost about 1 ms in a row.
-const MIN_KERNEL_LOOKUP_COUNT: u32 = 64;
 
 #[derive(Clone, Copy, Debug)]
 pub struct LeasedAttributes {
@@ -53,9 +52,6 @@ impl From<Attributes> for LeasedAttributes {
     }
 }
 
-/// Is told each directory whose attributes may no longer be cached. It must not block.
-pub type RecallListener = Box<dyn Fn(InodeId) + Send>;
-
 /// Taken before a request that may return a lease is sent.
 #[derive(Clone, Copy)]
 pub(crate) struct LeaseRequest {
@@ -71,18 +67,11 @@ pub(crate) struct Lease {
     duration: Duration,
 }
 
-/// The recent lookups of one directory's name, none of which followed a pause.
-#[derive(Clone, Copy)]
-struct LookupRun {
-    count: u32,
-    last_time: Instant,
-}
-
 enum Value {
     Entry {
         location: (InodeId, Bytes),
         target: Option<EntryTarget>,
-        run: Option<LookupRun>,
+        usage: Option<Box<NameUse>>,
     },
     Inode(Attributes),
     Listing(InodeId, Arc<DirectoryPage>),
@@ -124,8 +113,8 @@ struct ShardLeases {
     applied: RecallCursor,
     acknowledged: RecallCursor,
     renewal_time: Option<Instant>,
-    /// Until then the kernel may use a name whose record was removed.
-    kernel_expiry: Option<Instant>,
+    /// Of names whose records were removed.
+    kernel_copies: Vec<((InodeId, Bytes), KernelCopy)>,
     /// Handles and extents that came with leased attributes, and the time of their request.
     opened_files: FxHashMap<InodeId, (OpenHandle, ExtentPage, Instant)>,
 }
@@ -163,21 +152,23 @@ impl LeaseCache {
         }
     }
 
-    /// Returns until when the kernel may use a name of `shard` that is no longer leased.
-    pub fn get_kernel_expiry(&mut self, shard: ShardId) -> Option<Instant> {
-        (self.get_shard(shard).kernel_expiry).filter(|expiry| *expiry > Instant::now())
+    /// Returns one of the kernel's names of `shard` that are no longer leased.
+    pub fn find_kernel_copy(&mut self, shard: ShardId) -> Option<KernelCopy> {
+        let copies = &mut self.get_shard(shard).kernel_copies;
+        copies.retain(|(_, copy)| !copy.has_ended());
+        copies.first().map(|(_, copy)| copy.clone())
     }
 
-    /// Returns the position to acknowledge, and the time at which a later one may be.
-    pub fn acknowledge_recalls(&mut self, shard: ShardId) -> (RecallCursor, Option<Instant>) {
-        let kernel_expiry = self.get_kernel_expiry(shard);
+    /// Returns the position to acknowledge, and a copy that prevents a later one.
+    pub fn acknowledge_recalls(&mut self, shard: ShardId) -> (RecallCursor, Option<KernelCopy>) {
+        let copy = self.find_kernel_copy(shard);
         let leases = self.get_shard(shard);
-        if kernel_expiry.is_none() {
+        if copy.is_none() {
             leases.acknowledged = leases.applied;
         }
         (
             leases.acknowledged,
-            kernel_expiry.filter(|_| leases.acknowledged != leases.applied),
+            copy.filter(|_| leases.acknowledged != leases.applied),
         )
     }
 
@@ -186,6 +177,7 @@ impl LeaseCache {
         if applied >= end {
             return;
         }
+        let copy_count = self.get_shard(shard).kernel_copies.len();
         if applied < recalls.start {
             self.remove_records(|record| record.shard == shard);
         } else {
@@ -193,6 +185,9 @@ impl LeaseCache {
             (recalls.keys[applied_count..].iter()).for_each(|key| self.remove_record(*key));
         }
         self.get_shard(shard).applied = end;
+        for (location, copy) in &self.shards[&shard].kernel_copies[copy_count..] {
+            (self.listener)(copy.create_recall(location.clone()));
+        }
     }
 
     pub fn apply_renewal<T>(&mut self, request: LeaseRequest, reply: &Leased<T>) -> Option<Lease> {
@@ -244,34 +239,39 @@ impl LeaseCache {
         let leases = self.get_shard(record.shard);
         match record.value {
             Value::Entry {
+                location,
                 target: Some(target),
-                run,
-                ..
+                usage,
             } => {
-                let run = run.filter(|run| run.count >= MIN_KERNEL_LOOKUP_COUNT);
-                let expiry = run.map(|run| run.last_time + KERNEL_CACHE_DURATION);
-                leases.kernel_expiry = leases.kernel_expiry.max(expiry);
+                let copy = usage
+                    .and_then(|usage| usage.copy)
+                    .filter(|copy| !copy.has_ended());
+                leases
+                    .kernel_copies
+                    .extend(copy.map(|copy| (location, copy)));
                 self.remove_record(CacheKey::for_inode(target.inode));
             }
             Value::Inode(attributes) if attributes.kind == FileKind::Directory => {
-                (self.listener)(attributes.inode);
+                (self.listener)(KernelRecall::Attributes(attributes.inode));
             }
             Value::Inode(attributes) => drop(leases.opened_files.remove(&attributes.inode)),
             Value::Entry { .. } | Value::Listing(..) => {}
         }
     }
 
-    /// Returns a value that may be used now.
-    fn find_value(&mut self, key: CacheKey) -> Option<&mut Value> {
+    /// Returns a value that may be used now, and until when.
+    fn find_value(&mut self, key: CacheKey) -> Option<(&mut Value, Instant)> {
         let record = self.records.get_mut(&key)?;
         let renewal_time = self.shards.get(&record.shard)?.renewal_time?;
+        let renewal_duration = record.value.get_renewal_duration();
         let is_valid = self
             .environment
-            .is_lease_valid(renewal_time, record.value.get_renewal_duration())
+            .is_lease_valid(renewal_time, renewal_duration)
             && self
                 .environment
                 .is_lease_valid(record.start_time, record.duration);
-        is_valid.then_some(&mut record.value)
+        let expiry = (renewal_time + renewal_duration).min(record.start_time + record.duration);
+        is_valid.then_some((&mut record.value, expiry))
     }
 
     /// Replaces a record. If `is_continued` accepts the old value, the kernel's copies stay valid.
@@ -302,7 +302,7 @@ impl LeaseCache {
 
     /// Returns `Some(None)` if the name is known to be absent.
     pub fn find_entry(&mut self, parent: InodeId, name: &[u8]) -> Option<Option<EntryTarget>> {
-        match self.find_value(CacheKey::for_entry(parent, name))? {
+        match self.find_value(CacheKey::for_entry(parent, name))?.0 {
             Value::Entry {
                 location, target, ..
             } if location.0 == parent && location.1 == name => Some(*target),
@@ -317,18 +317,19 @@ impl LeaseCache {
         name: &[u8],
         directory: EntryTarget,
     ) -> Option<Instant> {
-        let now = Instant::now();
-        let run = match self.find_value(CacheKey::for_entry(parent, name))? {
-            Value::Entry { target, run, .. } if *target == Some(directory) => run,
-            _ => return None,
+        let change_time = match self.records.get(&CacheKey::for_inode(directory.inode)) {
+            Some(Record {
+                value: Value::Inode(attributes),
+                ..
+            }) => Some(attributes.change_time),
+            _ => None,
         };
-        let recent_run = run.filter(|run| now < run.last_time + KERNEL_CACHE_DURATION);
-        let count = recent_run.map_or(1, |run| run.count.saturating_add(1));
-        *run = Some(LookupRun {
-            count,
-            last_time: now,
-        });
-        (count >= MIN_KERNEL_LOOKUP_COUNT).then_some(now + KERNEL_TTL)
+        match self.find_value(CacheKey::for_entry(parent, name))? {
+            (Value::Entry { target, usage, .. }, expiry) if *target == Some(directory) => usage
+                .get_or_insert_default()
+                .count_lookup(change_time, expiry),
+            _ => None,
+        }
     }
 
     /// Inserts an entry, and the attributes of its target if they are leased with it.
@@ -349,18 +350,18 @@ impl LeaseCache {
         let value = Value::Entry {
             location,
             target,
-            run: None,
+            usage: None,
         };
         self.insert_record(key, lease, value, |old, new| match (old, new) {
             (
                 Value::Entry {
                     target: old_target,
-                    run: old_run,
+                    usage: old_usage,
                     ..
                 },
-                Value::Entry { run, .. },
+                Value::Entry { usage, .. },
             ) if *old_target == target => {
-                *run = *old_run;
+                usage.clone_from(old_usage);
                 true
             }
             _ => false,
@@ -371,12 +372,13 @@ impl LeaseCache {
     }
 
     pub fn find_attributes(&mut self, inode: InodeId) -> Option<LeasedAttributes> {
-        let now = Instant::now();
         match self.find_value(CacheKey::for_inode(inode))? {
-            &mut Value::Inode(attributes) if attributes.inode == inode => Some(LeasedAttributes {
-                attributes,
-                lease_expiry: (attributes.kind == FileKind::Directory).then_some(now + KERNEL_TTL),
-            }),
+            (&mut Value::Inode(attributes), expiry) if attributes.inode == inode => {
+                Some(LeasedAttributes {
+                    attributes,
+                    lease_expiry: (attributes.kind == FileKind::Directory).then_some(expiry),
+                })
+            }
             _ => None,
         }
     }
@@ -438,7 +440,7 @@ impl LeaseCache {
     }
 
     pub fn find_listing(&mut self, directory: InodeId) -> Option<Arc<DirectoryPage>> {
-        match self.find_value(CacheKey::for_listing(directory))? {
+        match self.find_value(CacheKey::for_listing(directory))?.0 {
             Value::Listing(inode, page) if *inode == directory => Some(page.clone()),
             _ => None,
         }

@@ -1,6 +1,7 @@
 use shinglefs_protocol::file::Timestamp;
 use tokio::time::advance;
 
+use super::kernel_names::MIN_LOOKUP_COUNT;
 use super::*;
 
 const NAME: Bytes = Bytes::from_static(b"name");
@@ -143,28 +144,40 @@ async fn reply_is_not_cached_if_request_overlapped_mutation() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn recall_tells_the_listener_and_is_acknowledged_once_the_kernel_has_no_name() {
-    for (lookup_count, is_in_kernel) in [
-        (MIN_KERNEL_LOOKUP_COUNT - 1, false),
-        (MIN_KERNEL_LOOKUP_COUNT, true),
-    ] {
+async fn kernel_gets_only_the_name_of_an_unchanged_directory_in_frequent_use() {
+    let mut cache = create_cache();
+    lease_entry(&mut cache);
+    for change_seconds in [1, 2] {
+        cache.refresh_parent(create_attributes(0, change_seconds));
+        let count = (1..).find(|_| cache.count_lookup(ROOT, &NAME, CHILD).is_some());
+        assert_eq!(count, Some(MIN_LOOKUP_COUNT));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn recall_is_acknowledged_once_the_kernels_name_is_invalidated_or_has_expired() {
+    for is_invalidated in [true, false] {
         let (mut cache, (sender, receiver)) = (create_cache(), std::sync::mpsc::channel());
-        cache.listener = Box::new(move |inode| sender.send(inode).unwrap());
-        let mut expiry = None;
-        for _ in 0..lookup_count {
-            lease_entry(&mut cache);
-            expiry = cache.count_lookup(ROOT, &NAME, CHILD);
-        }
-        assert_eq!(expiry.is_some(), is_in_kernel);
+        cache.listener = Box::new(move |recall| sender.send(recall).unwrap());
+        lease_entry(&mut cache);
+        let ttl_end = (0..MIN_LOOKUP_COUNT).find_map(|_| cache.count_lookup(ROOT, &NAME, CHILD));
         let recalls = create_recalls(1, 0, 1);
         cache.apply_recalls(SHARD, &recalls);
-        assert_eq!(Vec::from_iter(receiver.try_iter()), [CHILD.inode]);
-        assert_eq!(
-            cache.acknowledge_recalls(SHARD).0 < recalls.get_end(),
-            is_in_kernel
-        );
-        advance(KERNEL_CACHE_DURATION).await;
-        assert_eq!(cache.acknowledge_recalls(SHARD), (recalls.get_end(), None));
+        let [
+            KernelRecall::Attributes(inode),
+            KernelRecall::Name { copy, .. },
+        ] = &Vec::from_iter(receiver.try_iter())[..]
+        else {
+            panic!("expected a recall of the attributes and of the name");
+        };
+        assert_eq!(*inode, CHILD.inode);
+        tokio::time::sleep_until(ttl_end.unwrap()).await;
+        assert!(cache.acknowledge_recalls(SHARD).0 < recalls.get_end());
+        match is_invalidated {
+            true => copy.cancel(),
+            false => advance(KERNEL_CACHE_DURATION).await,
+        }
+        assert_eq!(cache.acknowledge_recalls(SHARD).0, recalls.get_end());
     }
 }
 

@@ -81,6 +81,7 @@ fn main() -> ExitCode {
             open_keeps_pages_that_direct_read_fills,
         ],
         renames: [
+            change_of_directory_in_frequent_use_is_visible_at_once,
             rename_and_link_publish_buffered_writes,
             directory_rename_publishes_buffered_writes,
             directory_rename_leaves_other_files_buffered,

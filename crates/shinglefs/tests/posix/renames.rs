@@ -14,6 +14,35 @@ use crate::fixture::{
     MOUNT_COUNT, Workspace, generate_bytes, get_errno, map_shared, run_threads, wait_until,
 };
 
+/// The lookups put the directory's name and attributes into the kernel's cache.
+pub fn change_of_directory_in_frequent_use_is_visible_at_once(workspace: &Workspace) -> Result<()> {
+    let get_path = |mount, round: u32| workspace.get_path(mount, format!("a/{round}"));
+    fs::create_dir(get_path(0, 0))?;
+    for round in 0..20 {
+        // Mount 1 reads, and makes every second change itself.
+        let mount = round as usize % 2;
+        (0..100).try_for_each(|_| fs::metadata(get_path(1, round)).map(drop))?;
+        assert_eq!(
+            get_errno(fs::metadata(get_path(1, round + 1))),
+            Some(Errno::NOENT)
+        );
+        fs::set_permissions(
+            get_path(mount, round),
+            Permissions::from_mode(0o700 + round),
+        )?;
+        assert_eq!(
+            fs::metadata(get_path(1, round))?.mode() & 0o777,
+            0o700 + round
+        );
+        fs::rename(get_path(mount, round), get_path(mount, round + 1))?;
+        assert_eq!(
+            get_errno(fs::metadata(get_path(1, round))),
+            Some(Errno::NOENT)
+        );
+    }
+    Ok(())
+}
+
 pub fn rename_and_link_publish_buffered_writes(workspace: &Workspace) -> Result<()> {
     let get_path = |name| workspace.get_path(0, name);
     let mut file = workspace.open_writable(0, "a/temporary")?;

@@ -60,6 +60,7 @@ impl Replica {
         Ok(candidates.count() > voters.len() / 2)
     }
 
+    /// A node that is in maintenance or draining hands over to another voter if `node` is unfit.
     pub async fn transfer_leadership(&self, node: NodeId) -> Result<()> {
         if self.leadership.borrow().is_none() {
             return Err(self.create_not_leader_error());
@@ -75,9 +76,13 @@ impl Replica {
             Readiness::OutOfSpace => self.get_readiness() == Readiness::OutOfSpace,
             Readiness::Recovering => false,
         };
-        let mut followers = self.list_followers()?.into_iter();
-        let target =
-            followers.find(|(voter, report)| voter.node == node && is_acceptable(report.readiness));
+        let target = (self.list_followers()?.into_iter())
+            .filter(|(voter, report)| {
+                (voter.node == node || is_leaving) && is_acceptable(report.readiness)
+            })
+            .min_by_key(|(voter, report)| {
+                (report.readiness != Readiness::Ready, voter.node != node)
+            });
         let (target, _) = target.ok_or_else(|| Error::Unavailable {
             reason: format!(
                 "{node} has no voter of the {} that responds promptly, has caught up and has free space",

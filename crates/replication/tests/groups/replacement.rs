@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use shinglefs_protocol::NodeId;
 use shinglefs_zone::{DeviceGeometry, Emulator, Fault};
 use tokio::time::sleep;
 
@@ -129,4 +130,19 @@ async fn voter_with_full_drive_is_unhealthy_and_replaced_on_a_node_with_free_spa
     assert_eq!(leader.get_status().healthy_voter_count, 4);
     sleep(Duration::from_secs(60)).await;
     cluster.verify_voters(GROUP, &[0, 1, 2, 4, 6]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn leader_in_maintenance_hands_over_although_the_requested_voter_is_slow() {
+    let mut cluster = Cluster::start(20, 5).await;
+    let (node, leader) = cluster.wait_for_leader(GROUP).await;
+    cluster
+        .network
+        .set_host_delay(&get_name(4), Duration::from_millis(100));
+    sleep(Duration::from_secs(1)).await;
+    assert!(leader.transfer_leadership(NodeId(4)).await.is_err());
+    cluster.candidates[node].is_in_maintenance = true;
+    cluster.publish_candidates();
+    leader.transfer_leadership(NodeId(4)).await.unwrap();
+    assert!(![node, 4].contains(&cluster.wait_for_leader(GROUP).await.0));
 }

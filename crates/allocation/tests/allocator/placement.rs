@@ -303,3 +303,20 @@ fn target_is_four_zones_per_drive_within_a_fifth_of_the_free_space() {
     model.shard.live_bytes = usage.capacity_bytes / 10 * 9;
     assert_eq!(model.advance_time(TICK).target_writable_segment_count, 30);
 }
+
+#[test]
+fn every_drive_gets_its_share_of_parity_columns() {
+    let mut model = Model::new(20, 2, 1000, 0);
+    let mut parity_counts = [0; 40];
+    for _ in 0..2000 {
+        for drive in model.allocate_segment(BULK).unwrap().split_off(8) {
+            parity_counts[drive] += 1;
+        }
+        model.advance_time(TICK);
+    }
+    // The columns are shuffled, so this allows four standard deviations.
+    assert!(
+        parity_counts.iter().all(|count| (60..=140).contains(count)),
+        "{parity_counts:?}"
+    );
+}

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{IoSlice, Seek, Write};
+use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -109,11 +110,14 @@ pub fn cached_reader_gets_no_truncated_bytes_during_appends(workspace: &Workspac
     })
 }
 
-pub fn direct_reader_follows_log_that_is_truncated(workspace: &Workspace) -> Result<()> {
+pub fn reader_follows_log_that_is_truncated(workspace: &Workspace) -> Result<()> {
     fs::write(workspace.get_path(1, "a/log"), [])?;
     let reader = File::open(workspace.get_path(0, "a/log"))?;
-    // Needed before Linux 6.6.
-    rustix::fs::fcntl_setfl(&reader, rustix::fs::OFlags::DIRECT)?;
+    let release = fs::read_to_string("/proc/sys/kernel/osrelease")?;
+    // On later kernels the mount itself makes the reader of a new log bypass the cache.
+    if release.split('.').flat_map(str::parse::<u32>).lt([6, 6]) {
+        rustix::fs::fcntl_setfl(&reader, rustix::fs::OFlags::DIRECT)?;
+    }
     let mut file = open_appending(workspace, 0)?;
     let append_record = || {
         std::thread::sleep(Duration::from_millis(2));
@@ -121,8 +125,7 @@ pub fn direct_reader_follows_log_that_is_truncated(workspace: &Workspace) -> Res
     };
     let read_end = || {
         let mut buffer = [1; 200];
-        let offset = reader.metadata()?.len().saturating_sub(100);
-        rustix::io::retry_on_intr(|| rustix::io::pread(&reader, &mut buffer, offset))?;
+        reader.read_at(&mut buffer, reader.metadata()?.len().saturating_sub(100))?;
         assert_eq!(buffer, [1; 200]);
         Ok(())
     };

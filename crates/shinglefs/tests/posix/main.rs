@@ -63,7 +63,7 @@ fn main() -> ExitCode {
             offset_after_append_under_lock_is_end_of_file,
             stat_sees_truncation_by_other_mount_during_appends,
             cached_reader_gets_no_truncated_bytes_during_appends,
-            direct_reader_follows_log_that_is_truncated,
+            reader_follows_log_that_is_truncated,
         ],
         mappings: [
             write_back_keeps_concurrent_changes_of_its_page,

@@ -133,7 +133,10 @@ fn cleaner_leaves_a_segment_with_a_slow_drive() {
     let nodes = [0, 1].map(|column| cluster.get_auditor().get_node_index(columns[column]));
     set_drive_latency(&cluster, &nodes, 3000, 0);
     // A drive is listed only after it has completed a slow command.
-    copy_bytes(&mut cluster, 100_000);
+    for length_bytes in [100_000, 3_000_000] {
+        let duration = measure_duration(&mut cluster, |cluster| copy_bytes(cluster, length_bytes));
+        assert!(duration < MAX_OPERATION_DURATION, "{duration:?}");
+    }
     cluster.run_for(Duration::from_secs(5));
     assert_eq!(count_slow_drives(&mut cluster), 2);
     let duration = measure_duration(&mut cluster, |cluster| copy_bytes(cluster, 3_000_000));

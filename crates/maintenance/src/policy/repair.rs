@@ -15,7 +15,7 @@ pub struct ColumnFaults {
     pub unreadable: u16,
     /// Damaged, or on a lost drive.
     pub lost: u16,
-    /// On a node that has been down for a while.
+    /// On a node that has been down for a while, unless a rack outage explains all erasures.
     pub overdue: u16,
     pub draining: u16,
     /// On the same node as an earlier column that stays, because a drive was moved.
@@ -55,6 +55,9 @@ impl ColumnFaults {
                 }
             }
         }
+        if faults.overdue != 0 && faults.is_rack_outage(segment, topology) {
+            faults.overdue = 0;
+        }
         for (column, loss) in segment.list_losses() {
             for (_, zone) in &loss.absent_zones {
                 faults.restorable |=
@@ -64,6 +67,16 @@ impl ColumnFaults {
         }
         faults.is_pinned &= (segment.loss.as_ref()).is_some_and(|loss| loss.live_bytes > 0);
         faults
+    }
+
+    /// A rack loses its power or its switch, and rarely its drives. It would return long before the
+    /// rebuild of its columns could end.
+    fn is_rack_outage(self, segment: &Segment, topology: &Topology) -> bool {
+        let mut racks = (segment.list_columns())
+            .filter(|reference| self.unreadable >> reference.column & 1 == 1)
+            .map(|reference| topology.find_failed_rack(reference.location.drive));
+        let first_rack = racks.next().flatten();
+        self.lost == 0 && first_rack.is_some() && racks.all(|rack| rack == first_rack)
     }
 
     /// Returns the number of columns that are unreadable or damaged.
@@ -190,6 +203,31 @@ mod tests {
             map.nodes.get_mut(&NodeId(node)).unwrap().mode = NodeMode::Maintenance;
         }
         assert_eq!(select_test_repair(&map, &[3, 5], &segment), None);
+    }
+
+    #[test]
+    fn repair_waits_for_a_whole_rack_unless_another_column_is_erased() {
+        let (mut map, mut segment) = (create_map(14), create_segment(1, 10, 0.9));
+        for (node, info) in &mut map.nodes {
+            info.rack = Some((node.0 % 6).to_string());
+        }
+        for (down_nodes, damaged_columns, expected_column) in [
+            (&[0, 6, 12][..], 0, None),
+            (&[0, 6], 0, Some(0)),
+            (&[4, 10, 5, 11], 0, Some(4)),
+            (&[0, 6, 12], 0b10, Some(1)),
+        ] {
+            let mut map = map.clone();
+            set_liveness(&mut map, down_nodes, NodeLiveness::Down);
+            segment.damaged_columns = damaged_columns;
+            let expected = expected_column.and(create_repair(expected_column, true));
+            assert_eq!(select_test_repair(&map, down_nodes, &segment), expected);
+        }
+        set_liveness(&mut map, &[0, 6, 12], NodeLiveness::Lost);
+        assert_eq!(
+            select_test_repair(&map, &[], &segment),
+            create_repair(Some(0), true)
+        );
     }
 
     #[test]

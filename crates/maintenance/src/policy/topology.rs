@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 
 use rustc_hash::FxHashMap;
 use shinglefs_cluster::compute_full_width;
-use shinglefs_protocol::cluster::{ClusterMap, ClusterParameters, DriveHealth, NodeMode};
+use shinglefs_protocol::cluster::{
+    ClusterMap, ClusterParameters, DriveHealth, NodeLiveness, NodeMode,
+};
 use shinglefs_protocol::segment::Segment;
 use shinglefs_protocol::{DriveId, NodeId, PARITY_COLUMN_COUNT};
 
@@ -15,6 +17,8 @@ struct DriveCondition {
     node: NodeId,
     health: DriveHealth,
     is_overdue: bool,
+    /// If no node of the drive's rack is up, the first of them.
+    failed_rack: Option<NodeId>,
 }
 
 pub struct Topology {
@@ -30,6 +34,11 @@ impl Topology {
     pub fn new(map: &ClusterMap, overdue_nodes: &BTreeSet<NodeId>) -> Self {
         let mut writable_nodes = BTreeSet::new();
         let mut drives = FxHashMap::default();
+        let mut failed_racks = FxHashMap::default();
+        for (&node, info) in map.nodes.iter().filter(|(_, info)| info.rack.is_some()) {
+            let first_node = failed_racks.entry(&info.rack).or_insert(Some(node));
+            first_node.take_if(|_| info.liveness == NodeLiveness::Up);
+        }
         for &drive in map.drives.keys() {
             let Some((node, info)) = map.find_drive_node(drive) else {
                 continue;
@@ -45,6 +54,7 @@ impl Topology {
                     node,
                     health,
                     is_overdue,
+                    failed_rack: failed_racks.get(&info.rack).copied().flatten(),
                 },
             );
         }
@@ -67,6 +77,11 @@ impl Topology {
         self.drives
             .get(&drive)
             .is_some_and(|condition| condition.is_overdue)
+    }
+
+    /// If no node of the drive's rack is up, returns the first of them.
+    pub fn find_failed_rack(&self, drive: DriveId) -> Option<NodeId> {
+        self.drives.get(&drive)?.failed_rack
     }
 
     pub fn find_node(&self, drive: DriveId) -> Option<NodeId> {

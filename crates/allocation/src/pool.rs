@@ -392,7 +392,7 @@ impl Pool {
     /// Returns the error for a `waiter` that must not wait any longer.
     fn find_timeout(&self, waiter: &Waiter, is_full: bool, context: &Context) -> Option<Error> {
         let space_timeout = match is_full {
-            true => Some(Duration::ZERO),
+            true => Some(context.placer.usage.get_full_timeout()),
             false => (context.placer.usage.space_timeout)
                 .filter(|_| self.refusal.is_some() && self.is_foreground()),
         };

@@ -1,9 +1,17 @@
 //! Free space, from the map leader's usage summary.
 
+use std::time::Duration;
+
 use shinglefs_protocol::cluster::ClusterUsage;
 use shinglefs_protocol::{FileError, Result};
+use tokio::time::{Instant, sleep};
 
 use crate::Client;
+
+/// The interval of the shards' reports.
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The summary reflects a deletion within this time.
+const REPORT_DELAY: Duration = Duration::from_millis(300);
 
 /// Sizes are file bytes, without parity.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,14 +39,23 @@ impl Client {
         can_store(&self.cluster().get_usage(), length_bytes)
     }
 
-    /// Fails with `NoSpace` if a fresh summary confirms that `length_bytes` do not fit.
+    /// Waits for the space of earlier deletions, and fails with `NoSpace` if `length_bytes` still do not fit.
     pub(crate) async fn check_space(&self, length_bytes: u64) -> Result<()> {
-        if self.has_space(length_bytes)
-            || can_store(&*self.cluster().fetch_usage().await, length_bytes)
-        {
-            Ok(())
-        } else {
-            Err(FileError::NoSpace.into())
+        if self.has_space(length_bytes) {
+            return Ok(());
+        }
+        let start_time = Instant::now();
+        loop {
+            let usage = self.cluster().fetch_usage().await;
+            if can_store(&usage, length_bytes) {
+                return Ok(());
+            }
+            if length_bytes > usage.capacity_bytes
+                || start_time.elapsed() >= usage.get_full_timeout().max(REPORT_DELAY)
+            {
+                return Err(FileError::NoSpace.into());
+            }
+            sleep(POLL_INTERVAL).await;
         }
     }
 }

@@ -41,6 +41,7 @@ fn apply_action(state: &mut ShardState, action: Action) -> Applied {
         term: TERM,
         time: Default::default(),
         memory_cap_bytes: u64::MAX,
+        max_removed_extent_count: None,
         action,
     };
     state.apply(TERM, command).expect("the action is valid")

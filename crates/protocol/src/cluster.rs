@@ -167,6 +167,8 @@ pub struct ShardReport {
     pub memory_bytes: u64,
     /// Whether it refuses new names, at its memory cap or because most voters' drives are full.
     pub is_full: bool,
+    /// Whether `live_bytes` includes deleted data that no running program has open.
+    pub is_freeing_space: bool,
     pub session_count: u64,
     pub segment_count: u64,
     pub open_segment_count: u64,
@@ -230,6 +232,8 @@ pub struct ClusterUsage {
     pub is_reserve_low: bool,
     /// Whether over half of the drives' open-zone slots are in use.
     pub are_open_zones_scarce: bool,
+    /// Whether the live bytes may fall by themselves: a shard is freeing space, or has not reported.
+    pub is_space_returning: bool,
     /// A writer that gets no segment fails with `FileError::NoSpace` after this long. `None`: it waits.
     pub space_timeout: Option<Duration>,
     /// The writable nodes whose drives have reported.
@@ -241,6 +245,10 @@ pub struct ClusterUsage {
     pub slow_drives: BTreeSet<DriveId>,
 }
 
+/// How long writers wait for space that may return by itself: with an absent node, or when the sessions
+/// expire that hold deleted files and open segments.
+pub const RETURNING_SPACE_TIMEOUT: Duration = Duration::from_secs(60);
+
 /// The zones of a node's writable drives, which pool their reserves.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct NodeSpace {
@@ -250,6 +258,11 @@ pub struct NodeSpace {
 }
 
 impl ClusterUsage {
+    /// Returns how long a writer waits if `available_bytes` is too small.
+    pub fn get_full_timeout(&self) -> Duration {
+        RETURNING_SPACE_TIMEOUT * u32::from(self.is_space_returning)
+    }
+
     /// Returns the zones of `node` that `class` may bind, or 1 if its drives have not reported.
     pub fn count_available_zones(&self, node: NodeId, class: AllocationClass) -> u32 {
         self.nodes.get(&node).map_or(1, |space| {

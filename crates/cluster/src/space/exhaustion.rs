@@ -2,14 +2,11 @@
 
 use std::time::Duration;
 
-use shinglefs_protocol::cluster::ClusterUsage;
+use shinglefs_protocol::cluster::{ClusterUsage, RETURNING_SPACE_TIMEOUT};
 use tokio::time::Instant;
 
 /// Writers get `NoSpace` after nothing has been writable or reclaimable for this long.
 const EXHAUSTION_TIMEOUT: Duration = Duration::from_secs(5);
-/// The same while space may return by itself: with an absent node, or when the sessions expire that
-/// hold deleted files and open segments.
-const RETURNING_SPACE_TIMEOUT: Duration = Duration::from_secs(60);
 /// If mounts have committed nothing for this long, the cleaner has no yield. It exceeds the session
 /// timeout, after which a crashed worker's reservations end.
 const CLEANER_STALL_TIMEOUT: Duration = Duration::from_secs(45);
@@ -58,7 +55,8 @@ impl ExhaustionTimer {
             self.reclaimable_time = now;
         }
         let available_fraction = usage.available_bytes() as f64 / usage.capacity_bytes as f64;
-        let timeout = match has_absent_node || available_fraction > 0.1 {
+        let timeout = match has_absent_node || usage.is_space_returning || available_fraction > 0.1
+        {
             true => RETURNING_SPACE_TIMEOUT,
             false => EXHAUSTION_TIMEOUT,
         };
@@ -66,6 +64,6 @@ impl ExhaustionTimer {
             return Some(Duration::ZERO);
         }
         (!has_absent_node && available_fraction < NEARLY_FULL_AVAILABLE_FRACTION)
-            .then_some(NEARLY_FULL_TIMEOUT)
+            .then_some(NEARLY_FULL_TIMEOUT.max(usage.get_full_timeout()))
     }
 }

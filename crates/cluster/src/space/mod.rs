@@ -84,6 +84,7 @@ impl SpaceTracker {
             nodes: (self.nodes.drives.iter())
                 .filter_map(|(&node, drives)| Some((node, self.sum_node_space(drives)?)))
                 .collect(),
+            is_space_returning: !is_complete || shards.iter().any(|shard| shard.is_freeing_space),
             shards,
             slow_drives: slow_drives::list_slow_drives(&self.map, &self.reports),
             ..ClusterUsage::default()

@@ -73,7 +73,18 @@ impl ShardLeader {
         }
     }
 
-    /// Commits one batch, and returns whether it was full. The commit also settles earlier proposals.
+    /// Whether the data of deleted files will be freed without any program's action.
+    pub(super) fn is_freeing_space(&self) -> bool {
+        let soft = self.soft_state.lock();
+        self.group.read(|state| {
+            let mut orphans = soft.handles.list_unused_orphans(state.orphans());
+            let has_data =
+                |inode| (state.get_attributes(inode)).is_ok_and(|file| file.allocated_bytes > 0);
+            state.has_discarded_extents() || orphans.any(has_data)
+        })
+    }
+
+    /// Commits one batch, and returns whether more remains. The commit also settles earlier proposals.
     async fn collect_garbage(&self) -> Result<bool> {
         let orphans = self.group.read(|state| state.orphans().clone());
         let (garbage, indeterminate_count, is_in_doubt) = {
@@ -105,7 +116,8 @@ impl ShardLeader {
             garbage.decisions.len(),
             garbage.zone_tasks.len(),
         ];
-        if counts == [0; 3] && !is_in_doubt {
+        let has_discarded_extents = || self.group.read(ShardState::has_discarded_extents);
+        if counts == [0; 3] && !is_in_doubt && !has_discarded_extents() {
             return Ok(false);
         }
         self.commit_action(Action::CollectGarbage(garbage)).await?;
@@ -114,7 +126,7 @@ impl ShardLeader {
         soft.settled_proposal_count = indeterminate_count;
         soft.finished_decisions.drain(..counts[1]);
         soft.finished_zone_tasks.drain(..counts[2]);
-        Ok(counts.contains(&MAX_GARBAGE_COUNT))
+        Ok(counts.contains(&MAX_GARBAGE_COUNT) || has_discarded_extents())
     }
 
     async fn run_transaction_recovery(self: Arc<Self>) {

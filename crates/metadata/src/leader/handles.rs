@@ -14,6 +14,8 @@ use tokio::time::Instant;
 
 /// How long an orphan can be opened by a kernel that looked its name up before the unlink.
 const ORPHAN_GRACE_PERIOD: Duration = Duration::from_millis(500);
+/// A running mount sends a keep-alive every 3 s, so a session that is idle for longer is likely to expire.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 struct SessionHandles {
@@ -135,6 +137,19 @@ impl HandleTable {
             is_expired
         };
         live_sessions.iter().copied().filter(is_expired).collect()
+    }
+
+    /// Lists the `orphans` that only silent sessions may have open.
+    pub fn list_unused_orphans(&self, orphans: &OrdSet<InodeId>) -> impl Iterator<Item = InodeId> {
+        let sessions = self.sessions.values();
+        let silent_sessions =
+            Vec::from_iter(sessions.filter(|session| session.idle_time > SILENCE_TIMEOUT));
+        orphans.iter().copied().filter(move |inode| {
+            let silent_holders =
+                (silent_sessions.iter()).filter(|session| session.handles.contains_key(inode));
+            (self.holder_counts.get(inode))
+                .is_none_or(|&count| count as usize == silent_holders.count())
+        })
     }
 
     /// Returns up to `max_count` of `orphans` to delete, and refuses new handles on them.

@@ -61,6 +61,8 @@ use lock_queue::LockQueues;
 const SHARD_CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// Extent moves in flight. Other commands and all reads wait while they are applied.
 const MAX_PENDING_MOVE_COUNT: usize = 1024;
+/// Removing this many extents blocks the shard for a few milliseconds.
+const MAX_REMOVED_EXTENT_COUNT: u32 = 4096;
 
 struct SoftState {
     handles: HandleTable,
@@ -210,6 +212,7 @@ impl ShardLeader {
         let allocation = self.allocator.lock().get_report();
         ShardReport {
             allocation,
+            is_freeing_space: self.is_freeing_space(),
             is_full: report.memory_bytes >= self.get_memory_cap_bytes(),
             ..report
         }
@@ -316,6 +319,7 @@ impl ShardLeader {
             time: self.environment.get_wall_time().into(),
             memory_cap_bytes: self.get_memory_cap_bytes(),
             action,
+            max_removed_extent_count: Some(MAX_REMOVED_EXTENT_COUNT),
         };
         let response = self.group.propose(command).await;
         if matches!(response, Err(Error::NotLeader { .. })) {

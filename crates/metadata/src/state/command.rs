@@ -26,6 +26,9 @@ pub struct Command {
     /// The leader's setting, so that all replicas refuse the same requests.
     pub memory_cap_bytes: u64,
     pub action: Action,
+    /// Deletions, truncations and holes leave further extents to [`Action::CollectGarbage`].
+    #[serde(default)]
+    pub max_removed_extent_count: Option<u32>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

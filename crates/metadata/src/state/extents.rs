@@ -2,6 +2,7 @@
 //!
 //! Invariants: a file's extents do not overlap. Only `insert_extent` and `remove_extent` change
 //! them, and both keep the segment index, live bytes and a `TotalsChange` for the inode in step (I5).
+//! An extent is wholly inside or outside a discarded range. One inside counts only for its segment.
 
 use std::ops::Range;
 
@@ -107,6 +108,27 @@ impl ShardState {
         inode: InodeId,
         range: Range<u64>,
     ) -> impl Iterator<Item = Extent> {
+        let mut extents = self.list_stored_extents(inode, range.clone());
+        std::iter::from_fn(move || {
+            loop {
+                let extent = extents.next()?;
+                match self.discarded_ranges.find_range(inode, extent.file_offset) {
+                    None => return Some(extent),
+                    Some(discarded) if discarded.end >= range.end => return None,
+                    Some(discarded) => {
+                        extents = self.list_stored_extents(inode, discarded.end..range.end)
+                    }
+                }
+            }
+        })
+    }
+
+    /// Also lists the discarded extents.
+    fn list_stored_extents(
+        &self,
+        inode: InodeId,
+        range: Range<u64>,
+    ) -> impl Iterator<Item = Extent> {
         let start = self
             .find_previous_extent(inode, range.start)
             .filter(|extent| extent.end_offset() > range.start)
@@ -167,15 +189,19 @@ impl ShardState {
 
     fn clip_extents(&mut self, inode: InodeId, range: Range<u64>) -> TotalsChange {
         let mut totals = TotalsChange::default();
-        let overlapping: Vec<_> = self.list_extents(inode, range.clone()).collect();
+        let overlapping: Vec<_> = self.list_stored_extents(inode, range.clone()).collect();
         for extent in overlapping {
-            self.remove_extent(inode, extent, &mut totals);
+            let totals = match self.discarded_ranges.find_range(inode, extent.file_offset) {
+                Some(_) => &mut TotalsChange::default(),
+                None => &mut totals,
+            };
+            self.remove_extent(inode, extent, totals);
             let remainders = [
                 extent.clip_to_range(0..range.start),
                 extent.clip_to_range(range.end..u64::MAX),
             ];
             for remainder in remainders.into_iter().flatten() {
-                self.insert_extent(inode, remainder, &mut totals);
+                self.insert_extent(inode, remainder, totals);
             }
         }
         totals
@@ -183,8 +209,56 @@ impl ShardState {
 
     /// Turns `range` into a hole.
     pub(super) fn unmap_range(&mut self, inode: InodeId, range: Range<u64>) {
+        let extents = self.list_stored_extents(inode, range.clone());
+        let count = extents.take(self.removal_budget.saturating_add(1)).count();
+        if count > self.removal_budget {
+            return self.discard_range(inode, range);
+        }
+        self.removal_budget -= count;
         let totals = self.clip_extents(inode, range);
         self.update_totals(inode, totals);
+    }
+
+    /// Hides the extents of `range`. It reads them only if the file keeps others.
+    fn discard_range(&mut self, inode: InodeId, range: Range<u64>) {
+        for offset in [range.start, range.end - 1] {
+            let totals = self.clip_extents(inode, offset..offset + 1);
+            self.update_totals(inode, totals);
+        }
+        let file = self.get_inode(inode).expect("the inode was validated");
+        let mut totals = TotalsChange::default();
+        if range.start == 0 && range.end >= file.size_bytes {
+            totals.allocated_bytes -= file.allocated_bytes as i64;
+            totals.extent_count -= file.extent_count as i32;
+        } else {
+            for extent in self.list_extents(inode, range.clone()) {
+                totals.allocated_bytes -= i64::from(extent.length_bytes);
+                totals.extent_count -= 1;
+            }
+        }
+        self.update_totals(inode, totals);
+        self.discarded_ranges.insert_range(inode, range);
+    }
+
+    pub fn has_discarded_extents(&self) -> bool {
+        self.discarded_ranges.find_first_range().is_some()
+    }
+
+    /// Spends the rest of the command's `removal_budget`.
+    pub(super) fn remove_discarded_extents(&mut self) {
+        while self.removal_budget > 0
+            && let Some((inode, range)) = self.discarded_ranges.find_first_range()
+        {
+            let extents = self.list_stored_extents(inode, range.clone());
+            let extents = Vec::from_iter(extents.take(self.removal_budget));
+            if extents.len() < self.removal_budget {
+                self.discarded_ranges.remove_range(inode, range);
+            }
+            self.removal_budget -= extents.len().max(1);
+            for extent in extents {
+                self.remove_extent(inode, extent, &mut TotalsChange::default());
+            }
+        }
     }
 
     /// Remaps the bytes that still map as `source` says, and returns their number.
@@ -214,9 +288,15 @@ impl ShardState {
 
     /// Maps the range of a validated `extent`, replacing what it overlaps.
     pub(super) fn map_extent(&mut self, inode: InodeId, mut extent: Extent) {
-        let mut totals = self.clip_extents(inode, extent.file_offset..extent.end_offset());
+        let range = extent.file_offset..extent.end_offset();
+        let mut totals = self.clip_extents(inode, range.clone());
+        self.discarded_ranges.remove_range(inode, range);
         if let Some(previous) = self.find_previous_extent(inode, extent.file_offset)
             && let Some(merged) = previous.merge_adjacent(&extent)
+            && self
+                .discarded_ranges
+                .find_range(inode, previous.file_offset)
+                .is_none()
         {
             self.remove_extent(inode, previous, &mut totals);
             extent = merged;

@@ -6,6 +6,7 @@
 //! - An inode with no link is in `orphans` until the leader finds that no session has it open.
 
 mod command;
+mod discarded_ranges;
 mod entries;
 mod exclusive_leases;
 mod extents;
@@ -42,6 +43,7 @@ use shinglefs_protocol::{
 use shinglefs_replication::StateMachine;
 
 pub use command::*;
+use discarded_ranges::DiscardedRanges;
 pub(crate) use entries::is_directory;
 use entries::{Directory, Entry};
 pub use exclusive_leases::{AcquiredSegment, ReleaseSegment};
@@ -96,6 +98,7 @@ pub struct ShardState {
     entries: PagedMap<(InodeId, u64), Entry>,
     /// By inode and file offset.
     extents: PagedMap<(InodeId, u64), ExtentLocation, PackedItems<7>>,
+    discarded_ranges: DiscardedRanges,
     directories: OrdMap<InodeId, Arc<Directory>>,
     symlinks: OrdMap<InodeId, Bytes>,
     xattrs: OrdMap<InodeId, Arc<Vec<(Bytes, Bytes)>>>,
@@ -124,6 +127,8 @@ pub struct ShardState {
     variable_bytes: u64,
     /// The segments to free, if they qualify, at the end of the current command.
     emptied_segments: Vec<SegmentId>,
+    /// What remains of the current command's `max_removed_extent_count`.
+    removal_budget: usize,
 }
 
 impl ShardState {
@@ -202,6 +207,7 @@ impl ShardState {
         for inode in garbage.orphans {
             self.delete_orphan(inode);
         }
+        self.remove_discarded_extents();
         for transaction in garbage.decisions {
             self.decisions.remove(&transaction);
         }
@@ -247,6 +253,9 @@ impl StateMachine for ShardState {
             is_at_memory_cap: memory_bytes >= cap_bytes,
             is_memory_exhausted: memory_bytes >= cap_bytes.saturating_add(cap_bytes / 8),
         };
+        self.removal_budget = command
+            .max_removed_extent_count
+            .map_or(usize::MAX, |count| count as usize);
         let response = self.apply_action(context, command.action);
         self.free_emptied_segments();
         response

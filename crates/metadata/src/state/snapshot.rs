@@ -7,6 +7,7 @@
 //! A page that changes before it is encoded exists twice. The cleaner rewrites the extents and the
 //! segment index in bulk, so they are encoded first.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -46,12 +47,14 @@ enum Record {
     Result((SessionId, u64), RequestResult),
     Intent(TransactionId, Arc<Intent>),
     Decision(TransactionId, Vec<(ShardId, u64)>),
+    DiscardedRange(InodeId, Range<u64>),
 }
 
 impl ShardState {
     fn into_records(self) -> impl Iterator<Item = Record> + Send {
         let directories = self.directories.into_iter();
         let tasks = self.zone_tasks.into_iter();
+        let ranges = self.discarded_ranges.into_ranges();
         std::iter::once(Record::Counters(self.counters))
             .chain(self.extents.into_pages().map(Record::Extents))
             .chain(self.segment_index.into_pages().map(Record::SegmentIndex))
@@ -99,6 +102,7 @@ impl ShardState {
                     .into_iter()
                     .map(|(id, votes)| Record::Decision(id, votes)),
             )
+            .chain(ranges.map(|(id, range)| Record::DiscardedRange(id, range)))
     }
 
     pub(super) fn encode_chunks(self) -> impl Iterator<Item = Vec<u8>> + Send {
@@ -169,6 +173,7 @@ impl ShardState {
             Record::Result(key, result) => self.insert_result(key, result),
             Record::Intent(id, intent) => self.insert_intent(id, intent),
             Record::Decision(id, votes) => _ = self.decisions.insert(id, votes),
+            Record::DiscardedRange(id, range) => self.discarded_ranges.insert_range(id, range),
         }
         true
     }

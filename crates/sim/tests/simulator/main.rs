@@ -1,6 +1,7 @@
 mod cleaner;
 mod cleaner_reserve;
 mod creation_lease;
+mod deletion;
 mod failover;
 mod fence_model;
 mod fixture;
@@ -11,6 +12,7 @@ mod old_drives;
 mod partial_failures;
 mod physical_drives;
 mod pooled_segments;
+mod racks;
 mod read_errors;
 mod scarce_segments;
 mod scenarios;

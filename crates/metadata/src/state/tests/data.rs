@@ -46,10 +46,11 @@ fn release_segment(shard: &mut TestShard, lease: SegmentLease, flushed_block_cou
 
 #[test]
 fn writes_holes_and_stale_relocations_match_byte_model() {
-    for seed in 0..20 {
+    for seed in 0..40 {
         println!("seed {seed}");
         let mut generator = ChaCha8Rng::seed_from_u64(seed);
         let mut shard = TestShard::new(ShardId::ROOT);
+        shard.max_removed_extent_count = (seed >= 20).then_some(1 + seed as u32 % 3);
         let mut files =
             BTreeMap::from(["a", "b"].map(|name| (shard.create_file(name), ByteMap::new())));
         let mut lease = shard.create_segment();
@@ -159,6 +160,9 @@ fn writes_holes_and_stale_relocations_match_byte_model() {
                     write_bytes(bytes, extent);
                 }
             }
+            if step % 16 == 0 {
+                shard.delete_orphans();
+            }
             shard.check_invariants();
             for (inode, bytes) in &files {
                 assert_eq!(read_byte_map(&shard.state, *inode), *bytes);
@@ -170,7 +174,19 @@ fn writes_holes_and_stale_relocations_match_byte_model() {
         for name in ["a", "b"] {
             shard.remove_entry(InodeId::ROOT, name, false);
         }
-        shard.delete_orphans();
+        while !shard.state.orphans.is_empty() || shard.state.has_discarded_extents() {
+            let extent_count = shard.state.extents.len();
+            shard.delete_orphans();
+            shard.check_invariants();
+            let removed_count = (extent_count - shard.state.extents.len()) as u32;
+            // A discard also clips the first extent of each file.
+            assert!(
+                shard
+                    .max_removed_extent_count
+                    .is_none_or(|count| removed_count <= count + 2)
+            );
+            assert!(shard.state.orphans.is_empty());
+        }
         assert!(shard.state.segments.is_empty());
         assert!(
             shard
@@ -276,6 +292,7 @@ fn command_has_no_effect_in_another_term() {
         term: 1,
         time: shard.time,
         memory_cap_bytes: u64::MAX,
+        max_removed_extent_count: None,
         action,
     };
     assert!(matches!(

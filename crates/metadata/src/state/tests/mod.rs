@@ -29,6 +29,7 @@ struct TestShard {
     term: u64,
     time: Timestamp,
     memory_cap_bytes: u64,
+    max_removed_extent_count: Option<u32>,
     session: SessionId,
     last_sequence: u64,
 }
@@ -85,6 +86,7 @@ impl TestShard {
                 nanoseconds: 0,
             },
             memory_cap_bytes: u64::MAX,
+            max_removed_extent_count: None,
             session: SessionId(0),
             last_sequence: 0,
         };
@@ -108,6 +110,7 @@ impl TestShard {
             term: self.term,
             time: self.time,
             memory_cap_bytes: self.memory_cap_bytes,
+            max_removed_extent_count: self.max_removed_extent_count,
             action,
         };
         self.state
@@ -294,6 +297,14 @@ impl TestShard {
         let state = &self.state;
         let mut live_bytes = BTreeMap::<SegmentId, u64>::new();
         let (mut extent_count, mut entry_count) = (0, 0);
+        for ((inode, offset), location) in state.extents.iter_from(Default::default()) {
+            if let Some(range) = state.discarded_ranges.find_range(inode, offset) {
+                assert!(location.to_extent(offset).end_offset() <= range.end);
+                *live_bytes.entry(location.stripe.segment).or_default() +=
+                    u64::from(location.length_bytes);
+                extent_count += 1;
+            }
+        }
         for (id, inode) in state.inodes.iter_from(Default::default()).cloned() {
             let extents: Vec<_> = state.list_extents(id, 0..u64::MAX).collect();
             assert!(

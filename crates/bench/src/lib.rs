@@ -40,6 +40,7 @@ pub use light_writers::LightWrite;
 pub use local_cluster::{ClusterOptions, DriveModel, LocalCluster};
 pub use report::Report;
 pub use settings::LINK_BYTES_PER_SECOND;
+pub use shape::sample_log_uniform;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum BenchCommand {

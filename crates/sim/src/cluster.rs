@@ -434,6 +434,15 @@ impl Cluster {
         self.wait_for_task("a client's task", task)
     }
 
+    pub(crate) fn list_leaders(&mut self) -> Vec<usize> {
+        let status = self.run_on_admin(async |auditor| auditor.get_status().await);
+        status
+            .groups
+            .iter()
+            .filter_map(|group| Some(group.leader?.0 as usize))
+            .collect()
+    }
+
     pub fn get_auditor(&self) -> Auditor {
         self.auditor.clone().expect("the cluster has started")
     }

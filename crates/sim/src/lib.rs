@@ -8,6 +8,7 @@ mod cluster;
 pub mod crash_points;
 pub mod files;
 mod injector;
+mod liveness;
 mod platform;
 mod profile;
 mod run;
@@ -15,6 +16,7 @@ pub mod stored;
 mod workload;
 
 pub use cluster::{Cluster, ClusterOptions, Host};
+pub use liveness::run_liveness_seed;
 pub use platform::drive::SimulatedDrive;
 pub use platform::observer::CrashTrigger;
 pub use run::{Outcome, run_seed};

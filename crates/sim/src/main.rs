@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use clap::Parser;
 use futures::{StreamExt, stream};
-use shinglefs_sim::{Outcome, run_seed};
+use shinglefs_sim::{Outcome, run_liveness_seed, run_seed};
 use tokio::process::Command;
 use tracing::Level;
 
@@ -35,6 +35,9 @@ struct Arguments {
     /// Prints the log of all simulated processes: error, warn, info, debug or trace.
     #[arg(long, value_name = "LEVEL", conflicts_with = "seeds")]
     log: Option<Level>,
+    /// Checks instead that no call fails or stalls while nodes are slow or flap.
+    #[arg(long)]
+    liveness: bool,
 }
 
 fn parse_range(text: &str) -> Result<Range<u64>, String> {
@@ -47,11 +50,12 @@ fn parse_range(text: &str) -> Result<Range<u64>, String> {
 }
 
 /// The error is the child's first panic message.
-async fn run_child(seed: u64) -> Result<Outcome, String> {
+async fn run_child(seed: u64, is_liveness: bool) -> Result<Outcome, String> {
     let program = std::env::current_exe().map_err(|error| error.to_string())?;
     let mut command = Command::new(program);
     command
         .args(["--seed", &seed.to_string()])
+        .args(is_liveness.then_some("--liveness"))
         .env("RUST_BACKTRACE", "0")
         .stdin(Stdio::null())
         .kill_on_drop(true);
@@ -74,9 +78,9 @@ async fn run_child(seed: u64) -> Result<Outcome, String> {
 }
 
 #[tokio::main(flavor = "current_thread")]
-async fn run_range(seeds: Range<u64>, job_count: usize, is_fail_fast: bool) -> ExitCode {
+async fn run_range(seeds: Range<u64>, job_count: usize, arguments: &Arguments) -> ExitCode {
     let mut results = stream::iter(seeds)
-        .map(async |seed| (seed, run_child(seed).await))
+        .map(async |seed| (seed, run_child(seed, arguments.liveness).await))
         .buffer_unordered(job_count);
     let (mut passed_count, mut failed_seeds, mut simulated_ms) = (0, Vec::new(), 0);
     let mut coverage = BTreeMap::<String, (u64, u64)>::new();
@@ -94,7 +98,7 @@ async fn run_range(seeds: Range<u64>, job_count: usize, is_fail_fast: bool) -> E
             Err(message) => {
                 println!("seed {seed} FAILED: {message}");
                 failed_seeds.push(seed);
-                if is_fail_fast {
+                if arguments.fail_fast {
                     return ExitCode::FAILURE;
                 }
             }
@@ -118,15 +122,16 @@ async fn run_range(seeds: Range<u64>, job_count: usize, is_fail_fast: bool) -> E
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
-    if let Some(seeds) = arguments.seeds {
+    if let Some(seeds) = arguments.seeds.clone() {
         let job_count = arguments.jobs.or(std::thread::available_parallelism().ok());
-        return run_range(
-            seeds,
-            job_count.map_or(1, NonZero::get),
-            arguments.fail_fast,
-        );
+        return run_range(seeds, job_count.map_or(1, NonZero::get), &arguments);
     }
-    let outcome = run_seed(
+    let run_simulation = if arguments.liveness {
+        run_liveness_seed
+    } else {
+        run_seed
+    };
+    let outcome = run_simulation(
         arguments.seed.expect("clap requires --seed or --seeds"),
         arguments.log,
     );

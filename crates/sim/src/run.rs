@@ -22,6 +22,16 @@ pub struct Outcome {
     pub event_counts: BTreeMap<String, u64>,
 }
 
+impl Outcome {
+    pub(crate) fn from_cluster(cluster: &Cluster) -> Self {
+        Self {
+            trace_hash: cluster.observer.get_trace_hash(),
+            simulated_ms: cluster.observer.get_time_ms(),
+            event_counts: cluster.observer.get_event_counts(),
+        }
+    }
+}
+
 /// Panics on the first violation. With `log_level`, prints all processes' logs to standard error.
 pub fn run_seed(seed: u64, log_level: Option<Level>) -> Outcome {
     let mut generator = ChaCha8Rng::seed_from_u64(seed);
@@ -85,9 +95,5 @@ pub fn run_seed(seed: u64, log_level: Option<Level>) -> Outcome {
         .wait_for_task("deleting all files", task)
         .expect("deleting all files");
     cluster.run_on_admin(Auditor::wait_until_reclaimed);
-    Outcome {
-        trace_hash: cluster.observer.get_trace_hash(),
-        simulated_ms: cluster.observer.get_time_ms(),
-        event_counts: cluster.observer.get_event_counts(),
-    }
+    Outcome::from_cluster(&cluster)
 }

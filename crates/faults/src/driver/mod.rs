@@ -12,6 +12,7 @@ mod nodes;
 mod outage;
 mod process;
 mod scenarios;
+mod slow_nodes;
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};

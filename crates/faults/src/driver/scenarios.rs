@@ -22,6 +22,7 @@ use super::node_faults::{
     set_drive_faults,
 };
 use super::outage::run_outage;
+use super::slow_nodes::run_slow_nodes;
 use crate::content::Source;
 use crate::history::{ExemptionScope, History, Outcome, get_time};
 use crate::workload::ROOT_NAME;
@@ -39,17 +40,20 @@ type Script = fn(&mut Harness) -> Result<()>;
 pub enum Scenario {
     Pair([NodeFault; 2]),
     Script(Script),
+    SlowNodes,
 }
 
 impl Scenario {
     pub fn uses_partitions(self) -> bool {
-        matches!(self, Self::Pair(faults) if faults.contains(&NodeFault::Partition))
+        matches!(self, Self::SlowNodes)
+            || matches!(self, Self::Pair(faults) if faults.contains(&NodeFault::Partition))
     }
 
     pub fn run_steps(self, harness: &mut Harness) -> Result<()> {
         match self {
             Self::Pair(faults) => run_fault_pair(harness, faults),
             Self::Script(script) => script(harness),
+            Self::SlowNodes => run_slow_nodes(harness),
         }
     }
 }
@@ -72,6 +76,7 @@ pub fn list_scenarios() -> Vec<(String, Scenario)> {
     ];
     let mut scenarios: Vec<_> = (scripts.into_iter())
         .map(|(name, script)| (name.to_owned(), Scenario::Script(script)))
+        .chain([("slow-nodes".to_owned(), Scenario::SlowNodes)])
         .collect();
     for (index, &(first_name, first)) in NODE_FAULTS.iter().enumerate() {
         for &(second_name, second) in &NODE_FAULTS[index..] {

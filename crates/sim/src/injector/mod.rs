@@ -79,20 +79,9 @@ impl Injector {
         nodes
     }
 
-    fn list_leaders(&mut self) -> Vec<usize> {
-        let status = self
-            .cluster
-            .run_on_admin(async |auditor| auditor.get_status().await);
-        status
-            .groups
-            .iter()
-            .filter_map(|group| Some(group.leader?.0 as usize))
-            .collect()
-    }
-
     /// Injects faults of the given kinds for a while, and returns with every fault ended.
     pub fn run_round(&mut self, kinds: &[FaultKind]) {
-        let leaders = self.list_leaders();
+        let leaders = self.cluster.list_leaders();
         self.victims = self.choose_nodes(2);
         let leader = choose_value(&mut self.generator, &leaders);
         if !self.victims.contains(&leader) {

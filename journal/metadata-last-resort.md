@@ -55,3 +55,8 @@ A shard that goes back in time disagrees with the others. A name whose inode is 
 link count frees a file that has another name. So the command ends with a repair of the namespace.
 
 Not done: columns that were moved after a copy could be found again by their headers. Data that the cleaner moved cannot.
+
+## A single failed write
+
+Two of 1,200 simulator seeds ended with a node whose replicas had stopped after one failed write. Restarting that node in the test would have hidden that an operator was needed.
+The node now replays the drive by itself. It first reads the label, because a replay takes a drive that fails every read for a corrupt log and erases it.

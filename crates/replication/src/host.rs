@@ -3,7 +3,7 @@
 //! Invariants:
 //! - A node has at most one replica of a group, and only `CreateReplica` or a restore creates one.
 //! - A message for any other replica id is answered with "no such replica", and so is every message
-//!   after the metadata drive has failed.
+//!   while the metadata drive has failed.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
@@ -22,6 +22,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::config::{MIN_REPORTED_STALL_DURATION, ReplicationConfig};
 use crate::delay::DelayMonitor;
+use crate::drive_supervisor::supervise_drive;
 use crate::group::{GroupRegistry, GroupSet, GroupStatus};
 use crate::messages::{
     CreateReplica, Envelope, InitializeGroup, MeasureRoundTrip, PollReplica, SnapshotStep,
@@ -49,6 +50,28 @@ pub(crate) struct HostContext {
 }
 
 impl HostContext {
+    pub fn new(
+        node: NodeId,
+        address: Address,
+        rpc: RpcClient,
+        environment: Environment,
+        config: ReplicationConfig,
+        store: Arc<Store>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            node,
+            address,
+            rpc,
+            environment,
+            config,
+            proposal_bytes: Semaphore::new(store.in_flight_limit_bytes as usize),
+            store,
+            candidates: Mutex::default(),
+            scrubber: Scrubber::default(),
+            delays: DelayMonitor::new(),
+        })
+    }
+
     pub fn choose_candidate_address(&self) -> Option<Address> {
         let candidates = self.candidates.lock();
         let index = self
@@ -80,13 +103,13 @@ fn find_registry(services: &[Service], group: GroupId) -> Option<Arc<dyn GroupRe
 
 /// Dropping the host stops its replicas and all I/O on its drive.
 pub struct ReplicaHost {
-    pub(crate) context: Arc<HostContext>,
+    /// Replaced when the drive is reopened after a failure.
+    context: RwLock<Arc<HostContext>>,
     replicas: RwLock<BTreeMap<GroupId, SupervisedReplica>>,
     services: watch::Sender<Vec<Service>>,
     /// Serializes the creation and deletion of replicas.
     life_cycle_lock: tokio::sync::Mutex<()>,
-    _writer: AbortOnDropHandle<()>,
-    _monitor_task: AbortOnDropHandle<()>,
+    drive_task: AbortOnDropHandle<()>,
 }
 
 impl ReplicaHost {
@@ -103,40 +126,48 @@ impl ReplicaHost {
         config: ReplicationConfig,
     ) -> Result<Arc<Self>> {
         config.validate()?;
-        let (store, writer) = Store::open(device).await?;
-        let proposal_bytes = Semaphore::new(store.in_flight_limit_bytes as usize);
-        let context = Arc::new(HostContext {
-            node,
-            address,
-            rpc,
-            environment,
-            config,
-            store,
-            candidates: Mutex::default(),
-            proposal_bytes,
-            scrubber: Scrubber::default(),
-            delays: DelayMonitor::new(),
-        });
+        let (store, writer) = Store::open(device.clone()).await?;
+        let context = HostContext::new(node, address, rpc, environment, config, store);
         let host = Arc::new_cyclic(|host| Self {
-            _monitor_task: AbortOnDropHandle::new(tokio::spawn({
-                let (context, host) = (context.clone(), host.clone());
-                async move {
-                    futures::join!(
-                        context.scrubber.run_passes(&context, host),
-                        context.delays.take_samples(&context)
-                    );
-                }
-            })),
-            context,
+            context: RwLock::new(context.clone()),
             replicas: RwLock::default(),
             services: watch::Sender::default(),
             life_cycle_lock: tokio::sync::Mutex::default(),
-            _writer: writer,
+            drive_task: AbortOnDropHandle::new(tokio::spawn(supervise_drive(
+                host.clone(),
+                device,
+                context,
+                writer,
+            ))),
         });
-        for (group, replica) in host.context.store.list_replicas() {
-            host.start_replica(group, replica, true);
-        }
+        host.start_stored_replicas();
         Ok(host)
+    }
+
+    pub(crate) fn get_context(&self) -> Arc<HostContext> {
+        self.context.read().clone()
+    }
+
+    fn start_stored_replicas(self: &Arc<Self>) {
+        for (group, replica) in self.get_context().store.list_replicas() {
+            self.start_replica(group, replica, true);
+        }
+    }
+
+    /// Does what a restart of the process would do, with the reopened store in `context`.
+    pub(crate) async fn replace_context(self: &Arc<Self>, context: Arc<HostContext>) {
+        let _guard = self.life_cycle_lock.lock().await;
+        let replicas = std::mem::take(&mut *self.replicas.write());
+        for (_, task) in replicas.into_values() {
+            task.abort();
+            drop(task.await);
+        }
+        {
+            let mut current = self.context.write();
+            *context.candidates.lock() = current.candidates.lock().clone();
+            *current = context;
+        }
+        self.start_stored_replicas();
     }
 
     /// Runs the stored and later created replicas of the groups that match `filter` with state `S`.
@@ -153,7 +184,7 @@ impl ReplicaHost {
         let candidates = candidates
             .into_iter()
             .map(|candidate| (candidate.node, candidate));
-        *self.context.candidates.lock() = Arc::new(candidates.collect());
+        *self.context.read().candidates.lock() = Arc::new(candidates.collect());
     }
 
     /// Includes the replicas that are still recovering.
@@ -171,7 +202,7 @@ impl ReplicaHost {
     pub(crate) fn create_state(&self, group: GroupId) -> Result<Box<dyn ErasedState>> {
         let registry =
             find_registry(&self.services.borrow(), group).ok_or_else(|| Error::Unavailable {
-                reason: format!("{} does not serve the {group}", self.context.node),
+                reason: format!("{} does not serve the {group}", self.get_context().node),
             })?;
         Ok(registry.create_state(group))
     }
@@ -187,7 +218,7 @@ impl ReplicaHost {
 
     /// Returns the most severe fault of the metadata drive.
     pub fn find_drive_fault(&self) -> Option<MetadataDriveFault> {
-        let store = &self.context.store;
+        let store = &self.get_context().store;
         let stall_duration = store.get_stall_duration();
         let is_out_of_space = (self.replicas.read().values())
             .any(|(replica, _)| replica.is_out_of_space.load(Ordering::Relaxed));
@@ -199,26 +230,27 @@ impl ReplicaHost {
         } else if is_out_of_space || store.get_fill_ratio() >= 1.0 {
             Some(MetadataDriveFault::Full)
         } else {
-            (self.context.scrubber.is_damaged()).then_some(MetadataDriveFault::Damaged)
+            (self.get_context().scrubber.is_damaged()).then_some(MetadataDriveFault::Damaged)
         }
     }
 
     /// Starts a scrub of the metadata drive now.
     pub fn request_scrub(&self) {
-        self.context.scrubber.request_pass();
+        self.get_context().scrubber.request_pass();
     }
 
     pub fn get_scrub_status(&self) -> ScrubStatus {
-        self.context.scrubber.get_status()
+        self.get_context().scrubber.get_status()
     }
 
     /// Stops all replicas and all I/O on the drive, even if other handles to the host remain.
     pub fn shutdown(&self) {
-        self.context.store.stop(StoreError::Stopped);
+        self.drive_task.abort();
+        self.get_context().store.stop(StoreError::Stopped);
     }
 
     fn start_replica(self: &Arc<Self>, group: GroupId, id: ReplicaId, is_restarted: bool) {
-        let replica = Replica::new(self.context.clone(), group, id, is_restarted);
+        let replica = Replica::new(self.get_context().clone(), group, id, is_restarted);
         let task = tokio::spawn(supervise_replica(
             Arc::downgrade(self),
             replica.clone(),
@@ -230,7 +262,7 @@ impl ReplicaHost {
     }
 
     pub(crate) fn find_replica(&self, group: GroupId) -> Option<Arc<Replica>> {
-        self.context.store.check_failure().ok()?;
+        self.get_context().store.check_failure().ok()?;
         self.replicas
             .read()
             .get(&group)
@@ -250,7 +282,7 @@ impl ReplicaHost {
 
     /// A host that was shut down still has its replicas, so it must not report them as lost.
     fn check_running(&self) -> Result<()> {
-        match self.context.store.check_failure() {
+        match self.get_context().store.check_failure() {
             Err(error @ StoreError::Stopped) => Err(error.into()),
             _ => Ok(()),
         }
@@ -260,7 +292,7 @@ impl ReplicaHost {
         self: Arc<Self>,
         CreateReplica { group, node }: CreateReplica,
     ) -> Result<ReplicaId> {
-        let context = &self.context;
+        let context = &self.get_context();
         if node != context.node {
             return Err(Error::InvalidRequest {
                 reason: format!("{} is {}, expected {node}", context.address, context.node),
@@ -283,7 +315,7 @@ impl ReplicaHost {
     async fn delete_replica(&self, replica: &Replica) {
         let _guard = self.life_cycle_lock.lock().await;
         if self
-            .context
+            .get_context()
             .store
             .delete_replica(replica.member.replica)
             .await
@@ -309,7 +341,7 @@ impl ReplicaHost {
         }
         let previous = previous.map(|(replica, _)| replica.member.replica);
         (self
-            .context
+            .get_context()
             .store
             .replace_replica(group, previous, id, meta, file))
         .await?;

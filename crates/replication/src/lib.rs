@@ -8,6 +8,7 @@ mod bootstrap;
 mod config;
 mod contacts;
 mod delay;
+mod drive_supervisor;
 mod election;
 mod group;
 mod host;

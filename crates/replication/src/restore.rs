@@ -117,7 +117,7 @@ impl ReplicaHost {
         if !includes_uncommitted && replica.leadership.borrow().is_none() {
             return Err(replica.create_not_leader_error());
         }
-        let environment = self.context.environment.clone();
+        let environment = self.get_context().environment.clone();
         let adapter = RaftAdapter::new(self.create_state(group)?, replica.log.clone(), environment);
         let result = replica.read_running(|_, running| {
             let applied = running.applied.read();
@@ -142,7 +142,7 @@ impl ReplicaHost {
     pub fn begin_restore(self: &Arc<Self>, group: GroupId) -> Result<RestoredState> {
         if let Some(replica) = self.find_replica(group)
             && let Some(leader) = replica.get_status().leader
-            && (leader == self.context.node || !replica.is_leader_silent())
+            && (leader == self.get_context().node || !replica.is_leader_silent())
         {
             let reason = format!("the {group} cannot be restored while {leader} leads it");
             return Err(Error::InvalidRequest { reason });
@@ -173,7 +173,7 @@ impl RestoredState {
             group,
             mut state,
         } = self;
-        let context = &host.context;
+        let context = &host.get_context();
         let member = members.iter().find(|member| member.node == context.node);
         let member = member.ok_or_else(|| Error::InvalidRequest {
             reason: format!("{} is not among the members {members:?}", context.node),

@@ -306,3 +306,20 @@ async fn dead_drive_of_an_idle_follower_is_noticed() {
     assert!(cluster.processes[&2].host.find_drive_fault().is_some());
     cluster.verify_voters(GROUP, &[0, 1, 3, 4, 5]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn replicas_return_without_a_restart_when_their_drives_work_again() {
+    for fault in [Fault::DeadDrive, Fault::DeadMedium, Fault::FailedWrites] {
+        let mut cluster = Cluster::start(13, 5).await;
+        cluster.write_keys(GROUP, 0..1000).await;
+        let (_, leader) = cluster.wait_for_leader(GROUP).await;
+        for drive in &cluster.drives {
+            drive.inject_fault(fault).unwrap();
+        }
+        assert!(leader.propose((1000, create_value(0, 8))).await.is_err());
+        sleep(Duration::from_secs(30)).await;
+        assert!(cluster.processes[&0].host.find_drive_fault().is_some());
+        cluster.drives.iter().for_each(|drive| drive.clear_faults());
+        cluster.verify_voters(GROUP, &[0, 1, 2, 3, 4]).await;
+    }
+}

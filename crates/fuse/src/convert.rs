@@ -14,8 +14,10 @@ use shinglefs_protocol::file::{Attributes, FileKind, LockMode};
 use shinglefs_protocol::{Error, FileError, InodeId};
 use tokio::time::Instant;
 
-/// The largest read or write request. Also `st_blksize`, by which libraries size their buffers.
+/// The largest read or write request. Also `st_blksize` of an empty file, by which writers size their buffers.
 pub const MAX_REQUEST_BYTES: u32 = 1 << 20;
+/// `st_blksize` of other files. A buffered reader fetches this much after each seek.
+const READ_BLOCK_BYTES: u32 = 128 << 10;
 
 /// An errno value that `?` can produce from a client error.
 #[derive(Clone, Copy, Debug)]
@@ -124,7 +126,11 @@ pub fn to_file_attr(attributes: &Attributes) -> FileAttr {
         uid: attributes.uid,
         gid: attributes.gid,
         rdev: attributes.device_number,
-        blksize: MAX_REQUEST_BYTES,
+        blksize: if attributes.size_bytes == 0 {
+            MAX_REQUEST_BYTES
+        } else {
+            READ_BLOCK_BYTES
+        },
         flags: 0,
     }
 }

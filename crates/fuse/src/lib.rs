@@ -57,6 +57,7 @@ pub struct MountOptions {
     /// Threads that read requests from the kernel. They copy written data and send cached data.
     pub thread_count: usize,
     /// The kernel's readahead for read-only opens. Only root can raise it above 128 KiB.
+    /// A page fault in a mapping reads as much, so it should take a fraction of a seek.
     pub readahead_bytes: usize,
     /// The memory for the data of writes that wait for the write buffer.
     pub stalled_write_bytes: usize,
@@ -76,7 +77,7 @@ impl Default for MountOptions {
         Self {
             thread_count: std::thread::available_parallelism()
                 .map_or(2, |count| count.get().clamp(2, 8)),
-            readahead_bytes: 2 << 20,
+            readahead_bytes: 512 << 10,
             stalled_write_bytes: 64 << 20,
             // `/tmp` is often in memory.
             spill_directory: std::env::var_os("TMPDIR")

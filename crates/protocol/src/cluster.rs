@@ -118,7 +118,15 @@ pub struct ClusterMap {
     pub map_voters: Vec<NodeId>,
 }
 
+/// A decode costs k reads, so at most one in this many parts of a large cluster is avoided.
+pub const AVOIDED_PART_DIVISOR: usize = 10;
+
 impl ClusterMap {
+    /// Whether the other nodes can take the load of `node_count` slow ones.
+    pub fn can_avoid_nodes(&self, node_count: usize) -> bool {
+        node_count <= crate::PARITY_COLUMN_COUNT.max(self.nodes.len() / AVOIDED_PART_DIVISOR)
+    }
+
     /// Returns the node that has, or last had, `drive`.
     pub fn find_drive_node(&self, drive: DriveId) -> Option<(NodeId, &NodeInfo)> {
         let node = self.drives.get(&drive)?.node;
@@ -243,6 +251,9 @@ pub struct ClusterUsage {
     /// Drives that are so slow that readers decode their columns instead.
     #[serde(default)]
     pub slow_drives: BTreeSet<DriveId>,
+    /// A drive is slow above this cost. `None` if too many are slow to avoid them.
+    #[serde(default)]
+    pub slow_seconds_per_byte: Option<f64>,
 }
 
 /// How long writers wait for space that may return by itself: with an absent node, or when the sessions

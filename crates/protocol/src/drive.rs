@@ -128,6 +128,15 @@ pub struct ReadBlocks {
 /// Bounds the time for which later reads can overtake a queued one.
 pub const MAX_READ_SLACK: Duration = Duration::from_secs(4);
 
+/// A seek, a cell on the innermost track and a flush take less than this.
+pub const MAX_HEALTHY_CELL_SECONDS: f64 = 0.1;
+
+/// Returns [`DriveReport::seconds_per_byte`], without I/O.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetDriveSpeed {
+    pub drive: DriveId,
+}
+
 define_requests! {
     200: BindZone => ColumnLocation, Node, Control;
     201: AppendBlocks => (), Client, Bulk;
@@ -136,6 +145,7 @@ define_requests! {
     203: FinishZone => (), Node, Control;
     204: ResetZone => (), Node, Control;
     205: ReadBlocks => (), Client, Bulk;
+    206: GetDriveSpeed => f64, Client, Control;
 }
 
 /// The state and counters of one data drive. Counters restart with the node unless noted.
@@ -157,8 +167,8 @@ pub struct DriveReport {
     pub write_load: f32,
     /// The same for all other requests.
     pub read_load: f32,
-    /// Recent drive time per byte, in seconds: of large requests, or of whole batches with their
-    /// flushes if that is more. Zero if unknown.
+    /// Recent drive time per byte, in seconds, with flushes and the command in progress. A short
+    /// command counts as the bytes that take as long as a seek. Zero if unknown.
     pub seconds_per_byte: f64,
     /// Persistent.
     pub rejected_write_count: u64,

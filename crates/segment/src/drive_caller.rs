@@ -1,95 +1,106 @@
-//! Sends requests to drives, and remembers which drives did not answer.
+//! Sends reads to drives, and feeds their outcomes into the estimates of the drives' delays.
 
-use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use shinglefs_cluster::ClusterClient;
-use shinglefs_protocol::{DriveId, Error, NodeId, Request, Result};
-use tokio::time::Instant;
+use shinglefs_protocol::drive::{GetDriveSpeed, ReadBlocks};
+use shinglefs_protocol::{DriveId, Error, NodeId, Result};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use crate::drive_delays::{Delay, DriveDelays};
 
 /// Long enough for a deep drive queue. The cluster map and hedging react to failures sooner.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 /// For a drive that is believed to be unavailable, and is tried only as a last resort.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
-/// Covers the time that the failure detector needs to confirm a refused connection.
-const MIN_SUSPICION_DURATION: Duration = Duration::from_secs(3);
+const UNAVAILABLE_DRIVE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The time of the largest transfer. A node answers a probe from memory, in far less.
+const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) struct DriveCaller {
     pub(crate) cluster: ClusterClient,
-    /// The end of each suspicion.
-    suspected_nodes: Mutex<BTreeMap<NodeId, Instant>>,
+    pub(crate) delays: Mutex<DriveDelays>,
 }
 
 impl DriveCaller {
     pub(crate) fn new(cluster: ClusterClient) -> Self {
         Self {
             cluster,
-            suspected_nodes: Mutex::default(),
+            delays: Mutex::default(),
         }
     }
 
-    pub(crate) fn find_node(&self, drive: DriveId) -> Option<NodeId> {
-        self.cluster
-            .get_map()
-            .drives
-            .get(&drive)
-            .map(|drive| drive.node)
+    pub(crate) fn estimate_delay(&self, drive: DriveId) -> Delay {
+        let (map, usage) = (self.cluster.get_map(), self.cluster.get_usage());
+        self.delays.lock().estimate_delay(&map, &usage, drive)
     }
 
-    /// A drive that the cached map lacks is newer than the map, and counts as available.
-    pub(crate) fn is_available(&self, drive: DriveId) -> bool {
-        let map = self.cluster.get_map();
-        map.drives.get(&drive).is_none_or(|info| {
-            map.get_drive_health(drive).is_readable()
-                && self
-                    .suspected_nodes
-                    .lock()
-                    .get(&info.node)
-                    .is_none_or(|end| *end <= Instant::now())
-        })
+    fn find_node(&self, drive: DriveId) -> Option<NodeId> {
+        Some(self.cluster.get_map().drives.get(&drive)?.node)
     }
 
-    pub(crate) fn is_slow(&self, drive: DriveId) -> bool {
-        self.cluster.get_usage().slow_drives.contains(&drive)
-    }
-
-    /// Suspects the node of `drive`. The duration grows with `wait_duration`, which bounds the
-    /// fraction of time spent waiting.
-    fn suspect_node(&self, drive: DriveId, wait_duration: Duration) {
-        let end_time =
-            Instant::now() + MIN_SUSPICION_DURATION + 2 * wait_duration.min(REQUEST_TIMEOUT);
-        let entry = self.find_node(drive).map(|node| (node, end_time));
-        self.suspected_nodes.lock().extend(entry);
-    }
-
-    /// Makes one attempt, which ends early when the cluster map declares `drive` unreadable.
-    pub(crate) async fn call<R: Request>(
-        &self,
-        drive: DriveId,
-        request: &R,
-        payload: Vec<Bytes>,
-    ) -> Result<Bytes> {
-        let start_time = Instant::now();
-        let result = if self.is_available(drive) {
-            tokio::select! {
-                biased;
-                result = self.cluster.call_drive(drive, request, payload, REQUEST_TIMEOUT) => result,
-                error = self.wait_until_unreadable(drive) => Err(error),
-            }
-        } else {
-            self.cluster
-                .call_drive(drive, request, payload, PROBE_TIMEOUT)
-                .await
+    /// Makes one attempt, which ends early when the cluster map declares the drive unreadable.
+    pub(crate) async fn read_blocks(&self, request: &ReadBlocks) -> Result<Bytes> {
+        let (drive, start_time) = (request.location.drive, Instant::now());
+        let deadline = start_time + request.slack;
+        let call = |timeout| self.cluster.call_drive(drive, request, Vec::new(), timeout);
+        let has_timed_out = self.delays.lock().has_timed_out(drive);
+        let is_available = self.estimate_delay(drive) != Delay::Unavailable;
+        let result = tokio::select! {
+            biased;
+            result = call(if is_available { REQUEST_TIMEOUT } else { UNAVAILABLE_DRIVE_TIMEOUT }) => result,
+            error = self.wait_until_unreadable(drive), if is_available || has_timed_out => Err(error),
+            never = self.probe_drive(drive, deadline), if is_available => match never {},
         };
-        if matches!(
-            result,
-            Err(Error::Unreachable { .. } | Error::Timeout { .. })
-        ) {
-            self.suspect_node(drive, start_time.elapsed());
+        let (node, mut delays) = (self.find_node(drive), self.delays.lock());
+        match (&result, node) {
+            (Ok(_), Some(node)) => {
+                delays.record_reply(node);
+                delays.record_read(drive, deadline.elapsed());
+            }
+            (Err(Error::Unreachable { .. } | Error::Timeout { .. }), Some(node)) => {
+                delays.record_silence(node, start_time, Delay::Unavailable);
+            }
+            _ => {}
         }
         result.map(|(_, payload)| payload)
+    }
+
+    /// Finds out why a read is late. Its latency alone does not tell a fault from a long queue.
+    async fn probe_drive(&self, drive: DriveId, deadline: Instant) -> Infallible {
+        sleep_until(deadline + PROBE_INTERVAL).await;
+        loop {
+            if let (Delay::Queued(_), Some(node)) =
+                (self.estimate_delay(drive), self.find_node(drive))
+            {
+                // Boxed, so that the common path's future stays small.
+                Box::pin(self.send_probe(node, drive)).await;
+            }
+            sleep(PROBE_INTERVAL.max(deadline.elapsed() / 4)).await;
+        }
+    }
+
+    async fn send_probe(&self, node: NodeId, drive: DriveId) {
+        let (request, start_time) = (GetDriveSpeed { drive }, Instant::now());
+        let call = self
+            .cluster
+            .call_drive(drive, &request, Vec::new(), REQUEST_TIMEOUT);
+        let result = timeout(PROBE_INTERVAL, call).await;
+        let threshold = self.cluster.get_usage().slow_seconds_per_byte;
+        let mut delays = self.delays.lock();
+        match result {
+            Ok(Ok((seconds_per_byte, _))) => {
+                delays.record_reply(node);
+                if threshold.is_some_and(|threshold| seconds_per_byte > threshold) {
+                    delays.record_slow_drive(drive);
+                }
+            }
+            // The read gets the same error.
+            Ok(Err(_)) => {}
+            Err(_) => delays.record_silence(node, start_time, Delay::Slow),
+        }
     }
 
     async fn wait_until_unreadable(&self, drive: DriveId) -> Error {

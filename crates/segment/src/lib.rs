@@ -6,13 +6,11 @@
 //! - A read returns only bytes that passed their writer's hash (I9).
 
 mod append;
-mod decode_policy;
 mod drive_caller;
-mod drive_outages;
+mod drive_delays;
 mod grants;
 mod hedge_budget;
 mod reader;
-mod source_latency;
 mod writer;
 mod written;
 

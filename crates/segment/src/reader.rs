@@ -19,12 +19,21 @@ use shinglefs_protocol::segment::{Extent, GetSegment, SegmentLayout};
 use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, BLOCK_SIZE_BYTES, DriveId, Error, Result};
 use tokio::time::{Instant, sleep};
 
-use crate::decode_policy::{DecodePolicy, HEDGE_DELAY};
 use crate::drive_caller::DriveCaller;
-use crate::drive_outages::DriveOutages;
+use crate::drive_delays::Delay;
+use crate::hedge_budget::HedgeBudget;
 
-/// One in this many reads still goes to a slow drive, so that its recovery is measured.
-const SLOW_DRIVE_PROBE_DIVISOR: u64 = 16;
+/// How often a waiting read compares its drive with the alternative. About the time of one cell.
+const CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// A hedge beside a healthy drive adds k reads and removes none, so it needs a delay that no queue
+/// explains: longer than a burst of writes, and this many times that of the other drives.
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(1500);
+const HEDGE_DELAY_FACTOR: u32 = 16;
+/// A decode instead of a read relieves a busy drive, so a few reads do that at smaller delays.
+const MIN_BYPASS_DELAY: Duration = Duration::from_millis(800);
+const BYPASS_DELAY_FACTOR: u32 = 2;
+const BYPASSES_PER_READ: f64 = 0.02;
+const MAX_BYPASS_BURST: f64 = 2.0;
 /// How long a read waits for unreachable nodes to return before it fails. Time in which the shard
 /// is unavailable too, or a node waits for the cluster map, does not count, so a read outlasts a restart of the whole cluster.
 const UNAVAILABLE_TIMEOUT: Duration = Duration::from_secs(15);
@@ -33,8 +42,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 #[derive(Clone)]
 pub struct SegmentReader {
     drives: Arc<DriveCaller>,
-    policy: Arc<DecodePolicy>,
-    outages: Arc<DriveOutages>,
+    bypass_budget: Arc<HedgeBudget>,
 }
 
 /// Consecutive blocks of one column.
@@ -46,6 +54,26 @@ struct ColumnRange {
     /// See [`ReadBlocks::slack`].
     slack: Duration,
     is_direct_read_allowed: bool,
+}
+
+impl ColumnRange {
+    /// The hedging rule: whether to ask other columns for a read whose drive has `delay`.
+    fn should_hedge(
+        &self,
+        delay: Delay,
+        deadline: Instant,
+        estimate_alternative: impl Fn() -> Delay,
+    ) -> bool {
+        match delay.max(Delay::Queued(deadline.elapsed())) {
+            Delay::Unavailable => true,
+            Delay::Slow => estimate_alternative() < Delay::Slow,
+            Delay::Queued(lateness) => {
+                self.class == IoClass::Read
+                    && lateness >= MIN_HEDGE_DELAY
+                    && estimate_alternative() < Delay::Queued(lateness / HEDGE_DELAY_FACTOR)
+            }
+        }
+    }
 }
 
 struct DecodeFailure {
@@ -80,8 +108,7 @@ impl SegmentReader {
     pub fn new(cluster: ClusterClient) -> Self {
         Self {
             drives: Arc::new(DriveCaller::new(cluster)),
-            policy: Arc::new(DecodePolicy::new()),
-            outages: Arc::default(),
+            bypass_budget: Arc::new(HedgeBudget::new(BYPASSES_PER_READ, MAX_BYPASS_BURST)),
         }
     }
 
@@ -110,12 +137,9 @@ impl SegmentReader {
 
     /// Returns the number of columns that the first cell of `extent` would be decoded from, or 0.
     pub fn count_decode_sources(&self, extent: &Extent, layout: &SegmentLayout) -> u8 {
-        let is_decoded = split_into_cells(extent).next().is_some_and(|(column, _)| {
-            !self
-                .drives
-                .is_available(layout.columns[usize::from(column)].drive)
-                || self.is_slow_and_decodable(layout, column)
-        });
+        let is_decoded = split_into_cells(extent)
+            .next()
+            .is_some_and(|(column, _)| self.estimate_delay(layout, column) >= Delay::Slow);
         u8::from(is_decoded) * layout.data_column_count()
     }
 
@@ -220,8 +244,8 @@ impl SegmentReader {
                 .call_shard(&GetSegment { segment: layout.id })
                 .await?
                 .layout;
-            let is_retryable =
-                (failure.silent_drives.iter()).any(|&drive| !self.outages.has_timed_out(drive));
+            let is_retryable = (failure.silent_drives.iter())
+                .any(|&drive| !self.drives.delays.lock().has_timed_out(drive));
             if current != *layout {
                 layout = Cow::Owned(current);
             } else if failure.has_starting_node {
@@ -230,7 +254,10 @@ impl SegmentReader {
             } else if is_retryable && waited < UNAVAILABLE_TIMEOUT {
                 sleep(RETRY_INTERVAL).await;
             } else {
-                self.outages.record_timeout(&failure.silent_drives);
+                self.drives
+                    .delays
+                    .lock()
+                    .record_timeout(&failure.silent_drives);
                 tracing::error!(error = %failure.error, "read failed");
                 return Err(failure.error);
             }
@@ -254,31 +281,30 @@ impl SegmentReader {
                 Ok(verify(blocks).expect("decoded blocks are verified"))
             })
         };
-        let drive = layout.columns[usize::from(range.column)].drive;
-        let estimate_latency = || {
-            let is_usable = |source| self.is_usable_source(source);
-            (self.policy).estimate_decode_latency(layout, drive, is_usable)
-        };
-        if range.is_direct_read_allowed
-            && self.is_direct_read_preferred(layout, range.column)
-            && !(range.class == IoClass::Read
-                && self.policy.try_bypass_drive(drive, estimate_latency))
-        {
-            self.policy.record_request();
+        if range.is_direct_read_allowed && !self.try_bypass_drive(layout, range) {
+            self.bypass_budget.record_request();
+            let deadline = Instant::now() + range.slack;
             let hedge = async {
-                let deadline = Instant::now() + range.slack;
-                // Nothing waits for a probe of a slow drive.
-                if !self.drives.is_slow(drive) {
-                    sleep(HEDGE_DELAY).await;
+                // A prefetch leaves half of its slack to the decode.
+                sleep(CHECK_INTERVAL.max(range.slack / 2)).await;
+                let estimate_alternative = || self.estimate_decode_delay(layout, range.column);
+                while !range.should_hedge(
+                    self.estimate_delay(layout, range.column),
+                    deadline,
+                    estimate_alternative,
+                ) {
+                    sleep(CHECK_INTERVAL).await;
                 }
-                // The drive may have been listed as slow only after this read was queued.
-                while !self.is_slow_and_decodable(layout, range.column)
-                    && (range.class != IoClass::Read
-                        || !(self.policy).try_hedge_read(drive, deadline, estimate_latency()))
+                let result = decode(deadline - Instant::now()).await;
+                if result.is_ok()
+                    && self.estimate_delay(layout, range.column) < Delay::Slow
+                    && deadline.elapsed() > MIN_HEDGE_DELAY
                 {
-                    sleep(HEDGE_DELAY).await;
+                    // No probe shows this fault, which may be in the node's link.
+                    let drive = layout.columns[usize::from(range.column)].drive;
+                    self.drives.delays.lock().record_slow_drive(drive);
                 }
-                decode(Duration::ZERO).await
+                result
             };
             tokio::select! {
                 biased;
@@ -295,28 +321,28 @@ impl SegmentReader {
         decode(range.slack).await
     }
 
-    fn is_direct_read_preferred(&self, layout: &SegmentLayout, column: u8) -> bool {
-        let drive = layout.columns[usize::from(column)].drive;
-        let is_probe = || {
-            let random_value = self.drives.cluster.environment().generate_u64();
-            random_value.is_multiple_of(SLOW_DRIVE_PROBE_DIVISOR)
-        };
-        self.drives.is_available(drive)
-            && (!self.is_slow_and_decodable(layout, column) || is_probe())
+    fn estimate_delay(&self, layout: &SegmentLayout, column: u8) -> Delay {
+        self.drives
+            .estimate_delay(layout.columns[usize::from(column)].drive)
     }
 
-    fn is_usable_source(&self, drive: DriveId) -> bool {
-        self.drives.is_available(drive) && !self.drives.is_slow(drive)
+    /// Returns the delay of the slowest among the k fastest columns other than `target_column`.
+    fn estimate_decode_delay(&self, layout: &SegmentLayout, target_column: u8) -> Delay {
+        let sources = (0..layout.columns.len() as u8).filter(|&column| column != target_column);
+        let mut delays = Vec::from_iter(sources.map(|column| self.estimate_delay(layout, column)));
+        delays.sort();
+        delays[usize::from(layout.data_column_count()) - 1]
     }
 
-    /// Whether the drive of `column` is slow, and k other columns are on available, fast drives.
-    fn is_slow_and_decodable(&self, layout: &SegmentLayout, column: u8) -> bool {
-        let drives = &self.drives;
-        let sources = layout
-            .list_drives()
-            .filter(|&drive| self.is_usable_source(drive));
-        drives.is_slow(layout.columns[usize::from(column)].drive)
-            && sources.count() >= layout.data_column_count().into()
+    /// Succeeds if `range` should be decoded without a request to its own drive.
+    fn try_bypass_drive(&self, layout: &SegmentLayout, range: &ColumnRange) -> bool {
+        let delay = self.estimate_delay(layout, range.column);
+        let estimate_alternative = || self.estimate_decode_delay(layout, range.column);
+        range.should_hedge(delay, Instant::now(), estimate_alternative)
+            || matches!(delay, Delay::Queued(lateness) if range.class == IoClass::Read
+                && lateness >= MIN_BYPASS_DELAY
+                && estimate_alternative() < Delay::Queued(lateness / BYPASS_DELAY_FACTOR)
+                && self.bypass_budget.try_take_token())
     }
 
     /// Bisects `range` after a media error, since a bad block erases only its own codeword.
@@ -371,7 +397,24 @@ impl SegmentReader {
         };
         let fetch =
             |column: u8| async move { (column, self.fetch_blocks(layout, column, range).await) };
-        let mut sources = self.rank_sources(layout, range.column).into_iter();
+        let ranking = self.rank_sources(layout, range.column);
+        let mut sources = ranking.iter().copied();
+        // The columns that have answered, or for which another one has been requested.
+        let (mut is_settled, deadline) = (vec![false; ranking.len()], Instant::now() + range.slack);
+        // A slow drive may be the only one that has not yet reset a freed segment's zone.
+        let mut segment_check = std::pin::pin!(async {
+            loop {
+                sleep(RETRY_INTERVAL).await;
+                if let Err(error) = self
+                    .drives
+                    .cluster
+                    .call_shard(&GetSegment { segment: layout.id })
+                    .await
+                {
+                    return error;
+                }
+            }
+        });
         let mut fetches: FuturesUnordered<_> = sources
             .by_ref()
             .take(data_column_count.into())
@@ -383,16 +426,25 @@ impl SegmentReader {
             let next = tokio::select! {
                 biased;
                 next = fetches.next() => next,
-                () = sleep(2 * HEDGE_DELAY), if sources.len() > 0 && fetches.len() == 1 => {
-                    fetches.extend(sources.next().map(fetch));
+                () = sleep(CHECK_INTERVAL) => {
+                    for &column in &ranking[..ranking.len() - sources.len()] {
+                        if let Some(source) = sources.clone().next()
+                            && !is_settled[usize::from(column)]
+                            && range.should_hedge(self.estimate_delay(layout, column), deadline, || {
+                                self.estimate_delay(layout, source)
+                            })
+                        {
+                            is_settled[usize::from(column)] = true;
+                            fetches.extend(sources.next().map(fetch));
+                        }
+                    }
                     continue;
                 }
-                // A slow drive may be the only one that has not yet reset a freed segment's zone.
-                Err(error) = async {
-                    sleep(HEDGE_DELAY).await;
-                    self.drives.cluster.call_shard(&GetSegment { segment: layout.id }).await
-                }, if has_reset_zone => return Err(error.into()),
+                error = &mut segment_check, if has_reset_zone => return Err(error.into()),
             };
+            if let Some((column, _)) = next {
+                is_settled[usize::from(column)] = true;
+            }
             match next {
                 Some((_, Err(FetchError::UnknownVersion(error)))) => return Err(error.into()),
                 Some((column, Ok(blocks))) => {
@@ -435,15 +487,10 @@ impl SegmentReader {
             .collect();
         let rotation = self.drives.cluster.environment().generate_u64() as usize % columns.len();
         columns.rotate_left(rotation);
-        columns.sort_by_cached_key(|column| {
-            self.policy
-                .latencies
-                .estimate_latency(layout.columns[usize::from(*column)].drive)
-        });
         columns.push(target_column);
-        columns.sort_by_cached_key(|column| {
-            let drive = layout.columns[usize::from(*column)].drive;
-            (!self.drives.is_available(drive), self.drives.is_slow(drive))
+        columns.sort_by_cached_key(|&column| match self.estimate_delay(layout, column) {
+            Delay::Queued(_) if column == target_column => Delay::Queued(Duration::MAX),
+            delay => delay,
         });
         columns
     }
@@ -454,25 +501,18 @@ impl SegmentReader {
         column: u8,
         range: &ColumnRange,
     ) -> Result<Bytes, FetchError> {
-        let location = layout.columns[usize::from(column)];
-        let drive = location.drive;
-        let get_health = || self.drives.cluster.get_map().get_drive_health(drive);
-        if self.outages.has_timed_out(drive) && !get_health().is_readable() {
-            let reason = format!("{drive} has been silent for {UNAVAILABLE_TIMEOUT:?}");
-            return Err(FetchError::Erasure(Error::Unavailable { reason }));
-        }
         let request = ReadBlocks {
-            location,
+            location: layout.columns[usize::from(column)],
             first_block: range.blocks.start,
             block_count: range.blocks.len() as u32,
             class: range.class,
             slack: range.slack,
         };
-        let _timer = self.policy.latencies.start_timer(drive, range.slack);
-        let result = self.drives.call(drive, &request, Vec::new()).await;
-        let blocks = result.map_err(FetchError::Erasure)?;
-        self.policy.record_reply(drive);
-        self.outages.record_reply(drive);
+        let blocks = self
+            .drives
+            .read_blocks(&request)
+            .await
+            .map_err(FetchError::Erasure)?;
         let first = BlockAddress {
             segment: layout.id,
             column,

@@ -13,7 +13,7 @@ use shinglefs_node::{Node, NodeDrive, NodeOptions};
 use shinglefs_protocol::cluster::ClusterParameters;
 use shinglefs_protocol::{Address, ClusterId, NodeId, Role};
 use shinglefs_rpc::{MemoryNetwork, RpcClient};
-use shinglefs_zone::{DeviceGeometry, Emulator};
+use shinglefs_zone::{DeviceGeometry, Emulator, TimingModel};
 use tokio::task::JoinHandle;
 use tracing::Level;
 use tracing::dispatcher::{DefaultGuard, Dispatch};
@@ -40,6 +40,8 @@ pub struct ClusterOptions {
     pub metadata_geometry: DeviceGeometry,
     pub max_network_latency_ms: u64,
     pub max_drive_latency_ms: u64,
+    /// The service times of data drives, in addition to their random latency.
+    pub data_drive_timing: Option<TimingModel>,
     /// After this long, the columns and the voters of a silent node are replaced.
     pub lost_timeout: Duration,
     /// Replaces the default bandwidth of rebuilds that are not urgent.
@@ -73,6 +75,7 @@ impl Default for ClusterOptions {
             },
             max_network_latency_ms: 1,
             max_drive_latency_ms: 2,
+            data_drive_timing: None,
             lost_timeout: Duration::from_secs(600),
             repair_bytes_per_second: None,
             read_cache_bytes: None,
@@ -233,6 +236,7 @@ impl Cluster {
         let environment = Environment::new(self.environment.generate_u64(), || UNIX_EPOCH);
         SimulatedDrive::new(
             geometry,
+            options.data_drive_timing.filter(|_| drive_index > 0),
             node_index,
             options.max_drive_latency_ms,
             environment,
@@ -416,12 +420,12 @@ impl Cluster {
         result.expect("the task's process is running")
     }
 
-    /// Runs `run` to completion on a client that [`Self::start`] connected. The first is 0.
-    pub fn run_on_client<F>(
-        &mut self,
+    /// Starts `run` on a client that [`Self::start`] connected. The first is 0.
+    pub fn spawn_on_client<F>(
+        &self,
         client_index: usize,
         run: impl FnOnce(Client) -> F,
-    ) -> F::Output
+    ) -> JoinHandle<F::Output>
     where
         F: Future<Output: Send + 'static> + Send + 'static,
     {
@@ -430,7 +434,18 @@ impl Cluster {
             .client
             .clone()
             .expect("the client was never restarted");
-        let task = self.spawn_task(index, run(client));
+        self.spawn_task(index, run(client))
+    }
+
+    pub fn run_on_client<F>(
+        &mut self,
+        client_index: usize,
+        run: impl FnOnce(Client) -> F,
+    ) -> F::Output
+    where
+        F: Future<Output: Send + 'static> + Send + 'static,
+    {
+        let task = self.spawn_on_client(client_index, run);
         self.wait_for_task("a client's task", task)
     }
 

@@ -47,6 +47,7 @@ impl Profile {
         let data_drives_per_node = generator.random_range(1..=2);
         let is_filling = zone_size_bytes < 256 << 10 && generator.random_bool(0.15);
         let cluster = ClusterOptions {
+            data_drive_timing: None,
             repair_bytes_per_second: None,
             scrub_period: None,
             adjust_node_options: |_| {},

@@ -85,6 +85,31 @@ struct Entries {
 }
 
 impl Entries {
+    /// Returns `range` if the last entry that starts at or before `offset_bytes` contains it.
+    fn find_range(
+        &mut self,
+        content: ContentId,
+        offset_bytes: u64,
+        range: &Range<u64>,
+    ) -> Option<PendingRead> {
+        let (&(_, start_bytes), entry) = self
+            .entries
+            .range_mut((content, 0)..=(content, offset_bytes))
+            .next_back()?;
+        if entry.end_bytes < range.end || matches!(entry.data.peek(), Some(Err(_))) {
+            return None;
+        }
+        let part = (range.start - start_bytes) as usize..(range.end - start_bytes) as usize;
+        entry.is_referenced = true;
+        Some(
+            entry
+                .data
+                .clone()
+                .map(|result| Ok(result?.slice(part)))
+                .boxed(),
+        )
+    }
+
     /// Returns the next slot to examine, and whether it was on probation.
     fn pop_victim(&mut self, capacity_bytes: u64) -> Option<(Slot, bool)> {
         let is_full = self.probation.size_bytes + self.main.size_bytes > capacity_bytes;
@@ -150,6 +175,19 @@ impl ReadCache {
         entries.next_owner
     }
 
+    /// Returns `range` from its own entry, or from that of the window at `window_start`.
+    pub(crate) fn find_range(
+        &self,
+        content: ContentId,
+        window_start: u64,
+        range: &Range<u64>,
+    ) -> Option<PendingRead> {
+        let mut entries = self.entries.lock();
+        [range.start, window_start]
+            .into_iter()
+            .find_map(|offset| entries.find_range(content, offset, range))
+    }
+
     /// Returns the bytes of `range` from an entry that contains them, or else from `start_read`.
     pub(crate) fn get_or_read(
         &self,
@@ -159,15 +197,8 @@ impl ReadCache {
     ) -> PendingRead {
         let key = (content, range.start);
         let mut state = self.entries.lock();
-        if let Some((&(_, start_bytes), entry)) =
-            state.entries.range_mut((content, 0)..=key).next_back()
-            && entry.end_bytes >= range.end
-            && !matches!(entry.data.peek(), Some(Err(_)))
-        {
-            let part = (range.start - start_bytes) as usize..(range.end - start_bytes) as usize;
-            entry.is_referenced = true;
-            let data = entry.data.clone();
-            return data.map(|result| Ok(result?.slice(part))).boxed();
+        if let Some(read) = state.find_range(content, range.start, &range) {
+            return read;
         }
 
         let data = start_read().shared();

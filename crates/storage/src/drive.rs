@@ -20,6 +20,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::append::{OpenZone, Position, create_refusal, wait_until_durable};
 use crate::cache::{ContentId, PendingRead};
+use crate::neighbors::split_range;
 use crate::state::{
     BLOCK_BYTES, DriveState, Mutation, ReadJob, Reply, SharedDrive, get_block_offset,
 };
@@ -122,6 +123,14 @@ impl DriveService {
             busy_seconds: statistics.busy_time.as_secs_f64(),
             ..self.shared.state.lock().create_report()
         }
+    }
+
+    pub(crate) fn estimate_seconds_per_byte(&self) -> f64 {
+        self.shared
+            .state
+            .lock()
+            .load
+            .estimate_seconds_per_byte(Instant::now())
     }
 
     pub fn get_failure_reason(&self) -> Option<String> {
@@ -310,6 +319,7 @@ impl DriveService {
         is_cacheable: bool,
     ) -> Result<Vec<Bytes>> {
         let zone = location.zone;
+        let (mut has_neighbor, mut has_cache_hit) = (None, false);
         let (generation, reads) = {
             let mut state = self.lock_state(location.drive)?;
             let generation = state.zones.check_binding(location)?.generation;
@@ -320,26 +330,62 @@ impl DriveService {
                 generation,
             };
             // The blocks of an open zone beyond its durable ones are still to be written.
-            let is_immutable = state.open_zones.get(&zone).is_none_or(|open_zone| {
-                range.end <= get_block_offset(open_zone.progress.borrow().durable_block_count)
-            });
-            let piece_bytes = self.shared.max_transfer_bytes;
-            let starts = range.clone().step_by(piece_bytes as usize);
-            let reads = starts.map(|start| {
-                let piece = start..range.end.min(start + piece_bytes);
-                let mut start_read =
-                    || self.queue_data_read(&mut state, zone, piece.clone(), class, deadline);
-                if is_cacheable && is_immutable {
-                    self.cache.get_or_read(content, piece.clone(), start_read)
-                } else {
-                    start_read()
+            let immutable_end = state
+                .open_zones
+                .get(&zone)
+                .map_or(self.geometry().zone_size_bytes, |open_zone| {
+                    get_block_offset(open_zone.progress.borrow().durable_block_count)
+                });
+            let is_cacheable = is_cacheable && range.end <= immutable_end;
+            let window_bytes = self.shared.get_window_bytes();
+            let is_short = is_cacheable && range.end - range.start <= window_bytes / 2;
+            let pieces = if is_short {
+                split_range(
+                    range.clone(),
+                    range.start - range.start % window_bytes,
+                    window_bytes,
+                )
+            } else {
+                split_range(range.clone(), range.start, self.shared.max_transfer_bytes)
+            };
+            let reads = pieces.map(|piece| {
+                let (window_index, mut transfer) = (piece.start / window_bytes, piece.clone());
+                let window_start = window_index * window_bytes;
+                if is_short && let Some(read) = self.cache.find_range(content, window_start, &piece)
+                {
+                    has_cache_hit = true;
+                    return read;
                 }
+                if is_short
+                    && *has_neighbor
+                        .get_or_insert_with(|| state.recent_misses.record_miss(zone, window_index))
+                {
+                    transfer = window_start..immutable_end.min(window_start + window_bytes);
+                }
+                let mut start_read =
+                    || self.queue_data_read(&mut state, zone, transfer.clone(), class, deadline);
+                if !is_cacheable {
+                    return start_read();
+                }
+                let part =
+                    (piece.start - transfer.start) as usize..(piece.end - transfer.start) as usize;
+                let read = self
+                    .cache
+                    .get_or_read(content, transfer.clone(), start_read);
+                read.map(|result| Ok(result?.slice(part))).boxed()
             });
             (generation, reads.collect::<Vec<_>>())
         };
         let mut pieces = Vec::with_capacity(reads.len());
         for read in reads {
-            pieces.push(read.await?);
+            match read.await {
+                // The bad block may be a neighbor's.
+                Err(Error::ZoneFailed { .. }) if has_cache_hit || has_neighbor == Some(true) => {
+                    return Box::pin(self.read_range(location, range, class, deadline, false))
+                        .await;
+                }
+                result => pieces.push(result?),
+            }
         }
         if self.shared.state.lock().zones.get_entry(zone).generation != generation {
             return Err(create_mismatch_error(location));

@@ -212,10 +212,6 @@ impl HealthMonitor {
         }
     }
 
-    pub fn request_probe(&mut self) {
-        self.is_probe_due = true;
-    }
-
     pub fn is_check_due(&self) -> bool {
         self.is_probe_due || self.urgent_scan_count > 0
     }

@@ -15,6 +15,7 @@ mod drive_choice;
 mod header;
 mod health;
 mod load;
+mod neighbors;
 mod scheduler;
 mod service;
 mod state;

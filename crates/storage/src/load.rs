@@ -2,39 +2,40 @@
 
 use std::time::Duration;
 
-use shinglefs_protocol::drive::{DriveReport, IoClass};
+use shinglefs_protocol::drive::{DriveReport, IoClass, MAX_HEALTHY_CELL_SECONDS};
 use tokio::time::Instant;
 
 /// Time constant of the load averages.
 const LOAD_WINDOW_SECONDS: f64 = 2.0;
 /// Weight of the newest sample in the average of the time per byte.
 const SPEED_SAMPLE_WEIGHT: f64 = 0.125;
-/// Time constant with which the batch costs decay, since a slow drive gets no writes to measure.
-const BATCH_COST_WINDOW_SECONDS: f64 = 15.0;
+/// The cost of a cell is averaged over about this many cells.
+const COST_WINDOW_CELL_COUNT: f64 = 2.0;
 /// A seek takes about as long as the transfer of this many cells.
 const SEEK_CELL_COUNT: f64 = 0.25;
-/// Limits a batch's time per cell, so that one pause of the process does not make a drive slow.
-const MAX_CELL_SECONDS: f64 = 0.6;
+const FLUSH_CELL_COUNT: f64 = SEEK_CELL_COUNT / 2.0;
+/// The largest transfer.
+const MAX_COMMAND_CELL_COUNT: f64 = 2.0;
+/// Limits the average cost, so that a few samples show a recovery.
+const MAX_CELL_SECONDS: f64 = 1.0;
 
 /// Drive time with exponential decay.
 #[derive(Clone, Copy)]
 struct DecayingTime {
     seconds: f64,
     update_time: Instant,
-    window_seconds: f64,
 }
 
 impl DecayingTime {
-    fn new(window_seconds: f64, now: Instant) -> Self {
+    fn new(now: Instant) -> Self {
         Self {
             seconds: 0.0,
             update_time: now,
-            window_seconds,
         }
     }
 
     fn get_seconds(&self, now: Instant) -> f64 {
-        self.seconds * (-(now - self.update_time).as_secs_f64() / self.window_seconds).exp()
+        self.seconds * (-(now - self.update_time).as_secs_f64() / LOAD_WINDOW_SECONDS).exp()
     }
 
     fn add_seconds(&mut self, seconds: f64, now: Instant) {
@@ -55,7 +56,8 @@ pub(crate) struct LoadMeter {
     seconds_per_byte: f64,
     /// The average time per cell of whole batches, which shows slow flushes and slow small
     /// commands. Indexed by [`Direction`], so that cached reads cannot hide slow writes.
-    batch_costs: [DecayingTime; 2],
+    cell_seconds: [f64; 2],
+    batch_start_time: Option<Instant>,
     /// The size of the current batch, in which every command counts as at least `SEEK_CELL_COUNT`.
     batch_cell_count: f64,
     cell_bytes: f64,
@@ -67,14 +69,45 @@ pub(crate) struct LoadMeter {
 impl LoadMeter {
     pub fn new(cell_bytes: usize, now: Instant) -> Self {
         Self {
-            recent_times: [DecayingTime::new(LOAD_WINDOW_SECONDS, now); 2],
+            recent_times: [DecayingTime::new(now); 2],
             seconds_per_byte: 0.0,
-            batch_costs: [DecayingTime::new(BATCH_COST_WINDOW_SECONDS, now); 2],
+            cell_seconds: [0.0; 2],
+            batch_start_time: None,
             batch_cell_count: 0.0,
             cell_bytes: cell_bytes as f64,
             repair_bytes: [0; 2],
             repair_time: Duration::ZERO,
         }
+    }
+
+    /// Starts a batch or a probe.
+    pub fn start_batch(&mut self, now: Instant) {
+        self.batch_start_time = Some(now);
+    }
+
+    /// Whether the drive may be avoided, and would then show its recovery only to probes.
+    pub fn is_slow(&self) -> bool {
+        self.cell_seconds
+            .iter()
+            .any(|&seconds| seconds > MAX_HEALTHY_CELL_SECONDS)
+    }
+
+    /// Counts a read of one block and a flush. A lower cost takes effect at once.
+    pub fn record_probe(&mut self, drive_time: Duration) {
+        self.batch_start_time = None;
+        let cell_count = SEEK_CELL_COUNT + FLUSH_CELL_COUNT;
+        for seconds in &mut self.cell_seconds {
+            *seconds = update_cost(*seconds, drive_time, cell_count)
+                .min(drive_time.as_secs_f64() / cell_count);
+        }
+    }
+
+    /// Includes a lower bound on the cost of the batch in progress.
+    pub fn estimate_seconds_per_byte(&self, now: Instant) -> f64 {
+        let seconds = self.cell_seconds[0].max(self.cell_seconds[1]);
+        let drive_time = now - self.batch_start_time.unwrap_or(now);
+        let cell_count = self.batch_cell_count + MAX_COMMAND_CELL_COUNT;
+        seconds.max(update_cost(seconds, drive_time, cell_count)) / self.cell_bytes
     }
 
     /// Counts a finish or a reset.
@@ -117,10 +150,14 @@ impl LoadMeter {
         let seconds = drive_time.as_secs_f64();
         self.recent_times[direction as usize].add_seconds(seconds, now);
         let cell_count = std::mem::take(&mut self.batch_cell_count);
+        self.batch_start_time = None;
         if cell_count > 0.0 {
-            let cost = &mut self.batch_costs[direction as usize];
-            let sample = MAX_CELL_SECONDS.min(seconds / cell_count.max(1.0));
-            cost.add_seconds(SPEED_SAMPLE_WEIGHT * (sample - cost.get_seconds(now)), now);
+            let flush_cell_count = match direction {
+                Direction::Write => FLUSH_CELL_COUNT,
+                Direction::Read => 0.0,
+            };
+            let cost = &mut self.cell_seconds[direction as usize];
+            *cost = update_cost(*cost, drive_time, cell_count + flush_cell_count);
         }
         if is_repair(class) {
             self.repair_time += drive_time;
@@ -134,13 +171,18 @@ impl LoadMeter {
             let seconds = self.recent_times[index].get_seconds(now) + queued_seconds;
             (seconds / LOAD_WINDOW_SECONDS) as f32
         });
-        report.seconds_per_byte = (self.batch_costs.iter())
-            .map(|cost| cost.get_seconds(now) / self.cell_bytes)
-            .fold(self.seconds_per_byte, f64::max);
+        report.seconds_per_byte = self.estimate_seconds_per_byte(now);
         report.repair_bytes = self.repair_bytes.iter().sum();
         report.repair_written_bytes = self.repair_bytes[Direction::Write as usize];
         report.repair_busy_seconds = self.repair_time.as_secs_f64();
     }
+}
+
+/// Returns the average `cell_seconds` after a batch of `cell_count` cells.
+fn update_cost(cell_seconds: f64, drive_time: Duration, cell_count: f64) -> f64 {
+    let weight = 1.0 - (-cell_count / COST_WINDOW_CELL_COUNT).exp();
+    let sample = drive_time.as_secs_f64() / cell_count;
+    MAX_CELL_SECONDS.min(cell_seconds + weight * (sample - cell_seconds))
 }
 
 fn is_repair(class: IoClass) -> bool {

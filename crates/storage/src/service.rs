@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::{Mutex, RwLock};
 use shinglefs_protocol::drive::{
     AppendBlocks, BindNodeZone, BindZone, ColumnLocation, DriveReport, FenceZone, FinishZone,
-    ReadBlocks, ResetZone,
+    GetDriveSpeed, ReadBlocks, ResetZone,
 };
 use shinglefs_protocol::segment::Stream;
 use shinglefs_protocol::{AllocationId, DriveId, Error, Result};
@@ -117,6 +117,11 @@ impl StorageService {
         router.add(move |request: FenceZone| {
             let drive = service.get_drive(request.location.drive);
             async move { drive?.fence_zone(request) }
+        });
+        let service = self.clone();
+        router.add(move |request: GetDriveSpeed| {
+            let drive = service.get_drive(request.drive);
+            async move { Ok(drive?.estimate_seconds_per_byte()) }
         });
         let service = self.clone();
         router.add(move |request: FinishZone| {

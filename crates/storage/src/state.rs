@@ -16,6 +16,7 @@ use tokio::time::Instant;
 use crate::ZoneState;
 use crate::append::{OpenZone, create_refusal};
 use crate::load::{Direction, LoadMeter};
+use crate::neighbors::RecentMisses;
 use crate::scheduler::CLASS_COUNT;
 use crate::zones::ZoneTable;
 
@@ -72,6 +73,7 @@ pub(crate) struct DriveState {
     /// Indexed by [`IoClass`].
     pub queues: [VecDeque<Job>; CLASS_COUNT],
     pub load: LoadMeter,
+    pub recent_misses: RecentMisses,
     pub failure_reason: Option<String>,
     stall_seconds: u32,
     pub findings: DriveFindings,
@@ -111,6 +113,7 @@ impl SharedDrive {
             open_zones: BTreeMap::new(),
             queues: Default::default(),
             load: LoadMeter::new(parameters.max_cell_payload_bytes(), Instant::now()),
+            recent_misses: RecentMisses::default(),
             failure_reason: None,
             stall_seconds: 0,
             findings: DriveFindings::default(),
@@ -126,6 +129,11 @@ impl SharedDrive {
             state: Mutex::new(state),
             job_queued: Notify::new(),
         }
+    }
+
+    /// Returns the bytes that take less than half the time of a seek: 1 MiB with zones of 256 MiB.
+    pub fn get_window_bytes(&self) -> u64 {
+        (self.max_transfer_bytes / 16).next_multiple_of(BLOCK_BYTES)
     }
 
     pub fn is_failed(&self) -> bool {

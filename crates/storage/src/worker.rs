@@ -1,6 +1,7 @@
 //! The task that issues all of a drive's commands, one batch at a time.
 //!
-//! A batch is one merged read, or the queued mutations of one class followed by one flush.
+//! A batch is as many merged reads as the device can reorder, or the queued mutations of one class
+//! followed by one flush.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -8,9 +9,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use shinglefs_protocol::drive::IoClass;
 use shinglefs_protocol::{Result, ZoneId};
-use shinglefs_zone::{IDLE_PROBE_INTERVAL, ZoneError, ZonedDevice};
+use shinglefs_zone::{IDLE_PROBE_INTERVAL, ZoneError, ZonedDevice, probe_drive};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -23,12 +25,11 @@ use crate::{DriveConfig, ZoneState};
 /// A batch starts no further mutation after this time, so a read never waits long for one batch.
 const MAX_BATCH_TIME: Duration = Duration::from_millis(80);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// For an idle drive that was slow. It equals the interval of the reports.
+const SLOW_PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// A read that fails after this long has gone through the drive's error recovery.
 const SLOW_FAILURE_DURATION: Duration = Duration::from_secs(1);
 const MAX_SLOW_FAILURE_COUNT: usize = 1024;
-/// Reads are merged across a gap of up to this fraction of the largest transfer: 1 MiB, which
-/// takes less than half the time of a seek.
-const MERGED_GAP_DIVISOR: u64 = 16;
 
 /// What becomes true with the flush at the end of a batch.
 enum Completion {
@@ -85,12 +86,19 @@ impl Worker {
             match decision {
                 Decision::Idle(_) if self.health.is_check_due() => {}
                 Decision::Idle(None) => {
-                    if timeout(IDLE_PROBE_INTERVAL, job_queued).await.is_err() {
-                        self.health.request_probe();
+                    let is_slow = shared.state.lock().load.is_slow();
+                    let interval = if is_slow {
+                        SLOW_PROBE_INTERVAL
+                    } else {
+                        IDLE_PROBE_INTERVAL
+                    };
+                    if timeout(interval, job_queued).await.is_err() {
+                        self.measure_probe().await;
                     }
                 }
                 Decision::Idle(Some(deadline)) => drop(timeout_at(deadline, job_queued).await),
                 Decision::Serve(class) => {
+                    shared.state.lock().load.start_batch(start);
                     let direction = self.execute_batch(class, start).await;
                     let now = Instant::now();
                     self.scheduler.charge_class(class, start, now - start);
@@ -101,15 +109,42 @@ impl Worker {
         }
     }
 
+    async fn measure_probe(&self) {
+        let start = Instant::now();
+        self.shared.state.lock().load.start_batch(start);
+        self.health.check_command(probe_drive(&*self.device)).await;
+        self.shared.state.lock().load.record_probe(start.elapsed());
+    }
+
     async fn execute_batch(&mut self, class: IoClass, start: Instant) -> Direction {
-        let (range, reads) = self.take_reads(class);
-        if reads.is_empty() {
-            self.execute_mutations(class, start).await;
-            Direction::Write
+        // A drive with bad sectors gets one read at a time, so that they delay no other.
+        let queue_depth = if self.slow_failures.is_empty() {
+            self.device.get_read_queue_depth()
         } else {
-            self.execute_reads(class, range, reads).await;
-            Direction::Read
+            1
+        };
+        let (mut transfers, mut length_bytes) = (Vec::new(), 0);
+        while transfers.len() < queue_depth
+            && length_bytes < self.shared.max_transfer_bytes / 2
+            && let Some((range, reads)) = self.take_reads(class)
+        {
+            length_bytes += range.end - range.start;
+            transfers.push((range, reads));
         }
+        if transfers.is_empty() {
+            self.execute_mutations(class, start).await;
+            return Direction::Write;
+        }
+        let commands = transfers
+            .iter()
+            .map(|(range, reads)| self.issue_read(class, reads[0].zone, range));
+        for (result, (range, reads)) in join_all(commands).await.into_iter().zip(transfers) {
+            let result = self
+                .complete_read(reads[0].zone, &range, result, start)
+                .await;
+            self.answer_reads(class, range, reads, result).await;
+        }
+        Direction::Read
     }
 
     fn record_transfer(
@@ -124,14 +159,14 @@ impl Worker {
     }
 
     /// If the oldest job is a read, takes it and the reads near it, and returns their range.
-    fn take_reads(&self, class: IoClass) -> (Range<u64>, Vec<ReadJob>) {
+    fn take_reads(&self, class: IoClass) -> Option<(Range<u64>, Vec<ReadJob>)> {
         let queue = &mut self.shared.state.lock().queues[class as usize];
         let Some(Job::Read(first)) = queue.front() else {
-            return (0..0, Vec::new());
+            return None;
         };
         let (zone, mut range) = (first.zone, first.range.clone());
         let max_bytes = self.shared.max_transfer_bytes;
-        let max_gap_bytes = max_bytes / MERGED_GAP_DIVISOR;
+        let max_gap_bytes = self.shared.get_window_bytes();
         let join = |range: &Range<u64>, other: &Range<u64>| {
             range.start.min(other.start)..range.end.max(other.end)
         };
@@ -151,21 +186,24 @@ impl Worker {
             range = join(&range, &read.range);
             reads.push(read);
         }
-        (range, reads)
+        Some((range, reads))
     }
 
-    /// Returns `None` for a medium error.
-    async fn read_range(
-        &mut self,
+    fn get_content(&self, zone: ZoneId) -> (ZoneId, u32) {
+        (
+            zone,
+            self.shared.state.lock().zones.get_entry(zone).generation,
+        )
+    }
+
+    /// Returns `None` if the read has failed slowly before.
+    async fn issue_read(
+        &self,
         class: IoClass,
         zone: ZoneId,
         range: &Range<u64>,
-    ) -> Result<Option<Bytes>> {
-        self.shared.state.lock().check_alive()?;
-        let content = (
-            zone,
-            self.shared.state.lock().zones.get_entry(zone).generation,
-        );
+    ) -> Result<Option<Bytes>, ZoneError> {
+        let content = self.get_content(zone);
         if self.slow_failures.iter().any(|(failed_content, failed)| {
             *failed_content == content && range.start <= failed.start && failed.end <= range.end
         }) {
@@ -173,16 +211,38 @@ impl Worker {
         }
         let (start, length_bytes) = (Instant::now(), range.end - range.start);
         let command = self.device.read(zone, range.start, length_bytes as usize);
-        let error = match self.health.await_command(command).await {
-            Ok(data) => {
-                self.record_transfer(class, Direction::Read, length_bytes, start);
-                return Ok(Some(data));
-            }
+        let data = self.health.await_command(command).await?;
+        self.record_transfer(class, Direction::Read, length_bytes, start);
+        Ok(Some(data))
+    }
+
+    async fn read_range(
+        &mut self,
+        class: IoClass,
+        zone: ZoneId,
+        range: &Range<u64>,
+    ) -> Result<Option<Bytes>> {
+        self.shared.state.lock().check_alive()?;
+        let (start, result) = (Instant::now(), self.issue_read(class, zone, range).await);
+        self.complete_read(zone, range, result, start).await
+    }
+
+    /// Returns `None` for a medium error.
+    async fn complete_read(
+        &mut self,
+        zone: ZoneId,
+        range: &Range<u64>,
+        result: Result<Option<Bytes>, ZoneError>,
+        start: Instant,
+    ) -> Result<Option<Bytes>> {
+        let error = match result {
+            Ok(data) => return Ok(data),
             Err(error) => error,
         };
         let is_medium_error = matches!(error, ZoneError::Unreadable { .. });
         if is_medium_error && start.elapsed() >= SLOW_FAILURE_DURATION {
-            self.slow_failures.push_front((content, range.clone()));
+            self.slow_failures
+                .push_front((self.get_content(zone), range.clone()));
             self.slow_failures.truncate(MAX_SLOW_FAILURE_COUNT);
         }
         let error = self.health.handle_error(zone, error);
@@ -196,8 +256,13 @@ impl Worker {
         }
     }
 
-    async fn execute_reads(&mut self, class: IoClass, range: Range<u64>, reads: Vec<ReadJob>) {
-        let result = self.read_range(class, reads[0].zone, &range).await;
+    async fn answer_reads(
+        &mut self,
+        class: IoClass,
+        range: Range<u64>,
+        reads: Vec<ReadJob>,
+        result: Result<Option<Bytes>>,
+    ) {
         for read in reads {
             let own_result = match &result {
                 _ if read.range == range => result.clone(),

@@ -218,6 +218,11 @@ pub trait ZonedDevice: Send + Sync {
         length_bytes: usize,
     ) -> Result<Bytes, ZoneError>;
 
+    /// How many concurrent reads the drive can reorder to shorten its seeks.
+    fn get_read_queue_depth(&self) -> usize {
+        1
+    }
+
     /// Makes every completed command durable.
     async fn flush(&self) -> Result<(), ZoneError>;
 

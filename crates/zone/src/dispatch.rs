@@ -45,6 +45,7 @@ pub(crate) trait Zones {
 /// Runs the commands of a back end one at a time, in arrival order, and counts them.
 pub(crate) trait CommandQueue: Send + Sync {
     type Zones: Zones;
+    const READ_QUEUE_DEPTH: usize = 1;
 
     fn get_geometry(&self) -> DeviceGeometry;
 
@@ -55,6 +56,22 @@ pub(crate) trait CommandQueue: Send + Sync {
         command: Command,
         operation: impl FnOnce(&mut Self::Zones) -> Result<T, ZoneError> + Send + 'static,
     ) -> impl Future<Output = Result<T, ZoneError>> + Send;
+
+    /// A back end may run consecutive reads concurrently.
+    fn execute_read(
+        &self,
+        zone: ZoneId,
+        offset_bytes: u64,
+        length_bytes: usize,
+    ) -> impl Future<Output = Result<Bytes, ZoneError>> + Send {
+        self.execute(
+            Command::Read(zone, offset_bytes, length_bytes as u64),
+            move |zones| {
+                (zones.geometry()).check_range(zone, offset_bytes, length_bytes as u64)?;
+                zones.read(zone, offset_bytes, length_bytes)
+            },
+        )
+    }
 }
 
 pub(crate) fn get_writable_report(
@@ -158,12 +175,11 @@ impl<Q: CommandQueue> ZonedDevice for Q {
         offset_bytes: u64,
         length_bytes: usize,
     ) -> Result<Bytes, ZoneError> {
-        let command = Command::Read(zone, offset_bytes, length_bytes as u64);
-        let execution = self.execute(command, move |zones| {
-            (zones.geometry()).check_range(zone, offset_bytes, length_bytes as u64)?;
-            zones.read(zone, offset_bytes, length_bytes)
-        });
-        execution.await
+        self.execute_read(zone, offset_bytes, length_bytes).await
+    }
+
+    fn get_read_queue_depth(&self) -> usize {
+        Q::READ_QUEUE_DEPTH
     }
 
     async fn flush(&self) -> Result<(), ZoneError> {

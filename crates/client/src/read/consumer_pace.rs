@@ -1,14 +1,20 @@
 //! Estimates how fast an application consumes one inode when no read makes it wait.
 //!
 //! Only the time between a reply and the next read counts. So an application that the drives
-//! limit appears infinitely fast, and its prefetches get no slack.
+//! limit appears as fast as a copy in memory, and its prefetches get little slack.
 
 use std::time::Duration;
 
+use shinglefs_protocol::drive::MAX_READ_SLACK;
 use tokio::time::Instant;
+
+use super::readahead::MAX_WINDOW_CELL_COUNT;
 
 /// The estimate covers about this many of the latest cells.
 const HISTORY_CELL_COUNT: f64 = 2.0;
+/// The time in which a thread copies a cell. It orders the prefetches of fast readers by distance.
+const MIN_CELL_SECONDS: f64 = 0.004;
+const MIN_WINDOW_CELL_COUNT: u64 = 2;
 /// A longer gap between two reads is a pause, and says nothing about the pace.
 const MAX_IDLE_TIME: Duration = Duration::from_secs(1);
 
@@ -30,7 +36,23 @@ impl ConsumerPace {
         let decay = (-(length_bytes as f64) / (HISTORY_CELL_COUNT * cell_bytes as f64)).exp();
         self.idle_seconds = self.idle_seconds * decay + idle_time.unwrap_or_default().as_secs_f64();
         self.read_bytes = self.read_bytes * decay + length_bytes as f64;
-        self.seconds_per_byte = self.idle_seconds / self.read_bytes.max(cell_bytes as f64);
+        self.seconds_per_byte = self.idle_seconds / self.read_bytes.max(cell_bytes as f64 / 4.0);
+        self.seconds_per_byte = self
+            .seconds_per_byte
+            .max(MIN_CELL_SECONDS / cell_bytes as f64);
+    }
+
+    /// Returns the bytes that the application consumes in `MAX_READ_SLACK`, within `share_bytes`.
+    /// A slow reader leaves a quarter of its share to the files that are opened next.
+    pub fn limit_window(&self, share_bytes: u64, cell_bytes: u64) -> u64 {
+        let paced_bytes = (MAX_READ_SLACK.as_secs_f64() / self.seconds_per_byte) as u64;
+        let window_bytes = match MAX_WINDOW_CELL_COUNT * cell_bytes {
+            max_bytes if paced_bytes >= max_bytes => max_bytes,
+            _ => paced_bytes.min(share_bytes / 4 * 3),
+        };
+        window_bytes
+            .max(MIN_WINDOW_CELL_COUNT * cell_bytes)
+            .min(share_bytes)
     }
 
     /// Returns the time in which the application consumes `length_bytes`.
@@ -66,7 +88,7 @@ mod tests {
     async fn estimate_follows_idle_time_and_ignores_waits_and_pauses() {
         let mut pace = ConsumerPace::default();
         assert_eq!(read_cells(&mut pace, 120, 50).await, 120.0);
-        assert_eq!(read_cells(&mut pace, 0, 500).await, 0.0);
-        assert_eq!(read_cells(&mut pace, 5000, 0).await, 0.0);
+        assert_eq!(read_cells(&mut pace, 0, 500).await, 4.0);
+        assert_eq!(read_cells(&mut pace, 5000, 0).await, 4.0);
     }
 }

@@ -98,8 +98,8 @@ impl File {
         };
         let mut readahead = inode.readahead.lock();
         let mut cache = inode.client.state.prefetch_cache.lock();
-        if readahead.claim_whole_file(page.size_bytes, cache.cell_bytes()) {
-            inode.prefetch_range(&mut cache, &page, 0..page.size_bytes, page.size_bytes);
+        for range in readahead.claim_whole_file(page.size_bytes, cache.cell_bytes(), 0) {
+            inode.prefetch_range(&mut cache, &page, range, page.size_bytes);
         }
     }
 
@@ -278,45 +278,54 @@ impl OpenInode {
         self.consumer_pace
             .lock()
             .record_read(length_bytes, cell_bytes);
-        if readahead.claim_whole_file(page.size_bytes, cell_bytes) {
-            self.prefetch_range(&mut cache, page, 0..page.size_bytes, page.size_bytes);
+        let share_bytes = cache.get_max_window_bytes(length_bytes);
+        for unread in readahead.claim_whole_file(page.size_bytes, cell_bytes, share_bytes) {
+            self.prefetch_range(&mut cache, page, unread, page.size_bytes);
         }
-        let mut pieces = find_pieces(&cache);
-        let max_window_bytes = cache.get_max_window_bytes(length_bytes);
-        if let Some(mut window) = readahead.record_read(range.clone(), cell_bytes, max_window_bytes)
-        {
-            // A gap means that the data was evicted, relocated or not prefetched yet.
-            let has_gap = pieces.iter().any(|piece| piece.source.is_none());
-            if has_gap {
-                window.start = window.start.min(range.start);
-            }
-            let prefetched_end = self.prefetch_range(&mut cache, page, window, range.end);
-            if has_gap {
-                pieces = find_pieces(&cache);
-            }
-            let is_ready = pieces.iter().all(|piece| {
-                (piece.source.as_ref()).is_some_and(|(chunk, _)| chunk.data.initialized())
-            });
-            // What was not prefetched of `range` is read directly.
-            readahead.record_progress(prefetched_end.max(range.end), !is_ready);
-        }
-        pieces
+        readahead.record_read(range.clone());
+        let pieces = find_pieces(&cache);
+        // A gap means that the data was evicted, relocated or not prefetched yet.
+        let has_gap = pieces.iter().any(|piece| piece.source.is_none());
+        self.fill_window(&mut readahead, &mut cache, page, &range, has_gap);
+        if has_gap { find_pieces(&cache) } else { pieces }
     }
 
-    /// Keeps prefetching while the read of `range` waits, since its window grows after a stall and
-    /// when other files leave the budget.
+    fn fill_window(
+        &self,
+        readahead: &mut Readahead,
+        cache: &mut PrefetchCache,
+        page: &Page,
+        read: &Range<u64>,
+        has_gap: bool,
+    ) {
+        if readahead.claimed_size_bytes == Some(page.size_bytes) && !has_gap {
+            return;
+        }
+        let (cell_bytes, share_bytes) = (
+            cache.cell_bytes(),
+            cache.get_max_window_bytes(read.end - read.start),
+        );
+        let window_bytes = self
+            .consumer_pace
+            .lock()
+            .limit_window(share_bytes, cell_bytes);
+        readahead.fill_window(read, cell_bytes, window_bytes, |window| {
+            let start = if has_gap {
+                window.start.min(read.start)
+            } else {
+                window.start
+            };
+            self.prefetch_range(cache, page, start..window.end, read.end)
+        });
+    }
+
+    /// Keeps prefetching while the read of `range` waits, since other files may leave the budget.
     async fn extend_window(&self, page: &Page, range: Range<u64>) -> Infallible {
         loop {
             sleep(WINDOW_UPDATE_INTERVAL).await;
             let mut readahead = self.readahead.lock();
             let mut cache = self.client.state.prefetch_cache.lock();
-            let max_window_bytes = cache.get_max_window_bytes(range.end - range.start);
-            if let Some(window) =
-                readahead.extend_run(range.clone(), cache.cell_bytes(), max_window_bytes)
-            {
-                let prefetched_end = self.prefetch_range(&mut cache, page, window, range.end);
-                readahead.record_progress(prefetched_end, true);
-            }
+            self.fill_window(&mut readahead, &mut cache, page, &range, false);
         }
     }
 
@@ -335,17 +344,17 @@ impl OpenInode {
             let Ok(layout) = page.get_layout(extent.stripe.segment) else {
                 return position;
             };
-            let fetch = |extent: Extent| {
+            let fetch = |extent: Extent, slack| {
                 let (reader, layout) = (self.client.state.reader.clone(), layout.clone());
-                let distance_bytes = extent.file_offset.saturating_sub(requested_end);
-                let slack = self.consumer_pace.lock().estimate_time(distance_bytes);
                 async move { reader.prefetch_extent(&extent, &layout, slack).await }
             };
             while position < range.end
                 && let Some(cell) = clip_to_cell(extent, position)
             {
                 let source_count = self.client.state.reader.count_decode_sources(&cell, layout);
-                if !cache.prefetch(self.id, &cell, source_count, fetch) {
+                let distance_bytes = cell.file_offset.saturating_sub(requested_end);
+                let slack = self.consumer_pace.lock().estimate_time(distance_bytes);
+                if !cache.prefetch(self.id, &cell, source_count, |extent| fetch(extent, slack)) {
                     return position;
                 }
                 position = cell.end_offset();

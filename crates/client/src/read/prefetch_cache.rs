@@ -17,6 +17,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
+use shinglefs_protocol::drive::MAX_READ_SLACK;
 use shinglefs_protocol::segment::{Extent, StripeAddress};
 use shinglefs_protocol::{InodeId, Result};
 use tokio::sync::SetOnce;
@@ -271,8 +272,13 @@ impl PrefetchCache {
         self.inodes.retain(|_, slots| {
             // While a fetch is in progress, the reader may be waiting for it.
             let is_fetching = slots.values().any(|slot| !slot.chunk.data.initialized());
+            // An active reader requests a chunk up to `MAX_READ_SLACK` before it needs it.
+            let is_active = slots
+                .values()
+                .any(|slot| now - slot.access_time < IDLE_TIMEOUT);
+            let timeout = IDLE_TIMEOUT + MAX_READ_SLACK * u32::from(is_active);
             slots.retain(|_, slot| {
-                let is_idle = !is_fetching && now - slot.access_time >= IDLE_TIMEOUT;
+                let is_idle = !is_fetching && now - slot.access_time >= timeout;
                 if is_idle {
                     self.used_bytes -= slot.charged_bytes;
                 }

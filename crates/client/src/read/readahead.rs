@@ -8,47 +8,39 @@ use std::ops::Range;
 
 use shinglefs_protocol::MAX_DATA_COLUMN_COUNT;
 
-const MAX_RUN_COUNT: usize = 8;
+/// Enough for all processes of a host in one file.
+const MAX_RUN_COUNT: usize = 64;
 /// A read continues a run if it starts within this many read lengths of the run's end.
 const REORDER_READ_COUNT: u64 = 4;
 /// The window as a multiple of the run's length. A run from offset 0 probably reads the whole file.
 const WHOLE_FILE_GROWTH_FACTOR: u64 = 16;
 const RANGE_GROWTH_FACTOR: u64 = 4;
-/// A larger window is granted only to a reader that has had to wait.
-const UNSTALLED_CELL_COUNT: u64 = 4;
-const MAX_CELL_COUNT: u64 = 8 * MAX_DATA_COLUMN_COUNT as u64;
+/// With this many sequential runs, a loader probably reads all records of the file, in another order.
+const MIN_SHUFFLED_RUN_COUNT: usize = 3;
+/// With this many ascending runs, it visits each record's header first. Random reads rarely do that.
+const MIN_ASCENDING_RUN_COUNT: usize = 8;
+/// The seeks that take as long as the transfer of a cell.
+const SEEKS_PER_CELL: u64 = 4;
+pub const MAX_WINDOW_CELL_COUNT: u64 = 8 * MAX_DATA_COLUMN_COUNT as u64;
 
 /// A sequence of nearly adjacent reads.
 #[derive(Default)]
 struct Run {
     start: u64,
     end: u64,
+    read_bytes: u64,
     max_read_bytes: u64,
-    window_bytes: u64,
     prefetched_end: u64,
-    has_stalled: bool,
 }
 
 impl Run {
-    /// Returns the range to prefetch next, or `None` if the run is too short to be sequential.
-    fn update_window(&mut self, cell_bytes: u64, max_window_bytes: u64) -> Option<Range<u64>> {
-        let run_bytes = self.end - self.start;
-        let growth_factor = if self.start == 0 {
-            WHOLE_FILE_GROWTH_FACTOR
-        } else if run_bytes > (cell_bytes / 2).max(2 * self.max_read_bytes) {
-            RANGE_GROWTH_FACTOR
-        } else {
-            self.prefetched_end = self.end;
-            0
-        };
-        let cell_count = if std::mem::take(&mut self.has_stalled) {
-            MAX_CELL_COUNT
-        } else {
-            UNSTALLED_CELL_COUNT
-        };
-        let justified_bytes = (run_bytes * growth_factor).min(cell_count * cell_bytes);
-        self.window_bytes = self.window_bytes.max(justified_bytes).min(max_window_bytes);
-        (growth_factor > 0).then_some(self.prefetched_end..self.end + self.window_bytes)
+    fn is_sequential(&self, cell_bytes: u64) -> bool {
+        self.length_bytes() > (cell_bytes / SEEKS_PER_CELL).max(2 * self.max_read_bytes)
+    }
+
+    /// Counts neither skipped nor repeated bytes.
+    fn length_bytes(&self) -> u64 {
+        self.read_bytes.min(self.end - self.start)
     }
 }
 
@@ -57,21 +49,58 @@ pub struct Readahead {
     /// Most recently continued first.
     runs: VecDeque<Run>,
     has_fetched_whole_file: bool,
+    /// The size of the file that was fetched whole, until a sequential read misses the cache.
+    pub claimed_size_bytes: Option<u64>,
 }
 
 impl Readahead {
-    /// Returns `true` once, if the file fits in one cell.
-    pub fn claim_whole_file(&mut self, size_bytes: u64, cell_bytes: u64) -> bool {
-        size_bytes <= cell_bytes && !std::mem::replace(&mut self.has_fetched_whole_file, true)
+    /// Whether the reads look like a loader's, and have cost a fair part of the whole file's drive time.
+    fn is_loading(&self, size_bytes: u64, cell_bytes: u64) -> bool {
+        let runs = self.runs.iter();
+        let is_shuffled = runs
+            .clone()
+            .filter(|run| run.is_sequential(cell_bytes))
+            .count()
+            >= MIN_SHUFFLED_RUN_COUNT;
+        let is_header_scan = runs.len() >= MIN_ASCENDING_RUN_COUNT
+            && runs
+                .clone()
+                .take(MIN_ASCENDING_RUN_COUNT)
+                .rev()
+                .is_sorted_by_key(|run| run.start);
+        let cost_bytes: u64 = runs
+            .map(|run| run.length_bytes() + cell_bytes / SEEKS_PER_CELL)
+            .sum();
+        (is_shuffled || is_header_scan) && cost_bytes * WHOLE_FILE_GROWTH_FACTOR >= size_bytes
     }
 
-    /// Records `read`. If it is sequential, returns the range to prefetch next, which may be empty.
-    pub fn record_read(
+    /// Returns the unread ranges once, if the file fits in one cell, or if it fits in
+    /// `max_window_bytes` and is being loaded out of order.
+    pub fn claim_whole_file(
         &mut self,
-        read: Range<u64>,
+        size_bytes: u64,
         cell_bytes: u64,
         max_window_bytes: u64,
-    ) -> Option<Range<u64>> {
+    ) -> Vec<Range<u64>> {
+        let runs = self.runs.iter().filter(|run| run.is_sequential(cell_bytes));
+        if self.has_fetched_whole_file
+            || size_bytes > cell_bytes
+                && !(size_bytes <= max_window_bytes && self.is_loading(size_bytes, cell_bytes))
+        {
+            return Vec::new();
+        }
+        let mut read_ranges = Vec::from_iter(runs.map(|run| (run.start, run.end)));
+        read_ranges.sort();
+        (self.has_fetched_whole_file, self.claimed_size_bytes) = (true, Some(size_bytes));
+        let (mut ranges, mut position) = (Vec::new(), 0);
+        for (start, end) in read_ranges.into_iter().chain([(size_bytes, size_bytes)]) {
+            ranges.extend((position < start).then_some(position..start));
+            position = position.max(end);
+        }
+        ranges
+    }
+
+    pub fn record_read(&mut self, read: Range<u64>) {
         let length_bytes = read.end - read.start;
         let index = self.runs.iter().position(|run| {
             read.start.abs_diff(run.end)
@@ -88,34 +117,50 @@ impl Readahead {
                     ..Run::default()
                 }
             });
-        run.end = run.end.max(read.end);
+        (run.start, run.end) = (run.start.min(read.start), run.end.max(read.end));
+        run.read_bytes += length_bytes;
         run.max_read_bytes = run.max_read_bytes.max(length_bytes);
-        let range = run.update_window(cell_bytes, max_window_bytes);
         self.runs.truncate(MAX_RUN_COUNT - 1);
         self.runs.push_front(run);
-        range
     }
 
-    /// Like [`Self::record_read`], for a recorded `read` that still waits. Returns `None` unless
-    /// it belongs to the latest run.
-    pub fn extend_run(
+    /// If the recorded `read` is sequential, passes the rest of its window to `prefetch`, which
+    /// returns the offset at which it stopped. That range may be empty.
+    pub fn fill_window(
         &mut self,
-        read: Range<u64>,
+        read: &Range<u64>,
         cell_bytes: u64,
         max_window_bytes: u64,
-    ) -> Option<Range<u64>> {
-        let run =
-            (self.runs.front_mut()).filter(|run| (run.start..run.end).contains(&read.start))?;
-        run.has_stalled = true;
-        run.update_window(cell_bytes, max_window_bytes)
-    }
-
-    /// Records, for the latest read, where prefetching stopped and whether the read has to wait.
-    pub fn record_progress(&mut self, prefetched_end: u64, has_stalled: bool) {
-        if let Some(run) = self.runs.front_mut() {
-            run.prefetched_end = prefetched_end;
-            run.has_stalled = has_stalled;
-        }
+        prefetch: impl FnOnce(Range<u64>) -> u64,
+    ) {
+        let Some(index) = self
+            .runs
+            .iter()
+            .position(|run| (run.start..run.end).contains(&read.start))
+        else {
+            return;
+        };
+        let run = &self.runs[index];
+        let growth_factor = if run.start == 0 {
+            WHOLE_FILE_GROWTH_FACTOR
+        } else if run.is_sequential(cell_bytes) {
+            RANGE_GROWTH_FACTOR
+        } else {
+            self.runs[index].prefetched_end = run.end;
+            return;
+        };
+        // The kernel has cached what a later run has read.
+        let end = (self.runs.iter())
+            .filter(|other| other.start >= run.end && other.is_sequential(cell_bytes))
+            .map(|other| other.start)
+            .fold(
+                run.end + max_window_bytes.min(run.length_bytes() * growth_factor),
+                u64::min,
+            );
+        self.claimed_size_bytes
+            .take_if(|_| run.is_sequential(cell_bytes));
+        // What was not prefetched of `read` is read directly.
+        self.runs[index].prefetched_end = prefetch(run.prefetched_end..end).max(read.end);
     }
 }
 
@@ -127,63 +172,68 @@ mod tests {
     const CELL_BYTES: u64 = 8 * MIB;
 
     /// Reads 1 MiB at each index, and returns the last prefetch range in MiB.
-    fn read_all(indexes: impl IntoIterator<Item = u64>, has_stalled: bool) -> Option<Range<u64>> {
-        let mut readahead = Readahead::default();
+    fn read_all(
+        readahead: &mut Readahead,
+        indexes: impl IntoIterator<Item = u64>,
+    ) -> Option<Range<u64>> {
         let mut last_range = None;
         for index in indexes {
-            last_range =
-                readahead.record_read(index * MIB..(index + 1) * MIB, CELL_BYTES, 256 * MIB);
-            if let Some(range) = &last_range {
-                readahead.record_progress(range.end, has_stalled);
-            }
+            let read = index * MIB..(index + 1) * MIB;
+            last_range = None;
+            readahead.record_read(read.clone());
+            readahead.fill_window(&read, CELL_BYTES, 256 * MIB, |range| {
+                last_range.insert(range).end
+            });
         }
         last_range.map(|range| range.start / MIB..range.end / MIB)
     }
 
-    #[test]
-    fn window_reaches_budget_after_two_cells_if_reader_stalls() {
-        assert_eq!(read_all(0..16, true).unwrap().end, 16 + 256);
+    fn find_window(indexes: impl IntoIterator<Item = u64>) -> Option<Range<u64>> {
+        read_all(&mut Readahead::default(), indexes)
     }
 
     #[test]
-    fn window_stays_small_if_reader_never_stalls() {
-        assert_eq!(read_all(0..100, false), Some(131..132));
-    }
-
-    #[test]
-    fn window_grows_while_its_read_waits() {
-        let mut readahead = Readahead::default();
-        let read = 0..8 * MIB;
-        assert_eq!(
-            readahead.record_read(read.clone(), CELL_BYTES, 256 * MIB),
-            Some(0..40 * MIB)
-        );
-        readahead.record_progress(40 * MIB, true);
-        assert_eq!(
-            readahead.extend_run(read, CELL_BYTES, 100 * MIB),
-            Some(40 * MIB..108 * MIB)
-        );
-        assert_eq!(
-            readahead.extend_run(900 * MIB..901 * MIB, CELL_BYTES, 100 * MIB),
-            None
-        );
+    fn window_reaches_budget_after_two_cells() {
+        assert_eq!(find_window(0..16).unwrap().end, 16 + 256);
     }
 
     #[test]
     fn reordered_reads_form_one_run_from_offset_zero() {
-        assert_eq!(read_all([1], true).unwrap().start, 0);
-        assert_eq!(read_all([1, 0, 3, 2], true).unwrap().end, 4 + 64);
+        assert_eq!(find_window([1]).unwrap().start, 0);
+        assert_eq!(find_window([1, 0, 3, 2]).unwrap().end, 4 + 64);
     }
 
     #[test]
     fn random_read_is_not_prefetched_after_sequential_reads() {
-        assert_eq!(read_all((0..16).chain([900]), true), None);
-        assert_eq!(read_all([500, 501, 300, 301], true), None);
+        assert_eq!(find_window((0..16).chain([900])), None);
+        assert_eq!(find_window([500, 501, 300, 304]), None);
     }
 
     #[test]
-    fn interleaved_runs_are_each_detected() {
-        let indexes = (0..8).flat_map(|index| [500 + index, 900 + index]);
-        assert_eq!(read_all(indexes, true).unwrap().end, 908 + 32);
+    fn interleaved_runs_are_each_detected_and_end_at_their_successor() {
+        let list_indexes = |other| (0..8).flat_map(move |index| [other + index, 900 + index]);
+        assert_eq!(find_window(list_indexes(500)).unwrap().end, 908 + 32);
+        assert_eq!(find_window(list_indexes(920)).unwrap().end, 920);
+    }
+
+    #[test]
+    fn header_scan_claims_the_file_and_random_reads_do_not() {
+        for (step, expected) in [(10, true), (70, false)] {
+            let mut readahead = Readahead::default();
+            read_all(&mut readahead, (1..12).map(|index| index * step % 400));
+            assert_eq!(readahead.is_loading(400 * MIB, CELL_BYTES), expected);
+        }
+    }
+
+    #[test]
+    fn shuffled_load_claims_the_unread_ranges_once() {
+        let mut readahead = Readahead::default();
+        read_all(&mut readahead, (80..90).chain(20..30).chain(50..60));
+        let mut claim_ranges =
+            |size_mib| readahead.claim_whole_file(size_mib * MIB, CELL_BYTES, 999 * MIB);
+        assert_eq!(claim_ranges(500), []);
+        let expected = [0..20, 30..50, 60..80].map(|range| range.start * MIB..range.end * MIB);
+        assert_eq!(claim_ranges(90), expected);
+        assert_eq!(claim_ranges(90), []);
     }
 }

@@ -4,6 +4,7 @@
 
 mod admin;
 mod balance;
+mod flapping;
 mod monitor;
 mod problems;
 mod shards;

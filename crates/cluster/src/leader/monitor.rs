@@ -20,6 +20,7 @@ use super::balance::{
     list_groups,
 };
 use super::create_refusal;
+use super::flapping::OutageSeries;
 use crate::messages::{Heartbeat, HeartbeatReply, NodeIdentity};
 use crate::state::MapChange;
 use crate::{ClusterConfig, ColumnPlacer, SpaceTracker};
@@ -33,6 +34,7 @@ const BALANCE_QUIET_PERIOD: Duration = Duration::from_secs(30);
 #[derive(Default)]
 pub(super) struct NodeRecord {
     pub silence: Duration,
+    pub outages: OutageSeries,
     /// `None` until the node's first heartbeat to this leader.
     pub identity: Option<NodeIdentity>,
     /// The accepted drives of the last heartbeat.
@@ -53,6 +55,8 @@ pub(crate) struct Monitor {
     pub(super) map: Arc<ClusterMap>,
     pub(super) nodes: BTreeMap<NodeId, NodeRecord>,
     pub(super) drive_failure_time: Option<Instant>,
+    /// Since when each slow drive has been listed.
+    pub(super) slow_start_times: BTreeMap<DriveId, Instant>,
     groups: BTreeMap<GroupId, (GroupReport, Instant)>,
     shards: BTreeMap<ShardId, ShardReport>,
     start_time: Instant,
@@ -88,6 +92,7 @@ impl Monitor {
                 .collect(),
             map,
             drive_failure_time: None,
+            slow_start_times: BTreeMap::new(),
             groups: BTreeMap::new(),
             shards,
             start_time: now,
@@ -134,6 +139,7 @@ impl Monitor {
         let record = self.nodes.entry(node).or_default();
         *record = NodeRecord {
             silence: Duration::ZERO,
+            outages: record.outages,
             identity: Some(heartbeat.identity),
             drives,
             drive_refusals,
@@ -214,8 +220,19 @@ impl Monitor {
 
     /// Counts `tick` as silence of every node, and returns the changes that the map needs.
     pub fn advance_time(&mut self, tick: Duration, now: Instant) -> Vec<MapChange> {
+        let max_silence = self.config.get_heartbeat_interval() * 2;
+        self.space.flapping_nodes.clear();
         self.nodes.retain(|node, record| {
+            let was_up = record.silence <= max_silence;
             record.silence += tick;
+            if record.silence > max_silence && record.identity.is_some() {
+                record
+                    .outages
+                    .record_outage(if was_up { max_silence } else { tick }, was_up, now);
+            }
+            if record.outages.is_flapping(now) && record.silence < self.config.down_timeout {
+                self.space.flapping_nodes.insert(*node);
+            }
             self.map.nodes.contains_key(node) || record.silence < self.config.down_timeout
         });
         if self.update_usage(now).is_ok() && now >= self.next_balance_time {
@@ -336,6 +353,13 @@ impl Monitor {
         let is_complete =
             list_groups(&self.map).all(|group| self.find_group_report(group, now).is_some());
         let usage = self.space.update_usage(shards.collect(), is_complete, now);
+        let find_start_time = |&drive| {
+            (
+                drive,
+                self.slow_start_times.get(&drive).copied().unwrap_or(now),
+            )
+        };
+        self.slow_start_times = usage.slow_drives.iter().map(find_start_time).collect();
         let max_age = USAGE_AGE_PER_DRIVE * self.map.drives.len() as u32;
         self.recent_usage = Some((usage.clone(), now + max_age));
         Ok(usage)

@@ -21,6 +21,8 @@ const DAMAGE_REPORT_DELAY: Duration = Duration::from_secs(5);
 const DUPLICATE_NOTICE_DURATION: Duration = Duration::from_secs(10);
 /// The time within which a whole checkpoint should be saved.
 const MAX_HEALTHY_WAIT: Duration = Duration::from_secs(2);
+/// One slow command lists a drive for less than this.
+const MIN_SLOW_DURATION: Duration = Duration::from_secs(3);
 
 pub(super) struct HealthCheck<'a> {
     /// Complete, except for its health and its problems.
@@ -28,6 +30,7 @@ pub(super) struct HealthCheck<'a> {
     pub nodes: &'a BTreeMap<NodeId, NodeRecord>,
     pub writable_node_count: usize,
     pub drive_failure_time: Option<Instant>,
+    pub slow_start_times: &'a BTreeMap<DriveId, Instant>,
     pub now: Instant,
 }
 
@@ -170,6 +173,16 @@ impl HealthCheck<'_> {
                 log_action(),
             );
         }
+        if record.outages.is_flapping(self.now) {
+            let count = record.outages.outage_count;
+            problems.add_problem(
+                Health::Degraded,
+                format!(
+                    "{node} at {address} is flapping: its heartbeats have stopped {count} times"
+                ),
+                format!("Check the link, the memory and the load of {node}, or stop it."),
+            );
+        }
         if (record.drives.keys()).any(|drive| !self.status.map.drives.contains_key(drive)) {
             problems.add_problem(
                 Health::Degraded,
@@ -262,6 +275,15 @@ impl HealthCheck<'_> {
                     locate()
                 ),
                 format!("Check the cable of {}, and the kernel's log.", locate()),
+            );
+        } else if (self.slow_start_times.get(&drive))
+            .is_some_and(|&time| self.now >= time + MIN_SLOW_DURATION)
+            && Some(report.seconds_per_byte) > self.status.usage.slow_seconds_per_byte
+        {
+            problems.add_problem(
+                Health::Degraded,
+                format!("{} is slow, so reads and writes avoid it", locate()),
+                format!("Check the cable of {}. If it stays slow, retire it: `shinglefs drain --drive {:016x}`.", locate(), drive.0),
             );
         }
         let error_count = report.read_error_count + report.write_error_count;

@@ -44,6 +44,7 @@ impl Monitor {
             nodes: &self.nodes,
             writable_node_count: self.space.nodes.drives.len(),
             drive_failure_time: self.drive_failure_time,
+            slow_start_times: &self.slow_start_times,
             now,
         };
         status.problems = check.list_problems();

@@ -4,12 +4,12 @@ mod capacity;
 mod exhaustion;
 mod slow_drives;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use shinglefs_protocol::DriveId;
 use shinglefs_protocol::cluster::{ClusterMap, ClusterUsage, NodeSpace, ShardReport};
 use shinglefs_protocol::drive::{AllocationClass, DriveReport};
+use shinglefs_protocol::{DriveId, NodeId};
 use tokio::time::Instant;
 
 use crate::WritableNodes;
@@ -25,6 +25,7 @@ pub struct SpaceTracker {
     pub(crate) map: Arc<ClusterMap>,
     pub(crate) nodes: WritableNodes,
     pub(crate) reports: BTreeMap<DriveId, DriveReport>,
+    pub(crate) flapping_nodes: BTreeSet<NodeId>,
     usage: Arc<ClusterUsage>,
     exhaustion: ExhaustionTimer,
 }
@@ -36,6 +37,7 @@ impl SpaceTracker {
             nodes: WritableNodes::new(&map),
             map,
             reports: BTreeMap::new(),
+            flapping_nodes: BTreeSet::new(),
             usage,
             exhaustion: ExhaustionTimer::new(now),
         }
@@ -76,6 +78,8 @@ impl SpaceTracker {
         let capacity = self.compute_capacity(&self.map);
         let sum_drives =
             |get_count: fn(&DriveReport) -> u32| self.reports.values().map(get_count).sum::<u32>();
+        let (slow_drives, slow_seconds_per_byte) =
+            slow_drives::list_slow_drives(&self.map, &self.reports, &self.flapping_nodes);
         let mut usage = ClusterUsage {
             capacity_bytes: capacity.total_bytes(),
             reserved_bytes: capacity.reserved_bytes,
@@ -86,7 +90,8 @@ impl SpaceTracker {
                 .collect(),
             is_space_returning: !is_complete || shards.iter().any(|shard| shard.is_freeing_space),
             shards,
-            slow_drives: slow_drives::list_slow_drives(&self.map, &self.reports),
+            slow_drives,
+            slow_seconds_per_byte,
             ..ClusterUsage::default()
         };
         usage.writable_segment_count =

@@ -2,39 +2,47 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use shinglefs_protocol::cluster::ClusterMap;
-use shinglefs_protocol::drive::DriveReport;
-use shinglefs_protocol::{DriveId, PARITY_COLUMN_COUNT};
+use shinglefs_protocol::cluster::{AVOIDED_PART_DIVISOR, ClusterMap};
+use shinglefs_protocol::drive::{DriveReport, MAX_HEALTHY_CELL_SECONDS};
+use shinglefs_protocol::{DriveId, NodeId};
 
-/// A drive is slow if it is this much slower than the median, and needs `SLOW_CELL_SECONDS`.
-const SLOW_DRIVE_FACTOR: f64 = 3.0;
-const SLOW_CELL_SECONDS: f64 = 0.1;
-/// A decode costs k reads, so slow drives are avoided only while at most one in this many is slow,
-/// or while they are on no more nodes than may be down.
-const SLOW_DRIVE_DIVISOR: usize = 10;
+/// The outer and inner tracks of one drive differ by this factor.
+const SLOW_DRIVE_FACTOR: f64 = 2.0;
 
+/// Returns the slow drives and those of `flapping_nodes`, as far as the others can take their load.
+/// Also returns the cost above which a drive is slow, unless too many are.
 pub(super) fn list_slow_drives(
     map: &ClusterMap,
     reports: &BTreeMap<DriveId, DriveReport>,
-) -> BTreeSet<DriveId> {
-    let costs = reports.values().map(|report| report.seconds_per_byte);
-    let mut costs = Vec::from_iter(costs.filter(|&cost| cost > 0.0));
+    flapping_nodes: &BTreeSet<NodeId>,
+) -> (BTreeSet<DriveId>, Option<f64>) {
+    let reports = Vec::from_iter(
+        reports
+            .values()
+            .filter(|report| map.get_drive_health(report.drive).is_readable()),
+    );
+    let mut costs = Vec::from_iter(reports.iter().map(|report| report.seconds_per_byte));
     if costs.is_empty() {
-        return BTreeSet::new();
+        return Default::default();
     }
     let middle = costs.len() / 2;
     let median = *costs.select_nth_unstable_by(middle, f64::total_cmp).1;
     let cell_bytes = map.parameters.max_cell_payload_bytes() as f64;
-    let threshold = (median * SLOW_DRIVE_FACTOR).max(SLOW_CELL_SECONDS / cell_bytes);
-    let slow_drives: BTreeSet<_> = (reports.values())
+    let threshold = (median * SLOW_DRIVE_FACTOR).max(MAX_HEALTHY_CELL_SECONDS / cell_bytes);
+    let slow_drives: BTreeSet<_> = (reports.iter())
         .filter_map(|report| (report.seconds_per_byte > threshold).then_some(report.drive))
         .collect();
-    let slow_nodes = BTreeSet::from_iter(slow_drives.iter().map(|drive| map.drives[drive].node));
-    let is_minority = slow_drives.len() <= map.drives.len() / SLOW_DRIVE_DIVISOR
-        || slow_nodes.len() <= PARITY_COLUMN_COUNT;
-    if is_minority {
-        slow_drives
-    } else {
-        BTreeSet::new()
-    }
+    let mut faulty_drives = slow_drives.clone();
+    faulty_drives.extend(
+        (map.drives.iter())
+            .filter_map(|(drive, info)| flapping_nodes.contains(&info.node).then_some(drive)),
+    );
+    let is_minority = |drives: &BTreeSet<DriveId>| {
+        let nodes = BTreeSet::from_iter(drives.iter().map(|drive| map.drives[drive].node));
+        drives.len() <= map.drives.len() / AVOIDED_PART_DIVISOR || map.can_avoid_nodes(nodes.len())
+    };
+    let drives = [faulty_drives, slow_drives].into_iter().find(is_minority);
+    drives
+        .map(|drives| (drives, Some(threshold)))
+        .unwrap_or_default()
 }

@@ -17,7 +17,7 @@ use shinglefs_protocol::drive::{ColumnLocation, DriveHardware};
 use shinglefs_protocol::{BLOCK_SIZE_BYTES, ZoneId};
 use shinglefs_zone::{
     DeviceGeometry, DeviceStatistics, DriveImage, Emulator, Fault, LABEL_ZONE, OpenedDevice,
-    ZoneError, ZoneReport, ZonedDevice,
+    TimingModel, ZoneError, ZoneReport, ZonedDevice,
 };
 use tokio::time::sleep;
 
@@ -66,13 +66,14 @@ pub struct SimulatedDrive {
 impl SimulatedDrive {
     pub fn new(
         geometry: DeviceGeometry,
+        timing: Option<TimingModel>,
         node_index: usize,
         max_latency_ms: u64,
         environment: Environment,
         history: Arc<Mutex<WriteHistory>>,
     ) -> Arc<Self> {
         Arc::new(Self {
-            emulator: Emulator::create_in_memory(geometry, None, environment.clone()),
+            emulator: Emulator::create_in_memory(geometry, timing, environment.clone()),
             pending_faults: Mutex::default(),
             device_number: Mutex::new(Some(0)),
             node_index,
@@ -289,6 +290,11 @@ impl ZonedDevice for AttachedDrive {
 
     fn get_statistics(&self) -> DeviceStatistics {
         self.drive.emulator.get_statistics()
+    }
+
+    /// Random service times reorder concurrent reads.
+    fn get_read_queue_depth(&self) -> usize {
+        if self.drive.max_latency_ms > 0 { 4 } else { 1 }
     }
 
     async fn report_zones(&self) -> Result<Vec<ZoneReport>, ZoneError> {

@@ -14,6 +14,7 @@ mod physical_drives;
 mod pooled_segments;
 mod racks;
 mod read_errors;
+mod restore;
 mod scarce_segments;
 mod scenarios;
 mod scrub;

@@ -36,6 +36,8 @@ fn pooled_segment_is_continued_after_short_pauses() {
         cluster.set_paused(node_index, false);
         cluster.run_for(Duration::from_secs(3));
     }
+    // Writers avoid the node while it counts as flapping.
+    cluster.run_for(Duration::from_secs(6));
     assert_eq!(count_segments_after_write(&mut cluster), 1);
 }
 

@@ -3,6 +3,7 @@
 mod appends;
 mod failures;
 mod health;
+mod neighbors;
 mod scheduling;
 mod zones;
 

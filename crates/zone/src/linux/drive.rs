@@ -169,6 +169,47 @@ impl BlockDrive {
     }
 }
 
+impl BlockDrive {
+    /// After `None`, call [`Self::explain_read_failure`].
+    pub fn read_bytes(
+        &self,
+        zone: ZoneId,
+        offset_bytes: u64,
+        length_bytes: usize,
+    ) -> Option<Bytes> {
+        let descriptor = self.zones[zone.0 as usize];
+        // Some drives refuse to read beyond the write pointer.
+        let written_bytes = descriptor.report.write_pointer_bytes;
+        let written_length = length_bytes.min(written_bytes.saturating_sub(offset_bytes) as usize);
+        let mut buffer = allocate_aligned_buffer(length_bytes);
+        let (written_part, unwritten_part) = buffer.split_at_mut(written_length);
+        unwritten_part.fill(FILLER_BYTE);
+        self.file
+            .read_exact_at(written_part, descriptor.start_bytes + offset_bytes)
+            .ok()?;
+        (descriptor.report.condition != ZoneCondition::Offline).then(|| buffer.freeze())
+    }
+
+    pub fn explain_read_failure(
+        &mut self,
+        zone: ZoneId,
+        offset_bytes: u64,
+        length_bytes: usize,
+    ) -> ZoneError {
+        if let Err(error) = self.refresh_zones(zone.0..zone.0 + 1) {
+            return error;
+        }
+        match self.get_report(zone).condition {
+            condition @ ZoneCondition::Offline => ZoneError::ZoneFailed { zone, condition },
+            _ => ZoneError::Unreadable {
+                zone,
+                offset_bytes,
+                length_bytes: length_bytes as u64,
+            },
+        }
+    }
+}
+
 impl Zones for BlockDrive {
     fn geometry(&self) -> DeviceGeometry {
         self.geometry
@@ -227,30 +268,8 @@ impl Zones for BlockDrive {
         offset_bytes: u64,
         length_bytes: usize,
     ) -> Result<Bytes, ZoneError> {
-        let zone_index = zone.0 as usize;
-        let descriptor = self.zones[zone_index];
-        // Some drives refuse to read beyond the write pointer.
-        let written_bytes = descriptor.report.write_pointer_bytes;
-        let written_length = length_bytes.min(written_bytes.saturating_sub(offset_bytes) as usize);
-        let mut buffer = allocate_aligned_buffer(length_bytes);
-        let (written_part, unwritten_part) = buffer.split_at_mut(written_length);
-        unwritten_part.fill(FILLER_BYTE);
-        let position = descriptor.start_bytes + offset_bytes;
-        let result = self.file.read_exact_at(written_part, position);
-        if result.is_err() {
-            self.refresh_zones(zone.0..zone.0 + 1)?;
-        }
-        match (result, self.zones[zone_index].report.condition) {
-            (_, condition @ ZoneCondition::Offline) => {
-                Err(ZoneError::ZoneFailed { zone, condition })
-            }
-            (Ok(()), _) => Ok(buffer.freeze()),
-            (Err(_), _) => Err(ZoneError::Unreadable {
-                zone,
-                offset_bytes,
-                length_bytes: length_bytes as u64,
-            }),
-        }
+        self.read_bytes(zone, offset_bytes, length_bytes)
+            .ok_or_else(|| self.explain_read_failure(zone, offset_bytes, length_bytes))
     }
 
     /// A failed flush may have dropped cached writes of any zone, so it fails the drive.

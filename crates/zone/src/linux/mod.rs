@@ -1,4 +1,5 @@
-//! The back end for a Linux zoned block device. Commands run in arrival order on blocking threads.
+//! The back end for a Linux zoned block device. Commands start in arrival order on blocking threads,
+//! and only reads overlap.
 
 mod drive;
 mod kernel;
@@ -6,7 +7,10 @@ mod kernel;
 use std::path::Path;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
+use shinglefs_protocol::ZoneId;
+use tokio::sync::RwLock;
 use tokio::time::Instant;
 
 use self::drive::BlockDrive;
@@ -19,8 +23,10 @@ use crate::{DeviceGeometry, DeviceStatistics, ZoneError};
 
 pub(crate) struct LinuxDevice {
     geometry: DeviceGeometry,
-    drive: Arc<tokio::sync::Mutex<BlockDrive>>,
+    drive: Arc<RwLock<BlockDrive>>,
     statistics: Arc<Mutex<DeviceStatistics>>,
+    /// When the last read ended. Reads that overlap count as busy time once.
+    read_end_time: Mutex<Instant>,
 }
 
 impl LinuxDevice {
@@ -34,12 +40,15 @@ impl LinuxDevice {
             geometry: drive.geometry,
             drive: Arc::new(drive.into()),
             statistics: Arc::new(statistics.into()),
+            read_end_time: Instant::now().into(),
         })
     }
 }
 
 impl CommandQueue for LinuxDevice {
     type Zones = BlockDrive;
+    /// Their seeks take about as long as the largest transfer.
+    const READ_QUEUE_DEPTH: usize = 8;
 
     fn get_geometry(&self) -> DeviceGeometry {
         self.geometry
@@ -54,7 +63,7 @@ impl CommandQueue for LinuxDevice {
         command: Command,
         operation: impl FnOnce(&mut BlockDrive) -> Result<T, ZoneError> + Send + 'static,
     ) -> Result<T, ZoneError> {
-        let mut drive = self.drive.clone().lock_owned().await;
+        let mut drive = self.drive.clone().write_owned().await;
         let statistics = self.statistics.clone();
         let task = tokio::task::spawn_blocking(move || {
             let start = Instant::now();
@@ -72,5 +81,31 @@ impl CommandQueue for LinuxDevice {
             result
         });
         task.await.map_err(ZoneError::from_fatal)?
+    }
+
+    async fn execute_read(
+        &self,
+        zone: ZoneId,
+        offset_bytes: u64,
+        length_bytes: usize,
+    ) -> Result<Bytes, ZoneError> {
+        self.geometry
+            .check_range(zone, offset_bytes, length_bytes as u64)?;
+        let command = Command::Read(zone, offset_bytes, length_bytes as u64);
+        let (drive, start) = (self.drive.clone().read_owned().await, Instant::now());
+        let task =
+            tokio::task::spawn_blocking(move || drive.read_bytes(zone, offset_bytes, length_bytes));
+        let data = task.await.map_err(ZoneError::from_fatal)?;
+        let previous_end_time = std::mem::replace(&mut *self.read_end_time.lock(), Instant::now());
+        self.statistics.lock().busy_time += start.max(previous_end_time).elapsed();
+        let Some(data) = data else {
+            return self
+                .execute(command, move |drive| {
+                    Err(drive.explain_read_failure(zone, offset_bytes, length_bytes))
+                })
+                .await;
+        };
+        self.statistics.lock().record_success(command);
+        Ok(data)
     }
 }

@@ -1,0 +1,141 @@
+//! Estimates how late each drive would answer a read. It does no I/O.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use shinglefs_protocol::cluster::{ClusterMap, ClusterUsage};
+use shinglefs_protocol::{DriveId, NodeId};
+use tokio::time::Instant;
+
+/// An avoided drive gives no samples, so its lateness returns to the mean of all drives.
+const LATENESS_HALF_LIFE: Duration = Duration::from_secs(10);
+const MEAN_SAMPLE_COUNT: f64 = 16.0;
+/// The map leader publishes a fault within this time, so a process's own finding lasts no longer.
+const SUSPICION_DURATION: Duration = Duration::from_secs(2);
+/// After this long without a failed read, the next one waits again. It exceeds one attempt.
+const TIMEOUT_LIFETIME: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Delay {
+    /// The drive is healthy, and its recent reads missed their deadlines by this much.
+    Queued(Duration),
+    /// The drive needs several times the normal service time, or its node is silent.
+    Slow,
+    Unavailable,
+}
+
+#[derive(Default)]
+struct DriveRecord {
+    /// In seconds, with the time of the last sample.
+    lateness: Option<(f64, Instant)>,
+    slow_end_time: Option<Instant>,
+    timeout_end_time: Option<Instant>,
+}
+
+#[derive(Default)]
+pub(crate) struct DriveDelays {
+    drives: BTreeMap<DriveId, DriveRecord>,
+    mean_lateness_seconds: f64,
+    reply_times: BTreeMap<NodeId, Instant>,
+    /// The delay of all drives of a node, and when it expires.
+    suspected_nodes: BTreeMap<NodeId, (Delay, Instant)>,
+}
+
+impl DriveDelays {
+    /// A drive that `map` lacks is newer than the map, and counts as available.
+    pub(crate) fn estimate_delay(
+        &self,
+        map: &ClusterMap,
+        usage: &ClusterUsage,
+        drive: DriveId,
+    ) -> Delay {
+        let now = Instant::now();
+        let node_delay = map.drives.get(&drive).and_then(|info| {
+            if !map.get_drive_health(drive).is_readable() {
+                return Some(Delay::Unavailable);
+            }
+            let is_current = |(_, end_time): &&(Delay, Instant)| now < *end_time;
+            let (delay, _) = *self.suspected_nodes.get(&info.node).filter(is_current)?;
+            // If many nodes seem silent, the cause is this host or its link.
+            let node_count = self.suspected_nodes.values().filter(is_current).count();
+            (delay == Delay::Unavailable || map.can_avoid_nodes(node_count)).then_some(delay)
+        });
+        let is_slow = usage.slow_drives.contains(&drive)
+            || (self.drives.get(&drive)).is_some_and(|record| record.slow_end_time > Some(now));
+        node_delay
+            .or(is_slow.then_some(Delay::Slow))
+            .unwrap_or_else(|| {
+                Delay::Queued(Duration::from_secs_f64(self.get_lateness_seconds(drive)))
+            })
+    }
+
+    fn get_lateness_seconds(&self, drive: DriveId) -> f64 {
+        let lateness = self.drives.get(&drive).and_then(|record| record.lateness);
+        lateness.map_or(self.mean_lateness_seconds, |(seconds, time)| {
+            let weight = 0.5f64.powf(time.elapsed().div_duration_f64(LATENESS_HALF_LIFE));
+            weight * seconds + (1.0 - weight) * self.mean_lateness_seconds
+        })
+    }
+
+    pub(crate) fn record_read(&mut self, drive: DriveId, lateness: Duration) {
+        let sample = lateness.as_secs_f64();
+        let seconds = self.get_lateness_seconds(drive).midpoint(sample);
+        let record = self.drives.entry(drive).or_default();
+        (record.lateness, record.timeout_end_time) = (Some((seconds, Instant::now())), None);
+        self.mean_lateness_seconds += (sample - self.mean_lateness_seconds) / MEAN_SAMPLE_COUNT;
+    }
+
+    pub(crate) fn record_slow_drive(&mut self, drive: DriveId) {
+        self.drives.entry(drive).or_default().slow_end_time =
+            Some(Instant::now() + SUSPICION_DURATION);
+    }
+
+    pub(crate) fn record_reply(&mut self, node: NodeId) {
+        self.reply_times.insert(node, Instant::now());
+        self.suspected_nodes.remove(&node);
+    }
+
+    /// Gives `delay` to the drives of `node`, unless it has replied since `request_time`. The
+    /// duration grows with the wait, which bounds the fraction of time spent waiting.
+    pub(crate) fn record_silence(&mut self, node: NodeId, request_time: Instant, delay: Delay) {
+        if self.reply_times.get(&node) <= Some(&request_time) {
+            let end_time = Instant::now() + SUSPICION_DURATION + 2 * request_time.elapsed();
+            self.suspected_nodes.insert(node, (delay, end_time));
+        }
+    }
+
+    /// One `read` call makes several attempts in sequence: a prefetch, a direct read, and the
+    /// kernel's repetitions of both. Only the first of them should wait for `drives`.
+    pub(crate) fn record_timeout(&mut self, drives: &[DriveId]) {
+        for &drive in drives {
+            self.drives.entry(drive).or_default().timeout_end_time =
+                Some(Instant::now() + TIMEOUT_LIFETIME);
+        }
+    }
+
+    pub(crate) fn has_timed_out(&self, drive: DriveId) -> bool {
+        (self.drives.get(&drive))
+            .is_some_and(|record| record.timeout_end_time > Some(Instant::now()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::sleep;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn estimate_returns_to_the_mean_without_samples() {
+        let mut delays = DriveDelays::default();
+        delays.record_read(DriveId(1), Duration::from_secs(4));
+        delays.record_slow_drive(DriveId(2));
+        let (map, usage) = Default::default();
+        let estimate_delays =
+            || [1, 2].map(|drive| delays.estimate_delay(&map, &usage, DriveId(drive)));
+        let create_delay = |lateness_ms| Delay::Queued(Duration::from_millis(lateness_ms));
+        assert_eq!(estimate_delays(), [create_delay(2000), Delay::Slow]);
+        sleep(LATENESS_HALF_LIFE).await;
+        assert_eq!(estimate_delays(), [1125, 250].map(create_delay));
+    }
+}

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use fuser::{Errno, XattrFlags};
 use shinglefs_client::Client;
+pub use shinglefs_protocol::file::is_xattr_supported;
 use shinglefs_protocol::file::{SetXattr, XattrPrecondition};
 use shinglefs_protocol::{Error, FileError, InodeId};
 
@@ -14,11 +15,6 @@ pub struct Xattrs<'a> {
     client: &'a Client,
     inode: InodeId,
     is_directory: bool,
-}
-
-/// ACLs and security labels are not stored, so the kernel's queries for them need no RPC.
-pub fn is_xattr_supported(name: &[u8]) -> bool {
-    name.starts_with(b"user.") || name.starts_with(b"trusted.")
 }
 
 /// Returns the NUL-terminated names that the caller may see.

@@ -339,6 +339,11 @@ pub enum XattrPrecondition {
     Present,
 }
 
+/// ACLs and security labels are not stored, so the kernel's queries for them need no RPC.
+pub fn is_xattr_supported(name: &[u8]) -> bool {
+    name.starts_with(b"user.") || name.starts_with(b"trusted.")
+}
+
 /// Sets an extended attribute, or removes it if `value` is `None`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SetXattr {

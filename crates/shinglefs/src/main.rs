@@ -6,6 +6,7 @@ mod config;
 mod create;
 mod credential_updates;
 mod format;
+mod import;
 mod init;
 mod local;
 mod monitoring;
@@ -59,6 +60,8 @@ enum Command {
     Create(admin::AdminArguments),
     /// Mount the filesystem, and serve it until SIGTERM or an unmount
     Mount(mount::MountArguments),
+    /// Copy a directory tree or a tar stream into the filesystem, in parallel
+    Import(import::ImportArguments),
     /// Show health, capacity and repair progress
     Status(status::StatusArguments),
     /// Show what occupies the zones, by stream and segment state
@@ -117,6 +120,7 @@ fn run_command(command: Command) -> Result<()> {
         Command::Node(arguments) => node::run_node(arguments),
         Command::Create(arguments) => run_async(create::run_create(arguments)),
         Command::Mount(arguments) => mount::run_mount(arguments),
+        Command::Import(arguments) => import::run_import(arguments),
         Command::Status(arguments) => run_async(status::run_status(arguments)),
         Command::Space(arguments) => run_async(space::run_space(arguments)),
         Command::WaitHealthy(arguments) => run_async(topology::run_wait_healthy(arguments)),

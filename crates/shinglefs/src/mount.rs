@@ -84,10 +84,7 @@ pub fn run_mount(arguments: MountArguments) -> Result<()> {
         "{} is already a FUSE mount; unmount it first",
         mount_point.display()
     );
-    let worker_count = (config.mount_settings.worker_threads)
-        .map_or(count_cores().min(MAX_DEFAULT_WORKER_COUNT), |count| {
-            count.get().into()
-        });
+    let worker_count = count_workers(&config);
     run_on_workers(
         worker_count,
         serve_mount(&config, &mount_point, &arguments, worker_count),
@@ -115,15 +112,17 @@ pub fn resolve_mount_point(path: &Path) -> Result<PathBuf> {
     Ok(resolved)
 }
 
-async fn serve_mount(
-    config: &MountConfig,
-    mount_point: &Path,
-    arguments: &MountArguments,
-    worker_count: usize,
-) -> Result<()> {
+pub fn count_workers(config: &MountConfig) -> usize {
+    (config.mount_settings.worker_threads)
+        .map_or(count_cores().min(MAX_DEFAULT_WORKER_COUNT), |count| {
+            count.get().into()
+        })
+}
+
+pub async fn connect_client(config: &MountConfig, timeout: Period) -> Result<Client> {
     let connector = Connector::new(config.cluster.clone(), Role::Client)?;
-    tracing::info!(timeout = %arguments.timeout, "connecting to the cluster");
-    let cluster = connector.connect(arguments.timeout.0).await?;
+    tracing::info!(timeout = %timeout, "connecting to the cluster");
+    let cluster = connector.connect(timeout.0).await?;
     let credentials_path = config.cluster.credentials.clone();
     tokio::spawn(follow_renewals(credentials_path, connector.network.clone()));
     tokio::spawn(follow_revocations(cluster.clone(), connector.network));
@@ -139,10 +138,24 @@ async fn serve_mount(
         read_buffer_bytes: budgets.read_buffer.resolve_bytes(settings.read_buffer) as usize,
     };
     tokio::spawn(limit_free_memory(client_config.get_total_bytes()));
-    let client = Client::new(cluster, client_config);
+    Ok(Client::new(cluster, client_config))
+}
+
+async fn serve_mount(
+    config: &MountConfig,
+    mount_point: &Path,
+    arguments: &MountArguments,
+    worker_count: usize,
+) -> Result<()> {
+    let (client, settings) = (
+        connect_client(config, arguments.timeout).await?,
+        &config.mount_settings,
+    );
     let mut options = MountOptions::default();
     options.thread_count = options.thread_count.min(worker_count);
-    options.readahead_bytes /= config.cluster.scale.get() as usize;
+    // The kernel does not overlap reads with a readahead below two pages.
+    options.readahead_bytes =
+        (options.readahead_bytes / config.cluster.scale.get() as usize).max(8 << 10);
     options.is_privileged_content_allowed =
         settings.allow_setuid == Some(true) && !arguments.flags.is_privileged_content_denied;
     options.is_read_only = arguments.flags.is_read_only;

@@ -17,6 +17,8 @@ use super::file_state::FileState;
 
 /// Commits of different files that may be in flight at once.
 const MAX_COMMIT_COUNT: usize = 4;
+/// A dispatch visits every dirty file under the lock. This rate leaves the lock mostly free.
+const SCANNED_FILES_PER_MS: usize = 256;
 
 pub(super) struct ShardBuffer {
     pub(super) context: Arc<Context>,
@@ -142,7 +144,7 @@ impl ShardBuffer {
         let mut stalled_write_count = self.context.stalled_write_count.subscribe();
         loop {
             let is_stalled = *stalled_write_count.borrow_and_update() > 0;
-            let (is_dirty, deadline) = {
+            let (dirty_count, deadline) = {
                 let mut state = self.state.lock();
                 for batch in self.take_batches(&mut state, is_stalled) {
                     tasks.spawn(self.clone().write_batch(batch));
@@ -150,8 +152,12 @@ impl ShardBuffer {
                 while let Some((inodes, request)) = self.take_commit(&mut state) {
                     tasks.spawn(self.clone().send_commit(inodes, request));
                 }
-                (!state.dirty_inodes.is_empty(), state.delay.deadline)
+                (state.dirty_inodes.len(), state.delay.deadline)
             };
+            let (is_dirty, pause_ms) = (dirty_count > 0, dirty_count / SCANNED_FILES_PER_MS);
+            if pause_ms > 0 {
+                tokio::time::sleep(std::time::Duration::from_millis(pause_ms as u64)).await;
+            }
             let deadline = deadline.unwrap_or_else(|| Instant::now() + MAX_QUEUE_TIME / 4);
             tokio::select! {
                 biased;

@@ -4,6 +4,7 @@ mod bad_input;
 mod credentials;
 mod data_path;
 mod fixture;
+mod import;
 mod life_cycle;
 mod metadata_recovery;
 mod mount_helper;

@@ -1,0 +1,59 @@
+//! What a source says about one name.
+
+use std::io;
+use std::path::PathBuf;
+
+use bytes::Bytes;
+use futures::stream::BoxStream;
+use shinglefs_protocol::file::{FileKind, Timestamp};
+
+/// Sources deliver the content of a file in chunks of at most this size.
+pub(crate) const CHUNK_BYTES: u64 = 1 << 20;
+/// The chunks of one file that a source holds at most.
+pub(crate) const BUFFERED_CHUNK_COUNT: usize = 8;
+
+pub struct SourceEntry {
+    /// Relative to the destination, with normal components only.
+    pub(crate) path: PathBuf,
+    pub(crate) content: Content,
+    pub(crate) attributes: EntryAttributes,
+}
+
+pub(crate) enum Content {
+    Directory,
+    File(FileContent),
+    Symlink {
+        target: Bytes,
+    },
+    /// `target` is the path of an earlier entry.
+    HardLink {
+        target: PathBuf,
+    },
+    Node {
+        kind: FileKind,
+        device_number: u32,
+    },
+}
+
+pub(crate) struct FileContent {
+    pub size_bytes: u64,
+    pub chunks: BoxStream<'static, io::Result<Bytes>>,
+}
+
+pub(crate) struct EntryAttributes {
+    pub mode: u16,
+    pub uid: u32,
+    pub gid: u32,
+    pub access_time: Option<Timestamp>,
+    pub modification_time: Timestamp,
+    pub xattrs: Vec<(Bytes, Bytes)>,
+}
+
+impl Content {
+    pub fn size_bytes(&self) -> u64 {
+        match self {
+            Self::File(content) => content.size_bytes,
+            _ => 0,
+        }
+    }
+}

@@ -17,6 +17,8 @@ pub struct ColumnFaults {
     pub lost: u16,
     /// On a node that has been down for a while, unless a rack outage explains all erasures.
     pub overdue: u16,
+    /// On a node that may only be restarting or flapping.
+    pub recently_down: u16,
     pub draining: u16,
     /// On the same node as an earlier column that stays, because a drive was moved.
     pub colocated: u16,
@@ -47,6 +49,8 @@ impl ColumnFaults {
                     faults.unreadable |= bit;
                     if topology.is_overdue(location.drive) {
                         faults.overdue |= bit;
+                    } else if topology.is_recently_down(location.drive) {
+                        faults.recently_down |= bit;
                     }
                 }
                 DriveHealth::Lost => {
@@ -112,7 +116,11 @@ pub fn select_repair(
         return None;
     }
     let is_urgent = faults.count_erasures() >= PARITY_COLUMN_COUNT;
-    let overdue = if is_urgent { faults.overdue } else { 0 };
+    let overdue = if is_urgent && faults.recently_down == 0 {
+        faults.overdue
+    } else {
+        0
+    };
     let mut columns = [
         faults.lost,
         overdue,
@@ -195,6 +203,7 @@ mod tests {
         let (mut map, segment) = (create_map(12), create_segment(1, 10, 0.1));
         set_liveness(&mut map, &[3, 5], NodeLiveness::Down);
         assert_eq!(select_test_repair(&map, &[], &segment), None);
+        assert_eq!(select_test_repair(&map, &[3], &segment), None);
         assert_eq!(
             select_test_repair(&map, &[3, 5], &segment),
             create_repair(Some(3), true)

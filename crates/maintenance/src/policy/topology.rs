@@ -17,6 +17,7 @@ struct DriveCondition {
     node: NodeId,
     health: DriveHealth,
     is_overdue: bool,
+    is_recently_down: bool,
     /// If no node of the drive's rack is up, the first of them.
     failed_rack: Option<NodeId>,
 }
@@ -54,6 +55,7 @@ impl Topology {
                     node,
                     health,
                     is_overdue,
+                    is_recently_down: health == DriveHealth::Down && !overdue_nodes.contains(&node),
                     failed_rack: failed_racks.get(&info.rack).copied().flatten(),
                 },
             );
@@ -77,6 +79,13 @@ impl Topology {
         self.drives
             .get(&drive)
             .is_some_and(|condition| condition.is_overdue)
+    }
+
+    /// Whether the drive's node has been down for no longer than a restart takes.
+    pub fn is_recently_down(&self, drive: DriveId) -> bool {
+        self.drives
+            .get(&drive)
+            .is_some_and(|condition| condition.is_recently_down)
     }
 
     /// If no node of the drive's rack is up, returns the first of them.

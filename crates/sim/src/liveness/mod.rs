@@ -3,12 +3,14 @@
 mod faults;
 mod workload;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::InodeId;
 use shinglefs_zone::DeviceGeometry;
 use tracing::Level;
@@ -46,6 +48,10 @@ pub fn run_liveness_seed(seed: u64, log_level: Option<Level>) -> Outcome {
     let description = Arc::new(Mutex::new(summary.clone()));
     let mut cluster = Cluster::start(seed, options);
     start_workloads(&mut cluster, fill_percent, &description);
+    cluster.spawn_task(
+        cluster.get_admin_index(),
+        log_usage(cluster.get_auditor().cluster),
+    );
     cluster.run_for(QUIET_DURATION);
     for round in 0..ROUND_COUNT {
         let faults = generate_faults(&mut cluster, &mut generator);
@@ -65,6 +71,24 @@ pub fn run_liveness_seed(seed: u64, log_level: Option<Level>) -> Outcome {
     }
     cluster.run_for(QUIET_DURATION);
     Outcome::from_cluster(&cluster)
+}
+
+async fn log_usage(cluster: ClusterClient) {
+    loop {
+        let usage = cluster.fetch_usage().await;
+        let empty_zones =
+            (usage.nodes.iter()).map(|(node, space)| (node.0, space.empty_zone_count));
+        tracing::info!(
+            writable = usage.writable_segment_count,
+            target = usage.target_writable_segment_count,
+            open = usage.sum_shards(|shard| shard.open_segment_count),
+            copied_bytes = usage.sum_shards(|shard| shard.cleaner_bytes_written),
+            slow_drives = usage.slow_drives.len(),
+            empty_zones = ?BTreeMap::from_iter(empty_zones),
+            "usage"
+        );
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
 }
 
 fn start_workloads(cluster: &mut Cluster, fill_percent: u64, description: &Arc<Mutex<String>>) {

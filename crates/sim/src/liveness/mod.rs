@@ -119,8 +119,12 @@ fn start_workloads(cluster: &mut Cluster, fill_percent: u64, description: &Arc<M
     cluster.wait_until("filling the cluster", || {
         workloads.iter().all(|(_, task)| task.is_finished())
     });
+    // On a fuller cluster, the cleaner's copies provide the load.
+    let writer_count = if fill_percent <= 50 { 8 } else { 1 };
     for (host, (workload, _)) in (node_count..).zip(workloads) {
-        cluster.spawn_task(host, workload.clone().replace_files());
+        for writer in 0..writer_count {
+            cluster.spawn_task(host, workload.clone().replace_files(writer));
+        }
         cluster.spawn_task(host, workload.clone().read_files());
         cluster.spawn_task(host, workload.flush_records());
     }

@@ -63,8 +63,11 @@ impl Workload {
         generator.random_range(0..self.file_count)
     }
 
-    pub async fn replace_files(self) {
-        let (client, path) = (&self.client, create_path(self.directory, "temporary"));
+    pub async fn replace_files(self, writer: usize) {
+        let (client, path) = (
+            &self.client,
+            create_path(self.directory, format!("temporary-{writer}")),
+        );
         loop {
             let index = self.choose_next_file().await;
             let content = generate_content(index, FILE_BYTES);

@@ -4,12 +4,14 @@ use std::time::Duration;
 
 use shinglefs_client::Client;
 use shinglefs_protocol::InodeId;
-use shinglefs_sim::files::{create_path, generate_content, remove_path, write_file};
+use shinglefs_sim::files::{
+    create_directory_on, create_path, generate_content, read_file, remove_path, write_file,
+};
 use shinglefs_sim::{Cluster, ClusterOptions};
 use shinglefs_zone::DeviceGeometry;
 use tokio::time::{Instant, sleep};
 
-use crate::fixture::write_files;
+use crate::fixture::{wait_for_status, write_files};
 
 const NODE_COUNT: usize = 14;
 
@@ -75,5 +77,47 @@ fn small_flush_is_not_starved_by_bulk_writers_after_two_nodes_fail() {
     for task in tasks {
         let duration = cluster.wait_for_task("the small writes", task);
         assert!(duration < Duration::from_secs(5), "{duration:?}");
+    }
+}
+
+#[test]
+fn writers_finish_and_survive_a_kill_while_open_zones_are_exhausted() {
+    const SHARD_COUNT: u16 = 8;
+    let mut options = ClusterOptions {
+        shard_count: SHARD_COUNT,
+        ..ClusterOptions::default()
+    };
+    options.data_geometry.max_open_zone_count = 8;
+    let mut cluster = Cluster::start(2, options);
+    let mut tasks = Vec::new();
+    for shard in 0..SHARD_COUNT {
+        let directory = cluster.run_on_client(0, async move |client| {
+            create_directory_on(&client, &create_path(InodeId::ROOT, shard), shard).await
+        });
+        tasks.push(async move |client: Client| {
+            for (index, length_bytes) in (0..).zip([500, 20_000, 600_000].repeat(3)) {
+                let (path, content) = (
+                    create_path(directory, index),
+                    generate_content(index, length_bytes),
+                );
+                write_file(&client, &path, &content).await.unwrap();
+                assert!(read_file(&client, &path).await.unwrap() == content);
+            }
+        });
+    }
+    let first_host = cluster.options.node_count;
+    let tasks = Vec::from_iter(tasks.into_iter().enumerate().map(|(index, run)| {
+        let client = cluster.run_on_client(index % 2, async |client| client);
+        cluster.spawn_task(first_host + index % 2, async move { run(client).await })
+    }));
+    wait_for_status(&mut cluster, |status| {
+        status
+            .drives
+            .iter()
+            .any(|drive| drive.refused_bind_count > 0)
+    });
+    cluster.cut_power(first_host + 1);
+    for task in tasks.into_iter().step_by(2) {
+        cluster.wait_for_task("a surviving writer", task);
     }
 }

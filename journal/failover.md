@@ -41,6 +41,7 @@ What failed:
 |---|---|---|
 | Timer lateness and round trips, compared with the followers' | Passed in the simulator, which has no CPU cost. A real node under 4,096 concurrent requests is late by the same measure: 38 new terms in 70 s | A pause is a time without any request. Round trips and drive times count less eight times the mean lateness |
 | Only the second of those corrections | 16 new terms in 70 s | With both, none |
+| The mean lateness is taken over the last four samples | 1 new term in 400 s on a real node: prompt samples between bursts outweigh the late ones | It is weighted by time |
 | The drive's delay includes the batch in progress | 2 new terms in 30 simulated minutes without faults. A batch can include resets and a wait for a snapshot | Only completed frames count, less what a snapshot explains |
 | An interval without replies repeats the last sample | A link that is down half of the time was never slow | The next reply accounts for the whole interval |
 

@@ -66,7 +66,7 @@ pub(crate) struct DelayMonitor {
     activity_ms: AtomicU64,
     /// The longest time without a request since the last sample.
     max_gap_ms: AtomicU64,
-    /// The moving average of the time by which samples were late.
+    /// The time-weighted moving average of the time by which samples were late.
     queue_delay: Mutex<Duration>,
     estimate: Mutex<DelayEstimate>,
     fault_time: Mutex<Option<Instant>>,
@@ -105,7 +105,8 @@ impl DelayMonitor {
             sleep(interval).await;
             let elapsed = start_time.elapsed();
             let lateness = elapsed.saturating_sub(interval + TIMER_SLACK);
-            *self.queue_delay.lock() = (lateness + queue_delay * 3) / 4;
+            let weight = elapsed.div_duration_f64(elapsed + SUSTAINED_DURATION / 2);
+            *self.queue_delay.lock() = lateness.mul_f64(weight) + queue_delay.mul_f64(1.0 - weight);
             self.record_activity();
             let max_gap = Duration::from_millis(self.max_gap_ms.swap(0, Ordering::Relaxed));
             let delay = lateness

@@ -137,8 +137,8 @@ impl OpenInode {
 
 impl Drop for OpenInode {
     fn drop(&mut self) {
+        self.finish_reads();
         let state = &self.client.state;
-        state.prefetch_cache.lock().remove_inode(self.id);
         let table = &mut *state.open_inodes.lock();
         if *self.is_writable.get_mut() {
             table.write_clock.end_change(&self.id);

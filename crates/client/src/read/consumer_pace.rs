@@ -36,7 +36,7 @@ impl ConsumerPace {
         let decay = (-(length_bytes as f64) / (HISTORY_CELL_COUNT * cell_bytes as f64)).exp();
         self.idle_seconds = self.idle_seconds * decay + idle_time.unwrap_or_default().as_secs_f64();
         self.read_bytes = self.read_bytes * decay + length_bytes as f64;
-        self.seconds_per_byte = self.idle_seconds / self.read_bytes.max(cell_bytes as f64 / 4.0);
+        self.seconds_per_byte = self.idle_seconds / self.read_bytes.max(cell_bytes as f64);
         self.seconds_per_byte = self
             .seconds_per_byte
             .max(MIN_CELL_SECONDS / cell_bytes as f64);

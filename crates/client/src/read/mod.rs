@@ -25,7 +25,7 @@ use shinglefs_protocol::drive::IoClass;
 use shinglefs_protocol::file::GetExtents;
 use shinglefs_protocol::segment::Extent;
 use shinglefs_protocol::{Error, FileError, Result};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 pub(crate) use consumer_pace::ConsumerPace;
 pub(crate) use extent_cache::ExtentCache;
@@ -45,6 +45,8 @@ const MAX_RELOCATION_COUNT: usize = 16;
 const MAX_SMALL_READ_BYTES: u64 = 16 * 1024;
 /// About the time of one cell on a drive.
 const WINDOW_UPDATE_INTERVAL: Duration = Duration::from_millis(50);
+/// A resharded load reads slices of one length from several files, each right after the other.
+const MAX_SLICE_INTERVAL: Duration = Duration::from_millis(100);
 
 static ZEROS: [u8; 64 * 1024] = [0; 64 * 1024];
 
@@ -137,6 +139,20 @@ impl File {
 }
 
 impl OpenInode {
+    /// Call it when the last handle is gone.
+    pub(crate) fn finish_reads(&mut self) {
+        let size_bytes = self.extent_cache.get_mut().attributes().size_bytes;
+        let mut cache = self.client.state.prefetch_cache.lock();
+        cache.remove_inode(self.id);
+        if let Some(length_bytes) = self
+            .readahead
+            .get_mut()
+            .find_slice_length(size_bytes, cache.cell_bytes())
+        {
+            cache.last_slice = Some((length_bytes, Instant::now()));
+        }
+    }
+
     fn find_page(&self, offset: u64) -> Option<Arc<Page>> {
         let commit_count = self.buffer.get_commit_count();
         self.extent_cache.lock().find_page(offset, commit_count)
@@ -281,6 +297,12 @@ impl OpenInode {
         let share_bytes = cache.get_max_window_bytes(length_bytes);
         for unread in readahead.claim_whole_file(page.size_bytes, cell_bytes, share_bytes) {
             self.prefetch_range(&mut cache, page, unread, page.size_bytes);
+        }
+        if let Some((length_bytes, time)) = cache.last_slice
+            && readahead.is_unread()
+            && time.elapsed() < MAX_SLICE_INTERVAL
+        {
+            readahead.expected_run_bytes = length_bytes;
         }
         readahead.record_read(range.clone());
         let pieces = find_pieces(&cache);

@@ -85,6 +85,8 @@ pub struct PrefetchCache {
     /// The chunks that were fully read and still have a slot, oldest first.
     consumed_chunks: VecDeque<(InodeId, SlotKey)>,
     next_sweep_time: Instant,
+    /// The bytes that were read of the last partly read file, and when it was closed.
+    pub last_slice: Option<(u64, Instant)>,
 }
 
 impl PrefetchCache {
@@ -97,6 +99,7 @@ impl PrefetchCache {
             inodes: BTreeMap::new(),
             consumed_chunks: VecDeque::new(),
             next_sweep_time: Instant::now(),
+            last_slice: None,
         }
     }
 

@@ -51,6 +51,8 @@ pub struct Readahead {
     has_fetched_whole_file: bool,
     /// The size of the file that was fetched whole, until a sequential read misses the cache.
     pub claimed_size_bytes: Option<u64>,
+    /// The probable length of the first run, unless it starts at offset 0.
+    pub expected_run_bytes: u64,
 }
 
 impl Readahead {
@@ -100,6 +102,17 @@ impl Readahead {
         ranges
     }
 
+    /// Returns the length of the shortest run, if it is sequential and covers only a part of the file.
+    pub fn find_slice_length(&self, size_bytes: u64, cell_bytes: u64) -> Option<u64> {
+        let run = self.runs.iter().min_by_key(|run| run.length_bytes())?;
+        (run.is_sequential(cell_bytes) && run.length_bytes() + cell_bytes < size_bytes)
+            .then(|| run.length_bytes())
+    }
+
+    pub fn is_unread(&self) -> bool {
+        self.runs.is_empty()
+    }
+
     pub fn record_read(&mut self, read: Range<u64>) {
         let length_bytes = read.end - read.start;
         let index = self.runs.iter().position(|run| {
@@ -141,10 +154,13 @@ impl Readahead {
             return;
         };
         let run = &self.runs[index];
-        let growth_factor = if run.start == 0 {
-            WHOLE_FILE_GROWTH_FACTOR
+        let expected_end = run.start + self.expected_run_bytes;
+        let window_bytes = if run.start == 0 {
+            run.length_bytes() * WHOLE_FILE_GROWTH_FACTOR
+        } else if self.runs.len() == 1 && run.end <= expected_end {
+            expected_end - run.end
         } else if run.is_sequential(cell_bytes) {
-            RANGE_GROWTH_FACTOR
+            run.length_bytes() * RANGE_GROWTH_FACTOR
         } else {
             self.runs[index].prefetched_end = run.end;
             return;
@@ -153,10 +169,7 @@ impl Readahead {
         let end = (self.runs.iter())
             .filter(|other| other.start >= run.end && other.is_sequential(cell_bytes))
             .map(|other| other.start)
-            .fold(
-                run.end + max_window_bytes.min(run.length_bytes() * growth_factor),
-                u64::min,
-            );
+            .fold(run.end + max_window_bytes.min(window_bytes), u64::min);
         self.claimed_size_bytes
             .take_if(|_| run.is_sequential(cell_bytes));
         // What was not prefetched of `read` is read directly.
@@ -214,6 +227,19 @@ mod tests {
         let list_indexes = |other| (0..8).flat_map(move |index| [other + index, 900 + index]);
         assert_eq!(find_window(list_indexes(500)).unwrap().end, 908 + 32);
         assert_eq!(find_window(list_indexes(920)).unwrap().end, 920);
+    }
+
+    #[test]
+    fn slice_of_one_file_predicts_that_of_the_next() {
+        let mut readahead = Readahead::default();
+        read_all(&mut readahead, 0..50);
+        assert_eq!(readahead.find_slice_length(50 * MIB, CELL_BYTES), None);
+        let mut readahead = Readahead {
+            expected_run_bytes: readahead.find_slice_length(200 * MIB, CELL_BYTES).unwrap(),
+            ..Readahead::default()
+        };
+        let actual = [50..51, 51..100, 100..101].map(|indexes| read_all(&mut readahead, indexes));
+        assert_eq!(actual, [50..100, 100..100, 100..305].map(Some));
     }
 
     #[test]

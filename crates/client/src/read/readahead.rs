@@ -257,7 +257,7 @@ mod tests {
         read_all(&mut readahead, (80..90).chain(20..30).chain(50..60));
         let mut claim_ranges =
             |size_mib| readahead.claim_whole_file(size_mib * MIB, CELL_BYTES, 999 * MIB);
-        assert_eq!(claim_ranges(500), []);
+        assert_eq!(claim_ranges(600), []);
         let expected = [0..20, 30..50, 60..80].map(|range| range.start * MIB..range.end * MIB);
         assert_eq!(claim_ranges(90), expected);
         assert_eq!(claim_ranges(90), []);

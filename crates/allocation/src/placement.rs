@@ -19,6 +19,10 @@ const SUSPICION_DURATION: Duration = Duration::from_secs(3);
 /// Covers the time until the published space reflects a refused bind.
 const REFUSAL_DURATION: Duration = Duration::from_millis(100);
 
+/// The cleaner's victims are at least an eighth garbage. So it still gains zones on the other nodes while
+/// it avoids one node in this many, even with its reserve.
+const AVOIDED_NODE_DIVISOR: usize = 8;
+
 pub(crate) struct PlacementRequest<'a> {
     pub stream: Stream,
     /// Only nodes that have a zone for this class are chosen.
@@ -39,7 +43,8 @@ pub(crate) struct Placer {
     /// Until when each drive that failed or delayed a request is avoided. A delay counts only for its
     /// own stream, because drives serve the streams with different priorities.
     suspected_drives: BTreeMap<(DriveId, Option<Stream>), Instant>,
-    /// The same for each node that did not answer. A bind there would probably fail, so it comes last.
+    /// The same for each node that did not answer in time. It also stays here while it has a slow drive.
+    /// A segment there would probably fail, so it comes last.
     silent_nodes: BTreeMap<NodeId, Instant>,
     /// Until when each node that failed a bind is not asked again, and its error.
     refusals: BTreeMap<NodeId, (Instant, Error)>,
@@ -65,7 +70,10 @@ impl Placer {
         }
         self.usage = usage;
         self.suspected_drives.retain(|_, end_time| now < *end_time);
-        self.silent_nodes.retain(|_, end_time| now < *end_time);
+        self.silent_nodes.retain(|node, end_time| {
+            let mut drives = self.nodes.drives.get(node).into_iter().flatten();
+            now < *end_time || drives.any(|drive| self.usage.slow_drives.contains(drive))
+        });
         self.refusals.retain(|_, (end_time, _)| now < *end_time);
     }
 
@@ -135,6 +143,9 @@ impl Placer {
         &mut self,
         request: &PlacementRequest,
     ) -> Result<Vec<(NodeId, Vec<DriveId>)>, String> {
+        let node_count = self.nodes.drives.len();
+        let are_avoided_nodes_few = node_count - self.count_unavoided_nodes(request.stream)
+            <= node_count / AVOIDED_NODE_DIVISOR;
         let mut candidates = Vec::new();
         for (&node, all_drives) in &self.nodes.drives {
             let mut drives = all_drives.clone();
@@ -151,10 +162,19 @@ impl Placer {
             {
                 continue;
             }
+            let is_postponed = are_avoided_nodes_few
+                && drives
+                    .iter()
+                    .all(|&drive| self.is_avoided(drive, request.stream));
             // All shards see the same counts, and without the noise would choose the same nodes.
             let space = f64::from(zone_count) * self.generator.random_range(0.5..1.0);
             candidates.push((
-                (self.silent_nodes.contains_key(&node), used_share, -space),
+                (
+                    self.silent_nodes.contains_key(&node),
+                    is_postponed,
+                    used_share,
+                    -space,
+                ),
                 node,
                 drives,
             ));

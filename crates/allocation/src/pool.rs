@@ -162,7 +162,7 @@ impl Pool {
             return Condition::Healthy;
         }
         let row_bytes = (self.get_max_width(context) - PARITY_COLUMN_COUNT) * BLOCK_PAYLOAD_BYTES;
-        let busy_backlog = u64::from(self.segments.get_busy_backlog(context));
+        let busy_backlog = u64::from(SegmentSet::get_busy_backlog(context));
         let (mut waiting_row_count, mut has_first_copy) = (0, false);
         for waiter in self
             .waiters

@@ -112,13 +112,14 @@ impl SegmentSet {
     }
 
     /// Returns the backlog at which the next stripe is worth another segment: a quarter cell, which takes
-    /// as long as a seek. Staged stripes are so short that they gain more from sharing that seek.
-    pub fn get_busy_backlog(&self, context: &Context) -> u32 {
-        let cell_block_count = context.placer.map.parameters.max_cell_block_count();
-        match self.stream {
-            Stream::Staging => MAX_BACKLOG_CELL_COUNT * cell_block_count,
-            _ => cell_block_count.div_ceil(4),
-        }
+    /// as long as a seek.
+    pub fn get_busy_backlog(context: &Context) -> u32 {
+        context
+            .placer
+            .map
+            .parameters
+            .max_cell_block_count()
+            .div_ceil(4)
     }
 
     pub fn get_supply(&self, worst: Condition, context: &Context) -> Supply {
@@ -129,7 +130,7 @@ impl SegmentSet {
             supply.segment_count += u64::from(segment.is_active);
             supply.free_bytes += free_bytes;
             supply.writable_bytes += free_bytes * u64::from(segment.phase == Phase::Writable);
-            supply.backlog += u64::from(segment.get_backlog().min(self.get_busy_backlog(context)));
+            supply.backlog += u64::from(segment.get_backlog().min(Self::get_busy_backlog(context)));
         }
         for opening in self
             .openings

@@ -28,7 +28,7 @@ fn light_writers_share_one_segment() {
     let mut model = Model::new(20, 6, 1000, 1);
     for session in 0..512 {
         let request = GrantStripe {
-            length_bytes: 50_000,
+            length_bytes: 4000,
             ..model.build_request(Stream::Staging, session)
         };
         assert!(model.send_request(request).try_recv().unwrap().is_ok());

@@ -5,7 +5,7 @@
 use shinglefs_protocol::segment::{OLDEST_GENERATION, Stream};
 
 /// With fewer free segments per shard, the tails of several generations cost more than they save.
-const MIN_GENERATIONAL_FREE_SEGMENT_COUNT: u64 = 12;
+const MIN_GENERATIONAL_FREE_SEGMENT_COUNT: u64 = 64;
 /// A shard cleans a victim only if it scores at least this fraction of the cluster's best.
 pub const MIN_SCORE_RATIO: f64 = 0.7;
 

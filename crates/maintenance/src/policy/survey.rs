@@ -46,7 +46,7 @@ pub struct Survey {
     pub report: MaintenanceReport,
     /// Scores and segments, best first.
     pub victims: VecDeque<(f64, SegmentId)>,
-    /// The victims that were sealed with a long unwritten tail, the emptiest first. Their score is
+    /// The victims that were sealed with a long unwritten tail or hold sparse bulk data, the emptiest first. Their score is
     /// low because they are young, although their garbage is no sign that the rest will die soon.
     pub tail_victims: VecDeque<SegmentId>,
     /// Staging and narrow segments to rewrite at full width.
@@ -178,9 +178,12 @@ impl Candidates {
         }
         let written_fraction = f64::from(segment.committed_block_count)
             / f64::from(topology.parameters.column_block_count());
-        // Bulk segments tend to die whole, and then need no copy.
-        let is_deferred = matches!(segment.stream, Stream::Bulk(_)) && input.has_writable_segment;
-        if is_sealed && !is_deferred && written_fraction <= MAX_TAIL_VICTIM_WRITTEN_FRACTION {
+        // Bulk data dies in large pieces, so its garbage says as little about the rest as a tail does.
+        let is_sparse = match segment.stream {
+            Stream::Bulk(_) => utilization <= MAX_TAIL_VICTIM_WRITTEN_FRACTION,
+            _ => written_fraction <= MAX_TAIL_VICTIM_WRITTEN_FRACTION,
+        };
+        if is_sealed && is_sparse {
             self.tail_victims.push((1.0 - utilization, id));
         }
         let age = scale_age(

@@ -91,6 +91,12 @@ impl Placer {
         self.nodes.drives.values().filter(is_usable).count()
     }
 
+    /// See [`AVOIDED_NODE_DIVISOR`].
+    pub fn are_avoided_nodes_few(&self, stream: Stream) -> bool {
+        let node_count = self.nodes.drives.len();
+        node_count - self.count_unavoided_nodes(stream) <= node_count / AVOIDED_NODE_DIVISOR
+    }
+
     pub fn suspect_drives(
         &mut self,
         drives: impl IntoIterator<Item = DriveId>,
@@ -150,9 +156,7 @@ impl Placer {
         &mut self,
         request: &PlacementRequest,
     ) -> Result<Vec<(NodeId, Vec<DriveId>)>, String> {
-        let node_count = self.nodes.drives.len();
-        let are_avoided_nodes_few = node_count - self.count_unavoided_nodes(request.stream)
-            <= node_count / AVOIDED_NODE_DIVISOR;
+        let are_avoided_nodes_few = self.are_avoided_nodes_few(request.stream);
         let mut candidates = Vec::new();
         for (&node, all_drives) in &self.nodes.drives {
             let mut drives = all_drives.clone();

@@ -260,8 +260,8 @@ impl Pool {
         let is_last_resort = purpose == Purpose::LastResort;
         let request = PlacementRequest {
             stream: self.stream,
-            // The reserve is never spent on avoiding a drive (I13).
-            class: if is_last_resort {
+            // The reserve is spent on avoiding nodes only if the copies win it back (I13).
+            class: if is_last_resort || placer.are_avoided_nodes_few(self.stream) {
                 self.stream.allocation_class()
             } else {
                 AllocationClass::Foreground

@@ -6,7 +6,7 @@ use std::time::Duration;
 use shinglefs_protocol::grant::{GrantEvent, GrantId, GrantStripe, GrantedStripe};
 use shinglefs_protocol::segment::{Lifetime, Segment, SegmentLayout, Stream};
 use shinglefs_protocol::{
-    DriveId, LeaseEpoch, NodeId, PARITY_COLUMN_COUNT, Result, SegmentId, SessionId,
+    DriveId, Error, LeaseEpoch, NodeId, PARITY_COLUMN_COUNT, Result, SegmentId, SessionId,
 };
 use tokio::time::Instant;
 
@@ -309,6 +309,14 @@ impl SegmentSet {
                 segment.use_time = now;
                 match event {
                     _ if epoch != segment.epoch => {}
+                    // A drive that is this slow has accepted the blocks, so a fence would succeed.
+                    GrantEvent::Failed(Some((
+                        _,
+                        Error::Timeout { .. } | Error::Unavailable { .. },
+                    ))) => {
+                        segment.require_fence(now);
+                        segment.close();
+                    }
                     GrantEvent::Failed(_) => segment.require_fence(now),
                     _ => segment.record_durable_blocks(address.end_block(), now),
                 }

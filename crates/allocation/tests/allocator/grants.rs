@@ -151,3 +151,20 @@ fn reservation_uses_zones_on_few_nodes_only_if_it_accepts_that_width() {
     assert!(is_waiting(model.reserve_segments(0.1, 5)));
     assert!(model.reserve_segments(0.1, 3).is_ok());
 }
+
+#[test]
+fn cleaner_leaves_a_few_slow_nodes_even_at_its_reserve() {
+    let mut model = Model::new(20, 1, 100, 9);
+    set_available_zones(&mut model, 0..20, 0);
+    let slow_drive = model.grant_stripe(Stream::Survivor(0), 0).1.layout.columns[0].drive;
+    for report in &mut model.reports {
+        report.seconds_per_byte = if report.drive == slow_drive {
+            5e-7
+        } else {
+            5e-9
+        };
+    }
+    model.advance_time(TICK);
+    let layout = model.grant_stripe(Stream::Survivor(0), 0).1.layout;
+    assert!(layout.list_drives().all(|drive| drive != slow_drive));
+}

@@ -223,6 +223,8 @@ pub struct MaintenanceReport {
     pub reclaimable_zone_count: u64,
     /// The cleaner's score of the shard's best victim; zero if there is none.
     pub best_victim_score: f64,
+    /// Running copies of victims, each of which holds a destination.
+    pub cleaning_task_count: u64,
 }
 
 /// The map leader's summary of space. It is soft state, at most about a second old.

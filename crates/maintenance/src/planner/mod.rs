@@ -200,6 +200,7 @@ impl Planner {
             get_history: &|segment| self.tasks.get_history(Subject::Segment(segment)),
         };
         self.survey = Survey::new(segments.values().map(|segment| &**segment), &input);
+        self.survey.report.cleaning_task_count = self.tasks.count_tasks(TaskKind::Cleaning) as u64;
         *self.report.lock() = self.survey.report.clone();
         segments.len() as u32
     }
@@ -367,6 +368,10 @@ impl Planner {
             .shards
             .iter()
             .filter(|other| other.shard != self.leader.shard());
+        let other_task_count: u64 = others
+            .clone()
+            .map(|other| other.maintenance.cleaning_task_count)
+            .sum();
         let scores: Vec<_> = others
             .map(|other| other.maintenance.best_victim_score)
             .collect();
@@ -383,8 +388,13 @@ impl Planner {
             .iter()
             .filter(|score| **score >= min_comparable_score)
             .count();
+        // A victim that is being copied has no score, so every shard in turn has the best one.
+        let free_task_count = max_task_count
+            .saturating_sub(other_task_count as usize)
+            .max(1);
         let task_count =
-            compute_task_count(self.get_deficit(), max_task_count, comparable_count + 1);
+            compute_task_count(self.get_deficit(), max_task_count, comparable_count + 1)
+                .min(free_task_count);
         let task_count = task_count.saturating_sub(self.tasks.count_tasks(TaskKind::TailCleaning));
         while self.tasks.count_tasks(TaskKind::Cleaning) < task_count
             && let Some((_, segment)) =

@@ -6,6 +6,8 @@ use shinglefs_protocol::segment::{OLDEST_GENERATION, Stream};
 
 /// With fewer free segments per shard, the tails of several generations cost more than they save.
 const MIN_GENERATIONAL_FREE_SEGMENT_COUNT: u64 = 64;
+/// A copy reads from ten drives while it writes to ten.
+const DRIVES_PER_TASK: usize = 20;
 /// A shard cleans a victim only if it scores at least this fraction of the cluster's best.
 pub const MIN_SCORE_RATIO: f64 = 0.7;
 
@@ -57,15 +59,15 @@ pub fn select_generation(stream: Stream, free_segment_count: u64) -> u8 {
 
 /// Returns the most copy tasks that the whole cluster runs at once.
 ///
-/// Each holds a partly written destination, so the limit follows the capacity in segments. A task
-/// uses ten drives at a time, and the limit always allows as many as occupy all drives.
+/// Each holds a partly written destination, so the limit follows the capacity in segments. It
+/// always allows as many as occupy all drives.
 pub fn compute_max_task_count(
     capacity_segment_count: u64,
     drive_count: usize,
     worker_count: usize,
 ) -> usize {
     ((capacity_segment_count / 512) as usize)
-        .max(drive_count / 10)
+        .max(drive_count / DRIVES_PER_TASK)
         .max(6)
         .min(2 * worker_count)
 }
@@ -124,10 +126,10 @@ mod tests {
 
     #[test]
     fn task_count_rises_with_deficit_up_to_limit() {
-        let max_task_count = compute_max_task_count(768, 60, 20);
+        let max_task_count = compute_max_task_count(768, 120, 20);
         let counts = [0, 1, 5, 500].map(|deficit| compute_task_count(deficit, max_task_count, 4));
         assert_eq!(counts, [0, 1, 2, 2]);
-        assert_eq!(compute_max_task_count(11_592, 1840, 80), 160);
+        assert_eq!(compute_max_task_count(11_592, 1840, 80), 92);
         assert_eq!(compute_max_task_count(12_000_000, 1840, 80), 160);
     }
 }

@@ -54,8 +54,6 @@ pub(crate) struct OpenSegment {
     pub condition: Condition,
     /// Whether the segment is in its stream's set of healthy segments that share no drive.
     pub is_active: bool,
-    /// Whether staged flushes may take up to half of a drive's time.
-    pub has_staging_drive: bool,
     /// The grants that have not ended.
     pub grant_count: usize,
     /// When a writer last had or could expect a grant.
@@ -78,7 +76,6 @@ impl OpenSegment {
             phase: Phase::Writable,
             condition: Condition::Healthy,
             is_active: false,
-            has_staging_drive: false,
             grant_count: 0,
             use_time: now,
             granted_block_count: 0,
@@ -227,10 +224,6 @@ impl OpenSegment {
         if self.get_backlog() == 0 {
             self.progress_time = now;
         }
-        self.has_staging_drive = self
-            .layout
-            .list_drives()
-            .any(|drive| placer.is_staging_drive(drive));
         let is_impaired = now >= self.progress_time + STALL_TIMEOUT
             || self
                 .layout

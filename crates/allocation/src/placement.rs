@@ -9,7 +9,7 @@ use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 use shinglefs_cluster::WritableNodes;
 use shinglefs_protocol::cluster::{ClusterMap, ClusterUsage};
-use shinglefs_protocol::drive::{AllocationClass, get_staging_drives};
+use shinglefs_protocol::drive::AllocationClass;
 use shinglefs_protocol::segment::Stream;
 use shinglefs_protocol::{DriveId, Error, NodeId};
 use tokio::time::Instant;
@@ -135,13 +135,6 @@ impl Placer {
 
     pub fn find_node(&self, drive: DriveId) -> Option<NodeId> {
         Some(self.map.drives.get(&drive)?.node)
-    }
-
-    pub fn is_staging_drive(&self, drive: DriveId) -> bool {
-        let node_drives = self
-            .find_node(drive)
-            .and_then(|node| self.nodes.drives.get(&node));
-        node_drives.is_some_and(|drives| get_staging_drives(drives).contains(&drive))
     }
 
     pub fn lacks_open_zones(&self) -> bool {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use shinglefs_protocol::grant::{GrantEvent, GrantId, GrantStripe, GrantedStripe};
-use shinglefs_protocol::segment::{Lifetime, Segment, SegmentLayout, Stream};
+use shinglefs_protocol::segment::{Segment, SegmentLayout, Stream};
 use shinglefs_protocol::{
     DriveId, Error, LeaseEpoch, NodeId, PARITY_COLUMN_COUNT, Result, SegmentId, SessionId,
 };
@@ -19,8 +19,6 @@ const MAX_BACKLOG_CELL_COUNT: u32 = 4;
 
 /// A bind and a commit take less than this, which is about the time that a drive needs for a cell.
 const OPENING_DURATION: Duration = Duration::from_millis(40);
-
-const STAGING_QUARTERS: u32 = 2;
 
 struct Grant {
     session: SessionId,
@@ -252,14 +250,7 @@ impl SegmentSet {
         };
         let max_backlog = max_cell_count * context.placer.map.parameters.max_cell_block_count();
         let is_ordered = matches!(self.stream, Stream::Survivor(_));
-        let is_burst = self.stream == Stream::Bulk(Lifetime::Short);
         let candidates = self.list_usable_segments(worst).filter(|segment| {
-            // The backlogs then take equally long, so that no segment ends a burst late.
-            let max_backlog = if is_burst && segment.has_staging_drive {
-                max_backlog * STAGING_QUARTERS / 4
-            } else {
-                max_backlog
-            };
             (segment.is_active || is_ordered || worst != Condition::Healthy)
                 && segment.phase == Phase::Writable
                 && segment.get_backlog() < max_backlog

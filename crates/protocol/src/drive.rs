@@ -80,11 +80,6 @@ pub struct BindNodeZone {
     pub stream: Stream,
 }
 
-/// Returns those of a node's sorted drives that take its staging columns while they are not busy.
-pub fn get_staging_drives(node_drives: &[DriveId]) -> &[DriveId] {
-    &node_drives[..node_drives.len() / 6]
-}
-
 /// Appends the payload's blocks. The reply means that they, and all before them, are durable.
 ///
 /// It is refused if a block fails its outer CRC.

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use shinglefs_protocol::drive::{BindNodeZone, DriveReport, get_staging_drives};
+use shinglefs_protocol::drive::{BindNodeZone, DriveReport};
 use shinglefs_protocol::segment::{Lifetime, Stream};
 use shinglefs_protocol::{DriveId, SegmentId};
 use tokio::time::Instant;
@@ -14,6 +14,9 @@ use tokio::time::Instant;
 const RECENT_BIND_DURATION: Duration = Duration::from_secs(1);
 /// A repeated bind gets the same drive until this many other binds have passed.
 const REMEMBERED_BIND_COUNT: usize = 1024;
+
+/// One drive in this many takes a node's staging columns while it is not busy.
+const STAGING_DRIVE_DIVISOR: usize = 6;
 
 struct Bind {
     segment: SegmentId,
@@ -52,7 +55,7 @@ impl DriveChooser {
         let is_sibling = |bind: &&Bind| {
             (bind.segment.shard(), bind.stream) == (request.segment.shard(), request.stream)
         };
-        let staging_drives = get_staging_drives(node_drives);
+        let staging_drives = &node_drives[..node_drives.len() / STAGING_DRIVE_DIVISOR];
         let mut drives = request.drives.clone();
         drives.sort_by_cached_key(|&(drive, is_used)| {
             let report = find_report(drive).unwrap_or_default();

@@ -4,7 +4,8 @@
 
 use shinglefs_protocol::segment::{OLDEST_GENERATION, Stream};
 
-/// With fewer free segments per shard, the tails of several generations cost more than they save.
+/// Three further generations keep three more segments of each shard open. With fewer free segments per
+/// shard, that would take over 5% of the free space from the writers.
 const MIN_GENERATIONAL_FREE_SEGMENT_COUNT: u64 = 64;
 /// A copy reads from ten drives while it writes to ten.
 const DRIVES_PER_TASK: usize = 20;
@@ -111,17 +112,17 @@ mod tests {
 
     #[test]
     fn generation_saturates_at_oldest() {
-        assert_eq!(select_generation(Stream::Staging, 12), 0);
-        assert_eq!(select_generation(Stream::Survivor(0), 12), 1);
+        assert_eq!(select_generation(Stream::Staging, 64), 0);
+        assert_eq!(select_generation(Stream::Survivor(0), 64), 1);
         assert_eq!(
-            select_generation(Stream::Survivor(255), 12),
+            select_generation(Stream::Survivor(255), 64),
             OLDEST_GENERATION
         );
     }
 
     #[test]
     fn survivors_share_one_generation_in_little_free_space() {
-        assert_eq!(select_generation(Stream::Staging, 11), OLDEST_GENERATION);
+        assert_eq!(select_generation(Stream::Staging, 63), OLDEST_GENERATION);
     }
 
     #[test]

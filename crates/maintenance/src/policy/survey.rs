@@ -18,7 +18,8 @@ const MAX_QUEUE_LENGTH: usize = 1024;
 const STAGING_BACKLOG_LIMIT: usize = 2;
 /// A younger narrow segment is not widened, in case placement keeps producing narrow ones.
 const MIN_WIDENING_AGE: Duration = Duration::from_secs(10);
-/// A segment of which at most this fraction is written has a long tail.
+/// A segment of which at most this fraction is written has a long tail. A bulk segment of which at most
+/// as much is live is sparse.
 const MAX_TAIL_VICTIM_WRITTEN_FRACTION: f64 = 0.75;
 
 pub struct SurveyInput<'a> {
@@ -46,8 +47,8 @@ pub struct Survey {
     pub report: MaintenanceReport,
     /// Scores and segments, best first.
     pub victims: VecDeque<(f64, SegmentId)>,
-    /// The victims that were sealed with a long unwritten tail or hold sparse bulk data, the emptiest first. Their score is
-    /// low because they are young, although their garbage is no sign that the rest will die soon.
+    /// The victims that were sealed with a long unwritten tail or hold sparse bulk data, the emptiest first.
+    /// Their score is low because they are young, although their garbage is no sign that the rest will die soon.
     pub tail_victims: VecDeque<SegmentId>,
     /// Staging and narrow segments to rewrite at full width.
     pub conversions: VecDeque<SegmentId>,
@@ -357,7 +358,7 @@ mod tests {
     }
 
     #[test]
-    fn survey_lists_sealed_segments_with_long_tails_and_bulk_ones_only_when_nothing_is_writable() {
+    fn survey_lists_sealed_segments_with_long_tails_or_sparse_bulk_data() {
         let mut segments =
             [(1, 0.6), (2, 0.9), (3, 0.3), (4, 0.1), (5, 0.2)].map(|(id, written)| {
                 let mut segment = create_segment(id, 10, written / 2.0);
@@ -368,12 +369,9 @@ mod tests {
         segments[2].write_clock_bytes = 1000;
         segments[3].state = SegmentState::Shared;
         segments[4].stream = Stream::Bulk(Default::default());
+        segments[4].committed_block_count = segments[1].committed_block_count;
         let survey = run_survey(&create_map(12), &segments, |_| {});
         assert_eq!(list_victims(&survey).last(), Some(&3));
-        assert_eq!(survey.tail_victims, [3, 1].map(SegmentId));
-        let survey = run_survey(&create_map(12), &segments, |input| {
-            input.has_writable_segment = false
-        });
         assert_eq!(survey.tail_victims, [5, 3, 1].map(SegmentId));
     }
 

@@ -186,7 +186,7 @@ async fn torn_stripe_seals_the_segment_once_earlier_stripes_are_committed() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn concurrent_requests_get_distinct_stripes_of_one_segment_and_duplicates_get_the_same() {
+async fn concurrent_requests_get_distinct_stripes_of_shared_segments_and_duplicates_get_the_same() {
     let cluster = TestCluster::start(3).await;
     let mount = cluster.create_mount("mount").await;
     let requests = join_all((0..4).map(|_| build_request(&mount, SHARD, Stream::Staging))).await;
@@ -196,13 +196,15 @@ async fn concurrent_requests_get_distinct_stripes_of_one_segment_and_duplicates_
         .map(|request| mount.cluster.call_shard(request));
     let results = join_all(calls).await;
     assert!(results.chunks(2).all(|pair| pair[0] == pair[1]));
-    let blocks = results
+    let stripes = results
         .into_iter()
-        .map(|result| result.unwrap().address.first_block);
-    assert_eq!(BTreeSet::from_iter(blocks), BTreeSet::from_iter(0..4));
+        .map(|result| result.unwrap().address)
+        .map(|address| (address.segment, address.first_block));
+    assert_eq!(BTreeSet::from_iter(stripes).len(), 4);
+    // Four blocks are half a cell, and each quarter gets a segment of three columns.
     assert_eq!(
         cluster.sum_drive_reports(|report| report.open_zone_count),
-        3
+        6
     );
 }
 

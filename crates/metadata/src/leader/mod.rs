@@ -61,7 +61,7 @@ use lock_queue::LockQueues;
 const SHARD_CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// Extent moves in flight. Other commands and all reads wait while they are applied.
 const MAX_PENDING_MOVE_COUNT: usize = 1024;
-/// Removing this many extents blocks the shard for a few milliseconds.
+/// Other commands and all reads wait while these are removed.
 const MAX_REMOVED_EXTENT_COUNT: u32 = 4096;
 
 struct SoftState {

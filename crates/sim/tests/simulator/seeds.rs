@@ -1,6 +1,6 @@
 //! A quick fixed set of seeds. `docs/testing.md` shows how to run more.
 
-use shinglefs_sim::run_seed;
+use shinglefs_sim::{run_liveness_seed, run_seed};
 
 #[test]
 fn seed_replays_exactly() {
@@ -30,4 +30,10 @@ fn fixed_seeds_keep_all_promises_and_cover_maintenance() {
             "no seed covers {event}"
         );
     }
+}
+
+#[test]
+fn no_call_stalls_beside_slow_nodes_while_space_is_ample() {
+    let outcome = run_liveness_seed(3, None);
+    assert!(outcome.event_counts["call of 0 s"] > 5000);
 }

@@ -192,6 +192,8 @@ async fn cross_shard_renames_stay_atomic_and_ordered_across_failovers() {
 async fn delay_removal(cluster: &TestCluster, directory: InodeId) {
     let holder = cluster.create_mount("holder").await;
     holder.get_attributes(directory).await.unwrap();
+    // An unanswered recall delays the removal until the lease expires.
+    cluster.network.isolate_host("holder");
 }
 
 #[tokio::test(start_paused = true)]

@@ -6,6 +6,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use shinglefs_buffer::prefetch_bytes;
 use shinglefs_protocol::{
     BLOCK_PAYLOAD_BYTES, BLOCK_SIZE_BYTES, MAX_DATA_COLUMN_COUNT, PARITY_COLUMN_COUNT, SegmentId,
 };
@@ -48,26 +49,150 @@ impl PieceCursor<'_> {
         }
     }
 
-    /// Returns a cell that has one block for each of the `trailers`.
-    fn interleave_trailers(mut self, trailers: Bytes) -> Vec<Bytes> {
-        let mut cell = Vec::with_capacity(2 * trailers.len() / TRAILER_BYTES + 16);
+    fn prefetch_block(&self) {
+        if let Some(piece) = self.pieces.first() {
+            prefetch_bytes(&piece[self.offset..piece.len().min(self.offset + BLOCK_PAYLOAD_BYTES)]);
+        }
+    }
+
+    /// Appends one block to `cell` for each of the `trailers`.
+    fn interleave_trailers(mut self, trailers: Bytes, cell: &mut Vec<Bytes>) {
         for start in (0..trailers.len()).step_by(TRAILER_BYTES) {
             self.advance(BLOCK_PAYLOAD_BYTES, |piece, range| {
                 cell.push(piece.slice(range))
             });
             cell.push(trailers.slice(start..start + TRAILER_BYTES));
         }
-        cell
     }
 }
 
-/// Returns the k+2 cells, of `cell_block_count` blocks each, that store the concatenated `pieces`.
-///
-/// The bytes are laid out contiguously, cell 0 first, and padded with zeros. Each cell is the
-/// concatenation of its buffers.
-///
-/// # Panics
-/// If `data_column_count` is outside `1..=8` or the pieces exceed the payload of the data cells.
+/// Encodes a stripe in steps of about a millisecond, between which an async caller can yield.
+pub struct StripeEncoder<'a> {
+    segment: SegmentId,
+    code: &'static Code,
+    remaining_blocks: Range<u32>,
+    /// One for each data cell.
+    cursors: Vec<PieceCursor<'a>>,
+    cells: Vec<Vec<Bytes>>,
+}
+
+impl<'a> StripeEncoder<'a> {
+    /// Prepares the k+2 cells, of `cell_block_count` blocks each, that store the concatenated `pieces`.
+    /// The bytes are laid out contiguously, cell 0 first, and padded with zeros.
+    ///
+    /// # Panics
+    /// If `data_column_count` is outside `1..=8` or the pieces exceed the payload of the data cells.
+    pub fn new(
+        segment: SegmentId,
+        first_block: u32,
+        cell_block_count: u32,
+        data_column_count: u8,
+        pieces: &'a [Bytes],
+    ) -> Self {
+        let code = Code::get(data_column_count)
+            .unwrap_or_else(|| panic!("data_column_count={data_column_count} is outside 1..=8"));
+        let data_cell_count = usize::from(data_column_count);
+        let cell_payload_bytes = cell_block_count as usize * BLOCK_PAYLOAD_BYTES;
+        let length_bytes: usize = pieces.iter().map(Bytes::len).sum();
+        assert!(
+            length_bytes <= data_cell_count * cell_payload_bytes,
+            "{segment}: length_bytes={length_bytes} exceeds {data_cell_count} cells of {cell_payload_bytes} bytes"
+        );
+
+        let mut next_cursor = PieceCursor { pieces, offset: 0 };
+        let mut cursors = Vec::with_capacity(data_cell_count);
+        for _ in 0..data_cell_count {
+            cursors.push(next_cursor);
+            next_cursor.advance(cell_payload_bytes, |_, _| {});
+        }
+        Self {
+            segment,
+            code,
+            remaining_blocks: first_block..first_block + cell_block_count,
+            cursors,
+            cells: vec![Vec::new(); data_cell_count + PARITY_COLUMN_COUNT],
+        }
+    }
+
+    /// Encodes the blocks of one parity buffer. Returns whether any remain.
+    pub fn encode_step(&mut self) -> bool {
+        let block_count = self
+            .remaining_blocks
+            .len()
+            .min(PARITY_BUFFER_BYTES / BLOCK_SIZE_BYTES);
+        let first_block = self.remaining_blocks.start;
+        let end_block = first_block + block_count as u32;
+        let (cell_starts, data_cell_count) = (self.cursors.clone(), self.cursors.len());
+        let create_trailers = |_| Vec::with_capacity(block_count * TRAILER_BYTES);
+        let mut trailers: Vec<Vec<u8>> = (0..data_cell_count).map(create_trailers).collect();
+        let mut parity_buffers: [Vec<u8>; PARITY_COLUMN_COUNT] =
+            std::array::from_fn(|_| Vec::with_capacity(block_count * BLOCK_SIZE_BYTES));
+        let mut parity = [[0; BLOCK_SIZE_BYTES]; PARITY_COLUMN_COUNT];
+        let tile_block_count = block_count.min(TILE_BLOCK_COUNT as usize);
+        let mut tile_bytes =
+            Vec::with_capacity(data_cell_count * tile_block_count * BLOCK_SIZE_BYTES);
+        let get_address = |column: usize, block| BlockAddress {
+            segment: self.segment,
+            column: column as u8,
+            block,
+        };
+
+        for tile_start in (first_block..end_block).step_by(TILE_BLOCK_COUNT as usize) {
+            let tile = tile_start..end_block.min(tile_start.saturating_add(TILE_BLOCK_COUNT));
+            tile_bytes.clear();
+            for (column, (trailers, cursor)) in
+                trailers.iter_mut().zip(&mut self.cursors).enumerate()
+            {
+                for index in tile.clone() {
+                    cursor.advance(BLOCK_PAYLOAD_BYTES, |piece, range| {
+                        tile_bytes.extend_from_slice(&piece[range]);
+                    });
+                    cursor.prefetch_block();
+                    tile_bytes.extend_from_slice(&[0; TRAILER_BYTES]);
+                    let block = tile_bytes.last_chunk_mut().expect("a block was appended");
+                    write_hash(get_address(column, index), block);
+                    write_outer_trailer(get_address(column, index), block);
+                    trailers.extend_from_slice(&block[BLOCK_PAYLOAD_BYTES..]);
+                }
+            }
+            let (blocks, _) = tile_bytes.as_chunks::<BLOCK_SIZE_BYTES>();
+            for (row, index) in tile.clone().enumerate() {
+                let mut data: [&[u8]; MAX_DATA_COLUMN_COUNT] = Default::default();
+                for (block, column_blocks) in data.iter_mut().zip(blocks.chunks(tile.len())) {
+                    *block = &column_blocks[row];
+                }
+                self.code
+                    .compute_parity(&data[..data_cell_count], &mut parity);
+                for (column, (buffer, block)) in
+                    (data_cell_count..).zip(parity_buffers.iter_mut().zip(&mut parity))
+                {
+                    write_outer_trailer(get_address(column, index), block);
+                    buffer.extend_from_slice(block);
+                }
+            }
+        }
+
+        let (data_cells, parity_cells) = self.cells.split_at_mut(data_cell_count);
+        for ((cell, start), trailers) in data_cells.iter_mut().zip(cell_starts).zip(trailers) {
+            start.interleave_trailers(trailers.into(), cell);
+        }
+        for (cell, buffer) in parity_cells.iter_mut().zip(parity_buffers) {
+            cell.push(buffer.into());
+        }
+        self.remaining_blocks.start = end_block;
+        !self.remaining_blocks.is_empty()
+    }
+
+    /// Encodes the remaining blocks. Each cell is the concatenation of its buffers.
+    pub fn into_cells(mut self) -> Vec<Vec<Bytes>> {
+        while !self.remaining_blocks.is_empty() {
+            self.encode_step();
+        }
+        self.cells
+    }
+}
+
+/// Runs a [`StripeEncoder`] to completion.
 pub fn encode_stripe(
     segment: SegmentId,
     first_block: u32,
@@ -75,76 +200,12 @@ pub fn encode_stripe(
     data_column_count: u8,
     pieces: &[Bytes],
 ) -> Vec<Vec<Bytes>> {
-    let code = Code::get(data_column_count)
-        .unwrap_or_else(|| panic!("data_column_count={data_column_count} is outside 1..=8"));
-    let data_cell_count = usize::from(data_column_count);
-    let cell_payload_bytes = cell_block_count as usize * BLOCK_PAYLOAD_BYTES;
-    let length_bytes: usize = pieces.iter().map(Bytes::len).sum();
-    assert!(
-        length_bytes <= data_cell_count * cell_payload_bytes,
-        "{segment}: length_bytes={length_bytes} exceeds {data_cell_count} cells of {cell_payload_bytes} bytes"
-    );
-
-    let mut next_cursor = PieceCursor { pieces, offset: 0 };
-    let mut cell_starts = Vec::with_capacity(data_cell_count);
-    for _ in 0..data_cell_count {
-        cell_starts.push(next_cursor);
-        next_cursor.advance(cell_payload_bytes, |_, _| {});
-    }
-    let mut cursors = cell_starts.clone();
-    let cell_bytes = cell_block_count as usize * BLOCK_SIZE_BYTES;
-    let create_trailers = |_| Vec::with_capacity(cell_block_count as usize * TRAILER_BYTES);
-    let mut trailers: Vec<Vec<u8>> = (0..data_cell_count).map(create_trailers).collect();
-    let mut parity_cells: [Vec<Vec<u8>>; PARITY_COLUMN_COUNT] = std::array::from_fn(|_| {
-        let starts = (0..cell_bytes).step_by(PARITY_BUFFER_BYTES);
-        starts
-            .map(|start| Vec::with_capacity(PARITY_BUFFER_BYTES.min(cell_bytes - start)))
-            .collect()
-    });
-    let mut parity = [[0; BLOCK_SIZE_BYTES]; PARITY_COLUMN_COUNT];
-    let tile_block_count = TILE_BLOCK_COUNT.min(cell_block_count) as usize;
-    let mut tile_bytes = Vec::with_capacity(data_cell_count * tile_block_count * BLOCK_SIZE_BYTES);
-
-    let end_block = first_block + cell_block_count;
-    for tile_start in (first_block..end_block).step_by(TILE_BLOCK_COUNT as usize) {
-        let tile = tile_start..end_block.min(tile_start.saturating_add(TILE_BLOCK_COUNT));
-        let get_address = |column: usize, block| BlockAddress {
-            segment,
-            column: column as u8,
-            block,
-        };
-        tile_bytes.clear();
-        for (column, (trailers, cursor)) in trailers.iter_mut().zip(&mut cursors).enumerate() {
-            for index in tile.clone() {
-                cursor.advance(BLOCK_PAYLOAD_BYTES, |piece, range| {
-                    tile_bytes.extend_from_slice(&piece[range]);
-                });
-                tile_bytes.extend_from_slice(&[0; TRAILER_BYTES]);
-                let block = tile_bytes.last_chunk_mut().expect("a block was appended");
-                write_hash(get_address(column, index), block);
-                write_outer_trailer(get_address(column, index), block);
-                trailers.extend_from_slice(&block[BLOCK_PAYLOAD_BYTES..]);
-            }
-        }
-        let (blocks, _) = tile_bytes.as_chunks::<BLOCK_SIZE_BYTES>();
-        for (row, index) in tile.clone().enumerate() {
-            let mut data: [&[u8]; MAX_DATA_COLUMN_COUNT] = Default::default();
-            for (block, column_blocks) in data.iter_mut().zip(blocks.chunks(tile.len())) {
-                *block = &column_blocks[row];
-            }
-            code.compute_parity(&data[..data_cell_count], &mut parity);
-            let buffer_index =
-                (index - first_block) as usize * BLOCK_SIZE_BYTES / PARITY_BUFFER_BYTES;
-            for (column, (cell, block)) in
-                (data_cell_count..).zip(parity_cells.iter_mut().zip(&mut parity))
-            {
-                write_outer_trailer(get_address(column, index), block);
-                cell[buffer_index].extend_from_slice(block);
-            }
-        }
-    }
-    std::iter::zip(cell_starts, trailers)
-        .map(|(cursor, trailers)| cursor.interleave_trailers(trailers.into()))
-        .chain(parity_cells.map(|cell| cell.into_iter().map(Bytes::from).collect()))
-        .collect()
+    StripeEncoder::new(
+        segment,
+        first_block,
+        cell_block_count,
+        data_column_count,
+        pieces,
+    )
+    .into_cells()
 }

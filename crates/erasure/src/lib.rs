@@ -18,5 +18,5 @@ pub use block::{
     create_placeholder, extract_payload, find_crc_failure, is_placeholder, verify_block,
 };
 pub use digest::{ColumnDigest, DIGEST_BYTES, find_wrong_parity};
-pub use encode::encode_stripe;
+pub use encode::{StripeEncoder, encode_stripe};
 pub use reconstruct::reconstruct_column;

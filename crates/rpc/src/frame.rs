@@ -9,8 +9,9 @@
 
 use std::io::{self, IoSlice};
 
-use bytes::{BufMut, Bytes};
+use bytes::{BufMut, Bytes, BytesMut};
 use serde::Serialize;
+use shinglefs_buffer::allocate_aligned;
 use shinglefs_protocol::{Error, PROTOCOL_VERSION, Result, codec};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 
@@ -215,11 +216,18 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
         Header::decode(&bytes)
     }
 
-    /// Returns the body and the payload that follow `header`.
+    /// Returns the body and the payload that follow `header`. A request's payload is aligned, so
+    /// that a drive writes it without a copy.
     pub async fn read_content(&mut self, header: &Header) -> io::Result<(Bytes, Bytes)> {
         self.limit.wait_for_turn(header.payload_bytes).await;
-        let body = self.read_bytes(header.body_bytes).await?;
-        Ok((body, self.read_bytes(header.payload_bytes).await?))
+        let body = self
+            .read_bytes(header.body_bytes, BytesMut::with_capacity)
+            .await?;
+        let allocate = match (header.kind, header.payload_bytes) {
+            (FrameKind::Request, 1..) => allocate_aligned,
+            _ => BytesMut::with_capacity,
+        };
+        Ok((body, self.read_bytes(header.payload_bytes, allocate).await?))
     }
 
     /// Discards the body and the payload that follow `header`, without allocating.
@@ -232,8 +240,12 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
         Ok(())
     }
 
-    async fn read_bytes(&mut self, length_bytes: usize) -> io::Result<Bytes> {
-        let mut buffer = Vec::with_capacity(length_bytes).limit(length_bytes);
+    async fn read_bytes(
+        &mut self,
+        length_bytes: usize,
+        allocate: fn(usize) -> BytesMut,
+    ) -> io::Result<Bytes> {
+        let mut buffer = allocate(length_bytes).limit(length_bytes);
         while buffer.has_remaining_mut() {
             if self.reader.read_buf(&mut buffer).await? == 0 {
                 return Err(io::ErrorKind::UnexpectedEof.into());

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use shinglefs_cluster::ClusterClient;
-use shinglefs_erasure::encode_stripe;
+use shinglefs_erasure::StripeEncoder;
 use shinglefs_protocol::cluster::DriveHealth;
 use shinglefs_protocol::drive::{AppendBlocks, IoClass};
 use shinglefs_protocol::grant::GrantedStripe;
@@ -69,13 +69,17 @@ pub(crate) async fn append_stripe(
         address,
     } = guard.stripe.clone();
     let first_block = address.first_block;
-    let mut cells = encode_stripe(
+    let mut encoder = StripeEncoder::new(
         layout.id,
         first_block,
         address.cell_block_count,
         layout.data_column_count(),
         &buffers,
     );
+    while encoder.encode_step() {
+        tokio::task::yield_now().await;
+    }
+    let mut cells = encoder.into_cells();
     drop(buffers);
     let mut unsent_cells = FuturesUnordered::from_iter(cells.iter_mut().map(track_payload));
     let mut outstanding = BTreeSet::from_iter(layout.list_drives());

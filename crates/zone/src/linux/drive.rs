@@ -14,6 +14,7 @@ use std::path::{Path, PathBuf};
 use bytes::{Buf, Bytes, BytesMut};
 use rustix::fs::OFlags;
 use rustix::io::Errno;
+use shinglefs_buffer::{allocate_aligned, is_aligned};
 use shinglefs_protocol::{BLOCK_SIZE_BYTES, ZoneId};
 
 use super::kernel::{self, SequentialZone, read_queue_limit};
@@ -36,17 +37,38 @@ pub(crate) struct BlockDrive {
     write_buffer: BytesMut,
 }
 
-fn allocate_aligned_buffer(length_bytes: usize) -> BytesMut {
-    let mut buffer = BytesMut::zeroed(length_bytes + BLOCK_SIZE_BYTES);
-    buffer.advance(buffer.as_ptr().align_offset(BLOCK_SIZE_BYTES));
-    buffer.truncate(length_bytes);
+fn allocate_aligned_zeros(length_bytes: usize) -> BytesMut {
+    let mut buffer = allocate_aligned(length_bytes);
+    buffer.resize(length_bytes, 0);
     buffer
+}
+
+/// Reads until `buffer`, which starts at `position` of `file`, has `length_bytes`.
+fn fill_buffer(
+    file: &File,
+    position: u64,
+    buffer: &mut BytesMut,
+    length_bytes: usize,
+) -> io::Result<()> {
+    while let filled_bytes = buffer.len()
+        && filled_bytes < length_bytes
+    {
+        let target = &mut buffer.spare_capacity_mut()[..length_bytes - filled_bytes];
+        let read_bytes = match rustix::io::pread(file, target, position + filled_bytes as u64) {
+            Ok(([], _)) => return Err(io::ErrorKind::UnexpectedEof.into()),
+            Err(Errno::INTR) => 0,
+            result => result?.0.len(),
+        };
+        // SAFETY: `pread` has initialized the first `read_bytes` of the spare capacity.
+        unsafe { buffer.set_len(filled_bytes + read_bytes) };
+    }
+    Ok(())
 }
 
 /// Returns zeros for the part of the signature area that precedes the sequential `zones`.
 fn allocate_signature_buffer(zones: &[SequentialZone]) -> BytesMut {
     let conventional_bytes = zones.first().map_or(0, |zone| zone.start_bytes);
-    allocate_aligned_buffer(conventional_bytes.min(SIGNATURE_AREA_BYTES) as usize)
+    allocate_aligned_zeros(conventional_bytes.min(SIGNATURE_AREA_BYTES) as usize)
 }
 
 /// Zeroes the superblocks in the conventional zones of `path`, if it is a zoned block device.
@@ -125,7 +147,7 @@ impl BlockDrive {
             geometry,
             active_zone_count: active_zones.count() as u32,
             zones,
-            write_buffer: allocate_aligned_buffer(request_block_count * BLOCK_SIZE_BYTES),
+            write_buffer: allocate_aligned_zeros(request_block_count * BLOCK_SIZE_BYTES),
         })
     }
 
@@ -151,9 +173,24 @@ impl BlockDrive {
         result.map_err(|error| ZoneError::from_io(operation, &self.path, error))
     }
 
+    /// Writes large aligned buffers in place, and merges the others in `write_buffer`.
     fn write_requests(&mut self, mut position: u64, buffers: &[Bytes]) -> io::Result<()> {
         let mut filled_length = 0;
         for mut source in buffers.iter().map(|buffer| &buffer[..]) {
+            if source.len() >= self.write_buffer.len()
+                && is_aligned(source)
+                && is_aligned(&self.write_buffer[..filled_length])
+            {
+                let copied = &self.write_buffer[..std::mem::take(&mut filled_length)];
+                for request in [copied]
+                    .into_iter()
+                    .chain(source.chunks(self.write_buffer.len()))
+                {
+                    self.file.write_all_at(request, position)?;
+                    position += request.len() as u64;
+                }
+                continue;
+            }
             while !source.is_empty() {
                 let length = source.len().min(self.write_buffer.len() - filled_length);
                 source.copy_to_slice(&mut self.write_buffer[filled_length..][..length]);
@@ -181,12 +218,10 @@ impl BlockDrive {
         // Some drives refuse to read beyond the write pointer.
         let written_bytes = descriptor.report.write_pointer_bytes;
         let written_length = length_bytes.min(written_bytes.saturating_sub(offset_bytes) as usize);
-        let mut buffer = allocate_aligned_buffer(length_bytes);
-        let (written_part, unwritten_part) = buffer.split_at_mut(written_length);
-        unwritten_part.fill(FILLER_BYTE);
-        self.file
-            .read_exact_at(written_part, descriptor.start_bytes + offset_bytes)
-            .ok()?;
+        let mut buffer = allocate_aligned(length_bytes);
+        let position = descriptor.start_bytes + offset_bytes;
+        fill_buffer(&self.file, position, &mut buffer, written_length).ok()?;
+        buffer.resize(length_bytes, FILLER_BYTE);
         (descriptor.report.condition != ZoneCondition::Offline).then(|| buffer.freeze())
     }
 

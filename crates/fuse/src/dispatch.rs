@@ -1,15 +1,15 @@
 //! Runs requests, and abandons those whose caller has received a signal.
 //!
 //! Invariant: a FUSE thread never waits for the cluster or for another request. It polls a request
-//! once, which answers whatever is cached or sends its RPC, and otherwise leaves it to the runtime.
+//! once, which answers whatever is cached or queues its RPC, and otherwise leaves it to the runtime.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::{Errno, RequestId};
+use futures::FutureExt;
 use shinglefs_protocol::session::SESSION_TIMEOUT;
-use shinglefs_rpc::run_chained;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
@@ -27,6 +27,14 @@ pub enum RequestKind {
     Repeatable,
     /// It may still take effect, and fails with `EIO`.
     Mutation,
+}
+
+/// Polls `task` once on this thread, and spawns it unless that completes it.
+pub fn poll_or_spawn(task: impl Future<Output = ()> + Send + 'static) {
+    let mut task = Box::pin(task);
+    if task.as_mut().now_or_never().is_none() {
+        tokio::spawn(task);
+    }
 }
 
 pub struct Dispatcher {
@@ -53,7 +61,7 @@ impl Dispatcher {
             RequestKind::Repeatable => Errno::EINTR,
             RequestKind::Mutation => Errno::EIO,
         };
-        run_chained(async move {
+        poll_or_spawn(async move {
             let abandonment = async {
                 // Keeps all shorter requests away from the shared table.
                 sleep(INTERRUPT_TIMEOUT).await;

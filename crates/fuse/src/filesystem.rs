@@ -18,7 +18,6 @@ use rustix::fs::OFlags;
 use shinglefs_client::SeekTarget;
 use shinglefs_protocol::InodeId;
 use shinglefs_protocol::file::{Attributes, FileLock, RemoveEntry, RenameMode};
-use shinglefs_rpc::run_chained;
 
 use crate::attributes::AttributeChange;
 use crate::capabilities::{KernelFeatures, request_capabilities};
@@ -26,6 +25,7 @@ use crate::convert::{
     RequestResult, has_flag, to_bytes, to_entry_error, to_file_kind, to_new_inode,
 };
 use crate::dispatch::RequestKind::{Mutation, Repeatable};
+use crate::dispatch::poll_or_spawn;
 use crate::entries::NewContent;
 use crate::files::OpenRequest;
 use crate::locks::{create_flock, create_range_lock, send_conflict, set_lock};
@@ -466,7 +466,7 @@ impl Filesystem for FuseFilesystem {
                 services.dispatcher.runtime.enter(),
                 services.lost_stores.clone(),
             );
-            run_chained(async move { open.close_file(&lost_stores).await });
+            poll_or_spawn(async move { open.close_file(&lost_stores).await });
         }
     }
 

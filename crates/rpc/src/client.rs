@@ -33,7 +33,7 @@ use crate::frame::{
 };
 use crate::link::RateLimit;
 use crate::relay::{RelayTable, relay_call};
-use crate::{ChainedTask, Connection, Network, spawn_chained};
+use crate::{Connection, Network};
 
 /// Covers connecting, authentication and the version exchange.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -157,14 +157,7 @@ impl RpcClient {
         }
         let calls = Arc::new(CallTable::default());
         let connection = run_channel(self.network.clone(), address.clone(), calls.clone());
-        let task = match traffic_class {
-            TrafficClass::Control => spawn_chained(connection),
-            // Large frames are encrypted on several threads at once.
-            TrafficClass::Bulk => {
-                let task = AbortOnDropHandle::new(tokio::spawn(connection));
-                spawn_chained(async { drop(task.await) })
-            }
-        };
+        let task = AbortOnDropHandle::new(tokio::spawn(connection));
         let channel = Arc::new(Channel {
             address: address.clone(),
             calls,
@@ -182,7 +175,7 @@ pub(crate) type Reply = Result<(Bytes, Bytes)>;
 pub(crate) struct Channel {
     address: Address,
     calls: Arc<CallTable>,
-    task: ChainedTask<()>,
+    task: AbortOnDropHandle<()>,
 }
 
 impl Channel {

@@ -5,7 +5,6 @@
 //! A call is sent at most once; retries are the caller's decision.
 
 mod admission;
-mod chain;
 mod client;
 mod credentials;
 mod frame;
@@ -17,7 +16,6 @@ mod router;
 mod server;
 mod tls;
 
-pub use chain::{ChainedTask, run_chained, spawn_chained};
 pub use client::RpcClient;
 pub use credentials::{Authority, CertificateInfo, Credentials, CredentialsError};
 pub use frame::{MAX_BODY_BYTES, MAX_PAYLOAD_BYTES};

@@ -6,11 +6,6 @@
 //!   verifies a certificate.
 //! - Encryption ends after the handshake only if both ends ask for that.
 
-mod aead;
-mod handshake;
-mod record;
-mod stream;
-
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
@@ -18,25 +13,27 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use futures::{FutureExt, future};
 use parking_lot::Mutex;
-use rustls::client::{Resumption, UnbufferedClientConnection};
+use rustls::client::Resumption;
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::{CertificateDer, ServerName};
-use rustls::server::{UnbufferedServerConnection, WebPkiClientVerifier};
-use rustls::{ClientConfig, RootCertStore, ServerConfig, Side};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{ClientConfig, RootCertStore, ServerConfig, SupportedCipherSuite};
 use shinglefs_protocol::Address;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::watch;
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-use self::handshake::{Endpoint, perform_handshake};
-use self::record::convert_error;
-use self::stream::RecordStream;
 use crate::credentials::SERVER_NAME;
 use crate::{
     CertificateInfo, CertificateSerial, Connection, Credentials, CredentialsError, Handshake, Link,
     Listener, Network, Stream,
 };
 
+/// rustls reads at most one 16 KiB record per call, so a buffer beneath it saves system calls.
+const SOCKET_READ_BUFFER_BYTES: usize = 128 << 10;
+/// Ciphertext that rustls accumulates for one vectored write.
+const SEND_BUFFER_BYTES: usize = 256 << 10;
 /// Large enough for all mounts of a cluster to reconnect at once. The kernel may cap it.
 const LISTEN_BACKLOG: u32 = 4096;
 
@@ -70,13 +67,26 @@ struct TlsConfigs {
     server: Arc<ServerConfig>,
 }
 
+/// Returns AES-GCM from the library that is faster on this CPU: AWS-LC uses VAES only together with
+/// AVX-512, and ring only with 256-bit vectors (`journal/rpc.md`).
+fn list_cipher_suites() -> Vec<SupportedCipherSuite> {
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("vaes") && !is_x86_feature_detected!("avx512vl") {
+        use rustls::crypto::ring::cipher_suite::{
+            TLS13_AES_128_GCM_SHA256, TLS13_AES_256_GCM_SHA384,
+        };
+        return vec![TLS13_AES_128_GCM_SHA256, TLS13_AES_256_GCM_SHA384];
+    }
+    vec![
+        aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256,
+        aws_lc_rs::cipher_suite::TLS13_AES_256_GCM_SHA384,
+    ]
+}
+
 impl TlsConfigs {
     fn new(credentials: &Credentials, encryption: Encryption) -> Result<Self, CredentialsError> {
         let provider = Arc::new(CryptoProvider {
-            cipher_suites: vec![
-                aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256,
-                aws_lc_rs::cipher_suite::TLS13_AES_256_GCM_SHA384,
-            ],
+            cipher_suites: list_cipher_suites(),
             ..aws_lc_rs::default_provider()
         });
         let mut roots = RootCertStore::empty();
@@ -92,7 +102,6 @@ impl TlsConfigs {
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_root_certificates(roots.clone())
             .with_client_auth_cert(chain.clone(), credentials.key.clone_key())?;
-        client.enable_secret_extraction = true;
         client.resumption = Resumption::disabled();
         client.alpn_protocols = alpn_protocols.clone();
 
@@ -103,7 +112,6 @@ impl TlsConfigs {
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(verifier)
             .with_single_cert(chain, credentials.key.clone_key())?;
-        server.enable_secret_extraction = true;
         server.send_tls13_tickets = 0;
         server.alpn_protocols = alpn_protocols;
 
@@ -167,20 +175,17 @@ impl TlsNetwork {
     }
 
     async fn accept_stream(&self, socket: TcpStream) -> io::Result<Connection> {
-        let config = self.configs.lock().server.clone();
-        let endpoint = UnbufferedServerConnection::new(config).map_err(convert_error)?;
-        self.create_connection(socket, endpoint, Side::Server).await
+        let acceptor = TlsAcceptor::from(self.configs.lock().server.clone());
+        let mut stream = acceptor.accept(prepare_socket(socket)?).await?;
+        stream.get_mut().1.set_buffer_limit(Some(SEND_BUFFER_BYTES));
+        self.create_connection(stream.into()).await
     }
 
-    async fn create_connection(
-        &self,
-        socket: TcpStream,
-        endpoint: impl Endpoint<Data: Send + 'static>,
-        side: Side,
-    ) -> io::Result<Connection> {
-        socket.set_nodelay(true)?;
-        let session = perform_handshake(socket, endpoint).await?;
-        let peer = CertificateInfo::parse(&session.peer_certificate)
+    async fn create_connection(&self, stream: TlsStream<Socket>) -> io::Result<Connection> {
+        let (_, session) = stream.get_ref();
+        let is_cleartext = session.alpn_protocol() == Some(ALPN_CLEARTEXT);
+        let certificate = session.peer_certificates().and_then(<[_]>::first);
+        let peer = CertificateInfo::parse(certificate.ok_or(io::ErrorKind::PermissionDenied)?)
             .map_err(io::Error::other)?
             .peer;
         let create_revocation_error = move || {
@@ -201,10 +206,10 @@ impl TlsNetwork {
             }
             create_revocation_error()
         };
-        let stream: Box<dyn Stream> = if session.alpn_protocol.as_deref() == Some(ALPN_CLEARTEXT) {
-            Box::new(end_encryption(session.stream, side).await?)
+        let stream: Box<dyn Stream> = if is_cleartext {
+            Box::new(end_encryption(stream).await?)
         } else {
-            Box::new(session.stream)
+            Box::new(stream)
         };
         Ok(Connection {
             stream,
@@ -215,23 +220,27 @@ impl TlsNetwork {
     }
 }
 
+type Socket = BufReader<TcpStream>;
+
+fn prepare_socket(socket: TcpStream) -> io::Result<Socket> {
+    socket.set_nodelay(true)?;
+    Ok(BufReader::with_capacity(SOCKET_READ_BUFFER_BYTES, socket))
+}
+
 /// Returns the socket beneath `stream`. The server sends the last encrypted byte and waits for the
 /// client's first cleartext byte, so neither end's TLS buffers can hold cleartext.
-async fn end_encryption<Data>(
-    mut stream: RecordStream<TcpStream, Data>,
-    side: Side,
-) -> io::Result<TcpStream> {
-    match side {
-        Side::Server => {
+async fn end_encryption(stream: TlsStream<Socket>) -> io::Result<TcpStream> {
+    match stream {
+        TlsStream::Server(mut stream) => {
             stream.write_u8(0).await?;
             stream.flush().await?;
-            let mut socket = stream.into_socket();
+            let mut socket = stream.into_inner().0.into_inner();
             socket.read_u8().await?;
             Ok(socket)
         }
-        Side::Client => {
+        TlsStream::Client(mut stream) => {
             stream.read_u8().await?;
-            let mut socket = stream.into_socket();
+            let mut socket = stream.into_inner().0.into_inner();
             socket.write_u8(0).await?;
             Ok(socket)
         }
@@ -241,12 +250,12 @@ async fn end_encryption<Data>(
 #[async_trait]
 impl Network for TlsNetwork {
     async fn connect(&self, address: &str) -> io::Result<Connection> {
-        let socket = TcpStream::connect(address).await?;
-        let config = self.configs.lock().client.clone();
+        let socket = prepare_socket(TcpStream::connect(address).await?)?;
+        let connector = TlsConnector::from(self.configs.lock().client.clone());
         let server_name = ServerName::try_from(SERVER_NAME).expect("the name is a valid DNS name");
-        let endpoint =
-            UnbufferedClientConnection::new(config, server_name).map_err(convert_error)?;
-        self.create_connection(socket, endpoint, Side::Client).await
+        let mut stream = connector.connect(server_name, socket).await?;
+        stream.get_mut().1.set_buffer_limit(Some(SEND_BUFFER_BYTES));
+        self.create_connection(stream.into()).await
     }
 
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {

@@ -43,6 +43,7 @@ impl OpenRequest {
 pub struct FileHandles {
     pub client: Client,
     pub features: KernelFeatures,
+    pub is_page_cache_bypassed: bool,
     pub nodes: Arc<Nodes>,
     pub entries: Arc<Entries>,
     pub attributes: Arc<InodeAttributes>,
@@ -169,7 +170,9 @@ impl FileHandles {
     /// cached append at a page boundary.
     fn select_mode(&self, file: &File, flags: OpenFlags) -> HandleMode {
         let is_direct = match (self.features.is_direct_handle_mappable, flags.acc_mode()) {
-            (true, _) => has_flag(flags, OFlags::DIRECT) || file.is_volatile(),
+            (true, _) => {
+                self.is_page_cache_bypassed || has_flag(flags, OFlags::DIRECT) || file.is_volatile()
+            }
             (false, OpenAccMode::O_RDONLY) => false,
             (false, OpenAccMode::O_WRONLY) => true,
             (false, OpenAccMode::O_RDWR) => has_flag(flags, OFlags::APPEND),

@@ -59,6 +59,10 @@ pub struct MountOptions {
     /// The kernel's readahead for read-only opens. Only root can raise it above 128 KiB.
     /// A page fault in a mapping reads as much, so it should take a fraction of a seek.
     pub readahead_bytes: usize,
+    /// Whether `read` bypasses the page cache, which makes large reads about a quarter faster
+    /// (`journal/host-cost.md`). Off, because each small read then is a request, and processes share no
+    /// pages. Turn it on for a mount whose files are each read once, in calls of 128 KiB or more.
+    pub is_page_cache_bypassed: bool,
     /// The memory for the data of writes that wait for the write buffer.
     pub stalled_write_bytes: usize,
     /// Where such data waits above `stalled_write_bytes`, in unnamed files.
@@ -78,6 +82,7 @@ impl Default for MountOptions {
             thread_count: std::thread::available_parallelism()
                 .map_or(2, |count| count.get().clamp(2, 8)),
             readahead_bytes: 512 << 10,
+            is_page_cache_bypassed: false,
             stalled_write_bytes: 64 << 20,
             // `/tmp` is often in memory.
             spill_directory: std::env::var_os("TMPDIR")

@@ -56,6 +56,7 @@ impl Services {
             files: FileHandles {
                 client: client.clone(),
                 features: kernel.features,
+                is_page_cache_bypassed: options.is_page_cache_bypassed,
                 nodes: nodes.clone(),
                 entries: entries.clone(),
                 attributes: attributes.clone(),

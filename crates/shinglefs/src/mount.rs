@@ -158,6 +158,7 @@ async fn serve_mount(
         (options.readahead_bytes / config.cluster.scale.get() as usize).max(8 << 10);
     options.is_privileged_content_allowed =
         settings.allow_setuid == Some(true) && !arguments.flags.is_privileged_content_denied;
+    options.is_page_cache_bypassed = settings.direct_io == Some(true);
     options.is_read_only = arguments.flags.is_read_only;
     options.is_execution_denied = arguments.flags.is_execution_denied;
     options.source = arguments.source.clone();

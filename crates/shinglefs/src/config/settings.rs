@@ -189,6 +189,8 @@ pub struct MountSettings {
     pub read_buffer: Option<Size>,
     /// See `MountOptions::is_privileged_content_allowed`.
     pub allow_setuid: Option<bool>,
+    /// See `MountOptions::is_page_cache_bypassed`.
+    pub direct_io: Option<bool>,
 }
 
 /// A memory budget's default, and the size below which its user cannot overlap its I/O.

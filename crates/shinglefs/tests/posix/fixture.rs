@@ -115,6 +115,20 @@ impl Workspace<'_> {
         self.mounts[mount].path.join(self.name).join(relative_path)
     }
 
+    /// Starts a further mount, with `settings` as its `mount_settings`.
+    pub fn start_mount(&self, settings: toml::Table) -> Result<Mount> {
+        let [default_path, config_path] =
+            ["mount.toml", "custom.toml"].map(|name| self.fixture.config_directory.join(name));
+        let mut config: toml::Table = std::fs::read_to_string(default_path)?.parse()?;
+        config.insert("mount_settings".into(), settings.into());
+        std::fs::write(&config_path, config.to_string())?;
+        Mount::start(
+            config_path,
+            self.fixture.directory.path().join(self.name),
+            false,
+        )
+    }
+
     /// Opens a file for reading and writing, and creates it if it is absent.
     pub fn open_writable(&self, mount: usize, relative_path: &str) -> io::Result<File> {
         let mut options = File::options();

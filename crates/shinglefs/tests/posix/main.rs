@@ -4,6 +4,7 @@
 
 mod appends;
 mod data;
+mod direct_io;
 mod fixture;
 mod limits;
 mod locks;
@@ -56,6 +57,7 @@ fn main() -> ExitCode {
             shared_mapping_is_written_back_and_private_mapping_is_not,
             holes_are_punched_and_found_on_other_mount,
         ],
+        direct_io: [reads_bypass_page_cache_and_mappings_work],
         appends: [
             concurrent_appends_lose_and_split_no_record,
             appends_of_several_requests_lose_and_reorder_no_byte,

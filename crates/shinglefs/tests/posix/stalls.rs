@@ -7,7 +7,6 @@ use anyhow::{Context, Result, ensure};
 use rustix::process::Pid;
 
 use crate::fixture::{Workspace, assert_same_bytes, read_all, run_threads, wait_until};
-use crate::mount::Mount;
 
 const WRITER_COUNT: usize = 160;
 /// One request, at any alignment.
@@ -30,16 +29,7 @@ pub fn stalled_writers_delay_no_reader_and_stay_within_memory(workspace: &Worksp
         .cluster
         .as_ref()
         .context("the nodes run elsewhere")?;
-    let [default_path, config_path] =
-        ["mount.toml", "stalling.toml"].map(|name| fixture.config_directory.join(name));
-    let mut config: toml::Table = fs::read_to_string(default_path)?.parse()?;
-    config["mount_settings"] = toml::toml! { write_buffer = "32MiB" }.into();
-    fs::write(&config_path, config.to_string())?;
-    let mount = Mount::start(
-        config_path,
-        fixture.directory.path().join("stalling"),
-        false,
-    )?;
+    let mount = workspace.start_mount(toml::toml! { write_buffer = "32MiB" })?;
     let directory = mount.path.join(workspace.name).join("a");
 
     let create_file = |index: usize| File::create_new(directory.join(index.to_string()));

@@ -1,4 +1,4 @@
-//! Memory operations on bulk data, whose cost is that of cache misses (`journal/host-cost.md`).
+//! Buffers that pass between a socket and a drive without a copy.
 
 use bytes::{Buf, BufMut, BytesMut};
 
@@ -17,21 +17,6 @@ pub fn allocate_aligned(capacity_bytes: usize) -> BytesMut {
     buffer.put_bytes(0, buffer.as_ptr().align_offset(ALIGNMENT_BYTES));
     buffer.advance(buffer.len());
     buffer
-}
-
-/// Starts to load `data` into the cache. Hardware prefetchers stop at each 4 KiB boundary.
-#[inline]
-#[cfg_attr(not(target_arch = "x86_64"), expect(unused_variables))]
-pub fn prefetch_bytes(data: &[u8]) {
-    #[cfg(target_arch = "x86_64")]
-    {
-        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
-        const CACHE_LINE_BYTES: usize = 64;
-        for line in data.chunks(CACHE_LINE_BYTES) {
-            // SAFETY: every x86-64 CPU has SSE, and a prefetch has no visible effect.
-            unsafe { _mm_prefetch::<_MM_HINT_T1>(line.as_ptr().cast()) }
-        }
-    }
 }
 
 #[cfg(test)]

@@ -6,7 +6,6 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use shinglefs_buffer::prefetch_bytes;
 use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, BLOCK_SIZE_BYTES, Error, FORMAT_VERSION, SegmentId};
 use twox_hash::XxHash3_64;
 
@@ -85,20 +84,10 @@ fn verify_outer_trailer(address: BlockAddress, block: &Block) -> bool {
         && block[CRC_OFFSET..] == compute_crc(address, block)
 }
 
-/// Returns block `index`, and starts to load a later one while the caller computes its checksum.
-fn get_block_and_prefetch(blocks: &[u8], index: usize) -> Option<&Block> {
-    let blocks: &[Block] = blocks.as_chunks().0;
-    if let Some(later_block) = blocks.get(index + 2) {
-        prefetch_bytes(later_block);
-    }
-    blocks.get(index)
-}
-
 /// Returns the index of the first of `blocks`, which start at `first`, that fails its outer CRC.
 pub fn find_crc_failure(first: BlockAddress, blocks: &[u8]) -> Option<u32> {
-    let blocks = (0..).map_while(|index| get_block_and_prefetch(blocks, index));
-    let failure = (first.block..)
-        .zip(blocks)
+    let mut blocks = (first.block..).zip(blocks.as_chunks().0);
+    let failure = blocks
         .find(|&(block, bytes)| !verify_outer_trailer(BlockAddress { block, ..first }, bytes));
     failure.map(|(block, _)| block)
 }
@@ -165,7 +154,7 @@ fn take_verified_part(
         block: first.block.wrapping_add(index as u32),
         ..first
     };
-    let block = get_block_and_prefetch(blocks, index);
+    let block = blocks.as_chunks().0.get(index);
     if !block.is_some_and(|block| verify_hash(address, block)) {
         return Err(CorruptBlock { address });
     }

@@ -6,7 +6,6 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use shinglefs_buffer::prefetch_bytes;
 use shinglefs_protocol::{
     BLOCK_PAYLOAD_BYTES, BLOCK_SIZE_BYTES, MAX_DATA_COLUMN_COUNT, PARITY_COLUMN_COUNT, SegmentId,
 };
@@ -46,12 +45,6 @@ impl PieceCursor<'_> {
             if !range.is_empty() {
                 consume(piece, range);
             }
-        }
-    }
-
-    fn prefetch_block(&self) {
-        if let Some(piece) = self.pieces.first() {
-            prefetch_bytes(&piece[self.offset..piece.len().min(self.offset + BLOCK_PAYLOAD_BYTES)]);
         }
     }
 
@@ -147,7 +140,6 @@ impl<'a> StripeEncoder<'a> {
                     cursor.advance(BLOCK_PAYLOAD_BYTES, |piece, range| {
                         tile_bytes.extend_from_slice(&piece[range]);
                     });
-                    cursor.prefetch_block();
                     tile_bytes.extend_from_slice(&[0; TRAILER_BYTES]);
                     let block = tile_bytes.last_chunk_mut().expect("a block was appended");
                     write_hash(get_address(column, index), block);

@@ -1,0 +1,50 @@
+# The CPU cost on each host
+
+## Problem
+
+T9 and T10 are bound by the CPU. One mount should save and restore 5 GB/s at 1.0 CPU s/GB. Two private mechanisms, a TLS record layer
+([rpc.md](rpc.md)) and an executor of task chains ([latency-floors.md](latency-floors.md)), were to stay only if they gain 10% on a workload.
+
+## Method
+
+An otherwise idle virtual machine with 32 vCPUs of an AMD EPYC with VAES and without AVX-512, which had first written and deleted about 90 GB
+on tmpfs. One release binary had a switch for each variant. The variants ran in turn, three times, each on a new cluster without drive timing.
+Reads go through another mount and are verified. There were two series, on two such machines. Figures are medians, and ranges are in parentheses.
+Runs of equal settings differed by up to 20%, most after the deletion of a large cluster, so differences under 10% are uncertain.
+
+- **Four mounts:** `local up --mounts 4`; 64 ranks of 64 MiB, one checkpoint and one restore.
+- **One mount:** 256 MiB zones; 8 ranks of 224 MiB; the mean of the second and third checkpoint or restore. Its CPU time is the mount's alone.
+
+## Attempts
+
+| Change | Own effect | Decision |
+|---|---|---|
+| Plain tokio tasks for chains | Creates 4.5 (4.5-6.5) to 6.2 (6.1-7.1) thousand/s; stats 20.8 to 22.9; small writes 2.1 to 2.9. The chains ran first in each round, which probably explains their loss: with rustls they gave 6.6, 24.8 and 2.5 | Chains removed |
+| The private record layer for that of rustls | One mount: save 3.75 (3.39-3.85) to 4.02 (3.80-4.08) GB/s, restore 4.44 to 4.79; CPU 2.57 to 2.26 and 1.87 to 1.67 s/GB. Four mounts: save 3.25 to 3.50, restore 5.08 to 5.58, but no gain in the first series | Removed: 7% to just under 10% |
+| `direct_io` | Restore on four mounts 5.06 (4.78-5.08) to 6.42 (6.27-6.82) GB/s, and 5.8 to 4.4 CPU s/GB in total. One mount 4.44 to 5.38 | A setting. It is off because the mode is fixed at `open`, before the size of the reads is known |
+| A backlog of 16 cells for each segment instead of 4 | Save on four mounts 3.25 to 3.91 (3.63-4.17) GB/s | Needs a check with drive timing |
+| 16 unsent stripes instead of 4 | 3.25 to 3.22 GB/s | Rejected |
+| Non-temporal copies into the write buffer and of parity | One mount: 2.31 to 2.32 CPU s/GB | Rejected |
+| Software prefetch in the encoder, the CRC check and the hash check | With those copies 2.32 to 2.14, so it was kept at first. Alone, 2.43 to 2.57 | Rejected |
+| Prefetch in the TLS copy | 2.14 to 2.28 | Rejected |
+| No purge of freed memory | Save 2.14 to 2.08, restore 1.55 to 1.55. So a pool of the mount's buffers would gain little | Rejected |
+| Preallocated drive files, as CephFS has | Four mounts: 5.6 against about 6.0 CPU s/GB in total | Rejected: it only changes the emulator |
+| A yield after each 8 MiB of encoding | 2.14 to 2.20, within the noise | Kept: a stripe no longer holds a worker for its 64 MiB |
+| Aligned payloads; real drives write them in place and read without zeroing | Not measured: tmpfs does not use this path | Kept. The allocator retains freed memory, so there is no separate pool |
+
+The mutex of `Client::balance_buffers` was below 0.015 s/GB in a profile on another machine. The CRC check on append took 0.15 s/GB there.
+
+## Result
+
+| | Commit 8881a29 | With these decisions | CephFS |
+|---|---|---|---|
+| Four mounts: save, GB/s; total CPU s/GB | 4.71 (4.21-4.81); 5.6 | 3.20 (2.81-3.30); 7.1 | 1.86 (1.84-2.00); 13.7 |
+| Restore | 5.72 (5.37-5.81); 5.2 | 5.06 (4.78-5.08); 5.8 | 2.91 (2.65-3.06); 7.7 |
+| One stream: write; read, GB/s | 1.39; 1.56 | 1.17; 1.08 | 0.55; 0.62 |
+| Small writes with `fsync`; small reads, thousand/s | 3.2; 8.9 | 2.6; 8.0 | 1.3; 1.4 |
+| Create; stat; rename; unlink, thousand/s | 7.0; 27.2; 6.5; 7.8 | 5.9; 20.2; 5.7; 6.5 | 3.5; 2.0; 1.4; 1.3 |
+| One mount: save, GB/s; its CPU s/GB | 3.15; 1.84 | 3.75; 2.57 | |
+| Restore | 4.73; 1.57 | 4.44; 1.87 | |
+
+The targets are missed, and most rows are worse than at 8881a29. The record layer and the backlog limit explain about two thirds of the loss
+in saves. The rest is unexplained. No local change reduced the cost; one fused pass for copy, hash, parity and encryption was not tried.

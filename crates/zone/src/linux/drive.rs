@@ -65,6 +65,42 @@ fn fill_buffer(
     Ok(())
 }
 
+/// Writes large aligned buffers in place, and merges the others in `write_buffer`.
+fn write_requests(
+    file: &File,
+    write_buffer: &mut [u8],
+    mut position: u64,
+    buffers: &[Bytes],
+) -> io::Result<()> {
+    let mut filled_length = 0;
+    for mut source in buffers.iter().map(|buffer| &buffer[..]) {
+        if source.len() >= write_buffer.len()
+            && is_aligned(source)
+            && is_aligned(&write_buffer[..filled_length])
+        {
+            let copied = &write_buffer[..std::mem::take(&mut filled_length)];
+            for request in [copied]
+                .into_iter()
+                .chain(source.chunks(write_buffer.len()))
+            {
+                file.write_all_at(request, position)?;
+                position += request.len() as u64;
+            }
+            continue;
+        }
+        while !source.is_empty() {
+            let length = source.len().min(write_buffer.len() - filled_length);
+            source.copy_to_slice(&mut write_buffer[filled_length..][..length]);
+            filled_length += length;
+            if filled_length == write_buffer.len() {
+                file.write_all_at(write_buffer, position)?;
+                position += std::mem::take(&mut filled_length) as u64;
+            }
+        }
+    }
+    file.write_all_at(&write_buffer[..filled_length], position)
+}
+
 /// Returns zeros for the part of the signature area that precedes the sequential `zones`.
 fn allocate_signature_buffer(zones: &[SequentialZone]) -> BytesMut {
     let conventional_bytes = zones.first().map_or(0, |zone| zone.start_bytes);
@@ -173,40 +209,6 @@ impl BlockDrive {
         result.map_err(|error| ZoneError::from_io(operation, &self.path, error))
     }
 
-    /// Writes large aligned buffers in place, and merges the others in `write_buffer`.
-    fn write_requests(&mut self, mut position: u64, buffers: &[Bytes]) -> io::Result<()> {
-        let mut filled_length = 0;
-        for mut source in buffers.iter().map(|buffer| &buffer[..]) {
-            if source.len() >= self.write_buffer.len()
-                && is_aligned(source)
-                && is_aligned(&self.write_buffer[..filled_length])
-            {
-                let copied = &self.write_buffer[..std::mem::take(&mut filled_length)];
-                for request in [copied]
-                    .into_iter()
-                    .chain(source.chunks(self.write_buffer.len()))
-                {
-                    self.file.write_all_at(request, position)?;
-                    position += request.len() as u64;
-                }
-                continue;
-            }
-            while !source.is_empty() {
-                let length = source.len().min(self.write_buffer.len() - filled_length);
-                source.copy_to_slice(&mut self.write_buffer[filled_length..][..length]);
-                filled_length += length;
-                if filled_length == self.write_buffer.len() {
-                    self.file.write_all_at(&self.write_buffer, position)?;
-                    position += std::mem::take(&mut filled_length) as u64;
-                }
-            }
-        }
-        self.file
-            .write_all_at(&self.write_buffer[..filled_length], position)
-    }
-}
-
-impl BlockDrive {
     /// After `None`, call [`Self::explain_read_failure`].
     pub fn read_bytes(
         &self,
@@ -280,7 +282,12 @@ impl Zones for BlockDrive {
     ) -> Result<(), ZoneError> {
         let length_bytes = sum_lengths(buffers);
         let descriptor = self.zones[zone.0 as usize];
-        if let Err(error) = self.write_requests(descriptor.start_bytes + offset_bytes, buffers) {
+        if let Err(error) = write_requests(
+            &self.file,
+            &mut self.write_buffer,
+            descriptor.start_bytes + offset_bytes,
+            buffers,
+        ) {
             return self.complete_command("write", zone, Err(error));
         }
         let write_pointer_bytes = offset_bytes + length_bytes;
@@ -317,5 +324,35 @@ impl Zones for BlockDrive {
     fn change_zone(&mut self, zone: ZoneId, action: ZoneAction) -> Result<(), ZoneError> {
         let result = kernel::change_zone(&self.file, &self.zones[zone.0 as usize], action);
         self.complete_command("change a zone of", zone, result)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, RngCore, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn mixed_aligned_and_unaligned_buffers_are_written_in_order() {
+        let mut generator = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let mut write_buffer = allocate_aligned_zeros(2 * BLOCK_SIZE_BYTES);
+        for _ in 0..200 {
+            let buffers = Vec::from_iter((0..6).map(|_| {
+                let mut buffer =
+                    allocate_aligned_zeros(generator.random_range(1..6) * BLOCK_SIZE_BYTES);
+                generator.fill_bytes(&mut buffer);
+                buffer
+                    .freeze()
+                    .slice(usize::from(generator.random_bool(0.2))..)
+            }));
+            let (file, expected) = (tempfile::tempfile().unwrap(), buffers.concat());
+            write_requests(&file, &mut write_buffer, BLOCK_BYTES, &buffers).unwrap();
+            let mut actual = allocate_aligned(expected.len() + 1);
+            let error =
+                fill_buffer(&file, BLOCK_BYTES, &mut actual, expected.len() + 1).unwrap_err();
+            assert_eq!(error.kind(), io::ErrorKind::UnexpectedEof);
+            assert!(actual == expected);
+        }
     }
 }

@@ -19,13 +19,13 @@ Runs of equal settings differed by up to 20%, most after the deletion of a large
 
 | Change | Own effect | Decision |
 |---|---|---|
-| Plain tokio tasks for chains | Creates 4.5 (4.5-6.5) to 6.2 (6.1-7.1) thousand/s; stats 20.8 to 22.9; small writes 2.1 to 2.9. The chains ran first in each round, which probably explains their loss: with rustls they gave 6.6, 24.8 and 2.5 | Chains removed |
-| The private record layer for that of rustls | One mount: save 3.75 (3.39-3.85) to 4.02 (3.80-4.08) GB/s, restore 4.44 to 4.79; CPU 2.57 to 2.26 and 1.87 to 1.67 s/GB. Four mounts: save 3.25 to 3.50, restore 5.08 to 5.58, but no gain in the first series | Removed: 7% to just under 10% |
+| Plain tokio tasks for chains | Creates 4.5 (4.5-6.5) to 6.2 (6.1-7.1) thousand/s; stats 20.8 to 22.9; small writes 2.1 to 2.9. The chains ran first in each round, which probably explains their loss: with rustls they gave 6.6, 24.8 and 2.5 | Chains removed by commit d4a2e6d |
+| The private record layer for that of rustls | One mount: save 3.75 (3.39-3.85) to 4.02 (3.80-4.08) GB/s, restore 4.44 to 4.79; CPU 2.57 to 2.26 and 1.87 to 1.67 s/GB. Four mounts: save 3.25 to 3.50, restore 5.08 to 5.58, but no gain in the first series | Removed by commit cc0c74e: 7% to just under 10% |
 | `direct_io` | Restore on four mounts 5.06 (4.78-5.08) to 6.42 (6.27-6.82) GB/s, and 5.8 to 4.4 CPU s/GB in total. One mount 4.44 to 5.38 | A setting. It is off because the mode is fixed at `open`, before the size of the reads is known |
 | A backlog of 16 cells for each segment instead of 4 | Save on four mounts 3.25 to 3.91 (3.63-4.17) GB/s | Needs a check with drive timing |
 | 16 unsent stripes instead of 4 | 3.25 to 3.22 GB/s | Rejected |
 | Non-temporal copies into the write buffer and of parity | One mount: 2.31 to 2.32 CPU s/GB | Rejected |
-| Software prefetch in the encoder, the CRC check and the hash check | With those copies 2.32 to 2.14, so it was kept at first. Alone, 2.43 to 2.57 | Rejected |
+| Software prefetch in the encoder, the CRC check and the hash check | With those copies 2.32 to 2.14, so it was kept at first. Alone, 2.43 to 2.57 | Rejected (commit 89509db has it) |
 | Prefetch in the TLS copy | 2.14 to 2.28 | Rejected |
 | No purge of freed memory | Save 2.14 to 2.08, restore 1.55 to 1.55. So a pool of the mount's buffers would gain little | Rejected |
 | Preallocated drive files, as CephFS has | Four mounts: 5.6 against about 6.0 CPU s/GB in total | Rejected: it only changes the emulator |

@@ -30,6 +30,8 @@ None was kept. Not tried: ranking victims by the zones that they free on the nod
 
 `slow-nodes` is 45% full. Only rounds with slow data drives stalled. Segments that one drive had stalled counted as overload, so hedges got no segment. And with nothing writable, the cleaner
 chose the slow node for its empty zones, and then ran at its speed. With both changed, 7 calls took over 4 s instead of 27, and the longest 7.7 s instead of 9.9 s. That is one run of each at a load average of 95.
+The load matters as much: on 3c4cb58, without those changes, the same seed passes at a load of about 30, and its longest operation takes 3.9 s. Seed 2 passes too. Seed 3 stalls for 11.4 s beside drives
+that are five times slower, at a load of up to 78. Of eight failed simulator seeds, seven still fail there.
 
 ## Rack outages
 

@@ -187,6 +187,11 @@ impl Allocator {
             return;
         }
         self.next_eviction_time = now + EVICTION_INTERVAL;
+        // A writer may commit only after a further stripe, which would wait for these slots for ever.
+        let segments = self.pools.values().flat_map(|pool| pool.segments.iter());
+        let written_segments = segments.filter(|segment| segment.is_awaiting_commits());
+        let tasks = written_segments.map(|segment| Task::FinishZones(segment.layout.clone()));
+        self.context.tasks.extend(tasks);
         let segments = self
             .pools
             .values_mut()

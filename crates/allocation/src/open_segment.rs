@@ -135,6 +135,11 @@ impl OpenSegment {
         self.phase == Phase::Closed && self.grant_count == 0 && now >= self.min_seal_time
     }
 
+    /// Whether no further append is expected, and only commits delay the seal.
+    pub fn is_awaiting_commits(&self) -> bool {
+        self.phase == Phase::Closed && self.grant_count > 0 && self.get_backlog() == 0
+    }
+
     pub fn close(&mut self) {
         self.phase = Phase::Closed;
     }

@@ -9,6 +9,8 @@ use shinglefs_protocol::{DriveId, LeaseEpoch, SegmentId};
 pub enum Task {
     Open(OpenTask),
     Fence(FenceTask),
+    /// Finishes the zones of a segment that still accepts commits. It is repeated, so it may fail.
+    FinishZones(SegmentLayout),
     Seal(Vec<SegmentId>),
 }
 

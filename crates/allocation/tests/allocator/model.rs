@@ -153,6 +153,7 @@ impl Model {
                     let results = (0..task.layout.columns.len() as u32).map(Ok).collect();
                     self.allocator.finish_fence(task, results);
                 }
+                Task::FinishZones(_) => {}
                 Task::Seal(segments) => self
                     .tables
                     .open_segments

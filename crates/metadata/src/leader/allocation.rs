@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use shinglefs_allocation::{Allocator, FenceTask, OpenTask, Reply, Task};
-use shinglefs_protocol::drive::{BindNodeZone, FenceZone};
+use shinglefs_protocol::drive::{BindNodeZone, FenceZone, FinishZone};
 use shinglefs_protocol::grant::{GrantStripe, GrantedStripe, ReportGrants, ReserveSpace};
 use shinglefs_protocol::maintenance::SealSegment;
 use shinglefs_protocol::segment::{SegmentLayout, SegmentState};
@@ -35,6 +35,7 @@ impl ShardLeader {
             match task {
                 Task::Open(task) => self.spawn_in_term(self.clone().open_segment(task)),
                 Task::Fence(task) => self.spawn_in_term(self.clone().fence_segment(task)),
+                Task::FinishZones(layout) => self.spawn_in_term(self.clone().finish_zones(layout)),
                 Task::Seal(segments) => self.spawn_in_term(self.clone().seal_segments(segments)),
             }
         }
@@ -176,6 +177,15 @@ impl ShardLeader {
         let results = join_all(task.layout.columns.clone().into_iter().map(fence_zone)).await;
         tracing::debug!(segment = %task.layout.id, ?results, "fenced a segment");
         self.change_allocator(|allocator| allocator.finish_fence(task, results));
+    }
+
+    async fn finish_zones(self: Arc<Self>, layout: SegmentLayout) -> Vec<Result<()>> {
+        let finish_zone = async |location| {
+            let request = FinishZone { location };
+            self.call_drive(request.location.drive, &request, self.config.bind_timeout)
+                .await
+        };
+        join_all(layout.columns.into_iter().map(finish_zone)).await
     }
 
     async fn seal_segments(self: Arc<Self>, segments: Vec<SegmentId>) {

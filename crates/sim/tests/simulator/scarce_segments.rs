@@ -3,7 +3,11 @@
 use std::time::Duration;
 
 use shinglefs_client::Client;
-use shinglefs_protocol::InodeId;
+use shinglefs_protocol::drive::IoClass;
+use shinglefs_protocol::segment::{Lifetime, SegmentState, Stream};
+use shinglefs_protocol::{InodeId, ShardId};
+use shinglefs_segment::SegmentWriter;
+use shinglefs_session::Sessions;
 use shinglefs_sim::files::{
     create_directory_on, create_path, generate_content, read_file, remove_path, write_file,
 };
@@ -119,5 +123,27 @@ fn writers_finish_and_survive_a_kill_while_open_zones_are_exhausted() {
     cluster.cut_power(first_host + 1);
     for task in tasks.into_iter().step_by(2) {
         cluster.wait_for_task("a surviving writer", task);
+    }
+}
+
+#[test]
+fn uncommitted_stripes_do_not_keep_the_open_zones_that_their_writer_needs() {
+    const SEGMENT_COUNT: usize = 12;
+    let mut options = ClusterOptions::default();
+    options.data_geometry.max_open_zone_count = 8;
+    options.data_geometry.zone_size_bytes = 64 << 10;
+    let mut cluster = Cluster::start(1, options);
+    let _pieces = cluster.run_on_client(0, async |client| {
+        let column_bytes = client.cluster().get_map().parameters.column_payload_bytes() as usize;
+        let pieces = vec![vec![1; SEGMENT_COUNT * 8 * column_bytes].into()];
+        let writer = SegmentWriter::new(Sessions::new(client.cluster().clone()));
+        let stream = Stream::Bulk(Lifetime::Long);
+        let write = writer.write_pieces(ShardId(0), stream, IoClass::Write, pieces);
+        write.await.unwrap()
+    });
+    let segments = cluster.run_on_admin(async |auditor| auditor.audit_segments().await);
+    assert!(segments.len() >= SEGMENT_COUNT);
+    for segment in segments {
+        assert_eq!(segment.state, SegmentState::Shared);
     }
 }

@@ -1,7 +1,10 @@
 //! Reads a column past the codewords that cannot be decoded.
 //!
-//! Invariant: a block counts as lost only if every drive has either answered, or is unreadable in
-//! the cluster map and listed in the loss. Any other failure fails the read.
+//! Invariants:
+//! - A block counts as lost only if every drive has either answered, or is unreadable in the cluster
+//!   map and listed in the loss. Any other failure fails the read.
+//! - No block counts as lost while more than two columns are absent or corrupt throughout. A faulty
+//!   controller or firmware causes that too, and the bytes return with its repair.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -18,7 +21,7 @@ use shinglefs_protocol::drive::{ColumnLocation, IoClass, ReadBlocks};
 use shinglefs_protocol::loss::{ColumnLoss, append_range};
 use shinglefs_protocol::maintenance::ReportDamagedColumn;
 use shinglefs_protocol::segment::{GetSegment, Segment, SegmentLayout};
-use shinglefs_protocol::{BLOCK_SIZE_BYTES, Error, PARITY_COLUMN_COUNT, Result};
+use shinglefs_protocol::{BLOCK_SIZE_BYTES, Error, PARITY_COLUMN_COUNT, Result, SegmentId};
 
 use super::{STEP_TIMEOUT, Worker};
 use crate::query::{query_shard, run_with_timeout};
@@ -58,6 +61,15 @@ impl Worker {
     }
 }
 
+fn check_erasure_count(segment: SegmentId, column_count: usize) -> Result<()> {
+    if column_count > PARITY_COLUMN_COUNT {
+        let reason =
+            format!("{column_count} columns of {segment} are absent or corrupt throughout");
+        return Err(Error::Unavailable { reason });
+    }
+    Ok(())
+}
+
 impl Salvage<'_> {
     async fn decode_column(&self, column: u8) -> Result<(Bytes, ColumnLoss)> {
         let (layout, map) = (&self.segment.layout, self.cluster.get_map());
@@ -71,10 +83,8 @@ impl Salvage<'_> {
             .partition(|(_, zone)| map.get_drive_health(zone.drive).is_readable());
         let absent_columns =
             (absent_zones.iter()).filter(|(_, zone)| layout.columns.contains(zone));
-        if absent_columns.count() > PARITY_COLUMN_COUNT {
-            let reason = format!("{segment} lacks more than {PARITY_COLUMN_COUNT} columns");
-            return Err(Error::Unavailable { reason });
-        }
+        let absent_count = absent_columns.count();
+        check_erasure_count(segment, absent_count)?;
         let reads =
             (present_zones.iter()).map(|&(column, zone)| self.read_valid_blocks(column, zone));
         let sources = try_join_all(reads).await?;
@@ -119,10 +129,54 @@ impl Salvage<'_> {
             }
         }
         if !loss.blocks.is_empty() {
+            let probes = (present_zones.iter())
+                .filter(|(_, zone)| layout.columns.contains(zone))
+                .map(|&(column, zone)| self.is_corrupt_throughout(column, zone));
+            let results = try_join_all(probes).await?;
+            let corrupt_count = results.iter().filter(|is_corrupt| **is_corrupt).count();
+            check_erasure_count(segment, absent_count + corrupt_count)?;
             tracing::error!(%segment, column, blocks = ?loss.blocks, "blocks cannot be decoded");
             loss.absent_zones = absent_zones;
         }
         Ok((output.into(), loss))
+    }
+
+    async fn read_blocks(&self, location: ColumnLocation, blocks: Range<u32>) -> Result<Bytes> {
+        let request = ReadBlocks {
+            location,
+            first_block: blocks.start,
+            block_count: blocks.len() as u32,
+            class: self.class,
+            slack: Duration::ZERO,
+        };
+        let call = (self.cluster).call_drive(location.drive, &request, Vec::new(), STEP_TIMEOUT);
+        Ok(call.await?.1)
+    }
+
+    /// Samples the first, middle and last committed block. A zone that was reset or is short is
+    /// not corrupt: its bytes cannot return.
+    async fn is_corrupt_throughout(&self, column: u8, location: ColumnLocation) -> Result<bool> {
+        let layout = &self.segment.layout;
+        let last_block = self.segment.committed_block_count.saturating_sub(1);
+        for block in BTreeSet::from([0, last_block / 2, last_block]) {
+            let bytes = match self.read_blocks(location, block..block + 1).await {
+                Err(Error::ZoneFailed { .. }) => continue,
+                Err(Error::AllocationMismatch { .. }) => return Ok(false),
+                result => result?,
+            };
+            let address = BlockAddress {
+                segment: layout.id,
+                column,
+                block,
+            };
+            if bytes.iter().all(|byte| *byte == 0)
+                || is_placeholder(address, &bytes)
+                || verify_block(address, layout.data_column_count(), &bytes)
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Returns each block of the zone that is valid, and reports the zone if it has new damage.
@@ -136,23 +190,14 @@ impl Salvage<'_> {
         let (mut valid_blocks, mut is_damaged) = (Vec::new(), false);
         let mut remaining = vec![self.blocks.clone()];
         while let Some(blocks) = remaining.pop() {
-            let request = ReadBlocks {
-                location,
-                first_block: blocks.start,
-                block_count: blocks.len() as u32,
-                class: self.class,
-                slack: Duration::ZERO,
-            };
-            let call =
-                (self.cluster).call_drive(location.drive, &request, Vec::new(), STEP_TIMEOUT);
-            let mut data = match call.await {
+            let mut data = match self.read_blocks(location, blocks.clone()).await {
                 Err(Error::ZoneFailed { .. }) if blocks.len() > 1 => {
                     let middle = blocks.start.midpoint(blocks.end);
                     remaining.extend([middle..blocks.end, blocks.start..middle]);
                     continue;
                 }
                 Err(Error::ZoneFailed { .. } | Error::AllocationMismatch { .. }) => Bytes::new(),
-                result => result?.1,
+                result => result?,
             };
             for block in blocks {
                 let address = BlockAddress {

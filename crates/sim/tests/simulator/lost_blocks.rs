@@ -7,7 +7,7 @@ use shinglefs_client::{Access, WritePosition};
 use shinglefs_protocol::cluster::{AdminAction, ChangeCluster, Health, NodeMode};
 use shinglefs_protocol::drive::ColumnLocation;
 use shinglefs_protocol::loss::append_range;
-use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, NodeId};
+use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, BLOCK_SIZE_BYTES, NodeId};
 use shinglefs_sim::audit::Auditor;
 use shinglefs_sim::files::{find_inode, generate_content, open_path};
 use shinglefs_sim::{Cluster, ClusterOptions};
@@ -213,4 +213,31 @@ fn cleaner_leaves_only_the_bytes_that_an_absent_drive_can_restore() {
     );
     drives.iter().for_each(|drive| drive.clear_faults());
     assert_whole(&mut cluster);
+}
+
+#[test]
+fn bytes_return_with_three_columns_that_were_corrupt_throughout() {
+    // With ten nodes the repair is a copy, and with thirteen a rebuild.
+    for (node_count, bit) in [(10, Some(5)), (13, Some(5)), (13, None)] {
+        let (mut cluster, columns) = start_cluster(node_count);
+        let block_count = cluster.options.data_geometry.zone_size_bytes / BLOCK_SIZE_BYTES as u64;
+        let drives = [0, 1, 2].map(|column| find_drive(&cluster, columns[column]));
+        let damage_columns = || {
+            for (index, (drive, location)) in (0..).zip(drives.iter().zip(&columns)) {
+                // Equal errors in two columns would cancel in the parity.
+                let bit = bit.map(|bit| bit + 8 * index);
+                for block in 1..block_count as u32 {
+                    drive.damage_written_block(location.zone, block, bit);
+                }
+            }
+        };
+        damage_columns();
+        cluster.run_on_admin(async |auditor| auditor.scrub_drives().await);
+        cluster.run_for(Duration::from_secs(30));
+        wait_for_status(&mut cluster, |status| status.health == Health::Unavailable);
+        // A second flip restores the bit.
+        damage_columns();
+        drives.iter().for_each(|drive| drive.clear_faults());
+        assert_whole(&mut cluster);
+    }
 }

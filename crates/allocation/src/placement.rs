@@ -19,10 +19,6 @@ const SUSPICION_DURATION: Duration = Duration::from_secs(3);
 /// Covers the time until the published space reflects a refused bind.
 const REFUSAL_DURATION: Duration = Duration::from_millis(100);
 
-/// The cleaner's victims are at least an eighth garbage. So it still gains zones on the other nodes while
-/// it avoids one node in this many, even with its reserve.
-const AVOIDED_NODE_DIVISOR: usize = 8;
-
 pub(crate) struct PlacementRequest<'a> {
     pub stream: Stream,
     /// Only nodes that have a zone for this class are chosen.
@@ -91,10 +87,10 @@ impl Placer {
         self.nodes.drives.values().filter(is_usable).count()
     }
 
-    /// See [`AVOIDED_NODE_DIVISOR`].
+    /// Whether the copy of an average segment frees more zones on the other nodes than it takes there (I13).
     pub fn are_avoided_nodes_few(&self, stream: Stream) -> bool {
-        let node_count = self.nodes.drives.len();
-        node_count - self.count_unavoided_nodes(stream) <= node_count / AVOIDED_NODE_DIVISOR
+        let share = self.count_unavoided_nodes(stream) as f64 / self.nodes.drives.len() as f64;
+        self.usage.live_bytes() as f64 <= share * self.usage.capacity_bytes as f64
     }
 
     pub fn suspect_drives(

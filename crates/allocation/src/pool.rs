@@ -290,7 +290,7 @@ impl Pool {
     }
 
     /// Fails if other shards have waited longer for the writable segments, or if so many segments have
-    /// stalled that the cause is overload.
+    /// stalled without an avoided drive that the cause is overload.
     fn check_turn(
         &self,
         purpose: Purpose,
@@ -300,6 +300,9 @@ impl Pool {
         let placer = &context.placer;
         let stalled_count = (self.segments.iter())
             .filter(|segment| segment.condition == Condition::Impaired && segment.get_backlog() > 0)
+            .filter(|segment| {
+                !(segment.layout.list_drives()).any(|drive| placer.is_avoided(drive, self.stream))
+            })
             .count();
         let max_stalled_count =
             placer.map.drives.len() / MAX_COLUMN_COUNT + 2 * PARITY_COLUMN_COUNT;

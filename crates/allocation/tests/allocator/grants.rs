@@ -168,3 +168,17 @@ fn cleaner_leaves_a_few_slow_nodes_even_at_its_reserve() {
     let layout = model.grant_stripe(Stream::Survivor(0), 0).1.layout;
     assert!(layout.list_drives().all(|drive| drive != slow_drive));
 }
+
+#[test]
+fn hedge_gets_a_segment_however_many_have_stalled_on_its_lagging_drive() {
+    let mut model = Model::new(10, 1, 1000, 9);
+    for _ in 0..8 {
+        model.grant_stripe(BULK, 0);
+        model.advance_time(SECOND);
+    }
+    let request = GrantStripe {
+        lagging_drives: Some(vec![model.reports[0].drive]),
+        ..model.build_request(BULK, 0)
+    };
+    assert!(!model.place_request(request).unwrap().contains(&0));
+}

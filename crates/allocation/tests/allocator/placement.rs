@@ -207,6 +207,15 @@ fn slow_nodes_are_avoided_until_the_others_have_only_their_reserve() {
         );
     }
     set_available_zones(&mut model, 2..12, 0);
+    assert!(
+        model
+            .allocate_segment(Stream::Survivor(0))
+            .unwrap()
+            .iter()
+            .all(|&drive| drive >= 2)
+    );
+    model.shard.live_bytes = model.advance_time(TICK).capacity_bytes / 100 * 85;
+    set_available_zones(&mut model, 2..12, 0);
     for _ in 0..10 {
         let drives = model.allocate_segment(Stream::Survivor(0)).unwrap();
         assert!(drives.contains(&0) && drives.contains(&1), "{drives:?}");

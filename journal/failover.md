@@ -46,3 +46,9 @@ What failed:
 | An interval without replies repeats the last sample | A link that is down half of the time was never slow | The next reply accounts for the whole interval |
 
 Not tried: probes between followers, which would let them depose a leader without its help, at the cost of constant traffic. A leader too slow to hand over loses its lease anyway.
+
+## A group whose voters are all slow
+
+Five nodes in an emulated machine on an overloaded host went through 91 terms in five minutes. The election timeout now grows with the number of
+recent terms, and such a group hands over only to a voter without a penalty. With each voter paused for 500 ms in 30% of all periods of 600 ms, two
+simulated minutes had 28 terms instead of 56. The call count (3,951 against 3,869) and the longest call (1.8 s) hardly changed.

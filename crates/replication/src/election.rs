@@ -16,6 +16,11 @@ use crate::types::{Raft, ReplicaId};
 const TURN_DIVISOR: u32 = 20;
 /// The most leases between two attempts. The wait doubles, so that slow drives complete their votes.
 const MAX_RETRY_FACTOR: u32 = 4;
+/// A failover costs 5% of this time. Terms that are shorter on average add up to an unstable group.
+const STABLE_TERM_DURATION: Duration = Duration::from_secs(10);
+/// Two failed leaders and the balancer explain this many terms in quick succession. Further ones show that
+/// the delays of all voters exceed the lease, so each adds a lease to the election timeout.
+const EXPECTED_TERM_COUNT: u32 = 3;
 
 pub(crate) struct ElectionTimer {
     /// The start of the first turn.
@@ -23,6 +28,10 @@ pub(crate) struct ElectionTimer {
     /// The leader that has reached this replica last, and when.
     leader: Option<(ReplicaId, Instant)>,
     retry_factor: u32,
+    /// The last term that had a leader.
+    term: u64,
+    /// Each such term advances this by [`STABLE_TERM_DURATION`].
+    stable_time: Instant,
 }
 
 impl ElectionTimer {
@@ -31,7 +40,23 @@ impl ElectionTimer {
             start_time: Instant::now(),
             leader: None,
             retry_factor: 1,
+            term: 0,
+            stable_time: Instant::now(),
         }
+    }
+
+    pub fn record_term(&mut self, term: u64) {
+        if std::mem::replace(&mut self.term, term) != term {
+            let now = Instant::now();
+            let max_time = now + STABLE_TERM_DURATION * (EXPECTED_TERM_COUNT + MAX_RETRY_FACTOR);
+            self.stable_time = self.stable_time.clamp(now, max_time) + STABLE_TERM_DURATION;
+        }
+    }
+
+    /// Counts the recent terms after the first that exceed [`EXPECTED_TERM_COUNT`].
+    pub fn count_excess_terms(&self) -> u32 {
+        let remaining = self.stable_time.saturating_duration_since(Instant::now());
+        (remaining.div_duration_f64(STABLE_TERM_DURATION) as u32).saturating_sub(EXPECTED_TERM_COUNT)
     }
 
     /// Starts no election within `delay`.
@@ -42,7 +67,8 @@ impl ElectionTimer {
     /// Returns the time since the previous message, or zero if that came from another leader.
     pub fn record_leader(&mut self, leader: ReplicaId, lease: Duration) -> Duration {
         let now = Instant::now();
-        (self.start_time, self.retry_factor) = (now + lease, 1);
+        let timeout = lease * (1 + self.count_excess_terms());
+        (self.start_time, self.retry_factor) = (now + timeout, 1);
         let previous = self.leader.replace((leader, now));
         (previous.filter(|(previous, _)| *previous == leader))
             .map_or(Duration::ZERO, |(_, time)| now - time)

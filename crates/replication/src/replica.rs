@@ -151,10 +151,13 @@ impl Replica {
     /// Ignores the `vote` of a deposed leader.
     fn restart_election_timer(&self, vote: Vote) {
         let lease = self.context.config.leader_lease;
+        if vote.leader_id.term < self.get_stored_term() {
+            return;
+        }
+        let mut timer = self.election_timer.lock();
+        timer.record_term(vote.leader_id.term);
         // A leader that outlasts a silence of a lease has reached the others meanwhile.
-        if vote.leader_id.term >= self.get_stored_term()
-            && (self.election_timer.lock()).record_leader(vote.leader_id.voted_for, lease) > lease
-        {
+        if timer.record_leader(vote.leader_id.voted_for, lease) > lease {
             self.context.delays.record_fault();
         }
     }

@@ -140,9 +140,11 @@ impl Replica {
             Some((context.delays).subtract_queueing(context.store.get_stall_duration()))
                 .filter(|duration| *duration > context.config.leader_lease);
         let delay = stall_duration.unwrap_or(context.delays.get_sustained_delay());
-        if let Some((voter, _)) =
-            (followers.iter()).find(|(_, report)| is_much_slower(delay, report.delay))
-        {
+        // In an unstable group, a voter that was slow recently would soon hand over again.
+        let is_stable = self.election_timer.lock().count_excess_terms() == 0;
+        if let Some((voter, _)) = followers.iter().find(|(_, report)| {
+            is_much_slower(delay, report.delay) && (is_stable || report.readiness == Readiness::Ready)
+        }) {
             return Ok(Some((
                 voter.clone(),
                 "its process or metadata drive is slow",

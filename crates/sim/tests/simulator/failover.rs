@@ -12,7 +12,7 @@ use shinglefs_sim::{Cluster, ClusterOptions};
 use shinglefs_zone::DeviceGeometry;
 use tokio::time::Instant;
 
-use crate::metadata_drives::{ROOT_GROUP, fetch_status, list_voters};
+use crate::metadata_drives::{ROOT_GROUP, fetch_group_report, fetch_status, list_voters};
 
 const MAX_FAILOVER_DURATION: Duration = Duration::from_millis(700);
 
@@ -208,4 +208,25 @@ fn load_and_short_pauses_cause_no_election() {
     }
     assert!(latencies.take_max() < MAX_FAILOVER_DURATION);
     assert_eq!(list_terms(&mut cluster), terms);
+}
+
+#[test]
+fn elections_become_rare_if_all_voters_pause_for_longer_than_the_lease() {
+    let mut cluster = start_cluster(1, 1);
+    let latencies = Latencies::start_callers(&mut cluster, 1);
+    let mut generator = ChaCha8Rng::seed_from_u64(1);
+    let node_count = cluster.hosts.len();
+    for _ in 0..200 {
+        for node in 0..node_count {
+            cluster.set_paused(node, generator.random_bool(0.3));
+        }
+        cluster.run_for(Duration::from_millis(500));
+        (0..node_count).for_each(|node| cluster.set_paused(node, false));
+        cluster.run_for(Duration::from_millis(100));
+    }
+    assert!(latencies.take_max() < Duration::from_secs(4));
+    cluster.run_for(Duration::from_secs(5));
+    let term = fetch_group_report(&mut cluster, ROOT_GROUP).term;
+    // A fixed election timeout gives over 50.
+    assert!(term < 40, "{term} terms in two minutes");
 }

@@ -9,6 +9,7 @@
 //! - A segment is sealed only after its durable stripes are released, or their sessions have ended.
 //! - Avoiding a drive is a preference. A writer that gets no other segment gets one on that drive (I13).
 
+mod drive_claims;
 mod epoch;
 mod open_segment;
 mod pacing;

@@ -276,7 +276,7 @@ impl Pool {
             max_column_count,
             are_avoided_drives_allowed: is_last_resort,
             is_disjoint: purpose == Purpose::Throughput,
-            node_column_counts: &self.segments.count_node_columns(context),
+            node_column_counts: &self.segments.count_node_columns(),
         };
         let columns = context.placer.choose_nodes(&request)?;
         self.segments.start_open(

@@ -1,6 +1,6 @@
 //! The open segments of one stream, and the grants that writers hold on them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use shinglefs_protocol::grant::{GrantEvent, GrantId, GrantStripe, GrantedStripe};
@@ -10,6 +10,7 @@ use shinglefs_protocol::{
 };
 use tokio::time::Instant;
 
+use crate::drive_claims::DriveClaims;
 use crate::open_segment::{Condition, OpenSegment, Phase};
 use crate::{Context, FenceTask, OpenTask, ShardTables, Task, get_next_epoch};
 
@@ -49,6 +50,7 @@ pub(crate) struct SegmentSet {
     stream: Stream,
     /// The oldest first.
     segments: BTreeMap<SegmentId, OpenSegment>,
+    claims: DriveClaims,
     openings: BTreeMap<u64, Opening>,
     last_opening_sequence: u64,
     grants: BTreeMap<GrantId, Grant>,
@@ -63,6 +65,7 @@ impl SegmentSet {
         Self {
             stream,
             segments: BTreeMap::new(),
+            claims: DriveClaims::default(),
             openings: BTreeMap::new(),
             last_opening_sequence: 0,
             grants: BTreeMap::new(),
@@ -95,19 +98,12 @@ impl SegmentSet {
             return;
         }
         self.is_saturated = false;
-        let mut segments = Vec::from_iter(self.segments.values_mut());
-        segments.sort_by_key(|segment| !segment.is_active);
         let cell_block_count = context.placer.map.parameters.max_cell_block_count();
-        let mut used_drives = BTreeSet::new();
-        for segment in segments {
-            segment.is_active = segment.occupies_drives(cell_block_count)
-                && segment
-                    .layout
-                    .list_drives()
-                    .all(|drive| !used_drives.contains(&drive));
-            if segment.is_active {
-                used_drives.extend(segment.layout.list_drives());
-            }
+        let is_occupant = |segment: &OpenSegment| segment.occupies_drives(cell_block_count);
+        (self.claims).release_drives(|id| !self.segments.get(&id).is_some_and(is_occupant));
+        for segment in self.segments.values_mut() {
+            segment.is_active = is_occupant(segment)
+                && (segment.is_active || self.claims.claim_drives(&segment.layout, &context.placer));
         }
     }
 
@@ -144,25 +140,12 @@ impl SegmentSet {
         supply
     }
 
-    fn list_used_drives(&self) -> impl Iterator<Item = DriveId> {
-        self.iter()
-            .filter(|segment| segment.is_active)
-            .flat_map(|segment| segment.layout.list_drives())
-    }
-
     /// Counts the columns of the active segments and the running opens on each node.
-    pub fn count_node_columns(&self, context: &Context) -> BTreeMap<NodeId, u32> {
-        let nodes = self
-            .list_used_drives()
-            .filter_map(|drive| context.placer.find_node(drive));
-        let opening_nodes = self
-            .openings
-            .values()
-            .flat_map(|opening| opening.nodes.iter().copied());
-        let mut counts = BTreeMap::new();
-        nodes
-            .chain(opening_nodes)
-            .for_each(|node| *counts.entry(node).or_default() += 1);
+    pub fn count_node_columns(&self) -> BTreeMap<NodeId, u32> {
+        let mut counts = self.claims.get_node_column_counts().clone();
+        for &node in self.openings.values().flat_map(|opening| &opening.nodes) {
+            *counts.entry(node).or_default() += 1;
+        }
         counts
     }
 
@@ -174,11 +157,10 @@ impl SegmentSet {
         wait_duration: Duration,
         context: &mut Context,
     ) {
-        let used_drives = BTreeSet::from_iter(self.list_used_drives());
         let mark_drives = |(node, drives): (NodeId, Vec<DriveId>)| {
             let marked = drives
                 .into_iter()
-                .map(|drive| (drive, used_drives.contains(&drive)));
+                .map(|drive| (drive, self.claims.is_claimed(drive)));
             (
                 node,
                 marked

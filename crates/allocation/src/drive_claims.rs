@@ -28,7 +28,8 @@ impl DriveClaims {
         if layout.list_drives().any(|drive| self.is_claimed(drive)) {
             return false;
         }
-        let columns = (layout.list_drives()).filter_map(|drive| Some((drive, placer.find_node(drive)?)));
+        let columns =
+            (layout.list_drives()).filter_map(|drive| Some((drive, placer.find_node(drive)?)));
         let columns = Vec::from_iter(columns);
         for &(drive, node) in &columns {
             self.drives.insert(drive);

@@ -16,7 +16,11 @@ use crate::{Context, FenceTask, OpenTask, ShardTables, Task, get_next_epoch};
 
 /// The full cells that may wait for one drive. It writes two with each flush, and the others keep it
 /// busy until their successors have been granted, encoded and sent.
-const MAX_BACKLOG_CELL_COUNT: u32 = 4;
+const BACKLOG_CELL_COUNT: u32 = 4;
+/// A hard disk writes those cells in this time. Faster drives and smaller cells need as long a backlog.
+const BACKLOG_SECONDS: f64 = 0.16;
+/// Half a segment.
+const MAX_BACKLOG_CELL_COUNT: u32 = 16;
 
 /// A bind and a commit take less than this, which is about the time that a drive needs for a cell.
 const OPENING_DURATION: Duration = Duration::from_millis(40);
@@ -103,7 +107,8 @@ impl SegmentSet {
         (self.claims).release_drives(|id| !self.segments.get(&id).is_some_and(is_occupant));
         for segment in self.segments.values_mut() {
             segment.is_active = is_occupant(segment)
-                && (segment.is_active || self.claims.claim_drives(&segment.layout, &context.placer));
+                && (segment.is_active
+                    || self.claims.claim_drives(&segment.layout, &context.placer));
         }
     }
 
@@ -228,7 +233,7 @@ impl SegmentSet {
         let max_cell_count = match self.openings.values().filter(is_recent).count() >= waiter_count
         {
             true => 1,
-            false => MAX_BACKLOG_CELL_COUNT,
+            false => compute_backlog_cell_count(context),
         };
         let max_backlog = max_cell_count * context.placer.map.parameters.max_cell_block_count();
         let is_ordered = matches!(self.stream, Stream::Survivor(_));
@@ -378,4 +383,13 @@ impl SegmentSet {
         self.has_changed |= segment.phase != phase || segment.is_active && phase == Phase::Closed;
         Some(result)
     }
+}
+
+fn compute_backlog_cell_count(context: &Context) -> u32 {
+    let cell_bytes = context.placer.map.parameters.max_cell_payload_bytes();
+    let cell_seconds = context.placer.usage.median_seconds_per_byte * cell_bytes as f64;
+    if cell_seconds == 0.0 {
+        return BACKLOG_CELL_COUNT;
+    }
+    ((BACKLOG_SECONDS / cell_seconds) as u32).clamp(BACKLOG_CELL_COUNT, MAX_BACKLOG_CELL_COUNT)
 }

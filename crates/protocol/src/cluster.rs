@@ -256,6 +256,8 @@ pub struct ClusterUsage {
     /// A drive is slow above this cost. `None` if too many are slow to avoid them.
     #[serde(default)]
     pub slow_seconds_per_byte: Option<f64>,
+    /// The median cost of the drives, or 0 before they have measured it.
+    pub median_seconds_per_byte: f64,
 }
 
 /// How long writers wait for space that may return by itself: with an absent node, or when the sessions

@@ -56,7 +56,8 @@ impl ElectionTimer {
     /// Counts the recent terms after the first that exceed [`EXPECTED_TERM_COUNT`].
     pub fn count_excess_terms(&self) -> u32 {
         let remaining = self.stable_time.saturating_duration_since(Instant::now());
-        (remaining.div_duration_f64(STABLE_TERM_DURATION) as u32).saturating_sub(EXPECTED_TERM_COUNT)
+        (remaining.div_duration_f64(STABLE_TERM_DURATION) as u32)
+            .saturating_sub(EXPECTED_TERM_COUNT)
     }
 
     /// Starts no election within `delay`.

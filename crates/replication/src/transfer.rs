@@ -143,7 +143,8 @@ impl Replica {
         // In an unstable group, a voter that was slow recently would soon hand over again.
         let is_stable = self.election_timer.lock().count_excess_terms() == 0;
         if let Some((voter, _)) = followers.iter().find(|(_, report)| {
-            is_much_slower(delay, report.delay) && (is_stable || report.readiness == Readiness::Ready)
+            is_much_slower(delay, report.delay)
+                && (is_stable || report.readiness == Readiness::Ready)
         }) {
             return Ok(Some((
                 voter.clone(),

@@ -78,7 +78,7 @@ impl SpaceTracker {
         let capacity = self.compute_capacity(&self.map);
         let sum_drives =
             |get_count: fn(&DriveReport) -> u32| self.reports.values().map(get_count).sum::<u32>();
-        let (slow_drives, slow_seconds_per_byte) =
+        let (slow_drives, slow_seconds_per_byte, median_seconds_per_byte) =
             slow_drives::list_slow_drives(&self.map, &self.reports, &self.flapping_nodes);
         let mut usage = ClusterUsage {
             capacity_bytes: capacity.total_bytes(),
@@ -92,6 +92,7 @@ impl SpaceTracker {
             shards,
             slow_drives,
             slow_seconds_per_byte,
+            median_seconds_per_byte,
             ..ClusterUsage::default()
         };
         usage.writable_segment_count =

@@ -10,12 +10,12 @@ use shinglefs_protocol::{DriveId, NodeId};
 const SLOW_DRIVE_FACTOR: f64 = 2.0;
 
 /// Returns the slow drives and those of `flapping_nodes`, as far as the others can take their load.
-/// Also returns the cost above which a drive is slow, unless too many are.
+/// Also returns the cost above which a drive is slow, unless too many are, and the median cost.
 pub(super) fn list_slow_drives(
     map: &ClusterMap,
     reports: &BTreeMap<DriveId, DriveReport>,
     flapping_nodes: &BTreeSet<NodeId>,
-) -> (BTreeSet<DriveId>, Option<f64>) {
+) -> (BTreeSet<DriveId>, Option<f64>, f64) {
     let reports = Vec::from_iter(
         reports
             .values()
@@ -42,7 +42,6 @@ pub(super) fn list_slow_drives(
         drives.len() <= map.drives.len() / AVOIDED_PART_DIVISOR || map.can_avoid_nodes(nodes.len())
     };
     let drives = [faulty_drives, slow_drives].into_iter().find(is_minority);
-    drives
-        .map(|drives| (drives, Some(threshold)))
-        .unwrap_or_default()
+    let threshold = drives.is_some().then_some(threshold);
+    (drives.unwrap_or_default(), threshold, median)
 }

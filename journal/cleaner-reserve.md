@@ -19,6 +19,8 @@ Times are from the scale model, as in [stripe-grants.md](stripe-grants.md).
 | | If at most one node in eight is avoided | No better by itself, and too strict on emptier clusters. The rule is now that the live data would fit on the other nodes |
 | How many copies run | Each shard takes its share among the shards with a comparable victim | A victim that is being copied has no score, so every shard in turn took the whole limit, and the reservations held all writable segments. 9 to 37 s with 64 zones |
 | | Shards publish their task counts (5310036) | 0.63 to 0.87 s with 64 zones. With two slow nodes 1.35 and 1.58 s; 0.85 to 1.31 s in 12 faults once slow drives were listed within 0.7 s |
+| When rebalancing looks for moves | Every 10 s | With two of 12 nodes paused for 3 s in every 5 s, it found none. They ended with 120 of 145 empty zones, and a simulated writer got ENOSPC |
+| | Every 0.5 s while nothing is writable, and no copy runs on a flapping node | The same churn ends after 30 s |
 | Whether young victims wait | One copy at a time | The cleaner freed 0.35 segments a second, against 0.9 without the limit (b5a49dc) |
 
 The threshold for generations rose from 12 to 64 free segments for each shard, and sparse bulk segments became tail victims, while the cause of the

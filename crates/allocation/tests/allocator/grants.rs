@@ -37,6 +37,20 @@ fn light_writers_share_one_segment() {
 }
 
 #[test]
+fn staging_opens_one_segment_for_each_quarter_cell_of_backlog() {
+    let mut model = Model::new(20, 6, 1000, 1);
+    for session in 0..512 {
+        let request = GrantStripe {
+            length_bytes: 50_000,
+            ..model.build_request(Stream::Staging, session)
+        };
+        assert!(model.send_request(request).try_recv().unwrap().is_ok());
+    }
+    // Each request takes 13 blocks, and a quarter cell has 512.
+    assert_eq!(model.tables.open_segments.len(), 13);
+}
+
+#[test]
 fn longest_wait_gets_the_next_stripe_of_busy_drives() {
     let mut model = Model::new(10, 1, 1000, 2);
     let (first_id, _) = model.grant_stripe(BULK, 0);

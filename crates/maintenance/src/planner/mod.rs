@@ -42,6 +42,8 @@ const OVERDUE_TIMEOUT: Duration = Duration::from_secs(5);
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 const DEFRAGMENTATION_SURVEY_INTERVAL: Duration = Duration::from_secs(1);
 const REBALANCING_SURVEY_INTERVAL: Duration = Duration::from_secs(10);
+/// Applies while nothing is writable. A flapping node that holds the empty zones is up for about this long.
+const URGENT_REBALANCING_SURVEY_INTERVAL: Duration = Duration::from_millis(500);
 const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// A value, and the time of its latest change.
@@ -237,7 +239,11 @@ impl Planner {
             self.defragmentation_survey_time = Instant::now();
             self.fragmented_inodes = self.leader.list_fragmented_inodes().into();
         }
-        if self.rebalancing_survey_time.elapsed() < REBALANCING_SURVEY_INTERVAL {
+        let interval = match self.usage.writable_segment_count {
+            0 => URGENT_REBALANCING_SURVEY_INTERVAL,
+            _ => REBALANCING_SURVEY_INTERVAL,
+        };
+        if self.rebalancing_survey_time.elapsed() < interval {
             return;
         }
         self.rebalancing_survey_time = Instant::now();
@@ -411,8 +417,14 @@ impl Planner {
             .map(|row| Segment::clone(row))
     }
 
+    /// Avoids the nodes of slow drives, which include flapping nodes.
     fn select_worker(&mut self) -> Option<NodeId> {
-        let nodes = &self.topology.writable_nodes;
+        let mut nodes = self.topology.writable_nodes.clone();
+        for &drive in &self.usage.slow_drives {
+            if let Some(node) = self.topology.find_node(drive).filter(|_| nodes.len() > 1) {
+                nodes.remove(&node);
+            }
+        }
         self.next_worker_index = (self.next_worker_index + 1).checked_rem(nodes.len())?;
         nodes.iter().nth(self.next_worker_index).copied()
     }

@@ -30,3 +30,6 @@ The threshold for generations rose from 12 to 64 free segments for each shard, a
 
 Two nodes that fail again and again exhaust the writable segments of `model-small`: the first two faults gave 1.2 and 1.3 s, the next three 3, 50 and 67 s.
 On 20 nodes a quarter of the segments then need urgent repair, which goes before writers. The model's drives are so small that it fills their empty zones within seconds.
+
+With two of 12 nodes faulty at 85% full, the data does not fit on the other ten. On 58b73aa a checkpoint of 0.6 s then took up to 29 s beside drives that were ten
+times slower, and once 110 s beside flapping nodes. [liveness.md](liveness.md) describes where the empty zones go.

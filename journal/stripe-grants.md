@@ -48,6 +48,8 @@ covers that. A fence then shows whether all columns have the same length, so a n
 | Small writes interrupt a burst every 130 ms | 0699c62 | 0.57 to 0.72 s, but a small flush waits for the whole burst | 0.67 to 0.83 s |
 | Only staged flushes do | ebfc6c9 | 0.67 to 0.83 s | Worst of 12: 0.745 s |
 | Staging columns on a sixth of the drives | 96bbe8a | Light writers' p99 337 to 390 ms | 281 ms |
+| The active segments' drives are tracked incrementally | c114168 | `model-full`, 20 checkpoints: 1.27, 1.00 s | 1.31, 0.91 s, together with other commits |
+| The backlog is 160 ms of drive time, up to 16 cells | a344927 | 0.75, 0.66 s of 20 | 0.77, 0.67 s. Sixteen cells [gain 20% on tmpfs](host-cost.md) |
 
 ## What failed
 
@@ -65,6 +67,12 @@ covers that. A fence then shows whether all columns have the same length, so a n
 | The transfer on idle drives: the roofline | 0.39 s |
 | The last `fsync`. The difference is opening segments, a read in progress, a flush for every two cells, staged flushes, and segments that end unevenly | 0.70 s |
 | The last `rename` | 0.71 s |
+
+On `model-full` the medians are 0.57 s for the last `create`, 0.80 s for the last `fsync` and 0.91 s for the last `rename`. Each mount makes 16 serial
+round trips for its creates, and they take about 35 ms each. During a checkpoint the shard's leader sent and received 90,000 TCP segments a second, and its
+machine had two of three cores busy, of which one ran the node. Before c114168, about a fifth of the node's samples were in the allocator or in B-tree searches, so
+the first guess was the allocator's lock; that explained at most 0.1 s. Not tried: creating without the lookup, and several stripes in one grant.
+In that cluster, some of the cleaner's appends timed out after 15 s without a fault. The cause is unknown.
 
 `many-files` is 16 rounds of eight creates and eight renames for each mount, which the kernel serializes at about 9 ms each.
 In `shared-file` the `write` calls stall. The likely cause, not confirmed, is the kernel's inode lock, which another rank's `fsync` holds.

@@ -32,4 +32,5 @@ Two nodes that fail again and again exhaust the writable segments of `model-smal
 On 20 nodes a quarter of the segments then need urgent repair, which goes before writers. The model's drives are so small that it fills their empty zones within seconds.
 
 With two of 12 nodes faulty at 85% full, the data does not fit on the other ten. On 58b73aa a checkpoint of 0.6 s then took up to 29 s beside drives that were ten
-times slower, and once 110 s beside flapping nodes. [liveness.md](liveness.md) describes where the empty zones go.
+times slower, and once 110 s beside flapping nodes. Writes then got ENOSPC until the flapping ended: the two nodes held 189 of 189 empty zones, and
+rebalancing moved almost no column in their intervals of 1 to 3 s. [liveness.md](liveness.md) describes where the empty zones go.

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use shinglefs_protocol::SessionId;
 use shinglefs_protocol::drive::AllocationClass;
 use shinglefs_protocol::grant::GrantStripe;
-use shinglefs_protocol::{MAX_DATA_COLUMN_COUNT, SessionId};
 use tokio::time::Instant;
 
 use crate::placement::Placer;
@@ -49,7 +49,7 @@ impl Pacer {
         {
             return Duration::ZERO;
         }
-        let segment_bytes = parameters.column_payload_bytes() * MAX_DATA_COLUMN_COUNT as u64;
+        let segment_bytes = parameters.max_segment_payload_bytes();
         let period = self.periods.get(&request.session);
         let written_count = period.map_or(0, |period| period.granted_bytes / segment_bytes);
         if usage.writable_segment_count >= written_count

@@ -39,6 +39,10 @@ impl ClusterParameters {
         self.max_cell_payload_bytes() * MAX_DATA_COLUMN_COUNT
     }
 
+    pub fn max_segment_payload_bytes(&self) -> u64 {
+        self.column_payload_bytes() * MAX_DATA_COLUMN_COUNT as u64
+    }
+
     pub fn column_payload_bytes(&self) -> u64 {
         u64::from(self.column_block_count()) * BLOCK_PAYLOAD_BYTES as u64
     }

@@ -61,12 +61,18 @@ fn cluster_fills_to_its_reserve_at_any_rate_and_from_uneven_start() {
     }
 }
 
-#[test]
-fn no_space_ends_the_wait_for_a_cleaner_that_makes_nothing_writable() {
+/// Returns a cluster that is 90% full and has reclaimable zones.
+fn create_model_with_garbage() -> Model {
     let mut model = Model::new(12, 1, 1000, 6);
     model.shard.live_bytes = model.advance_time(TICK).capacity_bytes / 10 * 9;
     model.shard.maintenance.reclaimable_zone_count = 50;
     model.shard.maintenance.best_victim_score = 1.0;
+    model
+}
+
+#[test]
+fn no_space_ends_the_wait_for_a_cleaner_that_makes_nothing_writable() {
+    let mut model = create_model_with_garbage();
     set_available_zones(&mut model, 0..5, 0);
     model.advance_time(100 * SECOND);
     assert_eq!(model.allocate_segment(BULK), Err(NO_SPACE));
@@ -255,10 +261,7 @@ fn only_urgent_repair_takes_the_last_zone_from_waiting_writers() {
 
 #[test]
 fn no_space_is_deferred_while_garbage_is_reclaimable_and_follows_narrowing() {
-    let mut model = Model::new(12, 1, 1000, 6);
-    model.shard.live_bytes = model.advance_time(TICK).capacity_bytes / 10 * 9;
-    model.shard.maintenance.reclaimable_zone_count = 50;
-    model.shard.maintenance.best_victim_score = 1.0;
+    let mut model = create_model_with_garbage();
     set_available_zones(&mut model, 0..4, 0);
     assert_eq!(model.advance_time(30 * SECOND).writable_segment_count, 0);
     assert!(is_waiting(model.allocate_segment(BULK)));

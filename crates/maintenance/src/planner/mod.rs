@@ -19,7 +19,7 @@ use shinglefs_protocol::cluster::{
 use shinglefs_protocol::drive::IoClass;
 use shinglefs_protocol::segment::{Segment, SegmentState};
 use shinglefs_protocol::worker::DefragmentFile;
-use shinglefs_protocol::{DriveId, InodeId, MAX_DATA_COLUMN_COUNT, NodeId, SegmentId};
+use shinglefs_protocol::{DriveId, InodeId, NodeId, SegmentId};
 use tokio::time::{Instant, sleep_until, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
@@ -271,7 +271,7 @@ impl Planner {
     }
 
     fn get_segment_bytes(&self) -> u64 {
-        self.topology.parameters.column_payload_bytes() * MAX_DATA_COLUMN_COUNT as u64
+        self.topology.parameters.max_segment_payload_bytes()
     }
 
     fn start_tasks(&mut self) {

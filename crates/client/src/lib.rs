@@ -12,7 +12,6 @@ mod mapped_pages;
 mod namespace;
 mod open_inodes;
 mod read;
-mod shard_selector;
 mod space;
 pub mod write;
 
@@ -38,7 +37,6 @@ pub use write::WritePosition;
 use byte_cache::ByteCache;
 use open_inodes::OpenInodeTable;
 use read::PrefetchCache;
-use shard_selector::ShardSelector;
 use write::WritePipeline;
 
 /// The small read cache takes this fraction of `ClientConfig::read_buffer_bytes` in addition.
@@ -99,7 +97,6 @@ struct ClientState {
     /// Recently filled or written mapped pages, by their hash. Small files have their own cache.
     page_copies: [Mutex<ByteCache<(InodeId, u64)>>; 2],
     open_inodes: Mutex<OpenInodeTable>,
-    shard_selector: Mutex<ShardSelector>,
 }
 
 impl Client {
@@ -121,7 +118,6 @@ impl Client {
             page_copies: PAGE_COPY_BYTES
                 .map(|budget_bytes| Mutex::new(ByteCache::new(budget_bytes))),
             open_inodes: Mutex::default(),
-            shard_selector: Mutex::default(),
             sessions,
             cluster,
         };

@@ -50,7 +50,7 @@ impl NewInode {
             device_number: 0,
             symlink_target: Bytes::new(),
             handle_sequence: None,
-            directory_shard: None,
+            inode_shard: None,
         })
     }
 }
@@ -96,31 +96,21 @@ impl Client {
     }
 
     pub async fn create_directory(&self, new_inode: NewInode) -> Result<Attributes> {
-        let request = new_inode.into_request(FileKind::Directory)?;
-        let create_on = |shard| {
-            self.create_inode(CreateInode {
-                directory_shard: Some(shard),
-                ..request.clone()
-            })
+        self.create_inode(new_inode.into_request(FileKind::Directory)?)
+            .await
+    }
+
+    /// Overrides the choice of the parent's shard, unless `shard` is full or unavailable.
+    pub async fn create_directory_on(
+        &self,
+        new_inode: NewInode,
+        shard: ShardId,
+    ) -> Result<Attributes> {
+        let request = CreateInode {
+            inode_shard: Some(shard),
+            ..new_inode.into_request(FileKind::Directory)?
         };
-        let shard_count = self.cluster().get_map().shards.len();
-        let usage = self.cluster().get_usage();
-        let random_value = self.cluster().environment().generate_u64();
-        let selector = &self.state.shard_selector;
-        if let Some(shard) = self.state.pipeline.get_burst_shard() {
-            selector.lock().record_burst(shard);
-        }
-        let shard = selector
-            .lock()
-            .select_shard(shard_count, &usage, random_value);
-        let result = create_on(shard).await;
-        if result != Err(FileError::NoSpace.into()) {
-            return result;
-        }
-        let replacement = selector
-            .lock()
-            .replace_full_shard(shard, shard_count, &usage);
-        create_on(replacement.ok_or(FileError::NoSpace)?).await
+        self.create_inode(request).await
     }
 
     /// Creates a special file, or a regular file without opening it.

@@ -135,7 +135,7 @@ pub async fn create_directories(client: &Client, name: String, count: u32) -> Re
             device_number: 0,
             symlink_target: Bytes::new(),
             handle_sequence: None,
-            directory_shard: Some(ShardId((index % shard_count) as u16)),
+            inode_shard: Some(ShardId((index % shard_count) as u16)),
         };
         match sessions.mutate(request).await {
             Err(Error::File(FileError::AlreadyExists)) => {

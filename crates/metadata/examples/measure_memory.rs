@@ -85,7 +85,7 @@ impl Loader {
             device_number: 0,
             symlink_target: Default::default(),
             handle_sequence: None,
-            directory_shard: None,
+            inode_shard: None,
         }));
         entry.attributes.inode
     }

@@ -96,6 +96,7 @@ impl MetadataService {
             let service = service.clone();
             async move {
                 let leader = service.find_leader(request.shard()).await?;
+                leader.request_rate.count_request();
                 leader.run_in_term(handle(leader.clone(), request)).await
             }
         });

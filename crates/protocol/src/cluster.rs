@@ -177,7 +177,10 @@ pub struct ShardReport {
     pub inode_count: u64,
     pub extent_count: u64,
     pub memory_bytes: u64,
-    /// Whether it refuses new names, at its memory cap or because most voters' drives are full.
+    pub empty_directory_count: u64,
+    /// An average over about 8 s, in whole thousands.
+    pub requests_per_second: u64,
+    /// Whether it takes no new inodes, at its memory cap or because most voters' drives are full.
     pub is_full: bool,
     /// Whether `live_bytes` includes deleted data that no running program has open.
     pub is_freeing_space: bool,

@@ -202,8 +202,9 @@ pub struct CreateInode {
     /// Registers a handle on the new file, as `OpenFile` does. The client does not know the inode
     /// id yet, so it keeps the `handle_sequence` of its keep-alives below this until the reply.
     pub handle_sequence: Option<u64>,
-    /// The shard of a new directory. Other inodes are created on their parent's shard.
-    pub directory_shard: Option<ShardId>,
+    /// The shard of the inode. If a request has none, the leader chooses. In a log entry, `None` is
+    /// the parent's shard.
+    pub inode_shard: Option<ShardId>,
 }
 
 /// The inode that a new entry names.

@@ -173,8 +173,14 @@ impl Sessions {
         request.handle_sequence = Some(pending.sequence());
         let location = (request.parent, request.name.clone());
         let send_request = |holder| self.send_in_any_session(CreateLeasedFile { holder, request });
+        let shard = location.0.shard();
         let entry = self.leases().create_file(location, send_request).await?;
-        Ok((pending.into_open_handle(entry.attributes.inode), entry))
+        let inode = entry.attributes.inode;
+        let handle = match inode.shard() == shard {
+            true => pending.into_open_handle(inode),
+            false => self.open_file(inode).await?.0,
+        };
+        Ok((handle, entry))
     }
 
     /// Ends every session, which releases its locks and seals the segments that it still leases.

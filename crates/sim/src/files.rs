@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use shinglefs_client::{Access, Client, File, NewInode, WritePosition};
 use shinglefs_protocol::file::{DirectoryEntry, RemoveEntry};
-use shinglefs_protocol::{Error, FileError, InodeId, Result};
+use shinglefs_protocol::{Error, FileError, InodeId, Result, ShardId};
 use tokio::time::sleep;
 
 /// A directory and a name in it.
@@ -114,12 +114,13 @@ pub async fn list_directory(client: &Client, inode: InodeId) -> Result<Vec<Direc
     }
 }
 
-/// Recreates the directory until it is on `shard`.
+/// Recreates the directory until `shard` exists and accepts it.
 pub async fn create_directory_on(client: &Client, path: &Path, shard: u16) -> InodeId {
     loop {
-        let attributes = client.create_directory(describe_inode(path)).await.unwrap();
-        if attributes.inode.shard().0 == shard {
-            return attributes.inode;
+        let creation = client.create_directory_on(describe_inode(path), ShardId(shard));
+        let inode = creation.await.unwrap().inode;
+        if inode.shard().0 == shard {
+            return inode;
         }
         remove_path(client, path, true).await.unwrap();
         sleep(Duration::from_millis(300)).await;

@@ -67,8 +67,6 @@ struct Context {
     budget_bytes: usize,
     /// The number of writes that wait for `budget`.
     stalled_write_count: watch::Sender<usize>,
-    /// The shard of the latest full bulk stripe.
-    burst_shard: Mutex<Option<ShardId>>,
 }
 
 type ShardEntry = (Arc<ShardBuffer>, AbortOnDropHandle<()>);
@@ -88,7 +86,6 @@ impl WritePipeline {
             budget: Arc::new(Semaphore::new(buffer_bytes)),
             budget_bytes: buffer_bytes,
             stalled_write_count: watch::Sender::new(0),
-            burst_shard: Mutex::default(),
         };
         Self {
             context: Arc::new(context),
@@ -115,11 +112,6 @@ impl WritePipeline {
             .clone();
         shard.open_file(inode, lifetime);
         FileBuffer(Arc::new(Registration { shard, inode }))
-    }
-
-    /// Returns the shard to which this mount last wrote a full stripe of bulk data.
-    pub fn get_burst_shard(&self) -> Option<ShardId> {
-        *self.context.burst_shard.lock()
     }
 
     pub(crate) fn count_buffered_bytes(&self) -> usize {

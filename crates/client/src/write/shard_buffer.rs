@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use shinglefs_protocol::file::{CommitWrites, MAX_EXTENT_COUNT};
-use shinglefs_protocol::segment::{Lifetime, Stream};
+use shinglefs_protocol::segment::Lifetime;
 use shinglefs_protocol::{Error, FileError, InodeId, Result, ShardId};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
@@ -200,9 +200,6 @@ impl ShardBuffer {
     }
 
     async fn write_batch(self: Arc<Self>, batch: Batch) {
-        if matches!(batch.stream, Stream::Bulk(_)) && !batch.is_partial {
-            *self.context.burst_shard.lock() = Some(self.shard);
-        }
         let result = self
             .context
             .writer

@@ -446,7 +446,7 @@ impl HealthCheck<'_> {
             if report.is_full {
                 problems.add_problem(
                     Health::Degraded,
-                    format!("the {shard} is full, and refuses new names with ENOSPC"),
+                    format!("the {shard} is full, so new names in its directories may fail with ENOSPC"),
                     format!("Delete files of the {shard}, raise `shard_memory`, or enlarge its full metadata drives. See operations/space.md."),
                 );
             }

@@ -8,7 +8,6 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::thread;
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use shinglefs_protocol::InodeId;
@@ -22,8 +21,6 @@ use crate::history::{History, HistoryWriter};
 
 /// The threads that prepare the files or read them back.
 const BULK_THREAD_COUNT: u8 = 12;
-/// A mount puts directories that it creates in quicker succession on one shard.
-const SHARD_CHANGE_DELAY: Duration = Duration::from_millis(300);
 const MAX_MKDIR_COUNT: usize = 300;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -87,18 +84,20 @@ fn run_threads(tasks: impl Iterator<Item = impl FnOnce() -> Result<()> + Send>) 
 }
 
 /// Recreates each directory until it is on an unused shard, as long as there is one.
+/// The rejected ones remain, because their shard would otherwise be chosen again.
 fn create_directories(root: &Path, shard_count: usize) -> Result<()> {
     fs::create_dir(root)?;
     let mut shards = BTreeSet::new();
     let mut index = 0;
-    for _ in 0..MAX_MKDIR_COUNT {
+    let rejected_root = root.with_extension("rejected");
+    fs::create_dir(&rejected_root)?;
+    for attempt_index in 0..MAX_MKDIR_COUNT {
         let path = root.join(index.to_string());
         fs::create_dir(&path)?;
         if shards.len() == shard_count || shards.insert(InodeId(path.metadata()?.ino()).shard()) {
             index += 1;
         } else {
-            fs::remove_dir(&path)?;
-            thread::sleep(SHARD_CHANGE_DELAY);
+            fs::rename(&path, rejected_root.join(attempt_index.to_string()))?;
         }
         if index == DIRECTORY_COUNT {
             return Ok(());

@@ -52,6 +52,7 @@ impl ShardLeader {
     async fn run_expiry(self: Arc<Self>) {
         loop {
             sleep(EXPIRY_INTERVAL).await;
+            self.request_rate.decay_average();
             self.leases.remove_expired_leases();
             self.expire_pending_columns();
             if let Err(error) = self.expire_sessions(EXPIRY_INTERVAL).await {

@@ -88,10 +88,11 @@ impl ShardLeader {
     ) -> Result<RequestResult> {
         if let Operation::Create(request) = &mut operation {
             let shard_count = || self.cluster.get_map().shards.len();
-            request
-                .directory_shard
-                .take_if(|shard| usize::from(shard.0) >= shard_count());
+            request.inode_shard = (request.inode_shard)
+                .filter(|shard| usize::from(shard.0) < shard_count())
+                .or_else(|| self.choose_inode_shard(request, &[]));
         }
+        let mut refusing_shards = Vec::new();
         let mut retry_delay = MIN_RETRY_DELAY;
         // Held during the backoff too, so that other requests for the name do not overtake this one.
         let mut name_guard = None;
@@ -108,10 +109,12 @@ impl ShardLeader {
                     retry_delay = MAX_RETRY_DELAY.min(retry_delay * 2);
                 }
                 Err(error) => {
-                    // A directory whose shard is full or unreachable is created on this one.
+                    // An inode whose shard is full or unreachable is created on another one.
                     if let Operation::Create(request) = &mut operation
-                        && request.directory_shard.take().is_some()
+                        && let Some(shard) = request.inode_shard
                     {
+                        refusing_shards.push(shard);
+                        request.inode_shard = self.choose_inode_shard(request, &refusing_shards);
                         continue;
                     }
                     return self.clone().record_failure(id, error).await;

@@ -8,9 +8,11 @@
 
 mod allocation;
 mod background;
+mod capacity;
 mod columns;
 mod coordinator;
 mod handles;
+mod inode_placement;
 mod keyed_mutex;
 mod leased_reads;
 mod leases;
@@ -51,8 +53,10 @@ use crate::state::{
     Action, Applied, Change, Command, Refusal, RequestResult, ShardState, ZoneTask,
 };
 use crate::transaction::TransactionId;
+use capacity::RequestRate;
 use columns::PendingColumn;
 use handles::HandleTable;
+use inode_placement::InodePlacer;
 use keyed_mutex::KeyedMutex;
 use leases::{Leases, list_changed_keys};
 use lock_queue::LockQueues;
@@ -105,6 +109,9 @@ pub struct ShardLeader {
     /// Locked before the replicated state is read, and never together with `soft_state`.
     allocator: Mutex<Allocator>,
     move_permits: Semaphore,
+    /// Nothing else is locked while this is.
+    inode_placer: Mutex<InodePlacer>,
+    pub(crate) request_rate: RequestRate,
 }
 
 /// Changes the soft state when it is dropped.
@@ -175,6 +182,8 @@ impl ShardLeader {
             group,
             cluster,
             environment,
+            inode_placer: Mutex::new(InodePlacer::new(config.shard_memory_cap_bytes)),
+            request_rate: RequestRate::default(),
             config,
             term_end: CancellationToken::new(),
             soft_state: Mutex::new(soft_state),
@@ -208,27 +217,13 @@ impl ShardLeader {
 
     /// Returns the report without its `maintenance` part.
     pub fn get_report(&self) -> ShardReport {
-        let report = self.group.read(ShardState::get_report);
+        let report = self.get_load_report();
         let allocation = self.allocator.lock().get_report();
         ShardReport {
             allocation,
             is_freeing_space: self.is_freeing_space(),
-            is_full: report.memory_bytes >= self.get_memory_cap_bytes(),
             ..report
         }
-    }
-
-    /// Returns the setting, or less if the voters' drives can hold no larger snapshot.
-    fn get_memory_cap_bytes(&self) -> u64 {
-        let (cap_bytes, fill_ratio) = (
-            self.config.shard_memory_cap_bytes,
-            self.group.get_fill_ratio(),
-        );
-        if fill_ratio < 1.0 {
-            return cap_bytes;
-        }
-        let memory_bytes = self.group.read(ShardState::estimate_memory_bytes);
-        cap_bytes.min((memory_bytes as f64 / fill_ratio) as u64)
     }
 
     /// Returns an O(1) clone of the segment table.
@@ -317,7 +312,7 @@ impl ShardLeader {
         let command = Command {
             term: self.term,
             time: self.environment.get_wall_time().into(),
-            memory_cap_bytes: self.get_memory_cap_bytes(),
+            memory_cap_bytes: self.get_action_cap_bytes(&action),
             action,
             max_removed_extent_count: Some(MAX_REMOVED_EXTENT_COUNT),
         };

@@ -133,6 +133,18 @@ impl ShardState {
         self.directories.get_mut(&inode).map(Arc::make_mut)
     }
 
+    pub(super) fn insert_directory(&mut self, inode: InodeId, directory: Arc<Directory>) {
+        self.empty_directory_count += u64::from(directory.entry_count == 0);
+        if let Some(replaced) = self.directories.insert(inode, directory) {
+            self.empty_directory_count -= u64::from(replaced.entry_count == 0);
+        }
+    }
+
+    /// Returns 0 unless `directory` is a directory of this shard.
+    pub fn count_entries(&self, directory: InodeId) -> u64 {
+        (self.directories.get(&directory)).map_or(0, |found| found.entry_count)
+    }
+
     /// Returns the cookie and target of `name`, or else an unused cookie for it.
     fn search_entry(
         &self,
@@ -190,8 +202,12 @@ impl ShardState {
         let directory = self
             .get_directory_mut(parent)
             .expect("the parent was validated");
+        let was_empty = directory.entry_count == 0;
         directory.entry_count += u64::from(target.is_some());
         directory.entry_count -= u64::from(previous.is_some());
+        let is_empty = directory.entry_count == 0;
+        self.empty_directory_count += u64::from(is_empty);
+        self.empty_directory_count -= u64::from(was_empty);
         let inode = self.touch_inode(parent, time);
         inode.modification_time_ns = inode.change_time_ns;
         inode.link_count += u32::from(is_directory(target));

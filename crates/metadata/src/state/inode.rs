@@ -160,7 +160,7 @@ impl ShardState {
                 entry_count: 0,
                 history: LifetimeHistory::new(template.lifetime, template.time.seconds),
             };
-            self.directories.insert(inode, Arc::new(directory));
+            self.insert_directory(inode, Arc::new(directory));
         } else if template.kind == FileKind::Symlink {
             self.insert_symlink(inode, template.symlink_target.clone());
         }
@@ -184,7 +184,9 @@ impl ShardState {
         self.unmap_range(inode, 0..u64::MAX);
         self.store_xattrs(inode, Vec::new());
         self.store_locks(inode, Vec::new());
-        self.directories.remove(&inode);
+        if let Some(directory) = self.directories.remove(&inode) {
+            self.empty_directory_count -= u64::from(directory.entry_count == 0);
+        }
         if let Some(target) = self.symlinks.remove(&inode) {
             self.variable_bytes -= target.len() as u64;
         }

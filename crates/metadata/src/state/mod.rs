@@ -63,6 +63,8 @@ use crate::transaction::TransactionId;
 const TABLE_ROW_BYTES: u64 = 192;
 /// The estimated memory of one segment with ten columns.
 const SEGMENT_ROW_BYTES: u64 = 416;
+/// A shard may exceed its memory cap by this fraction.
+pub(crate) const HEADROOM_DIVISOR: u64 = 8;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Counters {
@@ -85,7 +87,7 @@ struct Context {
     /// At the memory cap, new names, extended attributes and directories are refused.
     is_at_memory_cap: bool,
     /// An eighth above the cap, so are the extents, locks and renames of existing files, and the
-    /// names of directories on other shards.
+    /// names of inodes on other shards.
     is_memory_exhausted: bool,
 }
 
@@ -121,6 +123,8 @@ pub struct ShardState {
     orphans: OrdSet<InodeId>,
     /// Derived: the files with many extents.
     many_extent_inodes: OrdSet<InodeId>,
+    /// Derived: the directories without an entry.
+    empty_directory_count: u64,
     /// Derived: live bytes, indexed by the data column count minus one.
     live_bytes_by_width: [u64; MAX_DATA_COLUMN_COUNT],
     /// Derived: the memory of long names, symlinks, extended attributes, locks and results.
@@ -251,7 +255,8 @@ impl StateMachine for ShardState {
             term,
             time: command.time,
             is_at_memory_cap: memory_bytes >= cap_bytes,
-            is_memory_exhausted: memory_bytes >= cap_bytes.saturating_add(cap_bytes / 8),
+            is_memory_exhausted: memory_bytes
+                >= cap_bytes.saturating_add(cap_bytes / HEADROOM_DIVISOR),
         };
         self.removal_budget = command
             .max_removed_extent_count

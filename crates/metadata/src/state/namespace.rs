@@ -53,6 +53,15 @@ fn is_anonymous(request: &CreateInode) -> bool {
         && request.kind == FileKind::Regular
 }
 
+/// Returns the inode that the participant of a create has prepared.
+fn find_remote_inode(change: &NamespaceChange) -> Option<InodeId> {
+    let participant = change.participants.first()?;
+    Some(InodeId::new(
+        participant.shard,
+        participant.vote.intent_sequence,
+    ))
+}
+
 /// Checks that `victim` may be removed by, or replaced with, a directory or a non-directory.
 fn check_victim_kind(victim: EntryTarget, is_directory_expected: bool) -> Result<(), FileError> {
     match (victim.kind == FileKind::Directory, is_directory_expected) {
@@ -114,8 +123,13 @@ impl ShardState {
             request.symlink_target.len() <= MAX_SYMLINK_BYTES,
             FileError::NameTooLong,
         )?;
+        let shard = request.inode_shard.unwrap_or(self.shard);
+        check_condition(
+            usize::from(shard.0) < MAX_SHARD_COUNT,
+            FileError::InvalidArgument,
+        )?;
         let mut template = NewInode {
-            shard: self.shard,
+            shard,
             parent: request.parent,
             kind: request.kind,
             mode: request.mode & MODE_MASK,
@@ -138,22 +152,13 @@ impl ShardState {
             return Ok(vec![Step::CreateInode(template)]);
         }
         if request.kind == FileKind::Directory {
-            template.shard = request.directory_shard.unwrap_or(self.shard);
-            check_condition(
-                usize::from(template.shard.0) < MAX_SHARD_COUNT,
-                FileError::InvalidArgument,
-            )?;
             template.mode |= parent.mode & SETGID_BIT;
             template.lifetime_xattr = self.find_lifetime_xattr(request.parent).cloned();
         }
         // Only the local step holds the id, so the plan of a participant is the same before its vote.
-        let vote = change
-            .participants
-            .first()
-            .map(|participant| &participant.vote);
-        let sequence = vote.map_or(self.counters.last_sequence + 1, |vote| vote.intent_sequence);
         let target = EntryTarget {
-            inode: InodeId::new(template.shard, sequence),
+            inode: find_remote_inode(change)
+                .unwrap_or(InodeId::new(shard, self.counters.last_sequence + 1)),
             kind: request.kind,
         };
         Ok(vec![
@@ -274,7 +279,7 @@ impl ShardState {
     ) -> Result<RequestResult, Refusal> {
         let plan = self.plan_operation(change)?;
         let is_full = match change.operation {
-            // Only through such a directory can a full namespace grow into an added shard.
+            // Only the entry is on this shard.
             Operation::Create(_) if !plan.prepared_steps.is_empty() => context.is_memory_exhausted,
             Operation::Create(_) | Operation::Link(_) => context.is_at_memory_cap,
             Operation::Remove(_) | Operation::Rename(_) => false,
@@ -349,7 +354,8 @@ impl ShardState {
         name: &[u8],
     ) -> Result<CreatedEntry, FileError> {
         let inode = if name.is_empty() {
-            InodeId::new(self.shard, self.counters.last_sequence)
+            find_remote_inode(change)
+                .unwrap_or(InodeId::new(self.shard, self.counters.last_sequence))
         } else {
             self.find_entry(parent, name)?
                 .ok_or(FileError::NotFound)?

@@ -130,6 +130,7 @@ impl ShardState {
             inode_count: self.inodes.len() as u64,
             extent_count: self.extents.len() as u64,
             memory_bytes: self.estimate_memory_bytes(),
+            empty_directory_count: self.empty_directory_count,
             session_count: self.sessions.len() as u64,
             segment_count: self.segments.len() as u64,
             open_segment_count: self.open_segments.len() as u64,

@@ -163,7 +163,7 @@ impl ShardState {
             }
             Record::Extents(page) => return self.extents.append_page(page),
             Record::SegmentIndex(page) => return self.segment_index.append_page(page),
-            Record::Directory(id, directory) => _ = self.directories.insert(id, directory),
+            Record::Directory(id, directory) => self.insert_directory(id, directory),
             Record::Symlink(id, target) => self.insert_symlink(id, target),
             Record::Xattrs(id, xattrs) => self.store_xattrs(id, Arc::unwrap_or_clone(xattrs)),
             Record::Locks(id, locks) => self.store_locks(id, Arc::unwrap_or_clone(locks)),

@@ -248,7 +248,7 @@ pub fn build_create(parent: InodeId, name: &str, directory_shard: Option<u16>) -
         device_number: 0,
         symlink_target: Bytes::new(),
         handle_sequence: None,
-        directory_shard: directory_shard.map(ShardId),
+        inode_shard: directory_shard.map(ShardId),
     }
 }
 

@@ -79,7 +79,7 @@ fn full_shard_refuses_new_names_until_shard_is_added() {
 
     let command = "set-shards --config admin.toml 2";
     assert_success(run_binary(cluster.directory(), command));
-    // The mount learns of the shard with its next cluster map.
+    // The full shard's leader learns of the new one with its next cluster map.
     wait_until(|| fs::create_dir(root.join("added")).is_ok());
     assert!(fill_directory(&root.join("added")) > 100);
     assert_content(&root.join("kept"), b"written before the cap");

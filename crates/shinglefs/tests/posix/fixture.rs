@@ -23,8 +23,6 @@ pub const BINARY_PATH: &str = env!("CARGO_BIN_EXE_shinglefs");
 pub const CLUSTER_VARIABLE: &str = "SHINGLEFS_TEST_CLUSTER";
 pub const MOUNT_COUNT: usize = 3;
 const WAIT_TIMEOUT: Duration = Duration::from_secs(90);
-/// Longer than the time for which a mount keeps creating directories on one shard.
-const SHARD_BATCH_TIMEOUT: Duration = Duration::from_millis(300);
 
 pub struct Fixture {
     mounts: Vec<Mount>,
@@ -98,14 +96,14 @@ impl Fixture {
             Ok(InodeId(fs::metadata(path)?.ino()).shard())
         };
         let first_shard = create_directory("a")?;
-        wait_until("two directories are on different shards", || {
-            std::thread::sleep(SHARD_BATCH_TIMEOUT);
-            let is_distinct = create_directory("b")? != first_shard;
-            if !is_distinct {
-                fs::remove_dir(workspace.get_path(0, "b"))?;
-            }
-            Ok(is_distinct)
-        })?;
+        // Empty directories count towards the size of their shard, until another one is chosen.
+        let mut rejected_paths = Vec::new();
+        while create_directory("b")? == first_shard {
+            let path = workspace.get_path(0, format!("rejected-{}", rejected_paths.len()));
+            fs::rename(workspace.get_path(0, "b"), &path)?;
+            rejected_paths.push(path);
+        }
+        rejected_paths.into_iter().try_for_each(fs::remove_dir)?;
         Ok(workspace)
     }
 }

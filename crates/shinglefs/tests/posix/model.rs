@@ -280,11 +280,14 @@ fn run_sequence(workspace: &Workspace, seed: u64, history: &mut Vec<String>) -> 
             handles: BTreeMap::new(),
         })
     });
-    // Each mount chooses its own shard for new directories.
-    for (mount, name) in [(seed % 3, "a"), ((seed + 1) % 3, "b")] {
-        for view in &views[mount as usize] {
-            fs::create_dir_all(view.root.join(name))?;
+    // A new directory is normally on its parent's shard, and these parents are on different ones.
+    for name in ["a", "b"] {
+        let [mounted_root, local_root] = views[0].each_ref().map(|view| &view.root);
+        let source = workspace.get_path(0, format!("{name}/{seed}"));
+        for path in [&source, mounted_root, &local_root.join(name)] {
+            fs::create_dir_all(path)?;
         }
+        fs::rename(source, mounted_root.join(name))?;
     }
     let (mut rng, mut mount) = (ChaCha8Rng::seed_from_u64(seed), 0);
     for _ in 0..OPERATION_COUNT {

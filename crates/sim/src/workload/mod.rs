@@ -21,7 +21,7 @@ use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 use shinglefs_client::Client;
 use shinglefs_protocol::file::FileKind;
-use shinglefs_protocol::{Error, FileError, InodeId, Result};
+use shinglefs_protocol::{Error, FileError, InodeId, Result, ShardId};
 use tokio::time::sleep;
 
 use crate::files::{Path, create_path, describe_inode, list_directory, remove_path};
@@ -93,10 +93,12 @@ pub struct Application {
     model: Arc<Model>,
 }
 
-/// Waits long enough for the client to choose a shard again.
+/// Takes a random shard, so that most operations span shards.
 async fn create_directory(client: &Client, path: &Path) -> Result<InodeId> {
-    sleep(Duration::from_millis(260)).await;
-    Ok(client.create_directory(describe_inode(path)).await?.inode)
+    let cluster = client.cluster();
+    let index = cluster.environment().generate_u64() % cluster.get_map().shards.len() as u64;
+    let creation = client.create_directory_on(describe_inode(path), ShardId(index as u16));
+    Ok(creation.await?.inode)
 }
 
 impl Model {

@@ -8,7 +8,7 @@ use shinglefs_protocol::file::{CreateLink, FileKind, RenameEntry, RenameMode};
 use shinglefs_protocol::{Error, FileError, Result};
 
 use super::Application;
-use crate::files::{Path, create_path, describe_inode, find_inode, remove_path, write_file};
+use crate::files::{Path, create_path, find_inode, remove_path, write_file};
 use crate::profile::choose_value;
 
 impl Application {
@@ -62,10 +62,7 @@ impl Application {
         );
         let client = &self.client;
         match self.generator.random_range(0..12) {
-            0..=2 => client
-                .create_directory(describe_inode(&path))
-                .await
-                .map(drop),
+            0..=2 => super::create_directory(client, &path).await.map(drop),
             3 => write_file(client, &path, b"racing").await,
             4 => {
                 let inode = find_inode(client, &other)

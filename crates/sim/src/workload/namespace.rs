@@ -134,10 +134,7 @@ impl Application {
         let (head, tail) = content.split_at(self.generator.random_range(0..content.len()));
         let unlinked_duration = self.generate_delay(3000);
         let client = &self.client;
-        let directory = client
-            .create_directory(describe_inode(&directory_path))
-            .await?
-            .inode;
+        let directory = super::create_directory(client, &directory_path).await?;
         let path = create_path(directory, "file");
         let file = client
             .create_file(describe_inode(&path), Access::ReadWrite)

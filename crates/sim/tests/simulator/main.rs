@@ -19,6 +19,7 @@ mod scarce_segments;
 mod scenarios;
 mod scrub;
 mod seeds;
+mod shard_capacity;
 mod status;
 mod step_crashes;
 mod stored_cluster;

@@ -78,7 +78,12 @@ fn leader_with_a_hung_drive_hands_over_and_is_named() {
 
 #[test]
 fn full_drives_refuse_new_names_but_permit_mounting_and_deletion() {
-    let mut cluster = Cluster::start(2, ClusterOptions::default());
+    // A second shard would take the inodes.
+    let options = ClusterOptions {
+        shard_count: 1,
+        ..ClusterOptions::default()
+    };
+    let mut cluster = Cluster::start(2, options);
     write_files(&mut cluster, &[100_000]);
     let voters = list_voters(&mut cluster, ROOT_GROUP);
     let mut link_count = 0;

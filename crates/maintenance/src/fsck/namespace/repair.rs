@@ -129,7 +129,7 @@ impl Repairer<'_> {
             device_number: 0,
             symlink_target: Bytes::new(),
             handle_sequence: None,
-            directory_shard: None,
+            inode_shard: None,
         };
         let sessions = Sessions::for_worker(self.cluster.clone());
         let result = sessions.mutate(request).await;

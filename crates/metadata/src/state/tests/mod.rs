@@ -53,7 +53,7 @@ fn build_create(parent: InodeId, name: &str, kind: FileKind) -> CreateInode {
             Bytes::new()
         },
         handle_sequence: None,
-        directory_shard: None,
+        inode_shard: None,
     }
 }
 

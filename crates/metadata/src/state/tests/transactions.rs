@@ -77,8 +77,7 @@ impl Simulation {
                 ];
                 let mut request =
                     build_create(parent, name, *kinds.choose(&mut self.generator).unwrap());
-                request.directory_shard =
-                    Some(ShardId(self.generator.random_range(0..SHARD_COUNT)));
+                request.inode_shard = Some(ShardId(self.generator.random_range(0..SHARD_COUNT)));
                 Operation::Create(request)
             }
             3 => Operation::Link(CreateLink {

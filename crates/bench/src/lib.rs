@@ -1,7 +1,7 @@
 //! Benchmarks and the demo; `docs/benchmarks.md` describes the methods.
 //!
-//! This crate uses a cluster as a user does: through the `shinglefs` command line and POSIX calls
-//! on the mounts. It runs no server or client code.
+//! The commands of [`BenchCommand`] use a cluster as a user does: through the `shinglefs` command line and
+//! POSIX calls on the mounts. Only [`load`] and [`control_plane`] run client or server code.
 //!
 //! Invariants:
 //! - Every byte that a workload reads is compared with the content that was written.
@@ -15,6 +15,7 @@ mod checkpoint_files;
 mod checkpoint_store;
 mod churn;
 mod content;
+pub mod control_plane;
 mod corpus;
 mod dataset;
 mod demo;
@@ -22,6 +23,7 @@ mod fault;
 mod harness;
 mod hosts;
 mod light_writers;
+pub mod load;
 mod local_cluster;
 mod metadata_probe;
 mod parallel;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use shinglefs_cluster::ClusterClient;
 use shinglefs_metadata::MetadataService;
-use shinglefs_protocol::cluster::MaintenanceReport;
+use shinglefs_protocol::cluster::{MaintenanceReport, ShardReport};
 use shinglefs_protocol::worker::{
     CleanSegment, DefragmentFile, GetScrubStatus, InspectColumns, RebuildColumn, ScrubBlocks,
     ScrubStatus, StartScrub,
@@ -106,13 +106,16 @@ impl MaintenanceService {
         });
     }
 
-    /// Returns the latest survey of a shard that this node leads.
-    pub fn get_report(&self, shard: ShardId) -> MaintenanceReport {
-        let planners = self.planners.lock();
-        planners
-            .get(&shard)
-            .map(|planner| planner.report.lock().clone())
-            .unwrap_or_default()
+    /// Returns the report of each shard that this node leads, with its latest survey.
+    pub fn list_shard_reports(&self) -> Vec<ShardReport> {
+        let leaders = self.metadata.list_led_shards();
+        let mut reports = Vec::from_iter(leaders.iter().map(|leader| leader.get_report()));
+        for report in &mut reports {
+            if let Some(planner) = self.planners.lock().get(&report.shard) {
+                report.maintenance = planner.report.lock().clone();
+            }
+        }
+        reports
     }
 
     pub fn register_routes(self: &Arc<Self>, router: &mut Router) {

@@ -20,7 +20,7 @@ use shinglefs_cluster::{ClusterClient, ClusterConfig, ClusterService, NodeReport
 use shinglefs_environment::Environment;
 use shinglefs_maintenance::{MaintenanceConfig, MaintenanceService};
 use shinglefs_metadata::{MetadataConfig, MetadataService};
-use shinglefs_protocol::cluster::{ClusterMap, ShardReport};
+use shinglefs_protocol::cluster::ClusterMap;
 use shinglefs_protocol::{Address, Error};
 use shinglefs_recovery::{DEFAULT_COPY_PERIOD, RecoveryService};
 use shinglefs_replication::{ReplicaHost, ReplicationConfig};
@@ -158,9 +158,9 @@ impl Node {
         admin::register_query_routes(drives.clone(), &mut router);
         cluster.register_relay(&mut router);
 
-        let sources = (drives, metadata.clone(), maintenance.clone());
+        let sources = (drives, maintenance.clone());
         cluster.start_heartbeats(
-            move || create_report(&sources.0, &sources.1, &sources.2),
+            move || create_report(&sources.0, &sources.1),
             storage.subscribe(),
         );
         let attachment = attach_services(
@@ -229,19 +229,10 @@ async fn attach_services(
     maintenance.attach_cluster(client);
 }
 
-fn create_report(
-    drives: &drives::StartedDrives,
-    metadata: &MetadataService,
-    maintenance: &MaintenanceService,
-) -> NodeReport {
-    let leaders = metadata.list_led_shards();
-    let shards = leaders.iter().map(|leader| ShardReport {
-        maintenance: maintenance.get_report(leader.shard()),
-        ..leader.get_report()
-    });
+fn create_report(drives: &drives::StartedDrives, maintenance: &MaintenanceService) -> NodeReport {
     NodeReport {
         drives: drives.storage.list_reports(),
         drive_slots: drives.list_slots(),
-        shards: shards.collect(),
+        shards: maintenance.list_shard_reports(),
     }
 }

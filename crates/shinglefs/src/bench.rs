@@ -1,15 +1,20 @@
-//! `bench`: the benchmarks that use mounts, and the metadata load that uses the client library.
+//! `bench`: the benchmarks that use mounts, the client library or the services directly.
 
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Result;
+use shinglefs_bench::control_plane::{
+    ControlPlaneArguments, run_control_plane, run_control_plane_process,
+};
+use shinglefs_bench::load::{
+    Connector, LightWriterArguments, LoadArguments, run_light_writers, run_load,
+};
 use shinglefs_environment::Environment;
-use shinglefs_load::{Connector, LightWriterArguments, LoadArguments, run_light_writers, run_load};
 use shinglefs_protocol::Role;
 
 use crate::config::{AdminConfig, ConfigFile};
-use crate::process::{count_cores, print_line, run_on_workers};
+use crate::process::{count_cores, print_line, run_async, run_on_workers};
 
 #[derive(clap::Subcommand)]
 pub enum BenchCommand {
@@ -23,6 +28,11 @@ pub enum BenchCommand {
         #[command(flatten)]
         arguments: LoadArguments,
     },
+    /// Measure the leaders and a node at true zone counts, without payload
+    ControlPlane(ControlPlaneArguments),
+    /// A process of `control-plane`
+    #[command(hide = true)]
+    ControlPlaneProcess,
     /// The process behind --light-writers; it runs until stdin closes
     #[command(hide = true)]
     LightWriters(LightWriterArguments),
@@ -48,6 +58,13 @@ async fn wait_for_end_of_input() {
 pub fn run_bench(command: BenchCommand) -> Result<()> {
     match command {
         BenchCommand::Mounted(command) => shinglefs_bench::run_bench(*command),
+        BenchCommand::ControlPlane(arguments) => {
+            run_async(async { print_line(run_control_plane(&arguments).await?) })
+        }
+        // A dozen or more of these share the host.
+        BenchCommand::ControlPlaneProcess => {
+            run_on_workers(count_cores().min(8), run_control_plane_process())
+        }
         BenchCommand::LightWriters(arguments) => {
             let connector = create_connector(&arguments.config)?;
             run_on_workers(count_cores(), async {

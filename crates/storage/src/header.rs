@@ -23,7 +23,7 @@ struct HeaderRecord {
 }
 
 impl ZoneHeader {
-    pub(crate) fn encode_block(self, label: DriveLabel, zone: ZoneId) -> Bytes {
+    pub fn encode_block(self, label: DriveLabel, zone: ZoneId) -> Bytes {
         let record = HeaderRecord {
             cluster: label.cluster,
             drive: label.drive,

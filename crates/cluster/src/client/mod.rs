@@ -63,6 +63,13 @@ impl ClusterClient {
         Self::new(rpc, seeds, environment, Arc::default(), None)
     }
 
+    /// Returns a client with its own connections and routes, which shares this one's map and summary
+    /// while this one exists.
+    pub fn with_rpc(&self, rpc: RpcClient) -> Self {
+        let (environment, view) = (self.environment().clone(), self.shared.view.clone());
+        Self::new(rpc, Vec::new(), environment, view, None)
+    }
+
     pub(crate) fn view(&self) -> &View {
         &self.shared.view
     }

@@ -17,9 +17,10 @@ use shinglefs_protocol::segment::{
     Extent, Segment, SegmentLayout, SegmentLease, SegmentState, Stream,
 };
 use shinglefs_protocol::{
-    AllocationId, BLOCK_PAYLOAD_BYTES, BLOCK_SIZE_BYTES, Error, LeaseEpoch, MAX_DATA_COLUMN_COUNT,
-    PARITY_COLUMN_COUNT, Result, SegmentId, SessionId,
+    AllocationId, BLOCK_PAYLOAD_BYTES, BLOCK_SIZE_BYTES, Error, GroupId, LeaseEpoch,
+    MAX_DATA_COLUMN_COUNT, PARITY_COLUMN_COUNT, Result, SegmentId, SessionId, ShardId,
 };
+use shinglefs_replication::StateMachine;
 
 use super::{Context, Refusal, ShardState, ZoneTask};
 
@@ -35,6 +36,16 @@ impl ShardTables for ShardState {
 }
 
 impl ShardState {
+    /// Returns a state without files, for benchmarks. The last of `segments` is the latest written.
+    pub fn from_segments(shard: ShardId, segments: impl Iterator<Item = Segment>) -> Self {
+        let mut state = Self::new(GroupId::Shard(shard));
+        for segment in segments {
+            state.counters.user_bytes_written = segment.write_clock_bytes;
+            state.insert_segment(Arc::new(segment));
+        }
+        state
+    }
+
     pub fn get_segment(&self, segment: SegmentId) -> Result<&Arc<Segment>> {
         self.segments
             .get(&segment)

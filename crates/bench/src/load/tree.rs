@@ -7,11 +7,11 @@ use std::fmt;
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
+use crate::{FileSpec, mix_bits};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
-use shinglefs_bench::{FileSpec, mix_bits};
 use shinglefs_client::{Client, NewInode};
 use shinglefs_protocol::file::{Attributes, CreateInode, FileKind};
 use shinglefs_protocol::{Error, FileError, InodeId, ShardId};

@@ -4,14 +4,14 @@ use std::fs;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
+use crate::Report;
 use anyhow::{Context, Result, ensure};
-use shinglefs_bench::Report;
 use shinglefs_client::{Client, ClientConfig};
 use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::InodeId;
 use tokio::time::Instant;
 
-use crate::tree::Tree;
+use super::tree::Tree;
 
 const BATCH_ENTRY_COUNT: usize = 1024;
 

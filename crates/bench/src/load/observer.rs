@@ -4,25 +4,25 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use crate::Report;
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use procfs::process::Process;
-use serde::Serialize;
-use shinglefs_bench::Report;
+use serde::{Deserialize, Serialize};
 use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::cluster::{ClusterStatus, GetClusterStatus};
 use tokio::time::Instant;
 
-#[derive(Clone, Copy, Serialize)]
-struct ProcessUsage {
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct ProcessUsage {
     pid: i32,
-    cpu_seconds: f64,
-    resident_bytes: u64,
+    pub cpu_seconds: f64,
+    pub resident_bytes: u64,
     peak_resident_bytes: u64,
 }
 
 impl ProcessUsage {
-    fn read(process: &Process) -> Result<Self> {
+    pub fn read(process: &Process) -> Result<Self> {
         let (stat, status) = (process.stat()?, process.status()?);
         Ok(Self {
             pid: process.pid,

@@ -4,18 +4,18 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use crate::Report;
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
-use shinglefs_bench::Report;
 use shinglefs_client::{Client, ClientConfig};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use crate::Connector;
-use crate::latency::Recorder;
-use crate::operations::{Operation, mutate_with_library};
-use crate::run::join_workers;
-use crate::tree::{Tree, create_directories};
+use super::Connector;
+use super::latency::Recorder;
+use super::operations::{Operation, mutate_with_library};
+use super::run::join_workers;
+use super::tree::{Tree, create_directories};
 
 #[derive(Debug, clap::Args)]
 pub struct FillArguments {

@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use crate::Report;
 use hdrhistogram::Histogram;
 use parking_lot::Mutex;
 use serde::Serialize;
-use shinglefs_bench::Report;
 use tokio::time::{Instant, interval_at};
 
-use crate::operations::Operation;
+use super::operations::Operation;
 
 /// Workers record into this many tables, so that they rarely contend.
 const TABLE_COUNT: usize = 32;

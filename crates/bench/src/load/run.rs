@@ -10,26 +10,26 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
+use crate::{Report, mix_bits};
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::ValueEnum;
 use futures::{StreamExt, TryStreamExt, stream};
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand_distr::{Exp1, Zipf};
-use shinglefs_bench::{Report, mix_bits};
 use shinglefs_client::{Client, ClientConfig};
 use shinglefs_protocol::InodeId;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep_until};
 
-use crate::Connector;
-use crate::latency::Recorder;
-use crate::list::verify_listing;
-use crate::observer::Observer;
-use crate::operations::{
+use super::Connector;
+use super::latency::Recorder;
+use super::list::verify_listing;
+use super::observer::Observer;
+use super::operations::{
     Operation, mutate_with_library, mutate_with_mount, query_with_library, query_with_mount,
 };
-use crate::tree::{Tree, create_directories, format_name};
+use super::tree::{Tree, create_directories, format_name};
 
 const VERIFICATION_CONCURRENCY: usize = 16;
 

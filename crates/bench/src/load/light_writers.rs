@@ -3,18 +3,18 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
+use crate::LightWrite;
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use shinglefs_bench::LightWrite;
 use shinglefs_client::{Access, Client, ClientConfig, WritePosition};
 use shinglefs_protocol::InodeId;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
-use crate::Connector;
-use crate::operations::{rename_file, verify_content};
-use crate::tree::{FILE_SIZE_BYTES, create_directories, create_file_spec, create_new_inode};
+use super::Connector;
+use super::operations::{rename_file, verify_content};
+use super::tree::{FILE_SIZE_BYTES, create_directories, create_file_spec, create_new_inode};
 
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
 const CONNECT_CONCURRENCY: usize = 64;

@@ -18,8 +18,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use crate::Report;
 use anyhow::{Context, Result};
-use shinglefs_bench::Report;
 use shinglefs_cluster::ClusterClient;
 use shinglefs_environment::Environment;
 use shinglefs_protocol::Address;
@@ -27,6 +27,7 @@ use shinglefs_rpc::{Network, RpcClient};
 
 pub use light_writers::{LightWriterArguments, run_light_writers};
 use observer::Observer;
+pub(crate) use observer::ProcessUsage;
 use tree::Tree;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(60);
@@ -67,7 +68,7 @@ pub struct Connector {
 }
 
 impl Connector {
-    async fn connect_to_cluster(&self) -> Result<ClusterClient> {
+    pub(crate) async fn connect_to_cluster(&self) -> Result<ClusterClient> {
         let rpc = RpcClient::new(self.network.clone());
         let connect = ClusterClient::connect(rpc, self.seeds.clone(), self.environment.clone());
         (tokio::time::timeout(CONNECT_TIMEOUT, connect).await)

@@ -11,7 +11,7 @@ use shinglefs_client::{Access, Client, NewInode, WritePosition};
 use shinglefs_protocol::InodeId;
 use shinglefs_protocol::file::{RenameEntry, RenameMode};
 
-use crate::tree::{
+use super::tree::{
     FILE_SIZE_BYTES, Tree, create_file_spec, create_new_inode, format_name, verify_attributes,
     walk_path,
 };

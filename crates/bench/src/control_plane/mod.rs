@@ -1,0 +1,339 @@
+//! `bench control-plane`: the production services at true zone counts, without payload.
+//!
+//! All nodes, shards and sessions exist, and use TLS on the loopback interface. The voters of the map
+//! and of the root's shard, and one further node, each have a process, whose cost is reported.
+
+mod device;
+mod layout;
+mod mounts;
+mod network;
+mod node;
+mod process;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
+use serde_json::json;
+use shinglefs_cluster::ClusterClient;
+use shinglefs_environment::Environment;
+use shinglefs_protocol::cluster::{GetClusterStatus, Health};
+use shinglefs_protocol::segment::Lifetime;
+use shinglefs_protocol::{GroupId, Role, ShardId};
+use shinglefs_rpc::{Authority, Credentials, Encryption, TlsNetwork};
+use tokio::time::{sleep, timeout};
+
+use crate::Report;
+use crate::load::Connector;
+use crate::settings::parse_seconds;
+use layout::{DRIVES_PER_NODE, Layout, MEASURED_NODE, WIDTH};
+use mounts::Burst;
+pub use process::run_control_plane_process;
+use process::{Assignment, CREDENTIALS_NAME, Event, Process, Sample};
+
+const SHARED_PROCESS_COUNT: u32 = 8;
+const MAX_PROCESS_MOUNT_COUNT: u32 = 750;
+/// The time in which all processes learn the start of a burst.
+const BURST_DELAY: Duration = Duration::from_millis(300);
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(300);
+
+#[derive(Debug, clap::Args)]
+pub struct ControlPlaneArguments {
+    #[command(flatten)]
+    layout: Layout,
+    /// Duration of each phase other than a burst
+    #[arg(long = "seconds", value_name = "SECONDS", default_value = "40", value_parser = parse_seconds)]
+    phase_duration: Duration,
+    /// Where to create the temporary directory of the metadata drives
+    #[arg(long = "dir", value_name = "DIR", default_value = "/dev/shm")]
+    directory: PathBuf,
+    /// Print the report as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+struct Run {
+    /// The first is that of node 0, and so on up to the measured node.
+    processes: Vec<Process>,
+    cluster: ClusterClient,
+    phase_duration: Duration,
+    report: Report,
+}
+
+pub async fn run_control_plane(arguments: &ControlPlaneArguments) -> Result<Report> {
+    let layout = arguments.layout;
+    let Layout {
+        node_count,
+        shard_count,
+        mount_count,
+        ..
+    } = layout;
+    ensure!(
+        node_count.is_multiple_of(WIDTH as u32),
+        "--nodes is {node_count}, expected a multiple of {WIDTH}"
+    );
+    let file_count = u64::from(2 * mount_count + 5 * node_count);
+    let file_limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
+    ensure!(
+        file_limit.is_none_or(|limit| limit >= file_count),
+        "the measured node needs an open-file limit of {file_count}"
+    );
+    let directory = tempfile::tempdir_in(&arguments.directory).with_context(|| {
+        format!(
+            "cannot create a directory in {}",
+            arguments.directory.display()
+        )
+    })?;
+    let environment = Environment::from_system();
+    let authority = Authority::create("control-plane", &environment)?;
+    let credentials = authority.issue_credentials(
+        "node",
+        Role::Node,
+        Credentials::DEFAULT_VALIDITY,
+        &environment,
+    )?;
+    credentials.save(&directory.path().join(CREDENTIALS_NAME))?;
+
+    let spawn_process = |nodes, mounts| {
+        let directory = directory.path().to_owned();
+        Process::spawn(Assignment {
+            layout,
+            directory,
+            nodes,
+            mounts,
+        })
+    };
+    let (mut processes, mut first_node) = (Vec::new(), 0);
+    while first_node < node_count {
+        let count = if first_node <= MEASURED_NODE.0 {
+            1
+        } else {
+            node_count.div_ceil(SHARED_PROCESS_COUNT)
+        };
+        processes.push(spawn_process(first_node..node_count.min(first_node + count), 0..0).await?);
+        first_node += count;
+    }
+    send_event(&mut processes, Event::Nothing).await?;
+    let connector = Connector {
+        network: Arc::new(TlsNetwork::new(&credentials, Encryption::Enabled)?),
+        seeds: vec![layout.get_address(MEASURED_NODE)],
+        environment,
+    };
+    let title = format!(
+        "bench control-plane, {node_count} nodes, {shard_count} shards, {mount_count} mounts, {} segments",
+        layout.count_segments()
+    );
+    let mut run = Run {
+        processes,
+        cluster: connector.connect_to_cluster().await?,
+        phase_duration: arguments.phase_duration,
+        report: Report::with_title(title, arguments.json),
+    };
+    run.report.add_field("layout", layout);
+    run.wait_until_healthy().await?;
+    for first in (0..mount_count).step_by(MAX_PROCESS_MOUNT_COUNT as usize) {
+        let mounts = first..mount_count.min(first + MAX_PROCESS_MOUNT_COUNT);
+        run.processes.push(spawn_process(0..0, mounts).await?);
+    }
+    run.run_phases().await?;
+    Ok(run.report)
+}
+
+async fn send_event(processes: &mut [Process], event: Event) -> Result<Vec<Sample>> {
+    try_join_all(
+        processes
+            .iter_mut()
+            .map(|process| process.send_event(event)),
+    )
+    .await
+}
+
+impl Run {
+    async fn run_phases(&mut self) -> Result<()> {
+        send_event(&mut self.processes, Event::Nothing).await?;
+        sleep(self.phase_duration / 2).await;
+        self.measure_phase("idle", Event::Nothing).await?;
+        self.measure_phase("readers", Event::StartLookups).await?;
+        self.measure_burst("one job", true, Lifetime::Short).await?;
+        self.measure_burst("all mounts", false, Lifetime::Long)
+            .await?;
+        self.measure_burst("all again", false, Lifetime::Long)
+            .await?;
+        self.measure_power_cut().await?;
+        self.measure_burst("next job", true, Lifetime::Short)
+            .await?;
+        self.measure_phase("drive failure", Event::FailDrive)
+            .await?;
+        self.measure_phase("cleaning", Event::ConsumeSpace).await
+    }
+
+    async fn wait_until_healthy(&self) -> Result<()> {
+        let mut problems = Vec::new();
+        let poll_status = async {
+            loop {
+                let status = self.cluster.call_map_leader(&GetClusterStatus).await?;
+                if status.health == Health::Healthy {
+                    return Ok(());
+                }
+                problems = status.problems;
+                sleep(Duration::from_secs(1)).await;
+            }
+        };
+        let result = timeout(RECOVERY_TIMEOUT, poll_status).await;
+        result.with_context(|| {
+            format!(
+                "not healthy after {RECOVERY_TIMEOUT:?}: {:?}",
+                problems.first()
+            )
+        })?
+    }
+
+    async fn measure_burst(
+        &mut self,
+        name: &str,
+        is_one_job: bool,
+        lifetime: Lifetime,
+    ) -> Result<()> {
+        sleep(self.phase_duration / 8).await;
+        let start_time = SystemTime::now() + BURST_DELAY;
+        self.measure_phase(
+            name,
+            Event::Burst(Burst {
+                start_time,
+                is_one_job,
+                lifetime,
+            }),
+        )
+        .await
+    }
+
+    async fn measure_phase(&mut self, name: &str, event: Event) -> Result<()> {
+        let before = send_event(&mut self.processes, Event::Nothing).await?;
+        let mut start_time = SystemTime::now();
+        let replies = send_event(&mut self.processes, event).await?;
+        match event {
+            Event::Burst(burst) => start_time = burst.start_time,
+            _ => sleep(self.phase_duration).await,
+        }
+        let mut after = send_event(&mut self.processes, Event::Nothing).await?;
+        for (sample, reply) in after.iter_mut().zip(replies) {
+            sample.grant_latencies = reply.grant_latencies;
+        }
+        self.report_phase(name, start_time, &before, &after)
+    }
+
+    async fn measure_power_cut(&mut self) -> Result<()> {
+        let node_process_count = self
+            .processes
+            .partition_point(|process| process.assignment.mounts.is_empty());
+        let node_processes = &mut self.processes[..node_process_count];
+        try_join_all(
+            node_processes
+                .iter_mut()
+                .map(|process| process.child.kill()),
+        )
+        .await?;
+        let start_time = SystemTime::now();
+        for process in node_processes {
+            *process = Process::spawn(process.assignment.clone()).await?;
+        }
+        self.wait_until_healthy().await?;
+        let seconds = start_time.elapsed()?.as_secs_f64();
+        self.add_row("power cut", format!("healthy after {seconds:.1} s"));
+        self.report.add_field("recovery_seconds", seconds);
+        sleep(self.phase_duration).await;
+        let after = send_event(&mut self.processes, Event::Nothing).await?;
+        self.report_phase("power cut", start_time, &[], &after)
+    }
+
+    /// `before` is empty if the processes started in this phase.
+    fn report_phase(
+        &mut self,
+        name: &str,
+        start_time: SystemTime,
+        before: &[Sample],
+        after: &[Sample],
+    ) -> Result<()> {
+        let seconds = start_time.elapsed()?.as_secs_f64();
+        let mut fields = json!({ "seconds": seconds });
+        let find_leader = |group| {
+            after
+                .iter()
+                .position(|sample| sample.led_groups.contains(&group))
+        };
+        for (role, index) in [
+            ("map leader", find_leader(GroupId::ClusterMap)),
+            ("shard leader", find_leader(GroupId::Shard(ShardId::ROOT))),
+            ("node", Some(MEASURED_NODE.0 as usize)),
+        ] {
+            let Some(index) = index else {
+                self.add_row(name, format!("no {role}"));
+                continue;
+            };
+            let get_increase = |get_value: fn(&Sample) -> f64| {
+                get_value(&after[index]) - before.get(index).map_or(0.0, get_value)
+            };
+            let cpu_seconds = get_increase(|sample| sample.usage.cpu_seconds);
+            let traffic_mb = get_increase(|sample| sample.traffic_bytes as f64) / 1e6;
+            let read_count =
+                get_increase(|sample| sample.drive_read_count as f64) / f64::from(DRIVES_PER_NODE);
+            let resident_mb = after[index].usage.resident_bytes / 1_000_000;
+            let text = format!(
+                "{role}: {:.3} cores ({cpu_seconds:.2} s), {resident_mb} MB, {:.2} MB/s, {read_count:.0} reads per drive",
+                cpu_seconds / seconds,
+                traffic_mb / seconds,
+            );
+            self.add_row(name, text);
+            fields[role.replace(' ', "_")] = json!({
+                "cpu_seconds": cpu_seconds,
+                "resident_mb": resident_mb,
+                "traffic_mb": traffic_mb,
+                "reads_per_drive": read_count,
+            });
+        }
+        let list_delays = |get_times: fn(&Sample) -> &Vec<SystemTime>| {
+            let times = after.iter().flat_map(get_times);
+            Vec::from_iter(times.filter_map(|time| time.duration_since(start_time).ok()))
+        };
+        for (kind, mut delays) in [
+            (
+                "grants",
+                after
+                    .iter()
+                    .flat_map(|sample| sample.grant_latencies.clone())
+                    .collect(),
+            ),
+            (
+                "rebuilds",
+                list_delays(|sample| &sample.task_times.rebuilds),
+            ),
+            (
+                "cleanings",
+                list_delays(|sample| &sample.task_times.cleanings),
+            ),
+        ] {
+            delays.sort_unstable();
+            if let Some(last_index) = delays.len().checked_sub(1) {
+                let delays_ms =
+                    [0, 50, 99, 100].map(|percent| delays[last_index * percent / 100].as_millis());
+                self.add_row(
+                    name,
+                    format!(
+                        "{} {kind}: first, p50, p99, last after {delays_ms:?} ms",
+                        delays.len()
+                    ),
+                );
+                fields[format!("{kind}_ms")] = json!(delays_ms);
+            }
+        }
+        self.report.add_field(&name.replace(' ', "_"), fields);
+        Ok(())
+    }
+
+    fn add_row(&mut self, name: &str, text: String) {
+        eprintln!("{name}: {text}");
+        self.report.add_row(name, text);
+    }
+}

@@ -76,5 +76,41 @@ in progress. So data above the limit waits in temporary files.
 
 ## Killed callers
 
-`FUSE_INTERRUPT` does not say whether a signal is fatal. Ignoring it would make `ls` unkillable in an outage, and obeying it at once would fail a job for each `SIGCHLD` during a failover. A request now ends 30 s after its signal.
+`FUSE_INTERRUPT` does not say whether a signal is fatal: `request_wait_answer` sends one for the first signal of any kind, and nothing for a later `SIGKILL`.
+
+| Option | Result |
+|---|---|
+| Ignore it, or obey it at once | `ls` cannot be killed in an outage, or each `SIGCHLD` during a failover fails a job |
+| End the request 30 s after it (1b6fa29) | Both faults, in milder forms. It remains for callers that the next rows cannot name |
+| Reply `ERESTARTSYS` | `fuse_dev_do_write` refuses errors of 512 and above |
+| Reply `ESTALE`, so that only a living caller retries | Only calls with a path retry, and only once |
+| Return the requests to the kernel's queue, where they are killable | Needs Linux 6.9, stops the whole mount, and `FLUSH` is never killable |
+| Read `/proc/TID/stat` (8881a29) | Exact and without a side effect, but the contract excludes `/proc` |
+| After an interrupt, call `process_mrelease` on the caller once a second (chosen) | It refuses every process that is not exiting, so no result that a program can see depends on it |
+
+Its side effect is read from `mm/oom_kill.c` and was not reproduced: it frees the dying process's private memory, which holds the list of its robust futexes.
+
+An earlier note said that an exiting process's `FLUSH` gets no interrupt, and commit 511758d weakened the `outage` scenario for that. It was wrong for a killed process: `get_signal` leaves
+the signal in the shared pending set. `strace` showed the interrupt after `SIGKILL`, `SIGTERM` and `SIGINT`. A normal exit has no pending signal and still waits, as close-to-open needs. The scenario is restored.
+
 The watchdog stays, because invalidations still wait for pages.
+
+## Two limits that the protocol cannot remove
+
+Both are read from Linux 6.12.124.
+
+**A cached reader that is preempted can return padding.** `filemap_read` takes references to its pages, then loads `i_size`, then copies, with no lock and no request in between. To prevent zeros,
+the mount would have to do one of these before the size rises:
+
+| Step | Why it cannot |
+|---|---|
+| Learn that the reference is gone | `invalidate_complete_folio2` removes a page whatever its reference count, and reports success |
+| Put the new bytes into the old page | `fuse_notify_store` raises the size before it copies, and an up-to-date page gets no second `READ` |
+| Have no padded page | A cached read returns only up-to-date pages, and a descriptor's mode is fixed at `open`. Files that are being written get direct handles for this reason |
+
+What remains is a descriptor that was opened before the file began to grow, or any reader before Linux 6.6, that loses its CPU between those two steps.
+
+**A `writev` that touches over 256 pages can be split.** `fuse_direct_io` sends a request for each `max_pages` pages, and each buffer takes at least one. `process_init_reply` limits that number to 256.
+`fuse_write_in` has no total length and no flag for a continuation. A later part starts at the end of the previous one, which is also the size at which a new append starts. So one `writev` of 512 short
+buffers and two of 256 send identical requests. Only the inode's lock spans the call, and taking it waits for the writer to run. Delaying the commit would only shrink the window.
+A cached handle packs the buffers, but `fuse_fill_write_pages` ends a request at a page that is not up to date, which splits small records too.

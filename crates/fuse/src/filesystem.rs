@@ -54,6 +54,7 @@ macro_rules! dispatch {
         let entries = $services.entries.clone();
         $self.get_services().dispatcher.run_request(
             $request.request_id(),
+            $request.pid(),
             $kind,
             async move {
                 let value = $operation;

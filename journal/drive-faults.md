@@ -10,6 +10,7 @@ The emulator's dead drive failed every command. Runs on `scsi_debug` and `null_b
 | Who reopens a returning drive? | The node closes it, and starts it again by its label | Reopening inside the device: after two drives swap names, each would hold the other's device |
 | What does a stall do? | At 15 s the drive refuses requests, and at 90 s it fails | Failing at 15 s, before the kernel's own recovery starts. It closed all zones and started a rebuild |
 | What follows a lost flush? | The drive fails for a second, so that recovery inspects every column | Marking one zone: the same glitch can undo finishes, and leave more zones open than the service counts |
+| How long may an unreadable log tail delay a start? | A pass ends a zone once failed reads have taken 120 s, and the zone is finished, so no later frame is behind the damage. 600 bad blocks of 30 s each take at most 300 s instead of 25,470 | Failing the drive: the node's data drives would stay down too. Ending at the first bad block: that hides a gap, which the following frames reveal |
 
 The longer stall has a cost. A cluster whose segments need every node, with one drive on each, narrows its segments only once the drive has failed.
 

@@ -3,9 +3,12 @@
 //! A message (a log batch or a snapshot chunk) is split into frames that never span zones. The
 //! header checksum is seeded with the frame's position, so a misdirected write is invalid.
 
+use std::time::Duration;
+
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use shinglefs_protocol::{BLOCK_SIZE_BYTES, FORMAT_VERSION, ZoneId};
 use shinglefs_zone::{ZoneError, ZonedDevice};
+use tokio::time::Instant;
 use twox_hash::XxHash3_64;
 
 use super::StoreError;
@@ -13,6 +16,9 @@ use super::StoreError;
 const HEADER_BYTES: usize = 48;
 const MAX_FRAME_BYTES: u64 = 4 << 20;
 pub const READ_AHEAD_BYTES: u64 = 1 << 20;
+/// A zone ends at the unreadable block with which its failed reads reach this duration. It is four
+/// of the kernel's command timeouts, and a single bad sector fails two reads.
+const MAX_FAILED_READ_DURATION: Duration = Duration::from_secs(120);
 const FIRST_FLAG: u16 = 1;
 const LAST_FLAG: u16 = 2;
 
@@ -85,17 +91,14 @@ pub fn encode_frame(position: Position, header: FrameHeader, payload: &[u8]) -> 
     frame.freeze()
 }
 
-pub struct DecodedHeader {
-    pub header: FrameHeader,
+struct DecodedHeader {
+    header: FrameHeader,
     payload_bytes: usize,
     payload_checksum: u64,
 }
 
 /// Returns `None` if `block` does not start with a valid header.
-pub fn decode_header(
-    position: Position,
-    block: &[u8],
-) -> Result<Option<DecodedHeader>, StoreError> {
+fn decode_header(position: Position, block: &[u8]) -> Result<Option<DecodedHeader>, StoreError> {
     let (mut fields, mut checksum) = block[..HEADER_BYTES].split_at(HEADER_BYTES - 8);
     if checksum.get_u64_le() != position.hash_header(fields) {
         return Ok(None);
@@ -127,33 +130,6 @@ pub fn decode_header(
         }))
 }
 
-/// Returns zeros for each unreadable block, which makes it invalid like any other corrupt block.
-pub async fn read_blocks(
-    device: &dyn ZonedDevice,
-    zone: ZoneId,
-    offset_bytes: u64,
-    length_bytes: usize,
-) -> Result<Bytes, ZoneError> {
-    match device.read(zone, offset_bytes, length_bytes).await {
-        Err(ZoneError::Unreadable { .. }) => {}
-        Err(ZoneError::ZoneFailed { .. }) => return Ok(vec![0; length_bytes].into()),
-        result => return result,
-    }
-    let mut blocks = BytesMut::new();
-    for block_offset_bytes in
-        (offset_bytes..offset_bytes + length_bytes as u64).step_by(BLOCK_SIZE_BYTES)
-    {
-        match device
-            .read(zone, block_offset_bytes, BLOCK_SIZE_BYTES)
-            .await
-        {
-            Err(ZoneError::Unreadable { .. }) => blocks.put_bytes(0, BLOCK_SIZE_BYTES),
-            result => blocks.put(result?),
-        }
-    }
-    Ok(blocks.freeze())
-}
-
 /// Reads the valid frames of a zone in order. It skips invalid blocks; the caller detects a lost
 /// frame by a gap in the sequence.
 pub struct FrameReader {
@@ -161,6 +137,8 @@ pub struct FrameReader {
     end_bytes: u64,
     /// The bytes from `position` on that have been read.
     buffer: BytesMut,
+    /// The total time of the failed reads, if there was one.
+    failed_read_duration: Option<Duration>,
 }
 
 impl FrameReader {
@@ -172,7 +150,23 @@ impl FrameReader {
             },
             end_bytes,
             buffer: BytesMut::new(),
+            failed_read_duration: None,
         }
+    }
+
+    /// Returns the kind of the frame in the zone's first block, which is all that it reads.
+    pub async fn read_first_kind(
+        &mut self,
+        device: &dyn ZonedDevice,
+    ) -> Result<Option<FrameKind>, StoreError> {
+        if !self.buffer_range(device, BLOCK_SIZE_BYTES).await? {
+            self.buffer.put_bytes(0, BLOCK_SIZE_BYTES);
+        }
+        Ok(decode_header(self.position, &self.buffer)?.map(|decoded| decoded.header.kind))
+    }
+
+    pub fn has_failed_read(&self) -> bool {
+        self.failed_read_duration.is_some()
     }
 
     pub async fn read_frame(
@@ -213,15 +207,62 @@ impl FrameReader {
         device: &dyn ZonedDevice,
         length_bytes: usize,
     ) -> Result<bool, StoreError> {
-        if self.position.offset_bytes + length_bytes as u64 > self.end_bytes {
-            return Ok(false);
-        }
         while self.buffer.len() < length_bytes {
-            let offset_bytes = self.position.offset_bytes + self.buffer.len() as u64;
-            let read_bytes = READ_AHEAD_BYTES.min(self.end_bytes - offset_bytes) as usize;
-            let bytes = read_blocks(device, self.position.zone, offset_bytes, read_bytes).await?;
-            self.buffer.extend_from_slice(&bytes);
+            if self.position.offset_bytes + length_bytes as u64 > self.end_bytes {
+                return Ok(false);
+            }
+            let read_bytes = READ_AHEAD_BYTES.min(self.end_bytes - self.get_buffer_end()) as usize;
+            if !self.buffer_range(device, read_bytes).await? {
+                self.buffer_single_blocks(device, read_bytes / BLOCK_SIZE_BYTES)
+                    .await?;
+            }
         }
         Ok(true)
+    }
+
+    /// Buffers zeros for each unreadable block, which makes it invalid like any other corrupt block.
+    async fn buffer_single_blocks(
+        &mut self,
+        device: &dyn ZonedDevice,
+        block_count: usize,
+    ) -> Result<(), ZoneError> {
+        for _ in 0..block_count {
+            if !self.buffer_range(device, BLOCK_SIZE_BYTES).await? {
+                if self.failed_read_duration >= Some(MAX_FAILED_READ_DURATION) {
+                    self.end_bytes = self.get_buffer_end();
+                    let zone = self.position.zone;
+                    tracing::error!(%zone, self.end_bytes, "skipping the rest of an unreadable zone");
+                    break;
+                }
+                self.buffer.put_bytes(0, BLOCK_SIZE_BYTES);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns false if the next `length_bytes` are unreadable.
+    async fn buffer_range(
+        &mut self,
+        device: &dyn ZonedDevice,
+        length_bytes: usize,
+    ) -> Result<bool, ZoneError> {
+        let start_time = Instant::now();
+        match device
+            .read(self.position.zone, self.get_buffer_end(), length_bytes)
+            .await
+        {
+            Err(ZoneError::Unreadable { .. } | ZoneError::ZoneFailed { .. }) => {
+                *self.failed_read_duration.get_or_insert_default() += start_time.elapsed();
+                Ok(false)
+            }
+            result => {
+                self.buffer.extend_from_slice(&result?);
+                Ok(true)
+            }
+        }
+    }
+
+    fn get_buffer_end(&self) -> u64 {
+        self.position.offset_bytes + self.buffer.len() as u64
     }
 }

@@ -6,10 +6,10 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use shinglefs_protocol::{BLOCK_SIZE_BYTES, ZoneId};
+use shinglefs_protocol::ZoneId;
 use shinglefs_zone::{ZoneCondition, ZoneReport, ZonedDevice, list_unlabelled_zones};
 
-use super::frame::{FrameHeader, FrameKind, FrameReader, Position, decode_header, read_blocks};
+use super::frame::{FrameHeader, FrameKind, FrameReader, Position};
 use super::record::{Record, ReplicaLogs, apply_record, decode_record};
 use super::snapshot::SnapshotFile;
 use super::writer::{LogWriter, LogZone};
@@ -80,18 +80,11 @@ async fn find_first_log_sequence(
     zone: ZoneId,
     end_bytes: u64,
 ) -> Result<Option<u64>, StoreError> {
-    let block = read_blocks(device, zone, 0, BLOCK_SIZE_BYTES).await?;
-    let decoded = decode_header(
-        Position {
-            zone,
-            offset_bytes: 0,
-        },
-        &block,
-    )?;
-    if decoded.is_some_and(|decoded| decoded.header.kind == FrameKind::Snapshot) {
+    let mut reader = FrameReader::new(zone, end_bytes);
+    if reader.read_first_kind(device).await? == Some(FrameKind::Snapshot) {
         return Ok(None);
     }
-    let frame = FrameReader::new(zone, end_bytes).read_frame(device).await?;
+    let frame = reader.read_frame(device).await?;
     Ok(frame
         .filter(|(header, _)| header.kind == FrameKind::Log)
         .map(|(header, _)| header.sequence))
@@ -121,12 +114,17 @@ pub async fn replay_log(store: &Store) -> Result<LogWriter, StoreError> {
     let mut replay = Replay::default();
     let mut log_reports = BTreeMap::new();
     for (_, zone) in log_zones {
-        let report = zones.remove(&zone).expect("the zone was reported");
+        let mut report = zones.remove(&zone).expect("the zone was reported");
         let mut reader = FrameReader::new(zone, report.write_pointer_bytes);
         while let Some((header, payload)) = reader.read_frame(device).await? {
             if header.kind == FrameKind::Log {
                 replay.add_frame(zone, header, &payload)?;
             }
+        }
+        // The next replay could end the zone before a frame that follows unreadable blocks.
+        if reader.has_failed_read() && report.condition.is_active() {
+            store.pool.finish_zone(zone).await?;
+            report.condition = ZoneCondition::Full;
         }
         log_reports.insert(zone, report);
     }

@@ -255,6 +255,65 @@ async fn store_continues_after_restart_when_log_zone_is_read_only() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn replay_of_unreadable_tail_is_bounded_and_keeps_earlier_and_later_records() {
+    const TAIL_BLOCK_COUNT: u32 = 600;
+    let geometry = DeviceGeometry {
+        zone_size_bytes: 4 << 20,
+        ..GEOMETRY
+    };
+    let drive = Emulator::create_in_memory(geometry, None, Environment::from_seed(0));
+    let mut opened = open_store(&drive).await;
+    create_replicas(&opened.0).await;
+    let zone = ZoneId(1);
+    let offset_bytes = drive.report_zones().await.unwrap()[1].write_pointer_bytes;
+    assert!(offset_bytes > 0);
+    let tail = vec![0; TAIL_BLOCK_COUNT as usize * BLOCK_SIZE_BYTES];
+    drive
+        .write(zone, offset_bytes, vec![tail.into()])
+        .await
+        .unwrap();
+    drive.flush().await.unwrap();
+    let first_block = offset_bytes as u32 / BLOCK_SIZE_BYTES as u32;
+    for block in first_block..first_block + TAIL_BLOCK_COUNT {
+        drive
+            .inject_fault(Fault::UnreadableBlock { zone, block })
+            .unwrap();
+    }
+    drive
+        .inject_fault(Fault::SlowErrorRecovery {
+            duration_ms: 30_000,
+        })
+        .unwrap();
+    for entry_count in [0, 3, 6] {
+        let start_time = tokio::time::Instant::now();
+        opened = crash_and_reopen(&drive, opened).await;
+        assert!(
+            start_time.elapsed().as_secs() <= 300,
+            "{:?}",
+            start_time.elapsed()
+        );
+        verify_idle_replica(&opened.0);
+        verify_busy_replica(&opened.0, entry_count).await;
+        append_entries(&opened.0, entry_count + 3, &mut 0)
+            .await
+            .unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn failed_reset_costs_only_its_zone() {
+    let drive = create_drive(0);
+    let opened = open_store(&drive).await;
+    create_replicas(&opened.0).await;
+    drive.inject_fault(Fault::FailedReset).unwrap();
+    append_entries(&opened.0, 300, &mut 0).await.unwrap();
+    assert!(drive.get_statistics().reset_count > GEOMETRY.zone_count.into());
+    let (store, _writer) = crash_and_reopen(&drive, opened).await;
+    verify_idle_replica(&store);
+    verify_busy_replica(&store, 300).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn open_refuses_small_drive_and_unknown_version() {
     let geometry = DeviceGeometry {
         zone_count: 4,

@@ -16,6 +16,7 @@ use crate::process::print_line;
 
 const ZONES_PER_LINE: usize = 64;
 const FAULT_SYNTAX: &str = "dead, clear, dead-medium, failed-writes, lost-flush, slow:FACTOR, \
+    failed-reset, slow-errors:MILLISECONDS, \
     stall:MILLISECONDS, dead-head:HEAD:HEAD_COUNT, dead-zone:ZONE, \
     read-only-zone:ZONE, unreadable:ZONE:BLOCK, bit-flip:ZONE:BLOCK:BIT or misdirect:ZONE:BLOCK";
 
@@ -125,6 +126,8 @@ fn parse_fault(text: &str) -> Result<Option<Fault>> {
         ("dead-medium", Ok([])) => Fault::DeadMedium,
         ("failed-writes", Ok([])) => Fault::FailedWrites,
         ("lost-flush", Ok([])) => Fault::LostFlush,
+        ("failed-reset", Ok([])) => Fault::FailedReset,
+        ("slow-errors", Ok(&[duration_ms])) => Fault::SlowErrorRecovery { duration_ms },
         ("dead-head", Ok(&[head, head_count])) if head < head_count => Fault::DeadHead {
             head,
             head_count: head_count.try_into()?,

@@ -41,6 +41,10 @@ pub enum Fault {
     /// The next flush of any command succeeds, but loses the writes to zones that stay open, as
     /// after a power glitch. The host's zone table still shows them.
     LostFlush,
+    /// Each read of an unreadable block takes this long, as in a drive's error recovery.
+    SlowErrorRecovery { duration_ms: u32 },
+    /// The next reset fails and has no effect, as when the kernel aborts it.
+    FailedReset,
 }
 
 /// The faults of the medium that are in effect.

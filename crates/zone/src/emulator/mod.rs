@@ -42,6 +42,8 @@ struct Controller {
     is_timing_disabled: bool,
     slowdown_factor: Option<u16>,
     stalled_until: Option<Instant>,
+    error_recovery_duration: Option<Duration>,
+    is_next_reset_failing: bool,
     failure_reason: Option<String>,
     io_count_until_crash: Option<u32>,
     is_powered_off: bool,
@@ -201,6 +203,11 @@ impl Emulator {
                 }
             }
             Fault::LostFlush => self.0.medium.lock().faults.is_next_flush_lost = true,
+            Fault::SlowErrorRecovery { duration_ms } => {
+                let duration = Duration::from_millis(duration_ms.into());
+                lock_controller().error_recovery_duration = Some(duration);
+            }
+            Fault::FailedReset => lock_controller().is_next_reset_failing = true,
         }
         self.0.controller_changed.notify_waiters();
         Ok(())
@@ -212,6 +219,8 @@ impl Emulator {
         let mut controller = self.0.controller.lock();
         controller.failure_reason = None;
         controller.stalled_until = None;
+        controller.error_recovery_duration = None;
+        controller.is_next_reset_failing = false;
         controller.slowdown_factor = None;
         controller.io_count_until_crash = None;
         self.0.controller_changed.notify_waiters();
@@ -318,6 +327,16 @@ impl Drive {
                 }
             }
         }
+        if command == Command::Change(ZoneAction::Reset)
+            && std::mem::take(&mut controller.is_next_reset_failing)
+        {
+            let path = Path::new("the emulated drive");
+            return Err(ZoneError::from_io(
+                "reset a zone of",
+                path,
+                std::io::ErrorKind::TimedOut,
+            ));
+        }
         drop(controller);
 
         let result = operation(&mut medium);
@@ -386,6 +405,12 @@ impl CommandQueue for Emulator {
         };
         if let Some((_, completion)) = timing.filter(|timing| timing.1 > Instant::now()) {
             sleep_until(completion).await;
+        }
+        if matches!(result, Err(ZoneError::Unreadable { .. })) {
+            let duration = drive.controller.lock().error_recovery_duration;
+            if let Some(duration) = duration {
+                sleep_until(start + duration).await;
+            }
         }
         let now = Instant::now();
         let mut controller = drive.controller.lock();

@@ -20,6 +20,22 @@ a row instead. That needs no new extent type, and deletion, truncation and overw
 
 In the simulator's version of the scenario, 3 of 600 blocks are unreadable, and 4 after one more failure: the rest of the damaged codeword has no parity.
 
+## Transient read errors
+
+The first design kept only the zones of absent drives. A drive that answered with an error counted as final, so three errors in one codeword, or one error beside two
+removed drives, destroyed bytes that a second read could have returned. Commit f0c3e39 covered only columns that were corrupt throughout.
+
+| Option | Why not |
+|---|---|
+| Repeat the read for some time | Any limit is shorter than some cable's or controller's fault, and the rest of the segment waits unprotected |
+| Rebuild a column again whenever a kept zone's drive is readable, as before | A drive with a bad sector is readable, so the rebuilds never end |
+| **Keep every zone that has failed on the codeword, and decode only the lost blocks again with the planner's backoff** | Chosen. It replaces the rule for returning drives, and changes no stored type |
+
+It costs a few zones for each damaged segment until the operator restores or deletes the file, which `status` demands anyway. A returning drive is noticed up to 30 s later.
+A drain without a spare node now waits for the lost range, and `status` does not count that node's part of it; fsck lists it.
+
+Two more paths had the same fault. Reconciliation reset a kept zone whose header was unreadable at a start, and a drive never repeated a read that had failed slowly, as after a timeout.
+
 ## Parity scrub
 
 | Option | Cost at 1,920 drives, per 30 days (calculated) |

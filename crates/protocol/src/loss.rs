@@ -1,7 +1,7 @@
 //! The record of bytes that cannot be decoded.
 //!
 //! A rebuild stores placeholders for them and lists those in [`Segment::loss`]. The cleaner remaps
-//! them to [`SegmentId::for_lost_bytes`], but only once no absent drive could restore them.
+//! them to [`SegmentId::for_lost_bytes`], but only once no zone could restore them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -10,14 +10,17 @@ use serde::{Deserialize, Serialize};
 
 use crate::drive::ColumnLocation;
 use crate::segment::{Extent, Segment};
-use crate::{AllocationId, BLOCK_PAYLOAD_BYTES, InodeId, SegmentId, ShardId, define_queries};
+use crate::{
+    AllocationId, BLOCK_PAYLOAD_BYTES, DriveId, InodeId, SegmentId, ShardId, ZoneId, define_queries,
+};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ColumnLoss {
     /// Sorted and disjoint.
     pub blocks: Vec<Range<u32>>,
-    /// The zones, each with its column, whose drives were absent and may still restore `blocks`.
-    /// They are not reset while they are listed, even if their columns have been replaced.
+    /// The zones, each with its column, that may still restore `blocks`: their drives were absent,
+    /// or returned an error or invalid bytes. They are not reset while they are listed, even if their
+    /// columns have been replaced.
     pub absent_zones: BTreeSet<(u8, ColumnLocation)>,
 }
 
@@ -106,8 +109,16 @@ pub struct MarkExtentsLost {
     pub extents: Vec<(InodeId, Extent)>,
 }
 
+/// Lists the [`ColumnLoss::absent_zones`] on `drive`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListAbsentZones {
+    pub shard: ShardId,
+    pub drive: DriveId,
+}
+
 define_queries! {
     630: MarkExtentsLost => (), Node, |request| request.shard;
+    631: ListAbsentZones => Vec<ZoneId>, Node, |request| request.shard;
 }
 
 #[cfg(test)]

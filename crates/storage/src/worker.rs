@@ -30,6 +30,9 @@ const SLOW_PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// A read that fails after this long has gone through the drive's error recovery.
 const SLOW_FAILURE_DURATION: Duration = Duration::from_secs(1);
 const MAX_SLOW_FAILURE_COUNT: usize = 1024;
+/// A slow failure may be transient. All are forgotten after this many times their total duration,
+/// so their repetition takes 1% of the drive's time.
+const SLOW_FAILURE_RETENTION_FACTOR: u32 = 100;
 
 /// What becomes true with the flush at the end of a batch.
 enum Completion {
@@ -45,6 +48,7 @@ pub(crate) struct Worker {
     /// The zone, generation and range of reads that failed slowly. They are not repeated, since the
     /// drive serves nothing else meanwhile.
     slow_failures: VecDeque<((ZoneId, u32), Range<u64>)>,
+    slow_failure_expiry: Instant,
 }
 
 impl Worker {
@@ -62,6 +66,7 @@ impl Worker {
             scheduler: Scheduler::new(config.max_repair_share, Instant::now()),
             health,
             slow_failures: VecDeque::new(),
+            slow_failure_expiry: Instant::now(),
         })
     }
 
@@ -117,6 +122,9 @@ impl Worker {
     }
 
     async fn execute_batch(&mut self, class: IoClass, start: Instant) -> Direction {
+        if self.slow_failure_expiry <= Instant::now() {
+            self.slow_failures.clear();
+        }
         // A drive with bad sectors gets one read at a time, so that they delay no other.
         let queue_depth = if self.slow_failures.is_empty() {
             self.device.get_read_queue_depth()
@@ -244,6 +252,8 @@ impl Worker {
             self.slow_failures
                 .push_front((self.get_content(zone), range.clone()));
             self.slow_failures.truncate(MAX_SLOW_FAILURE_COUNT);
+            self.slow_failure_expiry = self.slow_failure_expiry.max(start)
+                + start.elapsed() * SLOW_FAILURE_RETENTION_FACTOR;
         }
         let error = self.health.handle_error(zone, error);
         // A caller may give up an unreadable block, so a dead medium must not look like one.

@@ -3,7 +3,7 @@
 //! Invariants:
 //! - A zone with a header is reset only after its shard has declared it an orphan (I8).
 //! - A zone without a valid header is reset only if, after that was observed, every shard has
-//!   listed its columns on the drive and none is in that zone.
+//!   listed its columns and then its absent zones on the drive, and none is that zone.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -12,6 +12,7 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::drive::{ColumnLocation, FinishZone, ResetZone};
+use shinglefs_protocol::loss::ListAbsentZones;
 use shinglefs_protocol::maintenance::FindOrphanZones;
 use shinglefs_protocol::segment::SegmentState;
 use shinglefs_protocol::worker::ColumnReference;
@@ -241,6 +242,12 @@ impl Reconciler {
         listing.completeness?;
         for column in listing.columns {
             headerless_zones.remove(&column.reference.location.zone);
+        }
+        for shard in self.cluster.get_map().list_shards() {
+            let drive = self.drive.id();
+            for zone in query_shard(&self.cluster, ListAbsentZones { shard, drive }).await? {
+                headerless_zones.remove(&zone);
+            }
         }
         for zone in headerless_zones {
             self.drive.reset_headerless_zone(zone).await?;

@@ -159,12 +159,17 @@ impl SegmentCheck {
             blocks: Vec::from_iter(std::iter::once(0..u32::MAX)),
             ..ColumnLoss::default()
         };
-        if erased_columns.len() <= PARITY_COLUMN_COUNT {
-            erased_columns.clear();
-        }
+        // A column that is not rebuilt yet cannot be decoded where another has a placeholder.
+        let erased_losses = match erased_columns.len() > PARITY_COLUMN_COUNT {
+            true => vec![&whole_column],
+            false => current.list_losses().map(|(_, loss)| loss).collect(),
+        };
         for &(inode, extent) in extents {
-            let erased_parts = (erased_columns.iter())
-                .flat_map(|&column| whole_column.clip_extent(column, extent));
+            let erased_parts = (erased_columns.iter()).flat_map(|&column| {
+                erased_losses
+                    .iter()
+                    .flat_map(move |loss| loss.clip_extent(column, extent))
+            });
             for part in erased_parts.chain(current.list_lost_parts(extent)) {
                 self.add_lost_extent(inode, part);
             }

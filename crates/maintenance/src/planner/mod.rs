@@ -28,6 +28,7 @@ use crate::policy::rebalance::{ColumnMove, select_moves};
 use crate::policy::repair::{ColumnFaults, Repair, select_repair};
 use crate::policy::survey::{Survey, SurveyInput};
 use crate::policy::topology::Topology;
+use crate::worker::retry_lost_blocks;
 use task_table::{Subject, TaskKind, TaskTable};
 
 const BUSY_SURVEY_INTERVAL: Duration = Duration::from_millis(20);
@@ -298,6 +299,13 @@ impl Planner {
         self.start_repairs(TaskKind::Evacuation, copy_count, |survey| {
             &mut survey.evacuations
         });
+        while self.tasks.count_tasks(TaskKind::LossRetry) < rebuild_count
+            && let Some(segment) = self.survey.loss_retries.pop_front()
+            && let Some(row) = self.find_segment(segment)
+        {
+            let task = retry_lost_blocks(self.cluster.clone(), row);
+            (self.tasks).start_task(TaskKind::LossRetry, Subject::Loss(segment), task);
+        }
         // These have their own limit, because the running copies of nearly full victims end late.
         while self.get_deficit() > self.usage.writable_segment_count
             && self.tasks.count_tasks(TaskKind::TailCleaning) < copy_count

@@ -20,6 +20,7 @@ pub enum TaskKind {
     UrgentRebuild,
     Rebuild,
     Evacuation,
+    LossRetry,
     Cleaning,
     /// Cleaning of a segment that was sealed with a long unwritten tail.
     TailCleaning,
@@ -32,6 +33,8 @@ pub enum TaskKind {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Subject {
     Segment(SegmentId),
+    /// The placeholders of a segment. Their backoff delays no repair of it.
+    Loss(SegmentId),
     File(InodeId),
 }
 
@@ -94,7 +97,10 @@ impl TaskTable {
             (Ok(()) | Err(Error::File(FileError::StaleInode)), Subject::File(_)) => {
                 DEFRAGMENTATION_INTERVAL
             }
-            (Ok(()) | Err(Error::UnknownSegment { .. }), Subject::Segment(_)) => {
+            (
+                Ok(()) | Err(Error::UnknownSegment { .. }),
+                Subject::Segment(_) | Subject::Loss(_),
+            ) => {
                 self.records.remove(&subject);
                 return;
             }

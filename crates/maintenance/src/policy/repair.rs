@@ -22,10 +22,10 @@ pub struct ColumnFaults {
     pub draining: u16,
     /// On the same node as an earlier column that stays, because a drive was moved.
     pub colocated: u16,
-    /// Has lost blocks, and a drive that was absent at its rebuild has returned.
-    pub restorable: u16,
-    /// Files have lost bytes that an absent drive may restore, so cleaning cannot free the segment.
+    /// Files have lost bytes that an absent zone may restore, so cleaning cannot free the segment.
     pub is_pinned: bool,
+    /// Has placeholders and is not pinned. The rest of their codewords lacks parity until it is copied.
+    pub has_final_loss: bool,
 }
 
 impl ColumnFaults {
@@ -62,14 +62,12 @@ impl ColumnFaults {
         if faults.overdue != 0 && faults.is_rack_outage(segment, topology) {
             faults.overdue = 0;
         }
-        for (column, loss) in segment.list_losses() {
-            for (_, zone) in &loss.absent_zones {
-                faults.restorable |=
-                    u16::from(topology.get_health(zone.drive).is_readable()) << column;
-                faults.is_pinned |= topology.find_node(zone.drive).is_some();
-            }
+        if let Some(loss) = &segment.loss {
+            let mut zones = segment.list_absent_zones();
+            faults.is_pinned = loss.live_bytes > 0
+                && zones.any(|(_, zone)| topology.find_node(zone.drive).is_some());
+            faults.has_final_loss = !faults.is_pinned;
         }
-        faults.is_pinned &= (segment.loss.as_ref()).is_some_and(|loss| loss.live_bytes > 0);
         faults
     }
 
@@ -121,17 +119,13 @@ pub fn select_repair(
     } else {
         0
     };
-    let mut columns = [
-        faults.lost,
-        overdue,
-        faults.restorable,
-        faults.colocated,
-        faults.draining,
-    ]
-    .into_iter()
-    .flat_map(|bits| (0..u16::BITS as u8).filter(move |column| bits >> column & 1 == 1))
-    .peekable();
-    columns.peek()?;
+    let mut columns = [faults.lost, overdue, faults.colocated, faults.draining]
+        .into_iter()
+        .flat_map(|bits| (0..u16::BITS as u8).filter(move |column| bits >> column & 1 == 1))
+        .peekable();
+    if columns.peek().is_none() && !faults.has_final_loss {
+        return None;
+    }
     let columns: Vec<u8> = columns
         .filter(|&column| {
             let mut nodes = topology.writable_nodes.iter();
@@ -141,7 +135,7 @@ pub fn select_repair(
     let column = columns.iter().cycle().nth(failure_count as usize).copied();
 
     let utilization = topology.get_utilization(segment);
-    let can_evacuate = !faults.is_pinned
+    let can_evacuate = (!faults.is_pinned || column.is_none())
         && utilization.is_some_and(|value| has_writable_segment || topology.has_yield(value));
     let is_mostly_dead = utilization.is_some_and(|value| value < MAX_EVACUATION_UTILIZATION);
     let prefers_evacuation = match failure_count {

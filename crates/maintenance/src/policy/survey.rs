@@ -56,6 +56,8 @@ pub struct Survey {
     pub rebuilds: VecDeque<(SegmentId, Repair)>,
     /// Repairs by cleaning, urgent ones first.
     pub evacuations: VecDeque<(SegmentId, Repair)>,
+    /// Segments whose placeholders an absent zone may restore.
+    pub loss_retries: VecDeque<SegmentId>,
 }
 
 impl Survey {
@@ -85,13 +87,17 @@ impl Survey {
     ) {
         let erasure_count = faults.count_erasures();
         let report = &mut self.report;
-        report.degraded_segment_count += u64::from(erasure_count > 0 || faults.colocated != 0);
+        report.degraded_segment_count +=
+            u64::from(erasure_count > 0 || faults.colocated != 0 || faults.has_final_loss);
         report.unprotected_segment_count += u64::from(erasure_count == PARITY_COLUMN_COUNT);
         report.unreadable_segment_count += u64::from(erasure_count > PARITY_COLUMN_COUNT);
         let pending_columns = faults.lost | faults.draining | faults.colocated;
         report.pending_repair_bytes += u64::from(pending_columns.count_ones())
             * u64::from(segment.committed_block_count)
             * BLOCK_SIZE_BYTES as u64;
+        if segment.damaged_columns == 0 && segment.list_absent_zones().next().is_some() {
+            self.loss_retries.push_back(segment.layout.id);
+        }
         // A lost node degrades an eighth of all segments, so skip the selection once it is futile.
         let is_backlogged = self.rebuilds.len().max(self.evacuations.len()) >= MAX_QUEUE_LENGTH;
         if history.is_blocked || (is_backlogged && erasure_count < PARITY_COLUMN_COUNT) {

@@ -73,7 +73,7 @@ impl Worker {
         match find_segment(&self.cluster, layout.id).await? {
             Some(segment) if is_complete => Err(Error::Unavailable {
                 reason: format!(
-                    "{} keeps {} bytes that only an absent drive can restore",
+                    "{} keeps {} bytes that an absent or failing drive may restore",
                     layout.id, segment.live_bytes
                 ),
             }),

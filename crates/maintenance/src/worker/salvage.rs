@@ -2,9 +2,11 @@
 //!
 //! Invariants:
 //! - A block counts as lost only if every drive has either answered, or is unreadable in the cluster
-//!   map and listed in the loss. Any other failure fails the read.
+//!   map. Any other failure fails the read.
+//! - No read error counts as permanent. A loss lists each zone that is absent or has failed on one of
+//!   its blocks, so that zone is kept, and [`retry_lost_blocks`] reads it again.
 //! - No block counts as lost while more than two columns are absent or corrupt throughout. A faulty
-//!   controller or firmware causes that too, and the bytes return with its repair.
+//!   controller or firmware causes that too, and placeholders for all its zones would fill the cluster.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -26,9 +28,20 @@ use shinglefs_protocol::{BLOCK_SIZE_BYTES, Error, PARITY_COLUMN_COUNT, Result, S
 use super::{STEP_TIMEOUT, Worker};
 use crate::query::{query_shard, run_with_timeout};
 
+/// Bounds the memory of a retry, which no budget covers, to about 3 MiB.
+const MAX_RETRY_BLOCK_COUNT: u32 = 64;
+
+enum SourceBlock {
+    Valid(Bytes),
+    /// A placeholder, or in a zone that has been reset.
+    Erased,
+    /// The drive returned an error or invalid bytes. A later read may succeed.
+    Failed,
+}
+
 struct Salvage<'a> {
     cluster: &'a ClusterClient,
-    segment: Segment,
+    segment: &'a Segment,
     blocks: Range<u32>,
     class: IoClass,
 }
@@ -53,12 +66,41 @@ impl Worker {
         let segment = query_shard(cluster, GetSegment { segment: layout.id }).await?;
         let salvage = Salvage {
             cluster,
-            segment,
+            segment: &segment,
             blocks,
             class,
         };
-        salvage.decode_column(column).await
+        let (data, loss) = salvage.decode_column(column).await?;
+        if !loss.blocks.is_empty() {
+            tracing::error!(segment = %layout.id, column, blocks = ?loss.blocks, "blocks cannot be decoded");
+        }
+        Ok((data, loss))
     }
+}
+
+/// Reports the first column with a placeholder that can now be decoded, so that it is rebuilt.
+/// Fails if there is none.
+pub async fn retry_lost_blocks(cluster: ClusterClient, row: Segment) -> Result<()> {
+    let segment = row.layout.id;
+    for (&column, loss) in row.list_losses() {
+        for lost in &loss.blocks {
+            for first_block in lost.clone().step_by(MAX_RETRY_BLOCK_COUNT as usize) {
+                let salvage = Salvage {
+                    cluster: &cluster,
+                    segment: &row,
+                    blocks: first_block..lost.end.min(first_block + MAX_RETRY_BLOCK_COUNT),
+                    class: IoClass::Repair,
+                };
+                let (_, remaining_loss) = salvage.decode_column(column).await?;
+                if remaining_loss.blocks != [salvage.blocks] {
+                    let location = row.layout.columns[usize::from(column)];
+                    return query_shard(&cluster, ReportDamagedColumn { segment, location }).await;
+                }
+            }
+        }
+    }
+    let reason = format!("the lost blocks of {segment} still cannot be decoded");
+    Err(Error::Unavailable { reason })
 }
 
 fn check_erasure_count(segment: SegmentId, column_count: usize) -> Result<()> {
@@ -86,7 +128,7 @@ impl Salvage<'_> {
         let absent_count = absent_columns.count();
         check_erasure_count(segment, absent_count)?;
         let reads =
-            (present_zones.iter()).map(|&(column, zone)| self.read_valid_blocks(column, zone));
+            (present_zones.iter()).map(|&(column, zone)| self.read_source_blocks(column, zone));
         let sources = try_join_all(reads).await?;
         // The zone of a column that has moved meanwhile may have been reset.
         if query_shard(self.cluster, GetSegment { segment })
@@ -102,9 +144,14 @@ impl Salvage<'_> {
         let mut loss = ColumnLoss::default();
         for (index, block) in self.blocks.clone().enumerate() {
             let mut codeword = vec![None; layout.columns.len()];
-            for ((column, _), blocks) in present_zones.iter().zip(&sources) {
-                if let Some(bytes) = &blocks[index] {
-                    codeword[usize::from(*column)] = Some(bytes.clone());
+            let mut failed_zones = Vec::new();
+            for (&(column, zone), blocks) in present_zones.iter().zip(&sources) {
+                match &blocks[index] {
+                    SourceBlock::Valid(bytes) => {
+                        codeword[usize::from(column)] = Some(bytes.clone())
+                    }
+                    SourceBlock::Erased => {}
+                    SourceBlock::Failed => failed_zones.push((column, zone)),
                 }
             }
             // Stored parity of an undecodable codeword is kept, since an absent drive may return.
@@ -125,6 +172,7 @@ impl Salvage<'_> {
                         block,
                     }));
                     append_range(&mut loss.blocks, block..block + 1);
+                    loss.absent_zones.extend(failed_zones);
                 }
             }
         }
@@ -135,8 +183,7 @@ impl Salvage<'_> {
             let results = try_join_all(probes).await?;
             let corrupt_count = results.iter().filter(|is_corrupt| **is_corrupt).count();
             check_erasure_count(segment, absent_count + corrupt_count)?;
-            tracing::error!(%segment, column, blocks = ?loss.blocks, "blocks cannot be decoded");
-            loss.absent_zones = absent_zones;
+            loss.absent_zones.extend(absent_zones);
         }
         Ok((output.into(), loss))
     }
@@ -179,18 +226,20 @@ impl Salvage<'_> {
         Ok(true)
     }
 
-    /// Returns each block of the zone that is valid, and reports the zone if it has new damage.
-    async fn read_valid_blocks(
+    /// Reports the zone if it has new damage.
+    async fn read_source_blocks(
         &self,
         column: u8,
         location: ColumnLocation,
-    ) -> Result<Vec<Option<Bytes>>> {
+    ) -> Result<Vec<SourceBlock>> {
         let layout = &self.segment.layout;
         let segment = layout.id;
-        let (mut valid_blocks, mut is_damaged) = (Vec::new(), false);
+        let (mut sources, mut is_damaged) = (Vec::new(), false);
         let mut remaining = vec![self.blocks.clone()];
         while let Some(blocks) = remaining.pop() {
-            let mut data = match self.read_blocks(location, blocks.clone()).await {
+            let result = self.read_blocks(location, blocks.clone()).await;
+            let is_reset = matches!(result, Err(Error::AllocationMismatch { .. }));
+            let mut data = match result {
                 Err(Error::ZoneFailed { .. }) if blocks.len() > 1 => {
                     let middle = blocks.start.midpoint(blocks.end);
                     remaining.extend([middle..blocks.end, blocks.start..middle]);
@@ -207,14 +256,25 @@ impl Salvage<'_> {
                 };
                 let bytes = data.split_to(data.len().min(BLOCK_SIZE_BYTES));
                 check_block_versions(address, &bytes)?;
-                let is_valid = verify_block(address, layout.data_column_count(), &bytes);
-                is_damaged |= !is_valid && !is_placeholder(address, &bytes);
-                valid_blocks.push(is_valid.then_some(bytes));
+                sources.push(
+                    if verify_block(address, layout.data_column_count(), &bytes) {
+                        SourceBlock::Valid(bytes)
+                    } else if is_reset || is_placeholder(address, &bytes) {
+                        is_damaged |= is_reset;
+                        SourceBlock::Erased
+                    } else {
+                        is_damaged = true;
+                        SourceBlock::Failed
+                    },
+                );
             }
         }
-        if is_damaged && !self.segment.is_column_damaged(column) {
+        if is_damaged
+            && layout.columns.contains(&location)
+            && !self.segment.is_column_damaged(column)
+        {
             query_shard(self.cluster, ReportDamagedColumn { segment, location }).await?;
         }
-        Ok(valid_blocks)
+        Ok(sources)
     }
 }

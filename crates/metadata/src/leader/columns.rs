@@ -5,12 +5,14 @@ use std::time::Duration;
 
 use shinglefs_protocol::cluster::PlaceColumn;
 use shinglefs_protocol::drive::{AllocationClass, BindZone, ColumnLocation, ResetZone};
-use shinglefs_protocol::loss::MarkExtentsLost;
+use shinglefs_protocol::loss::{ListAbsentZones, MarkExtentsLost};
 use shinglefs_protocol::maintenance::{
     AllocateColumn, FindOrphanZones, ReplaceColumn, ReportDamagedColumn,
 };
 use shinglefs_protocol::segment::{SegmentLayout, SegmentState};
-use shinglefs_protocol::{AllocationId, DriveId, Error, GroupId, LeaseEpoch, Result, SegmentId};
+use shinglefs_protocol::{
+    AllocationId, DriveId, Error, GroupId, LeaseEpoch, Result, SegmentId, ZoneId,
+};
 use tokio::time::Instant;
 
 use super::zones::BACKGROUND_DRIVE_TIMEOUT;
@@ -87,6 +89,19 @@ impl ShardLeader {
 
     pub(crate) async fn mark_extents_lost(self: Arc<Self>, request: MarkExtentsLost) -> Result<()> {
         self.commit_action(Action::MarkExtentsLost(request)).await
+    }
+
+    pub(crate) async fn list_absent_zones(
+        self: Arc<Self>,
+        request: ListAbsentZones,
+    ) -> Result<Vec<ZoneId>> {
+        self.confirm_leadership().await?;
+        let segments = self.get_segments();
+        let locations = segments.values().flat_map(|row| row.list_absent_zones());
+        Ok(locations
+            .filter(|(_, location)| location.drive == request.drive)
+            .map(|(_, location)| location.zone)
+            .collect())
     }
 
     pub(crate) async fn allocate_column(

@@ -50,6 +50,22 @@ fn change_cluster(cluster: &mut Cluster, action: AdminAction) {
         .unwrap();
 }
 
+fn drain_node(cluster: &mut Cluster, location: ColumnLocation) {
+    let node = NodeId(cluster.get_auditor().get_node_index(location) as u32);
+    change_cluster(cluster, AdminAction::SetNodeMode(node, NodeMode::Draining));
+}
+
+/// Asserts that the cleaner leaves `block_count` blocks in the segment that has a column at `location`.
+fn assert_remainder(cluster: &mut Cluster, location: ColumnLocation, block_count: usize) {
+    cluster.run_for(Duration::from_secs(40));
+    let mut segments = list_live_segments(cluster).into_iter();
+    let remainder = segments.find(|segment| segment.layout.columns.contains(&location));
+    assert_eq!(
+        remainder.unwrap().live_bytes as usize,
+        block_count * BLOCK_PAYLOAD_BYTES
+    );
+}
+
 /// Waits until none of `columns` is in use, and no segment is degraded.
 fn wait_until_replaced(cluster: &mut Cluster, columns: &[ColumnLocation]) {
     let columns = columns.to_vec();
@@ -66,8 +82,19 @@ fn wait_until_replaced(cluster: &mut Cluster, columns: &[ColumnLocation]) {
     wait_for_status(cluster, |status| status.degraded_segment_count == 0);
 }
 
-/// Asserts that reads fail for `block_count` blocks, and that fsck and the status report just those.
+/// Also asserts that the status counts all `block_count` blocks, which takes a placeholder for each.
 fn assert_loss(cluster: &mut Cluster, block_count: usize) -> Vec<Range<u64>> {
+    let ranges = assert_unreadable(cluster, block_count);
+    let usage = wait_for_status(cluster, |_| true).usage;
+    assert_eq!(
+        usage.sum_shards(|shard| shard.lost_bytes) as usize,
+        block_count * BLOCK_PAYLOAD_BYTES
+    );
+    ranges
+}
+
+/// Asserts that reads fail for `block_count` blocks, and that fsck reports just those.
+fn assert_unreadable(cluster: &mut Cluster, block_count: usize) -> Vec<Range<u64>> {
     let ranges = cluster.run_on_client(1, async |client| {
         let file = open_path(&client, &get_path(FILE_BYTES))
             .await
@@ -95,10 +122,6 @@ fn assert_loss(cluster: &mut Cluster, block_count: usize) -> Vec<Range<u64>> {
     );
     assert!(report.errors.is_empty(), "{report:?}");
     let status = wait_for_status(cluster, |_| true);
-    assert_eq!(
-        status.usage.sum_shards(|shard| shard.lost_bytes),
-        lost_bytes
-    );
     assert_eq!(status.health, Health::Unavailable);
     ranges
 }
@@ -179,19 +202,85 @@ fn drain_continues_past_undecodable_codeword_by_moving_or_by_cleaning() {
         for &location in &columns[..3] {
             damage_block(&cluster, location, None);
         }
-        let node = NodeId(cluster.get_auditor().get_node_index(columns[0]) as u32);
-        change_cluster(
-            &mut cluster,
-            AdminAction::SetNodeMode(node, NodeMode::Draining),
-        );
-        wait_until_replaced(&mut cluster, &columns[..3]);
-        let ranges = assert_loss(&mut cluster, 3);
-        assert_eq!(
-            cluster.observer.get_event_count("MarkExtentsLost") > 0,
-            node_count == 10
-        );
+        drain_node(&mut cluster, columns[0]);
+        let ranges = if node_count == 10 {
+            assert_remainder(&mut cluster, columns[0], 3);
+            assert_unreadable(&mut cluster, 3)
+        } else {
+            wait_until_replaced(&mut cluster, &columns[..3]);
+            assert_loss(&mut cluster, 3)
+        };
         restore_ranges(&mut cluster, ranges);
+        wait_until_replaced(&mut cluster, &columns[..3]);
     }
+}
+
+#[test]
+fn bytes_return_after_transient_errors_in_three_columns() {
+    for (node_count, bit) in [(10, None), (10, Some(5)), (13, None), (13, Some(5))] {
+        let (mut cluster, columns) = start_cluster(node_count);
+        let damage_codeword = |cluster: &Cluster| {
+            for (index, &location) in (0..).zip(&columns[..3]) {
+                damage_block(cluster, location, bit.map(|bit| bit + 8 * index));
+            }
+        };
+        damage_codeword(&cluster);
+        // With ten nodes, the drain makes the cleaner copy the segment.
+        drain_node(&mut cluster, columns[5]);
+        cluster.run_on_admin(async |auditor| auditor.scrub_drives().await);
+        wait_until_replaced(&mut cluster, &columns[..3]);
+        cluster.run_for(Duration::from_secs(40));
+        assert_loss(&mut cluster, 3);
+        // A second flip restores the bit.
+        damage_codeword(&cluster);
+        for &location in &columns[..3] {
+            find_drive(&cluster, location).clear_faults();
+        }
+        assert_whole(&mut cluster);
+    }
+}
+
+#[test]
+fn replaced_zones_survive_a_start_with_unreadable_headers() {
+    let (mut cluster, columns) = start_cluster(13);
+    for &location in &columns[..3] {
+        damage_block(&cluster, location, None);
+    }
+    cluster.run_on_admin(async |auditor| auditor.scrub_drives().await);
+    wait_until_replaced(&mut cluster, &columns[..3]);
+    for &location in &columns[..3] {
+        let node = cluster.get_auditor().get_node_index(location);
+        cluster.cut_power(node);
+        find_drive(&cluster, location).damage_written_block(location.zone, 0, None);
+        cluster.start_node(node);
+        cluster.run_for(Duration::from_secs(15));
+    }
+    assert_loss(&mut cluster, 3);
+    find_drive(&cluster, columns[0]).clear_faults();
+    assert_whole(&mut cluster);
+}
+
+#[test]
+fn loss_is_final_once_the_drives_that_could_restore_it_are_removed() {
+    let (mut cluster, columns) = start_cluster(13);
+    for &location in &columns[..3] {
+        damage_block(&cluster, location, None);
+    }
+    for &location in &columns[..3] {
+        drain_node(&mut cluster, location);
+    }
+    wait_until_replaced(&mut cluster, &columns[..3]);
+    for &location in &columns[..3] {
+        assert_eq!(cluster.observer.get_event_count("MarkExtentsLost"), 0);
+        let node = cluster.get_auditor().get_node_index(location);
+        cluster.cut_power(node);
+        cluster.run_for(Duration::from_secs(20));
+        change_cluster(&mut cluster, AdminAction::RemoveNode(NodeId(node as u32)));
+    }
+    wait_until_replaced(&mut cluster, &columns);
+    assert!(cluster.observer.get_event_count("MarkExtentsLost") > 0);
+    let ranges = assert_loss(&mut cluster, 3);
+    restore_ranges(&mut cluster, ranges);
 }
 
 #[test]
@@ -202,15 +291,7 @@ fn cleaner_leaves_only_the_bytes_that_an_absent_drive_can_restore() {
     drives
         .iter()
         .for_each(|drive| drive.inject_fault(Fault::DeadDrive));
-    cluster.run_for(Duration::from_secs(40));
-    let segments = list_live_segments(&mut cluster);
-    let remainder = segments
-        .iter()
-        .find(|segment| segment.layout.columns[0] == columns[0]);
-    assert_eq!(
-        remainder.unwrap().live_bytes as usize,
-        3 * BLOCK_PAYLOAD_BYTES
-    );
+    assert_remainder(&mut cluster, columns[0], 3);
     drives.iter().for_each(|drive| drive.clear_faults());
     assert_whole(&mut cluster);
 }

@@ -97,7 +97,7 @@ async fn stall_within_kernel_timeouts_refuses_requests_but_keeps_zones_open() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn slow_bad_sector_is_reported_and_read_only_once() {
+async fn slow_bad_sector_is_reported_and_rarely_read_again() {
     let fixture = Fixture::start().await;
     let location = fixture.write_column(1, 3).await;
     let zone = location.zone;
@@ -112,6 +112,12 @@ async fn slow_bad_sector_is_reported_and_read_only_once() {
     }
     assert_eq!(start.elapsed().as_secs(), 40);
     assert_eq!(fixture.drive.take_findings().damaged_zones, [zone].into());
+    fixture.device.clear_faults();
+    for is_readable in [false, true] {
+        sleep(Duration::from_secs(3000)).await;
+        let result = fixture.verify_blocks(location, 0, 3, IoClass::Scrub).await;
+        assert_eq!(result.is_ok(), is_readable);
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -74,11 +74,11 @@ pub async fn run_control_plane(arguments: &ControlPlaneArguments) -> Result<Repo
         node_count.is_multiple_of(WIDTH as u32),
         "--nodes is {node_count}, expected a multiple of {WIDTH}"
     );
-    let file_count = u64::from(2 * mount_count + 5 * node_count);
+    let file_count = u64::from(mount_count + 5 * node_count);
     let file_limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
     ensure!(
         file_limit.is_none_or(|limit| limit >= file_count),
-        "the measured node needs an open-file limit of {file_count}"
+        "the root's shard needs an open-file limit of {file_count}"
     );
     let directory = tempfile::tempdir_in(&arguments.directory).with_context(|| {
         format!(

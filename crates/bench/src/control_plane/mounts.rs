@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
-use shinglefs_protocol::drive::{ColumnLocation, GetDriveSpeed, IoClass, ReadBlocks};
+use shinglefs_protocol::drive::{ColumnLocation, IoClass, ReadBlocks};
 use shinglefs_protocol::grant::{GrantEvent, GrantId, GrantStripe, ReportGrants};
 use shinglefs_protocol::segment::{Lifetime, Stream};
 use shinglefs_protocol::{AllocationId, Error, FileError, InodeId, ShardId, ZoneId};
@@ -45,7 +45,7 @@ impl Mount {
         ShardId((self.index % u32::from(self.layout.shard_count)) as u16)
     }
 
-    /// Opens sessions with two shards, and both kinds of connection to the measured node.
+    /// Opens sessions with two shards, and a connection to the measured node.
     pub async fn connect(self) -> Result<Self> {
         for shard in [ShardId::ROOT, self.get_own_shard()] {
             self.sessions.wait_for_session(shard).await;
@@ -65,7 +65,6 @@ impl Mount {
             slack: Duration::ZERO,
         };
         (cluster.call_drive(drive, &read, Vec::new(), DRIVE_TIMEOUT)).await?;
-        (cluster.call_drive(drive, &GetDriveSpeed { drive }, Vec::new(), DRIVE_TIMEOUT)).await?;
         Ok(self)
     }
 

@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use shinglefs_cluster::ClusterClient;
-use shinglefs_protocol::maintenance::{ListLiveExtents, ListSegments, LiveExtent, SealSegment};
+use shinglefs_protocol::maintenance::{
+    ListColumns, ListLiveExtents, ListSegments, ListedColumn, LiveExtent, MAX_PAGE_COLUMN_COUNT,
+    SealSegment,
+};
 use shinglefs_protocol::segment::{GetSegment, Segment, SegmentState};
 use shinglefs_protocol::session::ShardRequest;
 use shinglefs_protocol::{DriveId, Error, Result, SegmentId, ShardId};
@@ -51,17 +54,37 @@ pub async fn collect_pages<T, R: ShardRequest<Response = Vec<T>>>(
     Ok(items)
 }
 
-pub async fn list_segments(
-    cluster: &ClusterClient,
-    shard: ShardId,
-    drive: Option<DriveId>,
-) -> Result<Vec<Segment>> {
+pub async fn list_segments(cluster: &ClusterClient, shard: ShardId) -> Result<Vec<Segment>> {
     collect_pages(cluster, usize::MAX, |last: Option<&Segment>| ListSegments {
         shard,
-        drive,
         after: last.map(|segment| segment.layout.id),
     })
     .await
+}
+
+pub async fn list_columns(
+    cluster: &ClusterClient,
+    shard: ShardId,
+    drive: DriveId,
+) -> Result<Vec<ListedColumn>> {
+    let mut columns = Vec::<ListedColumn>::new();
+    loop {
+        let after = columns.last().map(|column| column.reference.segment);
+        let page = query_shard(
+            cluster,
+            ListColumns {
+                shard,
+                drive,
+                after,
+            },
+        )
+        .await?;
+        let is_last = page.len() < MAX_PAGE_COLUMN_COUNT;
+        columns.extend(page);
+        if is_last {
+            return Ok(columns);
+        }
+    }
 }
 
 pub async fn list_live_extents(

@@ -170,6 +170,7 @@ impl MetadataService {
         self.add_route(router, ShardLeader::list_live_extents);
         self.add_route(router, ShardLeader::seal_segment);
         self.add_route(router, ShardLeader::list_segments);
+        self.add_route(router, ShardLeader::list_columns);
         self.add_route(router, ShardLeader::list_inodes);
         self.add_route(router, ShardLeader::repair_namespace);
         self.add_route(router, ShardLeader::find_orphan_zones);

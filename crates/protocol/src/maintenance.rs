@@ -7,6 +7,7 @@ use crate::drive::ColumnLocation;
 use crate::file::{Attributes, EntryTarget, Timestamp};
 use crate::loss::ColumnLoss;
 use crate::segment::{Extent, Segment, SegmentLease};
+use crate::worker::ColumnReference;
 use crate::{DriveId, InodeId, SegmentId, ShardId, define_mutations, define_queries};
 
 /// Lists the extents that refer to a segment, by inode and file offset. An empty page is the end.
@@ -48,12 +49,30 @@ pub struct SealSegment {
     pub segment: SegmentId,
 }
 
-/// Lists a shard's segments by id, or only those with a column on `drive`. An empty page is the end.
+/// Lists a shard's segments by id. An empty page is the end.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListSegments {
     pub shard: ShardId,
-    pub drive: Option<DriveId>,
     pub after: Option<SegmentId>,
+}
+
+pub const MAX_PAGE_COLUMN_COUNT: usize = 4096;
+
+/// Lists a shard's columns on `drive` by segment id. The last page has under [`MAX_PAGE_COLUMN_COUNT`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListColumns {
+    pub shard: ShardId,
+    pub drive: DriveId,
+    pub after: Option<SegmentId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListedColumn {
+    pub reference: ColumnReference,
+    pub is_sealed: bool,
+    pub is_damaged: bool,
+    /// Of the segment, also if the column was rebuilt since.
+    pub creation_seconds: i64,
 }
 
 /// Lists a shard's inodes by id. An empty page is the end.
@@ -137,6 +156,7 @@ define_queries! {
     601: ListLiveExtents => Vec<LiveExtent>, Admin, |request| request.segment.shard();
     602: SealSegment => (), Node, |request| request.segment.shard();
     603: ListSegments => Vec<Segment>, Admin, |request| request.shard;
+    609: ListColumns => Vec<ListedColumn>, Admin, |request| request.shard;
     604: ListInodes => Vec<Attributes>, Admin, |request| request.shard;
     620: RepairNamespace => (), Admin, |request| request.shard;
     605: FindOrphanZones => Vec<ColumnLocation>, Node, |request| request.shard;

@@ -167,7 +167,9 @@ impl CopyStore {
             .map(|drive| async move {
                 let (mut zones, mut max_term) = (Vec::new(), 0);
                 for summary in drive.list_zones() {
-                    if summary.state != ZoneState::Empty
+                    if let Some(term) = summary.listed_term {
+                        max_term = max_term.max(term.get().into());
+                    } else if summary.state != ZoneState::Empty
                         && let Ok(Some(header)) = drive.load_header(summary.zone).await
                     {
                         let (segment, allocation) = (header.segment, header.allocation);

@@ -68,11 +68,7 @@ impl Auditor {
             let mut after = None;
             loop {
                 let query_id = self.observer.generate_id();
-                let request = ListSegments {
-                    shard,
-                    drive: None,
-                    after,
-                };
+                let request = ListSegments { shard, after };
                 let page = self
                     .cluster
                     .call_shard(&request)

@@ -147,6 +147,23 @@ impl DriveService {
         self.shared.state.lock().zones.list_zones()
     }
 
+    /// Records the term of the allocation that a shard has in each zone whose header is unread, so that
+    /// a search for other contents needs no seek there.
+    pub fn record_listed_columns(&self, locations: impl Iterator<Item = ColumnLocation>) {
+        let zones = &mut self.shared.state.lock().zones;
+        for ColumnLocation {
+            zone, allocation, ..
+        } in locations
+        {
+            if zones
+                .find_entry(zone)
+                .is_ok_and(|entry| !entry.is_header_loaded)
+            {
+                zones.get_entry_mut(zone).listed_term = (allocation.term() as u32).try_into().ok();
+            }
+        }
+    }
+
     pub(crate) fn set_change_sender(&self, changed: watch::Sender<()>) {
         self.shared.state.lock().changed = changed;
     }

@@ -65,7 +65,15 @@ impl HealthMonitor {
                 match (report.condition.is_active(), report.write_pointer_bytes) {
                     (false, _) => Ok(()),
                     (true, 0) => self.device.close_zone(zone).await,
-                    (true, _) => self.device.finish_zone(zone).await,
+                    (true, _) => {
+                        self.shared
+                            .state
+                            .lock()
+                            .findings
+                            .partly_written_zones
+                            .insert(zone);
+                        self.device.finish_zone(zone).await
+                    }
                 },
             )?;
             if report.write_pointer_bytes == 0 {

@@ -62,6 +62,8 @@ pub(crate) enum Job {
 pub struct DriveFindings {
     /// The drive has started or recovered, so any zone may be shorter than it was.
     pub has_restarted: bool,
+    /// The zones that it finished then.
+    pub partly_written_zones: BTreeSet<ZoneId>,
     /// Zones that have failed, or have an unreadable block.
     pub damaged_zones: BTreeSet<ZoneId>,
 }

@@ -7,6 +7,7 @@
 //!   cached under another generation is void.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
 use shinglefs_protocol::drive::{AllocationClass, BindZone, ColumnLocation, DriveReport};
@@ -50,6 +51,8 @@ pub struct ZoneSummary {
     pub state: ZoneState,
     /// `None` unless a valid header is in memory.
     pub header: Option<ZoneHeader>,
+    /// See [`crate::DriveService::record_listed_columns`].
+    pub listed_term: Option<NonZeroU32>,
 }
 
 #[derive(Clone, Copy)]
@@ -58,6 +61,7 @@ pub(crate) struct ZoneEntry {
     pub header: Option<ZoneHeader>,
     /// Whether `header` is known. If not, it has to be read from the zone.
     pub is_header_loaded: bool,
+    pub listed_term: Option<NonZeroU32>,
     /// Whether the zone may hold data on the device.
     pub is_written: bool,
     pub generation: u32,
@@ -71,6 +75,7 @@ impl ZoneEntry {
             state,
             header: None,
             is_header_loaded: state == ZoneState::Empty,
+            listed_term: None,
             is_written: state != ZoneState::Empty,
             generation,
             durable_block_count: 0,
@@ -295,6 +300,7 @@ impl ZoneTable {
                 zone,
                 state: entry.state,
                 header: entry.header,
+                listed_term: entry.listed_term,
             })
             .collect()
     }

@@ -8,7 +8,7 @@ use shinglefs_protocol::cluster::{
     AdminAction, ChangeCluster, ChangeEffect, ClusterMap, ClusterStatus, NodeInfo, NodeLiveness,
     NodeMode,
 };
-use shinglefs_protocol::maintenance::ListSegments;
+use shinglefs_protocol::maintenance::ListColumns;
 use shinglefs_protocol::{DriveId, GroupId, MAX_SHARD_COUNT, NodeId, PARITY_COLUMN_COUNT, Result};
 use shinglefs_replication::VOTER_COUNT;
 use tokio::time::{Instant, timeout};
@@ -53,21 +53,21 @@ async fn check_drive_is_unused(
     drive: DriveId,
 ) -> Result<()> {
     let checks = map.list_shards().map(|shard| async move {
-        let request = ListSegments {
+        let request = ListColumns {
             shard,
-            drive: Some(drive),
+            drive,
             after: None,
         };
-        let segments = timeout(SHARD_QUERY_TIMEOUT, client.call_shard(&request))
+        let columns = timeout(SHARD_QUERY_TIMEOUT, client.call_shard(&request))
             .await
             .map_err(|_| {
                 create_refusal(format!("{shard} did not say whether it uses {drive}"))
             })??;
-        match segments.first() {
+        match columns.first() {
             None => Ok(()),
-            Some(segment) => Err(create_refusal(format!(
+            Some(column) => Err(create_refusal(format!(
                 "{drive} holds a column of {}; wait until its columns are moved or rebuilt",
-                segment.layout.id
+                column.reference.segment
             ))),
         }
     });

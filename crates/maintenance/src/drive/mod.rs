@@ -4,6 +4,7 @@
 //! unless the column is still there, so a race with freeing or replacement marks nothing. A drive
 //! that does not answer yields an error, never a report.
 
+mod recent_columns;
 pub mod reconcile;
 pub mod scrub;
 

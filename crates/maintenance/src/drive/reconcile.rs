@@ -13,15 +13,14 @@ use futures::{StreamExt, stream};
 use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::drive::{ColumnLocation, FinishZone, ResetZone};
 use shinglefs_protocol::loss::ListAbsentZones;
-use shinglefs_protocol::maintenance::FindOrphanZones;
-use shinglefs_protocol::segment::SegmentState;
-use shinglefs_protocol::worker::ColumnReference;
+use shinglefs_protocol::maintenance::{FindOrphanZones, ListedColumn};
 use shinglefs_protocol::{Error, Result, ShardId, ZoneId};
 use shinglefs_storage::{DriveService, ZoneState, ZoneSummary};
 use tokio::time::{Instant, sleep};
 
+use super::recent_columns::select_recent_zones;
 use super::{create_header, inspect_column, report_damage};
-use crate::query::{list_segments, query_shard, seal_open_segment};
+use crate::query::{find_segment, list_columns, query_shard, seal_open_segment};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
@@ -32,13 +31,6 @@ const PASS_INTERVAL_PER_ZONE: Duration = Duration::from_millis(50);
 const PASS_INTERVAL_PER_SHARD: Duration = Duration::from_secs(2);
 const SHARD_CONCURRENCY: usize = 8;
 const MAX_ORPHAN_BATCH_LENGTH: usize = 1024;
-
-struct ListedColumn {
-    reference: ColumnReference,
-    state: SegmentState,
-    is_damaged: bool,
-    creation_seconds: i64,
-}
 
 /// The columns that the shards have on the drive, and the error of a shard that did not answer.
 struct Listing {
@@ -51,6 +43,11 @@ struct Reconciler {
     drive: Arc<DriveService>,
     /// Zones that were written before the drive started or returned, and may thus be short.
     unverified_zones: BTreeSet<ZoneId>,
+    partly_written_zones: BTreeSet<ZoneId>,
+    /// Whether one of the recent columns is damaged, so that all `unverified_zones` are read.
+    has_lost_writes: bool,
+    /// A shard that did not answer. Until it does, a retry asks no other.
+    silent_shard: Option<ShardId>,
     /// Zones in which the drive has met an error, and whose columns are not reported yet.
     damaged_zones: BTreeSet<ZoneId>,
 }
@@ -62,6 +59,9 @@ pub async fn run_reconciliation(cluster: ClusterClient, drive: Arc<DriveService>
         cluster: cluster.clone(),
         drive: drive.clone(),
         unverified_zones: BTreeSet::new(),
+        partly_written_zones: BTreeSet::new(),
+        has_lost_writes: false,
+        silent_shard: None,
         damaged_zones: BTreeSet::new(),
     };
     let mut pass_time = Instant::now();
@@ -73,6 +73,12 @@ pub async fn run_reconciliation(cluster: ClusterClient, drive: Arc<DriveService>
         // Finishes and resets do not reach a drive that the shards consider down.
         let is_down = drive.get_failure_reason().is_some()
             || !cluster.get_map().get_drive_health(drive.id()).is_readable();
+        if is_down || findings.has_restarted || !findings.damaged_zones.is_empty() {
+            reconciler.silent_shard = None;
+        }
+        reconciler
+            .partly_written_zones
+            .extend(findings.partly_written_zones);
         if is_down || findings.has_restarted {
             pass_time = Instant::now();
         } else if !findings.damaged_zones.is_empty() {
@@ -95,9 +101,22 @@ pub async fn run_reconciliation(cluster: ClusterClient, drive: Arc<DriveService>
     }
 }
 
+fn is_written_but_unread(summary: Option<&ZoneSummary>) -> bool {
+    summary.is_some_and(|summary| summary.state == ZoneState::Finished && summary.header.is_none())
+}
+
 impl Reconciler {
     async fn reconcile_drive(&mut self) -> Result<()> {
+        if let Some(shard) = self.silent_shard {
+            list_columns(&self.cluster, shard, self.drive.id()).await?;
+        }
         let mut listing = self.list_columns().await;
+        self.drive.record_listed_columns(
+            listing
+                .columns
+                .iter()
+                .map(|column| column.reference.location),
+        );
         // Taken after the listing, so it shows every binding that the listing refers to.
         let zones: BTreeMap<_, _> = self
             .drive
@@ -111,43 +130,58 @@ impl Reconciler {
         listing
             .columns
             .sort_by_key(|column| std::cmp::Reverse(column.creation_seconds));
+        // The header of a zone that was bound since the restart is in memory.
+        let mut recent_zones = select_recent_zones(listing.columns.iter().filter(|column| {
+            let summary = zones.get(&column.reference.location.zone);
+            column.reference.committed_block_count > 0
+                && summary.is_none_or(|summary| summary.header.is_none())
+        }));
+        recent_zones.extend(&self.partly_written_zones);
+        let mut other_columns = Vec::new();
         for column in &listing.columns {
-            self.check_column(column, zones.get(&column.reference.location.zone))
-                .await?;
+            let zone = column.reference.location.zone;
+            let summary = zones.get(&zone);
+            let is_unremarkable = column.is_sealed
+                && !recent_zones.contains(&zone)
+                && !self.damaged_zones.contains(&zone)
+                && is_written_but_unread(summary);
+            match is_unremarkable {
+                true => other_columns.push((column, summary)),
+                false => self.check_column(column, summary).await?,
+            }
+        }
+        if self.has_lost_writes {
+            for (column, summary) in other_columns {
+                self.check_column(column, summary).await?;
+            }
         }
         listing.completeness?;
+        self.has_lost_writes = false;
+        self.partly_written_zones.clear();
         self.unverified_zones.clear();
         self.damaged_zones.clear();
         Ok(())
     }
 
-    async fn list_columns(&self) -> Listing {
-        let drive = self.drive.id();
+    async fn list_columns(&mut self) -> Listing {
+        let (cluster, drive) = (&self.cluster, self.drive.id());
         let mut listing = Listing {
             columns: Vec::new(),
             completeness: Ok(()),
         };
-        let mut results = stream::iter(self.cluster.get_map().list_shards())
-            .map(|shard| list_segments(&self.cluster, shard, Some(drive)))
+        let mut shards = Vec::from_iter(cluster.get_map().list_shards());
+        // After a power cut, all drives would otherwise ask the same shard at once.
+        let first_index = drive.0 as usize % shards.len();
+        shards.rotate_left(first_index);
+        let mut results = stream::iter(shards)
+            .map(|shard| async move { (shard, list_columns(cluster, shard, drive).await) })
             .buffer_unordered(SHARD_CONCURRENCY);
-        while let Some(result) = results.next().await {
-            let segments = result.unwrap_or_else(|error| {
-                listing.completeness = Err(error);
-                Vec::new()
-            });
-            listing
-                .columns
-                .extend(segments.into_iter().filter_map(|segment| {
-                    let reference = segment
-                        .list_columns()
-                        .find(|column| column.location.drive == drive)?;
-                    Some(ListedColumn {
-                        reference,
-                        state: segment.state,
-                        is_damaged: segment.is_column_damaged(reference.column),
-                        creation_seconds: segment.creation_time.seconds,
-                    })
-                }));
+        self.silent_shard = None;
+        while let Some((shard, result)) = results.next().await {
+            match result {
+                Ok(columns) => listing.columns.extend(columns),
+                Err(error) => (listing.completeness, self.silent_shard) = (Err(error), Some(shard)),
+            }
         }
         listing
     }
@@ -159,7 +193,7 @@ impl Reconciler {
     ) -> Result<()> {
         let location = column.reference.location;
         let is_open = summary.is_some_and(|summary| summary.state == ZoneState::Open);
-        if column.state == SegmentState::Sealed && is_open {
+        if column.is_sealed && is_open {
             self.drive.finish_zone(FinishZone { location }).await?;
         }
         let has_header = summary.is_some_and(|summary| {
@@ -168,26 +202,33 @@ impl Reconciler {
         });
         let is_unverified = self.unverified_zones.contains(&location.zone);
         let mut reference = column.reference;
-        if is_unverified && column.state != SegmentState::Sealed && !(is_open && has_header) {
+        if is_unverified && !column.is_sealed && !(is_open && has_header) {
             // Its writer could still commit stripes that the drive acknowledged and has lost since.
             match seal_open_segment(&self.cluster, reference.segment).await {
                 Err(Error::UnknownSegment { .. }) => return Ok(()),
                 result => reference.committed_block_count = result?.committed_block_count,
             }
         }
-        if !column.is_damaged
-            && (self.damaged_zones.contains(&location.zone)
-                || ((is_unverified || !has_header)
-                    && !inspect_column(&self.drive, reference).await?))
+        let may_have_header = has_header || is_written_but_unread(summary);
+        if column.is_damaged || self.damaged_zones.contains(&location.zone) {
+            // It cannot show whether the drive has its latest contents.
+            self.has_lost_writes |= is_unverified;
+            if !column.is_damaged {
+                report_damage(&self.cluster, reference).await?;
+            }
+        } else if (is_unverified || !may_have_header)
+            && !inspect_column(&self.drive, reference).await?
         {
             report_damage(&self.cluster, reference).await?;
+            let row = find_segment(&self.cluster, reference.segment).await?;
+            self.has_lost_writes |= row.is_some_and(|row| row.layout.columns.contains(&location));
         }
         self.unverified_zones.remove(&location.zone);
         Ok(())
     }
 
     async fn reset_orphans(
-        &self,
+        &mut self,
         zones: &BTreeMap<ZoneId, ZoneSummary>,
         columns: &[ListedColumn],
     ) -> Result<()> {
@@ -201,6 +242,7 @@ impl Reconciler {
             zone,
             state,
             header,
+            ..
         } in zones.values()
         {
             // A referenced zone whose header is not in memory yet is examined by the next pass.

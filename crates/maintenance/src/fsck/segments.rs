@@ -47,7 +47,7 @@ impl SegmentCheck {
         let map = cluster.get_map();
         let mut segments = Vec::new();
         for shard in map.list_shards() {
-            segments.extend(list_segments(cluster, shard, None).await?);
+            segments.extend(list_segments(cluster, shard).await?);
         }
         inspect_columns(cluster, &segments, inspections).await;
 

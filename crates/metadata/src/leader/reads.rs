@@ -11,7 +11,9 @@ use shinglefs_protocol::file::{
     Attributes, DirectoryPage, ExtentPage, GetExtents, GetXattrs, OpenFile, ReadDirectory,
     ReadSymlink,
 };
-use shinglefs_protocol::maintenance::{ListInodes, ListLiveExtents, ListSegments, LiveExtent};
+use shinglefs_protocol::maintenance::{
+    ListColumns, ListInodes, ListLiveExtents, ListSegments, ListedColumn, LiveExtent,
+};
 use shinglefs_protocol::segment::{GetSegment, Segment};
 use shinglefs_protocol::{FileError, Result};
 
@@ -19,8 +21,6 @@ use super::ShardLeader;
 use crate::state::{ReadScope, ShardState};
 
 const MAX_PAGE_SEGMENT_COUNT: usize = 2048;
-/// A scan of the segment table yields to other tasks after this many rows.
-const SCAN_BATCH_SIZE: usize = 4096;
 
 impl ShardLeader {
     pub(super) async fn wait_for_intents(&self, scope: ReadScope<'_>) {
@@ -140,22 +140,17 @@ impl ShardLeader {
         self.confirm_leadership().await?;
         let segments = self.get_segments();
         let start = request.after.map_or(Bound::Unbounded, Bound::Excluded);
-        let mut page = Vec::new();
-        for (index, (_, segment)) in (1..).zip(segments.range((start, Bound::Unbounded))) {
-            let columns = &segment.layout.columns;
-            if request
-                .drive
-                .is_none_or(|drive| columns.iter().any(|column| column.drive == drive))
-            {
-                page.push(Segment::clone(segment));
-            }
-            if page.len() == MAX_PAGE_SEGMENT_COUNT {
-                break;
-            }
-            if index % SCAN_BATCH_SIZE == 0 {
-                tokio::task::yield_now().await;
-            }
-        }
-        Ok(page)
+        let rows = segments
+            .range((start, Bound::Unbounded))
+            .take(MAX_PAGE_SEGMENT_COUNT);
+        Ok(rows.map(|(_, segment)| Segment::clone(segment)).collect())
+    }
+
+    pub(crate) async fn list_columns(
+        self: Arc<Self>,
+        request: ListColumns,
+    ) -> Result<Vec<ListedColumn>> {
+        self.confirm_leadership().await?;
+        Ok(self.group.read(ShardState::clone).list_columns(&request))
     }
 }

@@ -7,6 +7,7 @@
 
 mod command;
 mod discarded_ranges;
+mod drive_index;
 mod entries;
 mod exclusive_leases;
 mod extents;
@@ -44,6 +45,7 @@ use shinglefs_replication::StateMachine;
 
 pub use command::*;
 use discarded_ranges::DiscardedRanges;
+use drive_index::DriveIndex;
 pub(crate) use entries::is_directory;
 use entries::{Directory, Entry};
 pub use exclusive_leases::{AcquiredSegment, ReleaseSegment};
@@ -115,6 +117,8 @@ pub struct ShardState {
 
     /// Derived: the keys of `extents` by segment.
     segment_index: PagedMap<(SegmentId, InodeId, u64), (), PackedItems<3>>,
+    /// Derived: the keys of `segments` by drive.
+    drive_index: DriveIndex,
     /// Derived: the inodes that the steps of `intents` refer to.
     intent_index: OrdSet<(InodeId, TransactionId)>,
     /// Derived: the segments that are not sealed.

@@ -9,8 +9,10 @@ use imbl::{OrdMap, OrdSet};
 use shinglefs_protocol::cluster::ShardReport;
 use shinglefs_protocol::drive::ColumnLocation;
 use shinglefs_protocol::file::{Attributes, ExtentPage, MAX_EXTENT_COUNT};
-use shinglefs_protocol::maintenance::{ListInodes, ListLiveExtents, LiveExtent};
-use shinglefs_protocol::segment::{Extent, Segment};
+use shinglefs_protocol::maintenance::{
+    ListColumns, ListInodes, ListLiveExtents, ListedColumn, LiveExtent, MAX_PAGE_COLUMN_COUNT,
+};
+use shinglefs_protocol::segment::{Extent, Segment, SegmentState};
 use shinglefs_protocol::{
     BLOCK_PAYLOAD_BYTES, BLOCK_SIZE_BYTES, FileError, InodeId, PARITY_COLUMN_COUNT, SegmentId,
     SessionId, ShardId,
@@ -85,6 +87,27 @@ impl ShardState {
                 extent,
                 is_long_lived: row.is_some_and(|row| self.is_long_lived(inode, row)),
             })
+            .collect()
+    }
+
+    pub fn list_columns(&self, request: &ListColumns) -> Vec<ListedColumn> {
+        let describe_column = |id| {
+            let segment: &Segment = &self.segments[id];
+            let reference =
+                (segment.list_columns()).find(|column| column.location.drive == request.drive);
+            let reference = reference.expect("the index is exact");
+            ListedColumn {
+                reference,
+                is_sealed: segment.state == SegmentState::Sealed,
+                is_damaged: segment.is_column_damaged(reference.column),
+                creation_seconds: segment.creation_time.seconds,
+            }
+        };
+        let segments = self.drive_index.list_segments(request.drive, request.after);
+        segments
+            .iter()
+            .take(MAX_PAGE_COLUMN_COUNT)
+            .map(describe_column)
             .collect()
     }
 

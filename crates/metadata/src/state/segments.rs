@@ -66,6 +66,9 @@ impl ShardState {
         }
         self.live_bytes_by_width[usize::from(segment.layout.data_column_count()) - 1] +=
             segment.live_bytes;
+        for drive in segment.layout.list_drives() {
+            self.drive_index.insert_column(drive, segment.layout.id);
+        }
         self.segments.insert(segment.layout.id, segment);
     }
 
@@ -137,6 +140,7 @@ impl ShardState {
             if is_freed {
                 for location in &segment.layout.columns {
                     self.zone_tasks.insert(*location, ZoneTask::Reset);
+                    self.drive_index.remove_column(location.drive, id);
                 }
                 self.open_segments.remove(&id);
                 self.segments.remove(&id);
@@ -256,6 +260,10 @@ impl ShardState {
         segment.damaged_columns &= !(1 << column);
         let column_bytes = u64::from(segment.committed_block_count) * BLOCK_SIZE_BYTES as u64;
         self.counters.repair_bytes_written += column_bytes;
+        self.drive_index
+            .remove_column(source.drive, expected_layout.id);
+        self.drive_index
+            .insert_column(destination.drive, expected_layout.id);
         self.set_column_loss(expected_layout.id, column, loss);
         if !self.segments[&expected_layout.id].is_zone_needed(source) {
             self.zone_tasks.insert(source, ZoneTask::Reset);

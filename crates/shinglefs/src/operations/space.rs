@@ -25,7 +25,7 @@ pub async fn run_space(arguments: AdminArguments) -> Result<()> {
     let map = cluster.get_map();
     let mut rows = BTreeMap::<_, Totals>::new();
     for shard in map.list_shards() {
-        for segment in list_segments(&cluster, shard, None).await? {
+        for segment in list_segments(&cluster, shard).await? {
             let state = match segment.state {
                 SegmentState::Shared | SegmentState::Leased(_) | SegmentState::Pooled => "open",
                 SegmentState::Sealed => "sealed",

@@ -7,7 +7,7 @@ use shinglefs_node::admin::ListDataDrives;
 use shinglefs_protocol::cluster::{
     AdminAction, ClusterStatus, Health, NodeInfo, NodeLiveness, NodeMode,
 };
-use shinglefs_protocol::maintenance::ListSegments;
+use shinglefs_protocol::maintenance::ListColumns;
 use shinglefs_protocol::{DriveId, NodeId};
 
 use super::{Switch, change_cluster, fetch_status, query_shard, wait_for_completion};
@@ -166,9 +166,9 @@ async fn has_columns(
 ) -> Result<bool> {
     for shard in status.map.list_shards() {
         for &drive in drives {
-            let request = ListSegments {
+            let request = ListColumns {
                 shard,
-                drive: Some(drive),
+                drive,
                 after: None,
             };
             if !query_shard(cluster, &request).await?.is_empty() {

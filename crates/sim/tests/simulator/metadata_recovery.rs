@@ -214,9 +214,8 @@ fn stale_extents_of_an_export_fail_and_are_listed_and_no_id_recurs() {
         let inode = cluster.run_on_client(0, async move |client| {
             find_inode(&client, &get_path(length_bytes)).await
         });
-        let segments = cluster.run_on_admin(async |auditor| {
-            list_segments(&auditor.cluster, ShardId::ROOT, None).await
-        });
+        let segments = cluster
+            .run_on_admin(async |auditor| list_segments(&auditor.cluster, ShardId::ROOT).await);
         ids.push((
             inode.unwrap(),
             AllocationId(segments.unwrap().pop().unwrap().layout.id.0).term(),

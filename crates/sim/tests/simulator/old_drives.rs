@@ -1,5 +1,6 @@
 //! Data drives that return with an earlier state.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use shinglefs_protocol::drive::IoClass;
@@ -8,7 +9,11 @@ use shinglefs_protocol::segment::Stream;
 use shinglefs_protocol::{Error, ShardId};
 use shinglefs_segment::SegmentWriter;
 use shinglefs_session::Sessions;
+use shinglefs_sim::files::remove_path;
 use shinglefs_sim::{Cluster, ClusterOptions};
+use shinglefs_zone::{DeviceGeometry, ZonedDevice};
+
+use crate::fixture::{get_path, verify_files, write_files};
 
 #[test]
 fn late_commit_is_refused_if_a_drive_has_lost_its_stripe() {
@@ -52,4 +57,66 @@ fn late_commit_is_refused_if_a_drive_has_lost_its_stripe() {
         let result = cluster.run_on_client(0, async move |_| sessions.mutate(request).await);
         assert_eq!(result.err(), Some(Error::LeaseLost { segments: vec![id] }));
     }
+}
+
+/// Writes files of about one segment, each an hour after the previous one.
+fn write_hourly_files(cluster: &mut Cluster, indexes: std::ops::Range<usize>) -> Vec<usize> {
+    let lengths = Vec::from_iter(indexes.map(|index| 480_000 + index));
+    for &length_bytes in &lengths {
+        for host in &cluster.hosts {
+            host.wall_clock_offset_ms
+                .fetch_add(3_600_000, Ordering::Relaxed);
+        }
+        write_files(cluster, &[length_bytes]);
+    }
+    lengths
+}
+
+#[test]
+fn restart_reads_few_columns_unless_the_drive_has_old_contents() {
+    let data_geometry = DeviceGeometry {
+        zone_count: 256,
+        zone_size_bytes: 64 << 10,
+        max_open_zone_count: 32,
+    };
+    let mut cluster = Cluster::start(
+        2,
+        ClusterOptions {
+            data_geometry,
+            ..ClusterOptions::default()
+        },
+    );
+    let old_lengths = write_hourly_files(&mut cluster, 0..120);
+    let drive = cluster.hosts[11].drives[1].clone();
+    cluster.kill_process(11);
+    let initial_count = drive.emulator.get_statistics().read_count;
+    cluster.start_node(11);
+    cluster.run_for(Duration::from_secs(30));
+    // The drive has about 100 columns, and each costs two reads.
+    let read_count = drive.emulator.get_statistics().read_count - initial_count;
+    assert!((10..50).contains(&read_count), "read_count={read_count}");
+
+    // The new columns reuse zones that are full in the snapshot, so its zone report shows no loss.
+    let snapshot = drive.take_snapshot();
+    cluster.run_on_client(0, async move |client| {
+        for &length_bytes in &old_lengths[..80] {
+            remove_path(&client, &get_path(length_bytes), false)
+                .await
+                .unwrap();
+        }
+    });
+    cluster.run_for(Duration::from_secs(10));
+    let new_lengths = write_hourly_files(&mut cluster, 120..160);
+    cluster.kill_process(11);
+    drive.restore_snapshot(&snapshot);
+    cluster.start_node(11);
+    cluster.run_for(Duration::from_secs(30));
+    cluster.run_on_admin(|auditor| auditor.wait_until_repaired());
+    let report = cluster.run_on_admin(|auditor| auditor.check_filesystem());
+    assert!(report.errors.is_empty(), "{:?}", report.errors);
+    assert_eq!(report.degraded_segment_count, 0);
+    for node in [9, 10] {
+        cluster.kill_process(node);
+    }
+    verify_files(&mut cluster, &new_lengths);
 }

@@ -33,7 +33,6 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 pub use epoch::get_next_epoch;
-use pacing::Pacer;
 use placement::Placer;
 use pool::Pool;
 pub use task::{FenceTask, OpenTask, Task};
@@ -55,7 +54,6 @@ struct Context {
     term: u64,
     now: Instant,
     placer: Placer,
-    pacer: Pacer,
     tasks: Vec<Task>,
 }
 
@@ -83,7 +81,6 @@ impl Allocator {
             term,
             now,
             placer: Placer::new(generator),
-            pacer: Pacer::default(),
             tasks: Vec::new(),
         };
         Self {
@@ -150,7 +147,6 @@ impl Allocator {
 
     /// Follows `tables`, the inputs and the time. Call it periodically.
     pub fn advance_time(&mut self, tables: &impl ShardTables) {
-        self.context.pacer.expire_sessions(self.context.now);
         self.evict_segment();
         // The longest wait gets the first of the segments that have been freed.
         let mut pools = Vec::from_iter(self.pools.values_mut());
@@ -174,9 +170,9 @@ impl Allocator {
 
     /// Lists the open segments that no writer is using, which the cleaner may seal.
     pub fn list_idle_segments(&self) -> BTreeSet<SegmentId> {
-        let segments = self.pools.values().flat_map(|pool| pool.segments.iter());
-        let idle_segments = segments.filter(|segment| segment.is_idle(self.context.now));
-        idle_segments.map(|segment| segment.layout.id).collect()
+        (self.pools.values())
+            .flat_map(|pool| pool.segments.list_idle_segments(&self.context))
+            .collect()
     }
 
     /// Closes the least recently used segment, if any shard waits for an open-zone slot.

@@ -123,7 +123,11 @@ impl OpenSegment {
     }
 
     pub fn is_idle(&self, now: Instant) -> bool {
-        self.grant_count == 0 && now >= self.use_time + IDLE_TIMEOUT
+        self.grant_count == 0 && self.is_unused(now)
+    }
+
+    pub fn is_unused(&self, now: Instant) -> bool {
+        now >= self.use_time + IDLE_TIMEOUT
     }
 
     pub fn is_evictable(&self, now: Instant) -> bool {

@@ -11,23 +11,33 @@ use shinglefs_cluster::WritableNodes;
 use shinglefs_protocol::cluster::{ClusterMap, ClusterUsage};
 use shinglefs_protocol::drive::AllocationClass;
 use shinglefs_protocol::segment::Stream;
-use shinglefs_protocol::{DriveId, Error, NodeId};
+use shinglefs_protocol::{DriveId, Error, MIN_COLUMN_COUNT, NodeId, PARITY_COLUMN_COUNT};
 use tokio::time::Instant;
 
 /// Covers the time that the map leader needs to declare a node down or a drive slow.
 const SUSPICION_DURATION: Duration = Duration::from_secs(3);
 /// Covers the time until the published space reflects a refused bind.
 const REFUSAL_DURATION: Duration = Duration::from_millis(100);
+/// A request waits this long for the cleaner before it accepts a narrow or slow segment: the time of one copy.
+const LAST_RESORT_DELAY: Duration = Duration::from_secs(3);
+
+/// Why a segment is opened.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Purpose {
+    /// No healthy segment has space.
+    Space,
+    /// The same, after no placement without avoided drives was found.
+    LastResort,
+    /// The healthy segments have a backlog, so the new one shares no drive with them.
+    Throughput,
+}
 
 pub(crate) struct PlacementRequest<'a> {
     pub stream: Stream,
-    /// Only nodes that have a zone for this class are chosen.
-    pub class: AllocationClass,
-    pub min_column_count: usize,
-    pub max_column_count: usize,
-    pub are_avoided_drives_allowed: bool,
-    /// Whether each node must have a drive that `node_column_counts` leaves unused.
-    pub is_disjoint: bool,
+    pub purpose: Purpose,
+    pub wait_duration: Duration,
+    /// A width that the request accepts in any case.
+    pub accepted_column_count: usize,
     /// The columns that the stream's usable segments have on each node.
     pub node_column_counts: &'a BTreeMap<NodeId, u32>,
 }
@@ -87,10 +97,52 @@ impl Placer {
         self.nodes.drives.values().filter(is_usable).count()
     }
 
-    /// Whether the copy of an average segment frees more zones on the other nodes than it takes there (I13).
-    pub fn are_avoided_nodes_few(&self, stream: Stream) -> bool {
-        let share = self.count_unavoided_nodes(stream) as f64 / self.nodes.drives.len() as f64;
-        self.usage.live_bytes() as f64 <= share * self.usage.capacity_bytes as f64
+    pub fn get_max_width(&self, stream: Stream) -> usize {
+        match stream {
+            Stream::Staging => MIN_COLUMN_COUNT,
+            _ => self.nodes.get_width(),
+        }
+    }
+
+    /// A running copy has its destination and will refill the reserve, so mounts need not leave all of
+    /// it. Otherwise a busy cleaner would take every zone that it frees.
+    pub fn get_class(&self, stream: Stream) -> AllocationClass {
+        let returning_count = self.usage.sum_shards(|shard| {
+            shard.maintenance.cleaning_task_count + shard.maintenance.pending_reset_count
+        });
+        match self.usage.writable_segment_count == 0 && returning_count > 0 {
+            true => stream.allocation_class().max(AllocationClass::Repair),
+            false => stream.allocation_class(),
+        }
+    }
+
+    /// Returns the fewest columns that `request` accepts, and whether it accepts avoided drives.
+    fn get_constraints(&self, request: &PlacementRequest) -> (usize, bool) {
+        let (stream, max_width) = (request.stream, self.get_max_width(request.stream));
+        let unavoided_count = self.count_unavoided_nodes(stream);
+        let has_avoided_drive =
+            |drives: &&Vec<DriveId>| drives.iter().any(|&drive| self.is_avoided(drive, stream));
+        let avoided_count = self.nodes.drives.values().filter(has_avoided_drive).count();
+        let is_overdue = request.wait_duration
+            >= LAST_RESORT_DELAY.min(self.usage.space_timeout.unwrap_or(Duration::MAX));
+        let reduced_width = self.nodes.get_min_width(PARITY_COLUMN_COUNT);
+        let min_width = match (stream, request.purpose) {
+            (_, Purpose::Throughput) => unavoided_count.max(reduced_width),
+            // If every copy were narrow, the live data might no longer fit.
+            (Stream::Survivor(_), Purpose::Space) if unavoided_count < max_width => max_width,
+            (Stream::Survivor(_), _) => reduced_width.min(request.accepted_column_count),
+            _ if is_overdue => reduced_width,
+            _ => self.nodes.get_min_width(avoided_count),
+        };
+        let required_count = match stream {
+            Stream::Survivor(_) => max_width,
+            _ => min_width.min(max_width),
+        };
+        (
+            min_width.clamp(MIN_COLUMN_COUNT, max_width),
+            request.purpose == Purpose::LastResort
+                && (is_overdue || unavoided_count < required_count),
+        )
     }
 
     pub fn suspect_drives(
@@ -145,27 +197,30 @@ impl Placer {
         &mut self,
         request: &PlacementRequest,
     ) -> Result<Vec<(NodeId, Vec<DriveId>)>, String> {
-        let are_avoided_nodes_few = self.are_avoided_nodes_few(request.stream);
+        let (min_width, are_avoided_drives_allowed) = self.get_constraints(request);
+        let class = self.get_class(request.stream);
         let mut candidates = Vec::new();
         for (&node, all_drives) in &self.nodes.drives {
             let mut drives = all_drives.clone();
             drives.retain(|&drive| {
-                request.are_avoided_drives_allowed || !self.is_avoided(drive, request.stream)
+                are_avoided_drives_allowed || !self.is_avoided(drive, request.stream)
             });
-            let zone_count = self.usage.count_available_zones(node, request.class);
+            let zone_count = match are_avoided_drives_allowed {
+                true => self.usage.count_available_zones(node, class),
+                false => self.usage.count_fast_zones(node, class),
+            };
             let column_count = request.node_column_counts.get(&node).copied().unwrap_or(0);
             let used_share = f64::from(column_count) / drives.len() as f64;
             if drives.is_empty()
                 || zone_count == 0
                 || self.refusals.contains_key(&node)
-                || request.is_disjoint && used_share >= 1.0
+                || request.purpose == Purpose::Throughput && used_share >= 1.0
             {
                 continue;
             }
-            let is_postponed = are_avoided_nodes_few
-                && drives
-                    .iter()
-                    .all(|&drive| self.is_avoided(drive, request.stream));
+            let is_postponed = drives
+                .iter()
+                .all(|&drive| self.is_avoided(drive, request.stream));
             // All shards see the same counts, and without the noise would choose the same nodes.
             let space = f64::from(zone_count) * self.generator.random_range(0.5..1.0);
             candidates.push((
@@ -179,18 +234,18 @@ impl Placer {
                 drives,
             ));
         }
-        if candidates.len() < request.min_column_count {
+        if candidates.len() < min_width {
             let refusal = self.refusals.values().next();
             return Err(format!(
                 "{} nodes can take a column for {:?}, but {} are required{}",
                 candidates.len(),
-                request.class,
-                request.min_column_count,
+                class,
+                min_width,
                 refusal.map_or_else(String::new, |(_, error)| format!("; {error}")),
             ));
         }
         candidates.sort_by(|left, right| left.0.partial_cmp(&right.0).expect("no rank is NaN"));
-        let width = candidates.len().min(request.max_column_count);
+        let width = candidates.len().min(self.get_max_width(request.stream));
         let rack_limit = self.nodes.get_rack_limit(width);
         let mut rack_counts = BTreeMap::<&String, usize>::new();
         let rank_by_rack = |(_, node, drives)| {

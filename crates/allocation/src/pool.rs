@@ -5,16 +5,16 @@ use std::time::Duration;
 
 use shinglefs_protocol::cluster::AllocationReport;
 use shinglefs_protocol::drive::AllocationClass;
-use shinglefs_protocol::grant::{GrantEvent, GrantId, GrantStripe, GrantedStripe};
+use shinglefs_protocol::grant::{GrantEvent, GrantId, GrantStripe, GrantedStripe, ReserveSpace};
 use shinglefs_protocol::segment::Stream;
 use shinglefs_protocol::{
-    BLOCK_PAYLOAD_BYTES, Error, FileError, MAX_COLUMN_COUNT, MIN_COLUMN_COUNT, PARITY_COLUMN_COUNT,
-    Result,
+    BLOCK_PAYLOAD_BYTES, Error, FileError, MAX_COLUMN_COUNT, PARITY_COLUMN_COUNT, Result,
 };
 use tokio::time::Instant;
 
 use crate::open_segment::Condition;
-use crate::placement::PlacementRequest;
+use crate::pacing::compute_delay;
+use crate::placement::{PlacementRequest, Purpose};
 use crate::reservations::Reservations;
 use crate::segment_set::SegmentSet;
 use crate::{Context, Reply};
@@ -23,8 +23,6 @@ use crate::{Context, Reply};
 const MAX_HOLD_DURATION: Duration = Duration::from_secs(2);
 /// Longer than a deletion takes to reach the published space, so that `NoSpace` reflects earlier ones.
 const MIN_SPACE_TIMEOUT: Duration = Duration::from_millis(1500);
-/// A writer that has waited this long for the cleaner accepts a segment with two columns fewer.
-const NARROWING_DELAY: Duration = Duration::from_secs(3);
 /// See [`AllocationReport::has_refused_writes`].
 const NO_SPACE_REPORT_DURATION: Duration = Duration::from_secs(10);
 
@@ -42,23 +40,12 @@ impl Waiter {
     }
 
     fn is_admitted(&self, context: &Context) -> bool {
-        context.now >= self.arrival_time + context.pacer.get_delay(&self.request, &context.placer)
+        self.get_wait_duration(context.now) >= compute_delay(&self.request, &context.placer)
     }
 
     fn is_hedge(&self) -> bool {
         self.request.lagging_drives.is_some()
     }
-}
-
-/// Why a segment is opened.
-#[derive(Clone, Copy, PartialEq)]
-enum Purpose {
-    /// No healthy segment has space.
-    Space,
-    /// The same, after no placement without avoided drives was found.
-    LastResort,
-    /// The healthy segments have a backlog.
-    Throughput,
 }
 
 pub(crate) struct Pool {
@@ -161,7 +148,8 @@ impl Pool {
         if self.is_foreground() && context.placer.usage.is_full() {
             return Condition::Healthy;
         }
-        let row_bytes = (self.get_max_width(context) - PARITY_COLUMN_COUNT) * BLOCK_PAYLOAD_BYTES;
+        let row_bytes =
+            (context.placer.get_max_width(self.stream) - PARITY_COLUMN_COUNT) * BLOCK_PAYLOAD_BYTES;
         let busy_backlog = u64::from(SegmentSet::get_busy_backlog(context));
         let (mut waiting_row_count, mut has_first_copy) = (0, false);
         for waiter in self
@@ -215,74 +203,37 @@ impl Pool {
                 .segments
                 .get_supply(get_condition(purpose), context)
                 .free_bytes;
-            let reserved_width = self.reservations.find_uncovered_width(free_bytes);
-            if reserved_width.is_none() && (free_bytes > 0 || !has_waiter) {
+            let reservation = self.reservations.find_uncovered_request(free_bytes);
+            if reservation.is_none() && (free_bytes > 0 || !has_waiter) {
                 break;
             }
-            self.open_segment(purpose, reserved_width, context)?;
+            self.open_segment(purpose, reservation, context)?;
         }
         Ok(())
-    }
-
-    fn get_max_width(&self, context: &Context) -> usize {
-        match self.stream {
-            Stream::Staging => MIN_COLUMN_COUNT,
-            _ => context.placer.nodes.get_width(),
-        }
     }
 
     fn open_segment(
         &mut self,
         purpose: Purpose,
-        reserved_width: Option<usize>,
+        reservation: Option<ReserveSpace>,
         context: &mut Context,
     ) -> Result<(), String> {
         let wait_duration = self.get_longest_wait(context.now);
         self.check_turn(purpose, wait_duration, context)?;
-        let placer = &context.placer;
-        let width = placer.nodes.get_min_width();
-        let reduced_width = (width - PARITY_COLUMN_COUNT).max(MIN_COLUMN_COUNT);
-        let narrowing_delay =
-            NARROWING_DELAY.min(placer.usage.space_timeout.unwrap_or(Duration::MAX));
-        // Mounts give up columns to avoid a drive, but not at once for space. The cleaner does the opposite.
-        let min_column_count = match (self.is_foreground(), purpose) {
-            (true, Purpose::LastResort) if wait_duration >= narrowing_delay => reduced_width,
-            (true, Purpose::LastResort) => width,
-            (true, _) => width
-                .min(placer.count_unavoided_nodes(self.stream))
-                .max(reduced_width),
-            (false, Purpose::LastResort) => reduced_width
-                .min(reserved_width.unwrap_or(width))
-                .max(MIN_COLUMN_COUNT),
-            (false, _) => placer.nodes.get_width(),
-        };
-        let max_column_count = self.get_max_width(context);
-        let is_last_resort = purpose == Purpose::LastResort;
-        let request = PlacementRequest {
+        let reservation = reservation.as_ref();
+        let columns = context.placer.choose_nodes(&PlacementRequest {
             stream: self.stream,
-            // The reserve is spent on avoiding nodes only if the copies win it back (I13).
-            class: if is_last_resort || placer.are_avoided_nodes_few(self.stream) {
-                self.stream.allocation_class()
-            } else {
-                AllocationClass::Foreground
-            },
-            min_column_count: match purpose {
-                Purpose::Throughput => max_column_count
-                    .min(placer.count_unavoided_nodes(self.stream))
-                    .max(min_column_count),
-                _ => min_column_count,
-            }
-            .min(max_column_count),
-            max_column_count,
-            are_avoided_drives_allowed: is_last_resort,
-            is_disjoint: purpose == Purpose::Throughput,
+            purpose,
+            wait_duration: wait_duration
+                .max(reservation.map_or(Duration::ZERO, |request| request.wait_duration)),
+            accepted_column_count: reservation
+                .map_or(MAX_COLUMN_COUNT, |request| request.min_column_count),
             node_column_counts: &self.segments.count_node_columns(),
-        };
-        let columns = context.placer.choose_nodes(&request)?;
+        })?;
         self.segments.start_open(
             columns,
             get_condition(purpose),
-            request.is_disjoint,
+            purpose == Purpose::Throughput,
             wait_duration,
             context,
         );
@@ -329,9 +280,10 @@ impl Pool {
         }
         let supply = self.segments.get_supply(worst, context);
         let next_segment = self.segments.choose_segment(worst, usize::MAX, context);
-        let column_count = next_segment.map_or(self.get_max_width(context), |segment| {
-            segment.layout.columns.len()
-        });
+        let column_count = next_segment
+            .map_or(context.placer.get_max_width(self.stream), |segment| {
+                segment.layout.columns.len()
+            });
         let is_final = supply.writable_bytes == supply.free_bytes;
         self.reservations.answer_requests(
             supply.writable_bytes,
@@ -363,13 +315,9 @@ impl Pool {
                 );
                 may_grant = stripe.is_some() || own_worst != worst;
             }
-            let granted_bytes = stripe.as_ref().map_or(0, GrantedStripe::capacity_bytes) as u64;
-            if stripe.is_some() || !is_admitted || self.refusal.is_some() {
-                context
-                    .pacer
-                    .record_activity(waiter.request.session, granted_bytes, context.now);
-                self.reservations
-                    .consume_bytes(waiter.request.reservation, granted_bytes);
+            if let Some(stripe) = &stripe {
+                (self.reservations)
+                    .consume_bytes(waiter.request.reservation, stripe.capacity_bytes() as u64);
             }
             has_granted |= stripe.is_some();
             let Some(result) = stripe

@@ -44,12 +44,12 @@ impl Reservations {
         }
     }
 
-    /// Returns the `min_column_count` of the first reservation that `free_bytes` do not cover.
-    pub fn find_uncovered_width(&self, mut free_bytes: u64) -> Option<usize> {
+    /// Returns the first reservation that `free_bytes` do not cover.
+    pub fn find_uncovered_request(&self, mut free_bytes: u64) -> Option<ReserveSpace> {
         for Reservation { request, .. } in &self.0 {
             match free_bytes.checked_sub(request.length_bytes) {
                 Some(remaining_bytes) => free_bytes = remaining_bytes,
-                None => return Some(request.min_column_count),
+                None => return Some(request.clone()),
             }
         }
         None

@@ -91,6 +91,25 @@ impl SegmentSet {
             .insert(row.layout.id, OpenSegment::inherit(row, now));
     }
 
+    /// Lists the segments whose seal would cost no writer a durable stripe. The pending stripes on a
+    /// faulty drive have been hedged.
+    pub fn list_idle_segments(&self, context: &Context) -> impl Iterator<Item = SegmentId> {
+        let is_abandoned = move |segment: &OpenSegment| {
+            let slow_drives = &context.placer.usage.slow_drives;
+            let is_faulty = segment.condition == Condition::Unavailable
+                || segment
+                    .layout
+                    .list_drives()
+                    .any(|drive| slow_drives.contains(&drive));
+            let is_needed =
+                |grant: &Grant| grant.is_durable && grant.stripe.layout.id == segment.layout.id;
+            is_faulty && segment.is_unused(context.now) && !self.grants.values().any(is_needed)
+        };
+        (self.iter())
+            .filter(move |segment| segment.is_idle(context.now) || is_abandoned(segment))
+            .map(|segment| segment.layout.id)
+    }
+
     fn list_usable_segments(&self, worst: Condition) -> impl Iterator<Item = &OpenSegment> {
         self.iter().filter(move |segment| segment.is_usable(worst))
     }
@@ -186,6 +205,7 @@ impl SegmentSet {
         context.tasks.push(Task::Open(OpenTask {
             sequence: self.last_opening_sequence,
             stream: self.stream,
+            class: context.placer.get_class(self.stream),
             epoch: get_next_epoch(LeaseEpoch(0), context.term)
                 .expect("the term fits an allocation id"),
             columns,
@@ -278,7 +298,6 @@ impl SegmentSet {
             context.placer.record_failure(*drive, error, now);
         }
         if let Some(grant) = self.grants.get_mut(&id) {
-            context.pacer.record_activity(grant.session, 0, now);
             grant.is_durable = true;
             let GrantedStripe { address, epoch, .. } = grant.stripe;
             let has_ended = event != GrantEvent::Durable && self.grants.remove(&id).is_some();
@@ -334,7 +353,7 @@ impl SegmentSet {
                 return false;
             };
             segment.record_durable_blocks(row.committed_block_count, now);
-            if is_reserved {
+            if is_reserved && segment.condition == Condition::Healthy {
                 segment.use_time = now;
             }
             if segment.is_expired(row, context) {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use shinglefs_protocol::drive::AllocationClass;
 use shinglefs_protocol::segment::{SegmentLayout, Stream};
 use shinglefs_protocol::{DriveId, LeaseEpoch, SegmentId};
 
@@ -19,6 +20,7 @@ pub enum Task {
 pub struct OpenTask {
     pub(crate) sequence: u64,
     pub stream: Stream,
+    pub class: AllocationClass,
     pub epoch: LeaseEpoch,
     /// The `BindNodeZone::drives` of each column.
     pub columns: Vec<Vec<(DriveId, bool)>>,

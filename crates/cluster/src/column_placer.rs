@@ -1,4 +1,4 @@
-//! Places rebuilt and moved columns so that a rebuild writes to all drives. It does no I/O.
+//! Places rebuilt columns so that a rebuild writes to all drives. It does no I/O.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};

@@ -41,7 +41,9 @@ pub(crate) async fn send_heartbeats(
             }
             Ok(Ok(reply)) => {
                 last_refusal = None;
-                *context.last_reply_time.lock() = Some(Instant::now());
+                if let Some(time) = context.last_reply_time.lock().replace(Instant::now()) {
+                    (context.host).record_round_trip(start_time.elapsed(), time.elapsed());
+                }
                 client.view().apply_update(reply.update);
                 let map = client.get_map();
                 if candidate_inputs != (map.version, reply.evicted_node) {
@@ -88,6 +90,7 @@ fn create_heartbeat(context: &Context, report: NodeReport) -> Heartbeat {
         report,
         led_groups: led_groups.collect(),
         metadata_drive_fault: context.host.find_drive_fault(),
+        delay_cause: context.host.find_delay_cause(),
     }
 }
 

@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use shinglefs_protocol::cluster::{
-    ClusterParameters, ClusterUpdate, GroupReport, LeaderHint, MetadataDriveFault, ShardReport,
+    ClusterParameters, ClusterUpdate, DelayCause, GroupReport, LeaderHint, MetadataDriveFault,
+    ShardReport,
 };
 use shinglefs_protocol::drive::{DriveReport, DriveSlot};
 use shinglefs_protocol::{Address, ClusterId, GroupId, NodeId, define_requests};
@@ -33,6 +34,7 @@ pub(crate) struct Heartbeat {
     pub report: NodeReport,
     pub led_groups: Vec<GroupReport>,
     pub metadata_drive_fault: Option<MetadataDriveFault>,
+    pub delay_cause: Option<DelayCause>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -49,11 +49,11 @@ impl WritableNodes {
         self.drives.len().clamp(MIN_COLUMN_COUNT, self.full_width)
     }
 
-    /// Returns the full width, less one column for each absent node, whose empty zones are missing.
-    pub fn get_min_width(&self) -> usize {
+    /// Returns the full width, less one column for each absent node and for up to two avoided ones.
+    pub fn get_min_width(&self, avoided_node_count: usize) -> usize {
         (self.drives.len() + self.absent_node_count)
             .min(self.full_width)
-            .saturating_sub(self.absent_node_count)
+            .saturating_sub(self.absent_node_count + avoided_node_count.min(PARITY_COLUMN_COUNT))
             .max(MIN_COLUMN_COUNT)
     }
 

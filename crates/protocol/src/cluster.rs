@@ -232,6 +232,8 @@ pub struct MaintenanceReport {
     pub best_victim_score: f64,
     /// Running copies of victims, each of which holds a destination.
     pub cleaning_task_count: u64,
+    /// Freed segments whose zones are not reset yet.
+    pub pending_reset_count: u64,
 }
 
 /// The map leader's summary of space. It is soft state, at most about a second old.
@@ -241,7 +243,7 @@ pub struct ClusterUsage {
     pub capacity_bytes: u64,
     /// The part of `capacity_bytes` that applications cannot fill.
     pub reserved_bytes: u64,
-    /// Full-width segments that foreground writers could allocate now.
+    /// Segments that foreground writers could allocate now, without a slow drive.
     pub writable_segment_count: u64,
     /// The cleaner runs while `writable_segment_count` is below this.
     pub target_writable_segment_count: u64,
@@ -255,6 +257,8 @@ pub struct ClusterUsage {
     pub space_timeout: Option<Duration>,
     /// The writable nodes whose drives have reported.
     pub nodes: BTreeMap<NodeId, NodeSpace>,
+    /// The drives that have too many empty zones.
+    pub move_destinations: Vec<MoveDestination>,
     /// Indexed by [`ShardId`].
     pub shards: Vec<ShardReport>,
     /// Drives that are so slow that readers decode their columns instead.
@@ -274,9 +278,21 @@ pub const RETURNING_SPACE_TIMEOUT: Duration = Duration::from_secs(60);
 /// The zones of a node's writable drives, which pool their reserves.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct NodeSpace {
+    pub zone_count: u32,
     pub empty_zone_count: u32,
+    /// The empty zones on `ClusterUsage::slow_drives`.
+    pub slow_zone_count: u32,
     /// Empty zones that `AllocationClass::Foreground` may not bind.
     pub reserved_zone_count: u32,
+}
+
+/// Asks `shard` to move columns to `drive`, one at a time.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MoveDestination {
+    pub drive: DriveId,
+    pub shard: ShardId,
+    /// The share of the drive's zones that is empty after one move.
+    pub empty_fraction: f32,
 }
 
 impl ClusterUsage {
@@ -291,6 +307,17 @@ impl ClusterUsage {
             let reserved_count = class.count_reserved_zones(space.reserved_zone_count);
             space.empty_zone_count.saturating_sub(reserved_count)
         })
+    }
+
+    /// Like [`Self::count_available_zones`], without the zones of slow drives.
+    pub fn count_fast_zones(&self, node: NodeId, class: AllocationClass) -> u32 {
+        let slow_count = (self.nodes.get(&node)).map_or(0, |space| space.slow_zone_count);
+        (self.count_available_zones(node, class)).saturating_sub(slow_count)
+    }
+
+    /// Whether the cleaner is behind, so that the writable segments are kept for bursts.
+    pub fn is_below_lower_watermark(&self) -> bool {
+        2 * self.writable_segment_count < self.target_writable_segment_count
     }
 
     /// Whether the live bytes have reached the capacity without the reserve.
@@ -312,7 +339,7 @@ impl ClusterUsage {
     }
 }
 
-/// Asks the map leader for the destination of a rebuilt or moved column.
+/// Asks the map leader for the destination of a rebuilt column.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PlaceColumn {
     /// The drives of the segment's other columns. Their nodes are excluded.
@@ -400,6 +427,19 @@ pub struct GroupReport {
     pub healthy_voter_count: usize,
     /// How long the leader has refused or not committed its commands. Zero below a few seconds.
     pub stall_duration: Duration,
+}
+
+/// Why a node answers late.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum DelayCause {
+    #[error("is flapping: its heartbeats stop repeatedly")]
+    Outages,
+    #[error("is flapping: its process pauses repeatedly")]
+    Pauses,
+    #[error("has a slow or flapping link")]
+    Link,
+    #[error("has a slow metadata drive")]
+    MetadataDrive,
 }
 
 /// What a node reports about its metadata drive.

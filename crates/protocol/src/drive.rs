@@ -78,6 +78,7 @@ pub struct BindNodeZone {
     pub column: u8,
     pub epoch: LeaseEpoch,
     pub stream: Stream,
+    pub class: AllocationClass,
 }
 
 /// Appends the payload's blocks. The reply means that they, and all before them, are durable.

@@ -26,6 +26,8 @@ pub struct GrantStripe {
     pub session: SessionId,
     pub id: GrantId,
     pub length_bytes: u64,
+    /// What the writer has sent to this stream, on any shard, since its last pause.
+    pub burst_bytes: u64,
     /// How long earlier requests for this stripe have waited.
     pub wait_duration: Duration,
     /// Set for a hedge: the drives that delay the first copy.
@@ -79,6 +81,8 @@ pub struct ReserveSpace {
     pub length_bytes: u64,
     /// The fewest columns of a segment that is opened for this reservation.
     pub min_column_count: usize,
+    /// How long earlier requests for this space have failed.
+    pub wait_duration: Duration,
 }
 
 define_queries! {

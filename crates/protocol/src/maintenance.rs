@@ -98,14 +98,14 @@ pub struct ReportDamagedColumn {
 
 /// Binds a zone, under `LeaseEpoch(0)`, as the future location of a sealed segment's column.
 ///
-/// The zone is on a node that holds none of the segment's other columns. It stays pending until a
-/// [`ReplaceColumn`], a change of leader or a timeout. After that it is an orphan.
+/// The zone stays pending until a [`ReplaceColumn`], a change of leader or a timeout. After that it is
+/// an orphan.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AllocateColumn {
     pub segment: SegmentId,
     pub column: u8,
-    /// Further drives that must not be chosen, for rebalancing.
-    pub excluded_drives: Vec<DriveId>,
+    /// `None`: the map leader chooses.
+    pub drive: Option<DriveId>,
 }
 
 /// Swaps a column's location and clears its damage mark. Idempotent.

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use shinglefs_protocol::cluster::DelayCause;
 use tokio::time::{Instant, sleep};
 
 use crate::host::HostContext;
@@ -69,6 +70,9 @@ pub(crate) struct DelayMonitor {
     /// The time-weighted moving average of the time by which samples were late.
     queue_delay: Mutex<Duration>,
     estimate: Mutex<DelayEstimate>,
+    /// The part of `estimate` that the drive does not cause.
+    pause_estimate: Mutex<DelayEstimate>,
+    link_estimate: Mutex<DelayEstimate>,
     fault_time: Mutex<Option<Instant>>,
 }
 
@@ -80,6 +84,8 @@ impl DelayMonitor {
             max_gap_ms: AtomicU64::new(0),
             queue_delay: Mutex::default(),
             estimate: Mutex::default(),
+            pause_estimate: Mutex::default(),
+            link_estimate: Mutex::default(),
             fault_time: Mutex::default(),
         }
     }
@@ -109,9 +115,9 @@ impl DelayMonitor {
             *self.queue_delay.lock() = lateness.mul_f64(weight) + queue_delay.mul_f64(1.0 - weight);
             self.record_activity();
             let max_gap = Duration::from_millis(self.max_gap_ms.swap(0, Ordering::Relaxed));
-            let delay = lateness
-                .min(max_gap)
-                .max(self.subtract_queueing(context.store.get_write_delay()));
+            let pause = lateness.min(max_gap);
+            self.pause_estimate.lock().add_sample(pause, elapsed);
+            let delay = pause.max(self.subtract_queueing(context.store.get_write_delay()));
             let mut estimate = self.estimate.lock();
             estimate.add_sample(delay, elapsed);
             if delay > context.config.leader_lease || !estimate.get_sustained_delay().is_zero() {
@@ -131,6 +137,21 @@ impl DelayMonitor {
 
     pub fn get_sustained_delay(&self) -> Duration {
         self.estimate.lock().get_sustained_delay()
+    }
+
+    pub fn record_round_trip(&self, round_trip: Duration, elapsed: Duration) {
+        (self.link_estimate.lock()).add_sample(self.subtract_queueing(round_trip), elapsed);
+    }
+
+    pub fn find_cause(&self) -> Option<DelayCause> {
+        let estimates = [
+            (&self.pause_estimate, DelayCause::Pauses),
+            (&self.link_estimate, DelayCause::Link),
+            (&self.estimate, DelayCause::MetadataDrive),
+        ];
+        (estimates.into_iter())
+            .find(|(estimate, _)| !estimate.lock().get_sustained_delay().is_zero())
+            .map(|(_, cause)| cause)
     }
 
     /// Starts the penalty.

@@ -8,11 +8,12 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use shinglefs_environment::Environment;
-use shinglefs_protocol::cluster::MetadataDriveFault;
+use shinglefs_protocol::cluster::{DelayCause, MetadataDriveFault};
 use shinglefs_protocol::worker::ScrubStatus;
 use shinglefs_protocol::{Address, Error, GroupId, NodeId, Request, Result};
 use shinglefs_rpc::{Router, RpcClient};
@@ -214,6 +215,18 @@ impl ReplicaHost {
             leader: None,
         })?;
         replica.transfer_leadership(node).await
+    }
+
+    /// Samples the node's link. `elapsed` is the time since the previous sample.
+    pub fn record_round_trip(&self, round_trip: Duration, elapsed: Duration) {
+        self.context
+            .read()
+            .delays
+            .record_round_trip(round_trip, elapsed);
+    }
+
+    pub fn find_delay_cause(&self) -> Option<DelayCause> {
+        self.context.read().delays.find_cause()
     }
 
     /// Returns the most severe fault of the metadata drive.

@@ -85,6 +85,7 @@ impl GrantClient {
     pub(crate) async fn request_stripe(
         self: &Arc<Self>,
         length_bytes: usize,
+        burst_bytes: u64,
         lagging_drives: Option<Vec<DriveId>>,
         start_time: Instant,
         is_abandoned: impl Fn() -> bool,
@@ -99,6 +100,7 @@ impl GrantClient {
                 session,
                 id,
                 length_bytes: length_bytes as u64,
+                burst_bytes,
                 wait_duration: start_time.elapsed(),
                 lagging_drives: lagging_drives.clone(),
                 reservation: { self.state.lock().reservation },
@@ -138,6 +140,7 @@ impl GrantClient {
         self: Arc<Self>,
         length_bytes: usize,
         min_column_count: usize,
+        wait_duration: Duration,
     ) -> Result<Reservation> {
         let (id, Self { shard, stream, .. }) = (self.generate_id(), &*self);
         self.state.lock().reservation = Some(id);
@@ -155,6 +158,7 @@ impl GrantClient {
             id,
             length_bytes: length_bytes as u64,
             min_column_count,
+            wait_duration,
         };
         reservation.data_column_count = self.sessions.cluster().call_shard(&request).await?.into();
         Ok(reservation)

@@ -6,6 +6,7 @@
 //! - A read returns only bytes that passed their writer's hash (I9).
 
 mod append;
+mod burst;
 mod drive_caller;
 mod drive_delays;
 mod grants;

@@ -10,6 +10,7 @@ use futures::StreamExt;
 use futures::future::{BoxFuture, try_join};
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
+use shinglefs_protocol::cluster::ClusterParameters;
 use shinglefs_protocol::drive::IoClass;
 use shinglefs_protocol::segment::Stream;
 use shinglefs_protocol::{DriveId, Result, ShardId};
@@ -18,6 +19,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::{Instant, sleep};
 
 use crate::append::{Lateness, append_stripe};
+use crate::burst::BurstMeter;
 use crate::grants::GrantClient;
 use crate::hedge_budget::HedgeBudget;
 use crate::{Reservation, WrittenPiece};
@@ -29,6 +31,9 @@ const MAX_UNSENT_STRIPE_COUNT: usize = 4;
 const FOREGROUND_MAX_LAG: Duration = Duration::from_millis(250);
 /// The same for maintenance, which also waits for a whole burst.
 const BACKGROUND_MAX_LAG: Duration = Duration::from_secs(2);
+/// A burst that lasts longer, and has filled a segment, leaves class `Bulk` to shorter ones. By then it
+/// has used up the drives' allowance for that class.
+const MAX_PRIORITY_DURATION: Duration = Duration::from_secs(2);
 const HEDGES_PER_STRIPE: f64 = 0.1;
 /// Enough for all pending stripes of a burst when one node goes silent.
 const MAX_HEDGE_BURST: f64 = 16.0;
@@ -43,7 +48,8 @@ pub struct SegmentWriter(Arc<Inner>);
 
 struct Inner {
     sessions: Sessions,
-    max_stripe_bytes: usize,
+    parameters: ClusterParameters,
+    bursts: Mutex<BTreeMap<Stream, BurstMeter>>,
     hedge_budget: HedgeBudget,
     /// The moving average of the appends that were not hedged. Busy drives differ by about as much.
     append_duration: Mutex<Duration>,
@@ -56,11 +62,8 @@ type StreamEntry = (Arc<GrantClient>, Arc<Semaphore>);
 impl SegmentWriter {
     pub fn new(sessions: Sessions) -> Self {
         Self(Arc::new(Inner {
-            max_stripe_bytes: sessions
-                .cluster()
-                .get_map()
-                .parameters
-                .max_stripe_payload_bytes(),
+            parameters: sessions.cluster().get_map().parameters,
+            bursts: Mutex::default(),
             sessions,
             hedge_budget: HedgeBudget::new(HEDGES_PER_STRIPE, MAX_HEDGE_BURST),
             append_duration: Mutex::default(),
@@ -78,13 +81,23 @@ impl SegmentWriter {
     ) -> Result<Vec<WrittenPiece>> {
         let (grants, send_permits) = self.get_stream(shard, stream);
         let queue_time = Instant::now();
-        let permit_count = count_bytes(&pieces).min(self.0.max_stripe_bytes);
+        let (length_bytes, parameters) = (count_bytes(&pieces), self.0.parameters);
+        let permit_count = length_bytes.min(parameters.max_stripe_payload_bytes());
         let send_permit = send_permits.acquire_many_owned(permit_count as u32).await;
         grants.check_space_since(queue_time)?;
+        let meter = self.0.bursts.lock().entry(stream).or_default().clone();
+        let (burst, _burst_guard) =
+            meter.start_write(length_bytes, parameters.max_stripe_payload_bytes());
+        let is_sustained = burst.start_time.elapsed() > MAX_PRIORITY_DURATION
+            && burst.length_bytes > parameters.max_segment_payload_bytes();
         let write = Write {
             writer: &self.0,
             grants: &grants,
-            class,
+            class: match class {
+                IoClass::Bulk if is_sustained => IoClass::Write,
+                _ => class,
+            },
+            burst_bytes: burst.length_bytes,
             start_time: Instant::now(),
         };
         let first_copy = NextCopy::First(send_permit.expect("the semaphore is never closed"));
@@ -106,14 +119,19 @@ impl SegmentWriter {
         stream: Stream,
         length_bytes: usize,
         min_column_count: usize,
+        wait_duration: Duration,
     ) -> Result<Reservation> {
         let (grants, _) = self.get_stream(shard, stream);
-        grants.reserve_space(length_bytes, min_column_count).await
+        grants
+            .reserve_space(length_bytes, min_column_count, wait_duration)
+            .await
     }
 
     fn get_stream(&self, shard: ShardId, stream: Stream) -> StreamEntry {
         let create_stream = || {
-            let permits = Semaphore::new(MAX_UNSENT_STRIPE_COUNT * self.0.max_stripe_bytes);
+            let permits = Semaphore::new(
+                MAX_UNSENT_STRIPE_COUNT * self.0.parameters.max_stripe_payload_bytes(),
+            );
             (
                 GrantClient::new(self.0.sessions.clone(), shard, stream),
                 Arc::new(permits),
@@ -133,6 +151,7 @@ struct Write<'a> {
     writer: &'a Inner,
     grants: &'a Arc<GrantClient>,
     class: IoClass,
+    burst_bytes: u64,
     start_time: Instant,
 }
 
@@ -241,7 +260,10 @@ impl<'a> Write<'a> {
         lagging_drives: Option<Vec<DriveId>>,
     ) -> Result<(Append, usize)> {
         let Self {
-            class, start_time, ..
+            class,
+            burst_bytes,
+            start_time,
+            ..
         } = self;
         let (grants, cluster) = (self.grants.clone(), self.writer.sessions.cluster().clone());
         let ((capacity_sender, capacity), (late_sender, late)) =
@@ -256,6 +278,7 @@ impl<'a> Write<'a> {
             let grant = grants
                 .request_stripe(
                     count_bytes(&buffers),
+                    burst_bytes,
                     lagging_drives,
                     start_time,
                     is_abandoned,

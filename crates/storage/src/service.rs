@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
 use shinglefs_protocol::drive::{
-    AppendBlocks, BindNodeZone, BindZone, ColumnLocation, DriveReport, FenceZone, FinishZone,
-    GetDriveSpeed, ReadBlocks, ResetZone,
+    AllocationClass, AppendBlocks, BindNodeZone, BindZone, ColumnLocation, DriveReport, FenceZone,
+    FinishZone, GetDriveSpeed, ReadBlocks, ResetZone,
 };
 use shinglefs_protocol::segment::Stream;
 use shinglefs_protocol::{AllocationId, DriveId, Error, Result};
@@ -68,10 +68,17 @@ impl StorageService {
         let drive = self.get_drive(request.drive)?;
         // Exclusive, so that concurrent binds cannot count the same spare zone.
         let drives = self.drives.write();
-        let others = drives.values().filter(|other| other.id() != request.drive);
-        let spare_zone_count = others
-            .map(|other| other.count_spare_zones(request.class))
-            .sum();
+        let sum_spare_zones = |class| {
+            drives
+                .values()
+                .map(|drive| drive.count_spare_zones(class))
+                .sum::<i64>()
+        };
+        let empty_count = sum_spare_zones(AllocationClass::Clean);
+        let reserve_count = (empty_count - sum_spare_zones(AllocationClass::Foreground)).max(0);
+        let spare_zone_count = empty_count
+            - i64::from(request.class.count_reserved_zones(reserve_count as u32))
+            - drive.count_spare_zones(request.class);
         Ok(ColumnLocation {
             drive: request.drive,
             allocation: request.allocation,
@@ -93,7 +100,7 @@ impl StorageService {
                 segment: request.segment,
                 column: request.column,
                 epoch: request.epoch,
-                class: request.stream.allocation_class(),
+                class: request.class,
                 is_outer_zone_preferred: matches!(request.stream, Stream::Bulk(_)),
             });
             match result {

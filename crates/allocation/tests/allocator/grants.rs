@@ -108,15 +108,15 @@ fn unwritten_stripe_of_a_dead_mount_diverts_other_writers_until_its_session_ends
 fn writer_without_a_pause_leaves_the_last_segments_to_a_burst() {
     let mut model = Model::new(20, 2, 1000, 5);
     model.shard.maintenance.reclaimable_zone_count = 1000;
-    for _ in 0..10 * 32 {
-        let (id, _) = model.grant_stripe(BULK, 0);
-        model.report_event(BULK, id, GrantEvent::Released);
-    }
     set_available_zones(&mut model, 0..40, 1);
-    let request = model.build_request(BULK, 0);
+    let request = GrantStripe {
+        burst_bytes: 10 * model.map.parameters.max_segment_payload_bytes(),
+        ..model.build_request(BULK, 0)
+    };
     let paced = model.send_request(request);
     model.grant_stripe(BULK, 1);
-    model.advance_time(9 * TICK);
+    // Six of the ten segments that the burst must leave are missing.
+    model.advance_time(5 * TICK);
     assert!(paced.is_empty());
     model.advance_time(TICK);
     assert!(!paced.is_empty());

@@ -172,7 +172,7 @@ impl Model {
         bound_drives: &mut Vec<DriveId>,
     ) -> Result<SegmentLayout, Vec<(DriveId, Error)>> {
         let allocation = AllocationId::new(ShardId::ROOT, 1, self.generate_id().0);
-        let class = task.stream.allocation_class();
+        let class = task.class;
         let count_spare_zones = |&(drive, _): &(DriveId, bool)| {
             let report = &self.reports[drive.0 as usize];
             report
@@ -233,6 +233,7 @@ impl Model {
             session: SessionId(session),
             id: self.generate_id(),
             length_bytes: self.map.parameters.max_stripe_payload_bytes() as u64,
+            burst_bytes: 0,
             wait_duration: Duration::ZERO,
             lagging_drives: None,
             reservation: None,
@@ -278,6 +279,7 @@ impl Model {
                 id,
                 length_bytes,
                 min_column_count,
+                wait_duration: Duration::ZERO,
             },
             reply,
         );

@@ -200,7 +200,7 @@ fn width_narrows_for_down_or_slow_nodes_but_not_for_full_ones() {
 }
 
 #[test]
-fn slow_nodes_are_avoided_until_the_others_have_only_their_reserve() {
+fn slow_nodes_receive_moved_columns_and_only_overdue_writes() {
     let mut model = Model::new(12, 1, 1000, 7);
     set_slow_drives(&mut model, 2);
     for stream in [BULK, Stream::Survivor(0)] {
@@ -220,11 +220,31 @@ fn slow_nodes_are_avoided_until_the_others_have_only_their_reserve() {
             .iter()
             .all(|&drive| drive >= 2)
     );
-    model.shard.live_bytes = model.advance_time(TICK).capacity_bytes / 100 * 85;
-    set_available_zones(&mut model, 2..12, 0);
-    for _ in 0..10 {
-        let drives = model.allocate_segment(Stream::Survivor(0)).unwrap();
-        assert!(drives.contains(&0) && drives.contains(&1), "{drives:?}");
+    model.shard.segment_count = 100;
+    let destinations = model.advance_time(TICK).move_destinations.clone();
+    assert_eq!(
+        Vec::from_iter(destinations.iter().map(|entry| entry.drive.0)),
+        [0, 1]
+    );
+    set_available_zones(&mut model, 2..9, 1);
+    assert!(is_waiting(model.allocate_segment(BULK)));
+    let request = GrantStripe {
+        wait_duration: 3 * SECOND,
+        ..model.build_request(BULK, 0)
+    };
+    let drives = model.place_request(request).unwrap();
+    assert!(drives.contains(&0) && drives.contains(&1), "{drives:?}");
+}
+
+#[test]
+fn mounts_borrow_from_the_reserve_only_while_a_copy_runs() {
+    let mut model = Model::new(10, 1, 1000, 5);
+    set_available_zones(&mut model, 0..10, 0);
+    assert!(is_waiting(model.allocate_segment(BULK)));
+    model.shard.maintenance.cleaning_task_count = 1;
+    for index in 0..11 {
+        model.advance_time(TICK);
+        assert_eq!(model.allocate_segment(BULK).is_ok(), index < 10);
     }
 }
 

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shinglefs_protocol::cluster::{
-    ClusterMap, ClusterUpdate, ClusterUsage, DriveInfo, GroupReport, MetadataDriveFault,
-    NodeLiveness, NodeMode, ShardReport,
+    ClusterMap, ClusterUpdate, ClusterUsage, DelayCause, DriveInfo, GroupReport,
+    MetadataDriveFault, NodeLiveness, NodeMode, ShardReport,
 };
 use shinglefs_protocol::drive::{DriveReport, DriveSlot};
 use shinglefs_protocol::{Address, DriveId, Error, GroupId, NodeId, Result, ShardId};
@@ -35,6 +35,7 @@ const BALANCE_QUIET_PERIOD: Duration = Duration::from_secs(30);
 pub(super) struct NodeRecord {
     pub silence: Duration,
     pub outages: OutageSeries,
+    pub delay_cause: Option<DelayCause>,
     /// `None` until the node's first heartbeat to this leader.
     pub identity: Option<NodeIdentity>,
     /// The accepted drives of the last heartbeat.
@@ -140,6 +141,7 @@ impl Monitor {
         *record = NodeRecord {
             silence: Duration::ZERO,
             outages: record.outages,
+            delay_cause: heartbeat.delay_cause,
             identity: Some(heartbeat.identity),
             drives,
             drive_refusals,
@@ -221,17 +223,33 @@ impl Monitor {
     /// Counts `tick` as silence of every node, and returns the changes that the map needs.
     pub fn advance_time(&mut self, tick: Duration, now: Instant) -> Vec<MapChange> {
         let max_silence = self.config.get_heartbeat_interval() * 2;
+        // If many nodes report a delay, the cause is this leader or a common overload.
+        let delayed_nodes = self
+            .nodes
+            .values()
+            .filter(|record| record.delay_cause.is_some());
+        let are_delays_local = self.map.can_avoid_nodes(delayed_nodes.count());
         self.space.flapping_nodes.clear();
         self.nodes.retain(|node, record| {
             let was_up = record.silence <= max_silence;
             record.silence += tick;
             if record.silence > max_silence && record.identity.is_some() {
+                let duration = if was_up { max_silence } else { tick };
                 record
                     .outages
-                    .record_outage(if was_up { max_silence } else { tick }, was_up, now);
+                    .record_outage(DelayCause::Outages, duration, was_up, now);
             }
-            if record.outages.is_flapping(now) && record.silence < self.config.down_timeout {
-                self.space.flapping_nodes.insert(*node);
+            let reported_cause = record.delay_cause.filter(|_| are_delays_local && was_up);
+            if let Some(cause) = reported_cause {
+                record.outages.record_outage(cause, tick, true, now);
+            }
+            let cause = reported_cause.or(record.outages.find_cause(now));
+            if cause.is_some_and(|cause| cause != DelayCause::MetadataDrive)
+                && record.silence < self.config.down_timeout
+            {
+                self.space
+                    .flapping_nodes
+                    .insert((record.outages.end_time, *node));
             }
             self.map.nodes.contains_key(node) || record.silence < self.config.down_timeout
         });

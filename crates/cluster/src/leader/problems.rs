@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use shinglefs_protocol::MIN_COLUMN_COUNT;
 use shinglefs_protocol::cluster::{
-    ClusterStatus, DriveInfo, Health, MetadataDriveFault, NodeInfo, NodeLiveness, NodeMode,
-    Problem, ProblemKind,
+    ClusterStatus, DelayCause, DriveInfo, Health, MetadataDriveFault, NodeInfo, NodeLiveness,
+    NodeMode, Problem, ProblemKind,
 };
 use shinglefs_protocol::drive::{DriveReport, DriveSlot};
 use shinglefs_protocol::{DriveId, NodeId};
@@ -173,14 +173,17 @@ impl HealthCheck<'_> {
                 log_action(),
             );
         }
-        if record.outages.is_flapping(self.now) {
-            let count = record.outages.outage_count;
+        if let Some(cause) = record.outages.find_cause(self.now) {
+            let action = match (cause, record.drive_slots.first()) {
+                (DelayCause::MetadataDrive, Some(slot)) => {
+                    format!("Check the cable of {slot} in {node}, or replace it.")
+                }
+                _ => format!("Check the link, the memory and the load of {node}, or stop it."),
+            };
             problems.add_problem(
                 Health::Degraded,
-                format!(
-                    "{node} at {address} is flapping: its heartbeats have stopped {count} times"
-                ),
-                format!("Check the link, the memory and the load of {node}, or stop it."),
+                format!("{node} at {address} {cause}"),
+                action,
             );
         }
         if (record.drives.keys()).any(|drive| !self.status.map.drives.contains_key(drive)) {

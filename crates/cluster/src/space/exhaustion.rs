@@ -18,7 +18,8 @@ pub(super) struct ExhaustionTimer {
     /// When a segment was last writable, or mounts last committed data.
     progress_time: Instant,
     user_bytes_written: u64,
-    /// When something was last writable or reclaimable.
+    moved_bytes: u64,
+    /// When something was last writable or reclaimable, or a move freed a zone.
     reclaimable_time: Instant,
 }
 
@@ -27,6 +28,7 @@ impl ExhaustionTimer {
         Self {
             progress_time: now,
             user_bytes_written: 0,
+            moved_bytes: 0,
             reclaimable_time: now,
         }
     }
@@ -36,7 +38,7 @@ impl ExhaustionTimer {
         &mut self,
         usage: &ClusterUsage,
         is_complete: bool,
-        has_absent_node: bool,
+        has_faulty_node: bool,
         now: Instant,
     ) -> Option<Duration> {
         let may_be_writable = !is_complete || usage.writable_segment_count > 0;
@@ -51,11 +53,14 @@ impl ExhaustionTimer {
                 shard.maintenance.reclaimable_zone_count > 0
                     && shard.maintenance.best_victim_score > 0.0
             });
-        if may_be_writable || is_reclaimable {
+        let moved_bytes = usage.sum_shards(|shard| shard.repair_bytes_written);
+        let has_moved = std::mem::replace(&mut self.moved_bytes, moved_bytes) != moved_bytes
+            && !usage.move_destinations.is_empty();
+        if may_be_writable || is_reclaimable || has_moved {
             self.reclaimable_time = now;
         }
         let available_fraction = usage.available_bytes() as f64 / usage.capacity_bytes as f64;
-        let timeout = match has_absent_node || usage.is_space_returning || available_fraction > 0.1
+        let timeout = match has_faulty_node || usage.is_space_returning || available_fraction > 0.1
         {
             true => RETURNING_SPACE_TIMEOUT,
             false => EXHAUSTION_TIMEOUT,
@@ -63,7 +68,7 @@ impl ExhaustionTimer {
         if now >= self.reclaimable_time + timeout {
             return Some(Duration::ZERO);
         }
-        (!has_absent_node && available_fraction < NEARLY_FULL_AVAILABLE_FRACTION)
+        (!has_faulty_node && available_fraction < NEARLY_FULL_AVAILABLE_FRACTION)
             .then_some(NEARLY_FULL_TIMEOUT.max(usage.get_full_timeout()))
     }
 }

@@ -2,6 +2,7 @@
 
 mod capacity;
 mod exhaustion;
+mod imbalance;
 mod slow_drives;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,9 +26,11 @@ pub struct SpaceTracker {
     pub(crate) map: Arc<ClusterMap>,
     pub(crate) nodes: WritableNodes,
     pub(crate) reports: BTreeMap<DriveId, DriveReport>,
-    pub(crate) flapping_nodes: BTreeSet<NodeId>,
+    /// Each after the time at which it counts as recovered.
+    pub(crate) flapping_nodes: BTreeSet<(Option<Instant>, NodeId)>,
     usage: Arc<ClusterUsage>,
     exhaustion: ExhaustionTimer,
+    start_time: Instant,
 }
 
 impl SpaceTracker {
@@ -40,6 +43,7 @@ impl SpaceTracker {
             flapping_nodes: BTreeSet::new(),
             usage,
             exhaustion: ExhaustionTimer::new(now),
+            start_time: now,
         }
     }
 
@@ -86,7 +90,9 @@ impl SpaceTracker {
             are_open_zones_scarce: 2 * sum_drives(|report| report.open_zone_count)
                 > sum_drives(|report| report.foreground_open_zone_limit),
             nodes: (self.nodes.drives.iter())
-                .filter_map(|(&node, drives)| Some((node, self.sum_node_space(drives)?)))
+                .filter_map(|(&node, drives)| {
+                    Some((node, self.sum_node_space(drives, &slow_drives)?))
+                })
                 .collect(),
             is_space_returning: !is_complete || shards.iter().any(|shard| shard.is_freeing_space),
             shards,
@@ -102,18 +108,27 @@ impl SpaceTracker {
         usage.is_reserve_low = usage.writable_segment_count == 0
             && self.count_available_segments(&usage, AllocationClass::Clean)
                 < LOW_RESERVE_SEGMENT_COUNT;
-        let has_absent_node = self.nodes.absent_node_count > 0;
+        usage.move_destinations =
+            imbalance::list_move_destinations(self, &usage, now - self.start_time);
+        let has_faulty_node = self.nodes.absent_node_count > 0 || !usage.slow_drives.is_empty();
         usage.space_timeout =
-            (self.exhaustion).update_timeout(&usage, is_complete, has_absent_node, now);
+            (self.exhaustion).update_timeout(&usage, is_complete, has_faulty_node, now);
         self.usage = Arc::new(usage);
         self.get_usage()
     }
 
     /// Returns `None` unless all `drives` have reported.
-    fn sum_node_space(&self, drives: &[DriveId]) -> Option<NodeSpace> {
+    fn sum_node_space(
+        &self,
+        drives: &[DriveId],
+        slow_drives: &BTreeSet<DriveId>,
+    ) -> Option<NodeSpace> {
         drives.iter().try_fold(NodeSpace::default(), |sum, drive| {
             let report = self.reports.get(drive)?;
             Some(NodeSpace {
+                zone_count: sum.zone_count + report.zone_count,
+                slow_zone_count: sum.slow_zone_count
+                    + report.empty_zone_count * u32::from(slow_drives.contains(drive)),
                 empty_zone_count: sum.empty_zone_count + report.empty_zone_count,
                 reserved_zone_count: sum.reserved_zone_count + report.reserved_zone_count,
             })
@@ -122,7 +137,11 @@ impl SpaceTracker {
 
     fn count_available_segments(&self, usage: &ClusterUsage, class: AllocationClass) -> u64 {
         let nodes = self.nodes.drives.keys();
-        let zone_counts = nodes.map(|&node| u64::from(usage.count_available_zones(node, class)));
-        count_segments(&Vec::from_iter(zone_counts), self.nodes.get_width())
+        let zone_counts = nodes.map(|&node| u64::from(usage.count_fast_zones(node, class)));
+        let slow_nodes = (self.nodes.drives.values())
+            .filter(|drives| drives.iter().any(|drive| usage.slow_drives.contains(drive)));
+        let min_width = self.nodes.get_min_width(slow_nodes.count());
+        (count_segments(&Vec::from_iter(zone_counts), min_width) * min_width as u64)
+            .div_ceil(self.nodes.get_width() as u64)
     }
 }

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use shinglefs_protocol::cluster::{AVOIDED_PART_DIVISOR, ClusterMap};
 use shinglefs_protocol::drive::{DriveReport, MAX_HEALTHY_CELL_SECONDS};
 use shinglefs_protocol::{DriveId, NodeId};
+use tokio::time::Instant;
 
 /// The outer and inner tracks of one drive differ by this factor.
 const SLOW_DRIVE_FACTOR: f64 = 2.0;
@@ -14,7 +15,7 @@ const SLOW_DRIVE_FACTOR: f64 = 2.0;
 pub(super) fn list_slow_drives(
     map: &ClusterMap,
     reports: &BTreeMap<DriveId, DriveReport>,
-    flapping_nodes: &BTreeSet<NodeId>,
+    flapping_nodes: &BTreeSet<(Option<Instant>, NodeId)>,
 ) -> (BTreeSet<DriveId>, Option<f64>, f64) {
     let reports = Vec::from_iter(
         reports
@@ -29,19 +30,25 @@ pub(super) fn list_slow_drives(
     let median = *costs.select_nth_unstable_by(middle, f64::total_cmp).1;
     let cell_bytes = map.parameters.max_cell_payload_bytes() as f64;
     let threshold = (median * SLOW_DRIVE_FACTOR).max(MAX_HEALTHY_CELL_SECONDS / cell_bytes);
-    let slow_drives: BTreeSet<_> = (reports.iter())
+    let mut drives: BTreeSet<_> = (reports.iter())
         .filter_map(|report| (report.seconds_per_byte > threshold).then_some(report.drive))
         .collect();
-    let mut faulty_drives = slow_drives.clone();
-    faulty_drives.extend(
-        (map.drives.iter())
-            .filter_map(|(drive, info)| flapping_nodes.contains(&info.node).then_some(drive)),
-    );
     let is_minority = |drives: &BTreeSet<DriveId>| {
         let nodes = BTreeSet::from_iter(drives.iter().map(|drive| map.drives[drive].node));
         drives.len() <= map.drives.len() / AVOIDED_PART_DIVISOR || map.can_avoid_nodes(nodes.len())
     };
-    let drives = [faulty_drives, slow_drives].into_iter().find(is_minority);
-    let threshold = drives.is_some().then_some(threshold);
-    (drives.unwrap_or_default(), threshold, median)
+    if !is_minority(&drives) {
+        return (BTreeSet::new(), None, median);
+    }
+    // The latest faults go first, because the earlier ones have probably ended.
+    for (_, node) in flapping_nodes.iter().rev() {
+        let node_drives = map.drives.iter().filter(|(_, info)| info.node == *node);
+        let union =
+            BTreeSet::from_iter(node_drives.map(|(drive, _)| drive).chain(&drives).copied());
+        if !is_minority(&union) {
+            break;
+        }
+        drives = union;
+    }
+    (drives, Some(threshold), median)
 }

@@ -13,18 +13,16 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use shinglefs_cluster::ClusterClient;
 use shinglefs_metadata::ShardLeader;
-use shinglefs_protocol::cluster::{
-    ClusterUsage, GetClusterStatus, MaintenanceReport, NodeLiveness,
-};
+use shinglefs_protocol::cluster::{ClusterUsage, MaintenanceReport, NodeLiveness};
 use shinglefs_protocol::drive::IoClass;
 use shinglefs_protocol::segment::{Segment, SegmentState};
 use shinglefs_protocol::worker::DefragmentFile;
-use shinglefs_protocol::{DriveId, InodeId, NodeId, SegmentId};
-use tokio::time::{Instant, sleep_until, timeout};
+use shinglefs_protocol::{InodeId, MAX_COLUMN_COUNT, MAX_DATA_COLUMN_COUNT, NodeId, SegmentId};
+use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::policy::cleaning::{MIN_SCORE_RATIO, compute_max_task_count, compute_task_count};
-use crate::policy::rebalance::{ColumnMove, select_moves};
+use crate::policy::rebalance::select_move;
 use crate::policy::repair::{ColumnFaults, Repair, select_repair};
 use crate::policy::survey::{Survey, SurveyInput};
 use crate::policy::topology::Topology;
@@ -42,10 +40,8 @@ const OVERDUE_TIMEOUT: Duration = Duration::from_secs(5);
 /// If no shard has copied anything for this long, the scores of the others are ignored.
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 const DEFRAGMENTATION_SURVEY_INTERVAL: Duration = Duration::from_secs(1);
-const REBALANCING_SURVEY_INTERVAL: Duration = Duration::from_secs(10);
-/// Applies while nothing is writable. A flapping node that holds the empty zones is up for about this long.
-const URGENT_REBALANCING_SURVEY_INTERVAL: Duration = Duration::from_millis(500);
-const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
+/// The segments among which a move is chosen. On 80 nodes, each node is in about 16 of them.
+const MOVE_CANDIDATE_COUNT: usize = 128;
 
 /// A value, and the time of its latest change.
 struct Observed<T> {
@@ -76,14 +72,15 @@ pub struct Planner {
     leader: Arc<ShardLeader>,
     report: Arc<Mutex<MaintenanceReport>>,
     tasks: TaskTable,
-    /// The running tasks of class `Repair`. Each cancels its token when it ends.
+    /// The running moves and ordinary repairs. Each cancels its token when it ends.
     throttled_tasks: BTreeMap<SegmentId, CancellationToken>,
     usage: Arc<ClusterUsage>,
     topology: Topology,
     /// The map version and the overdue nodes from which `topology` was built.
     topology_inputs: (u64, BTreeSet<NodeId>),
     survey: Survey,
-    moves: VecDeque<ColumnMove>,
+    /// Where the next search for a column to move starts.
+    move_cursor: SegmentId,
     fragmented_inodes: VecDeque<InodeId>,
     down_times: BTreeMap<NodeId, Instant>,
     written_bytes: Observed<u64>,
@@ -91,7 +88,6 @@ pub struct Planner {
     cleaner_progress: Observed<Option<u64>>,
     next_worker_index: usize,
     defragmentation_survey_time: Instant,
-    rebalancing_survey_time: Instant,
 }
 
 impl Planner {
@@ -111,13 +107,12 @@ impl Planner {
             tasks: TaskTable::default(),
             throttled_tasks: BTreeMap::new(),
             survey: Survey::default(),
-            moves: VecDeque::new(),
+            move_cursor: SegmentId(0),
             fragmented_inodes: VecDeque::new(),
             down_times: BTreeMap::new(),
             written_bytes: Observed::new(),
             cleaner_progress: Observed::new(),
             defragmentation_survey_time: Instant::now(),
-            rebalancing_survey_time: Instant::now(),
         }
     }
 
@@ -131,7 +126,8 @@ impl Planner {
             self.usage = usage;
             let segment_count = self.survey_segments();
             self.preempt_throttled_tasks();
-            self.survey_background_work().await;
+            self.survey_fragmented_files();
+            self.start_moves();
             let deadline =
                 Instant::now() + interval.max(SURVEY_INTERVAL_PER_SEGMENT * segment_count);
             loop {
@@ -183,6 +179,7 @@ impl Planner {
             self.topology = Topology::new(&map, &inputs.1);
             self.topology_inputs = inputs;
         }
+        self.topology.record_usage(&self.usage);
 
         let shards = &self.usage.shards;
         let copied_bytes = shards.iter().map(|shard| shard.cleaner_bytes_written).sum();
@@ -198,12 +195,22 @@ impl Planner {
             shard_written_bytes: self.written_bytes.value,
             cluster_written_bytes: shards.iter().map(|shard| shard.user_bytes_written).sum(),
             has_writable_segment: self.usage.writable_segment_count > 0,
+            is_space_scarce: self.usage.is_below_lower_watermark(),
+            has_faulty_node: !self.usage.slow_drives.is_empty()
+                || map
+                    .nodes
+                    .values()
+                    .any(|node| node.liveness == NodeLiveness::Down),
             is_idle: self.is_idle(),
             idle_segments: self.leader.list_idle_segments(),
             get_history: &|segment| self.tasks.get_history(Subject::Segment(segment)),
         };
         self.survey = Survey::new(segments.values().map(|segment| &**segment), &input);
         self.survey.report.cleaning_task_count = self.tasks.count_tasks(TaskKind::Cleaning) as u64;
+        let reset_count = self
+            .leader
+            .count_pending_resets(|drive| !self.topology.is_faulty(drive));
+        self.survey.report.pending_reset_count = (reset_count / MAX_DATA_COLUMN_COUNT) as u64;
         *self.report.lock() = self.survey.report.clone();
         segments.len() as u32
     }
@@ -224,46 +231,46 @@ impl Planner {
         });
     }
 
-    fn create_preemption(&mut self, segment: SegmentId, class: IoClass) -> DropGuard {
+    fn create_preemption(&mut self, segment: SegmentId, is_throttled: bool) -> DropGuard {
         let preemption = CancellationToken::new();
-        if class == IoClass::Repair && !self.tasks.get_history(Subject::Segment(segment)).is_blocked
-        {
+        if is_throttled && !self.tasks.get_history(Subject::Segment(segment)).is_blocked {
             self.throttled_tasks.insert(segment, preemption.clone());
         }
         preemption.drop_guard()
     }
 
-    async fn survey_background_work(&mut self) {
+    fn survey_fragmented_files(&mut self) {
         if self.fragmented_inodes.is_empty()
             && self.defragmentation_survey_time.elapsed() >= DEFRAGMENTATION_SURVEY_INTERVAL
         {
             self.defragmentation_survey_time = Instant::now();
             self.fragmented_inodes = self.leader.list_fragmented_inodes().into();
         }
-        let interval = match self.usage.writable_segment_count {
-            0 => URGENT_REBALANCING_SURVEY_INTERVAL,
-            _ => REBALANCING_SURVEY_INTERVAL,
+    }
+
+    fn start_moves(&mut self) {
+        let (usage, segments) = (self.usage.clone(), self.leader.get_segments());
+        let class = match self.get_deficit() {
+            0 if self.survey.report.pending_repair_bytes > 0 => return,
+            0 => IoClass::Repair,
+            _ => IoClass::Clean,
         };
-        if self.rebalancing_survey_time.elapsed() < interval {
-            return;
-        }
-        self.rebalancing_survey_time = Instant::now();
-        self.moves.clear();
-        let status = timeout(
-            STATUS_TIMEOUT,
-            self.cluster.call_map_leader(&GetClusterStatus),
-        );
-        if let Ok(Ok(status)) = status.await {
-            let segments = self.leader.get_segments();
-            let segments = segments.values().map(|segment| &**segment);
-            self.moves = select_moves(
-                segments,
-                &status.drives,
-                &self.topology,
-                self.count_shards(),
-                self.usage.writable_segment_count > 0,
-            )
-            .into();
+        for &destination in &usage.move_destinations {
+            let kind = TaskKind::Rebalancing(destination.drive);
+            if destination.shard != self.leader.shard() || self.tasks.count_tasks(kind) > 0 {
+                continue;
+            }
+            let candidates = (segments.range(self.move_cursor..))
+                .chain(segments.range(..self.move_cursor))
+                .take(MOVE_CANDIDATE_COUNT)
+                .inspect(|(id, _)| self.move_cursor = **id)
+                .filter(|(id, _)| !self.tasks.get_history(Subject::Segment(**id)).is_blocked)
+                .map(|(_, segment)| &**segment);
+            if let Some((segment, column)) =
+                select_move(candidates, destination, &usage, &self.topology)
+            {
+                self.start_rebuild(kind, segment, column, class);
+            }
         }
     }
 
@@ -281,6 +288,14 @@ impl Planner {
             self.cluster.get_map().drives.len(),
             self.topology.writable_nodes.len(),
         );
+        // Further destinations would be taken from the writable segments.
+        let reserved_zones = self
+            .usage
+            .nodes
+            .values()
+            .map(|node| node.reserved_zone_count as usize);
+        let max_copy_count =
+            max_copy_count.min((reserved_zones.sum::<usize>() / MAX_COLUMN_COUNT).max(2));
         let copy_count = max_copy_count.div_ceil(self.count_shards());
         // A rebuild keeps one request queued on each of nine drives, so this occupies all drives.
         let rebuild_count = self
@@ -306,40 +321,11 @@ impl Planner {
             let task = retry_lost_blocks(self.cluster.clone(), row);
             (self.tasks).start_task(TaskKind::LossRetry, Subject::Loss(segment), task);
         }
-        // These have their own limit, because the running copies of nearly full victims end late.
-        while self.get_deficit() > self.usage.writable_segment_count
-            && self.tasks.count_tasks(TaskKind::TailCleaning) < copy_count
-            && let Some(segment) = self.survey.tail_victims.pop_front()
-        {
-            self.start_copy(TaskKind::TailCleaning, segment, IoClass::Clean);
-        }
         self.start_cleaning(max_copy_count);
         while self.tasks.count_tasks(TaskKind::Conversion) < copy_count
             && let Some(segment) = self.survey.conversions.pop_front()
         {
             self.start_copy(TaskKind::Conversion, segment, IoClass::Clean);
-        }
-        while self.survey.report.pending_repair_bytes == 0
-            && self.tasks.count_tasks(TaskKind::Rebalancing) < rebuild_count.div_ceil(4)
-            && let Some(ColumnMove {
-                segment,
-                column,
-                destination,
-            }) = self.moves.pop_front()
-        {
-            let map = self.cluster.get_map();
-            let others = map
-                .drives
-                .keys()
-                .copied()
-                .filter(|drive| *drive != destination);
-            self.start_rebuild(
-                TaskKind::Rebalancing,
-                segment,
-                column,
-                others.collect(),
-                IoClass::Repair,
-            );
         }
         // Defragmentation frees no segment, so it must not draw on the cleaner's reserve.
         while self.usage.writable_segment_count > 0
@@ -348,8 +334,9 @@ impl Planner {
             && let Some(node) = self.select_worker()
         {
             let cluster = self.cluster.clone();
-            let task =
-                async move { task::call_worker(&cluster, node, DefragmentFile { inode }).await };
+            let task = async move {
+                task::call_worker(&cluster, node, DefragmentFile { inode }, Duration::ZERO).await
+            };
             self.tasks
                 .start_task(TaskKind::Defragmentation, Subject::File(inode), task);
         }
@@ -370,7 +357,7 @@ impl Planner {
                 IoClass::Repair
             };
             match repair.column {
-                Some(column) => self.start_rebuild(kind, segment, column, Vec::new(), class),
+                Some(column) => self.start_rebuild(kind, segment, column, class),
                 None => self.start_copy(kind, segment, class),
             }
         }
@@ -402,14 +389,19 @@ impl Planner {
             .iter()
             .filter(|score| **score >= min_comparable_score)
             .count();
+        let reset_count = self
+            .usage
+            .sum_shards(|shard| shard.maintenance.pending_reset_count);
         // A victim that is being copied has no score, so every shard in turn has the best one.
         let free_task_count = max_task_count
             .saturating_sub(other_task_count as usize)
             .max(1);
-        let task_count =
-            compute_task_count(self.get_deficit(), max_task_count, comparable_count + 1)
-                .min(free_task_count);
-        let task_count = task_count.saturating_sub(self.tasks.count_tasks(TaskKind::TailCleaning));
+        let task_count = compute_task_count(
+            self.get_deficit().saturating_sub(reset_count),
+            max_task_count,
+            comparable_count + 1,
+        )
+        .min(free_task_count);
         while self.tasks.count_tasks(TaskKind::Cleaning) < task_count
             && let Some((_, segment)) =
                 (self.survey.victims).pop_front_if(|victim| victim.0 >= min_score)
@@ -445,7 +437,7 @@ impl Planner {
                 || self.leader.list_idle_segments().contains(&segment))
             && let Some(node) = self.select_worker()
         {
-            let preemption = self.create_preemption(segment, class);
+            let preemption = self.create_preemption(segment, class == IoClass::Repair);
             let free_bytes = (self.usage.capacity_bytes).saturating_sub(self.usage.live_bytes());
             let free_count = free_bytes / self.get_segment_bytes() / self.count_shards() as u64;
             let cluster = self.cluster.clone();
@@ -454,19 +446,17 @@ impl Planner {
         }
     }
 
-    fn start_rebuild(
-        &mut self,
-        kind: TaskKind,
-        segment: SegmentId,
-        column: u8,
-        excluded_drives: Vec<DriveId>,
-        class: IoClass,
-    ) {
+    fn start_rebuild(&mut self, kind: TaskKind, segment: SegmentId, column: u8, class: IoClass) {
         if let Some(row) = self.find_segment(segment) {
-            let (cluster, preemption) =
-                (self.cluster.clone(), self.create_preemption(segment, class));
-            let task =
-                task::rebuild_column(cluster, row, column, excluded_drives, class, preemption);
+            let (cluster, preemption) = (
+                self.cluster.clone(),
+                self.create_preemption(segment, kind != TaskKind::UrgentRebuild),
+            );
+            let drive = match kind {
+                TaskKind::Rebalancing(drive) => Some(drive),
+                _ => None,
+            };
+            let task = task::rebuild_column(cluster, row, column, drive, class, preemption);
             self.tasks.start_task(kind, Subject::Segment(segment), task);
         }
     }

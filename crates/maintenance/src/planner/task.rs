@@ -5,12 +5,13 @@
 use std::time::Duration;
 
 use shinglefs_cluster::ClusterClient;
-use shinglefs_protocol::cluster::NodeLiveness;
+use shinglefs_protocol::cluster::{ClusterMap, NodeLiveness};
 use shinglefs_protocol::drive::IoClass;
 use shinglefs_protocol::maintenance::{AllocateColumn, ReplaceColumn};
 use shinglefs_protocol::segment::{OLDEST_GENERATION, Segment, SegmentState, Stream};
 use shinglefs_protocol::worker::{CleanSegment, RebuildColumn};
 use shinglefs_protocol::{DriveId, Error, NodeId, Request, Result};
+use tokio::time::timeout;
 use tokio_util::sync::DropGuard;
 
 use crate::policy::cleaning::select_generation;
@@ -18,12 +19,15 @@ use crate::query::{query_shard, seal_segment};
 
 /// Only a lost reply reaches this, because a worker limits each step of a task.
 const TASK_TIMEOUT: Duration = Duration::from_secs(900);
+/// A move has no other destination, so it outlasts the pauses of a flapping node, as an append does.
+const MOVE_OUTAGE_TIMEOUT: Duration = Duration::from_secs(15);
 
-/// Runs a task on `node`, and gives up as soon as the cluster map shows that the node is down.
+/// Runs a task on `node`, and gives up once the cluster map has shown it as down for `outage_timeout`.
 pub async fn call_worker<R: Request>(
     cluster: &ClusterClient,
     node: NodeId,
     request: R,
+    outage_timeout: Duration,
 ) -> Result<R::Response> {
     let create_error = || Error::Unavailable {
         reason: format!("the worker on {node} is down"),
@@ -36,15 +40,20 @@ pub async fn call_worker<R: Request>(
         .ok_or_else(create_error)?
         .address
         .clone();
-    let failure = maps.wait_for(|map| {
-        map.nodes
-            .get(&node)
-            .is_none_or(|info| info.liveness != NodeLiveness::Up)
-    });
+    let is_up = |map: &ClusterMap| {
+        (map.nodes.get(&node)).is_some_and(|info| info.liveness == NodeLiveness::Up)
+    };
+    let failure = async {
+        while maps.wait_for(|map| !is_up(map)).await.is_ok()
+            && timeout(outage_timeout, maps.wait_for(|map| is_up(map)))
+                .await
+                .is_ok_and(|result| result.is_ok())
+        {}
+    };
     tokio::select! {
         biased;
         result = cluster.rpc().call(&address, &request, TASK_TIMEOUT) => result,
-        _ = failure => Err(create_error()),
+        () = failure => Err(create_error()),
     }
 }
 
@@ -67,15 +76,16 @@ pub async fn clean_segment(
         generation,
         class,
     };
-    let call = call_worker(&cluster, node, request);
+    let call = call_worker(&cluster, node, request, Duration::ZERO);
     (preemption.token().run_until_cancelled(call).await).unwrap_or(Ok(()))
 }
 
+/// Without a `drive`, the map leader chooses the destination.
 pub async fn rebuild_column(
     cluster: ClusterClient,
     segment: Segment,
     column: u8,
-    excluded_drives: Vec<DriveId>,
+    drive: Option<DriveId>,
     class: IoClass,
     preemption: DropGuard,
 ) -> Result<()> {
@@ -88,7 +98,7 @@ pub async fn rebuild_column(
         AllocateColumn {
             segment,
             column,
-            excluded_drives,
+            drive,
         },
     )
     .await?;
@@ -102,7 +112,8 @@ pub async fn rebuild_column(
                 is_damaged,
                 class,
             };
-            let call = call_worker(&cluster, node, request);
+            let outage_timeout = drive.map_or(Duration::ZERO, |_| MOVE_OUTAGE_TIMEOUT);
+            let call = call_worker(&cluster, node, request, outage_timeout);
             preemption.token().run_until_cancelled(call).await
         }
         None => Some(Err(Error::Unavailable {

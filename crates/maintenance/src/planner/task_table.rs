@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shinglefs_protocol::{Error, FileError, InodeId, Result, SegmentId};
+use shinglefs_protocol::{DriveId, Error, FileError, InodeId, Result, SegmentId};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
@@ -22,10 +22,9 @@ pub enum TaskKind {
     Evacuation,
     LossRetry,
     Cleaning,
-    /// Cleaning of a segment that was sealed with a long unwritten tail.
-    TailCleaning,
     Conversion,
-    Rebalancing,
+    /// A move of a column to this drive.
+    Rebalancing(DriveId),
     Defragmentation,
 }
 
@@ -79,6 +78,7 @@ impl TaskTable {
         task: impl Future<Output = Result<()>> + Send + 'static,
     ) {
         if !self.get_history(subject).is_blocked {
+            tracing::debug!(?kind, ?subject, "starting a maintenance task");
             self.records.entry(subject).or_default().retry_time = None;
             *self.counts.entry(kind).or_default() += 1;
             self.tasks.spawn(async move { (kind, subject, task.await) });

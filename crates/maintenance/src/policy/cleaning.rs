@@ -47,6 +47,11 @@ pub fn score_victim(utilization: f64, age: f64) -> f64 {
     age * (mean_utilization - utilization) / utilization
 }
 
+/// Returns the space that a victim frees per byte to copy, scaled above any [`score_victim`].
+pub fn score_urgent_victim(utilization: f64) -> f64 {
+    1e30 * (1.0 - utilization) / utilization.max(1e-6)
+}
+
 /// Returns the survivor generation that receives the live data of a victim of `stream`.
 ///
 /// `free_segment_count` is the capacity beyond the live data, per shard.

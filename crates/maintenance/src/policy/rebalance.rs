@@ -1,142 +1,95 @@
-//! Which columns move from full drives to drives that are much emptier than the mean.
+//! Which column moves to a drive that has too many empty zones.
 
-use std::collections::BTreeMap;
-
-use shinglefs_protocol::cluster::DriveHealth;
-use shinglefs_protocol::drive::DriveReport;
+use shinglefs_protocol::SegmentId;
+use shinglefs_protocol::cluster::{ClusterUsage, MoveDestination};
 use shinglefs_protocol::segment::{Segment, SegmentState};
-use shinglefs_protocol::{DriveId, SegmentId};
 
 use super::repair::ColumnFaults;
 use super::topology::Topology;
 
-/// A drive receives columns while its fill is this far below the mean.
-const MAX_FILL_DEFICIT: f64 = 0.15;
-const MAX_MOVE_COUNT: usize = 1024;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct ColumnMove {
-    pub segment: SegmentId,
-    pub column: u8,
-    pub destination: DriveId,
-}
-
-/// Returns the moves of one of `shard_count` shards, which is its share of each drive's imbalance.
-pub fn select_moves<'a>(
+/// Returns the column on the fullest node, and of those the one with the most live bytes, which the
+/// cleaner will copy last. The move leaves that node no emptier than `destination`, so it is not undone.
+pub fn select_move<'a>(
     segments: impl Iterator<Item = &'a Segment>,
-    reports: &[DriveReport],
+    destination: MoveDestination,
+    usage: &ClusterUsage,
     topology: &Topology,
-    shard_count: usize,
-    has_writable_segment: bool,
-) -> Vec<ColumnMove> {
-    let is_writable = |report: &&DriveReport| {
-        let node = topology.find_node(report.drive);
-        topology.get_health(report.drive) == DriveHealth::Healthy
-            && node.is_some_and(|node| topology.writable_nodes.contains(&node))
+) -> Option<(SegmentId, u8)> {
+    let destination_node = topology.find_node(destination.drive)?;
+    let is_movable = |segment: &&Segment| {
+        let faults = ColumnFaults::new(segment, topology);
+        segment.state == SegmentState::Sealed && faults.is_transient() && !faults.is_unreadable()
     };
-    let reports: Vec<_> = reports.iter().filter(is_writable).collect();
-    let count_used =
-        |report: &DriveReport| f64::from(report.zone_count) - f64::from(report.empty_zone_count);
-    let zone_count: f64 = reports
-        .iter()
-        .map(|report| f64::from(report.zone_count))
-        .sum();
-    let mean_fill = reports.iter().map(|report| count_used(report)).sum::<f64>() / zone_count;
-    // Returns this shard's share of each drive's distance in zones above (+1) or below (-1) `fill`.
-    let compute_quotas = |fill: f64, sign: f64| -> BTreeMap<DriveId, u32> {
-        let quotas = reports.iter().map(|report| {
-            let distance = sign * (count_used(report) - fill * f64::from(report.zone_count));
-            (
-                report.drive,
-                (distance.floor() / shard_count as f64).ceil() as u32,
-            )
-        });
-        quotas.filter(|(_, quota)| *quota > 0).collect()
-    };
-    let mut surpluses = compute_quotas(mean_fill, 1.0);
-    // Empty zones make a segment only on distinct nodes, so then no drive keeps over twice its share (I13).
-    let max_deficit = match has_writable_segment {
-        true => MAX_FILL_DEFICIT,
-        false => MAX_FILL_DEFICIT.min(1.0 - mean_fill),
-    };
-    let mut deficits = compute_quotas(mean_fill - max_deficit, -1.0);
-
-    let mut moves = Vec::new();
-    for segment in segments {
-        if deficits.is_empty() || moves.len() == MAX_MOVE_COUNT {
-            break;
-        }
-        if segment.state != SegmentState::Sealed
-            || ColumnFaults::new(segment, topology) != ColumnFaults::default()
-        {
-            continue;
-        }
-        let sources = segment.list_columns().filter_map(|source| {
-            let surplus = *surpluses.get(&source.location.drive)?;
-            let destinations = deficits.iter().filter(|(drive, _)| {
-                let node = topology.find_node(**drive);
-                node.is_some_and(|node| topology.can_receive_column(node, segment, source.column))
-            });
-            let (&destination, _) = destinations.max_by_key(|(_, deficit)| **deficit)?;
-            Some((surplus, source, destination))
-        });
-        if let Some((_, source, destination)) = sources.max_by_key(|source| source.0) {
-            decrement_quota(&mut surpluses, source.location.drive);
-            decrement_quota(&mut deficits, destination);
-            moves.push(ColumnMove {
-                segment: source.segment,
-                column: source.column,
-                destination,
-            });
+    let mut candidates = Vec::new();
+    for segment in segments.filter(is_movable) {
+        for (column, drive) in (0..).zip(segment.layout.list_drives()) {
+            if drive != destination.drive
+                && !usage.slow_drives.contains(&drive)
+                && topology.can_receive_column(destination_node, segment, column)
+                && let Some(space) = topology
+                    .find_node(drive)
+                    .and_then(|node| usage.nodes.get(&node))
+            {
+                let empty_count = space.empty_zone_count - space.slow_zone_count + 1;
+                let empty_fraction = empty_count as f32 / space.zone_count as f32;
+                candidates.push((
+                    empty_fraction,
+                    segment.live_bytes,
+                    (segment.layout.id, column),
+                ));
+            }
         }
     }
-    moves
-}
-
-fn decrement_quota(quotas: &mut BTreeMap<DriveId, u32>, drive: DriveId) {
-    if let Some(quota) = quotas.remove(&drive).filter(|quota| *quota > 1) {
-        quotas.insert(drive, quota - 1);
-    }
+    let (empty_fraction, _, column) = (candidates.into_iter())
+        .min_by(|left, right| left.0.total_cmp(&right.0).then(right.1.cmp(&left.1)))?;
+    (empty_fraction <= destination.empty_fraction).then_some(column)
 }
 
 #[cfg(test)]
 mod tests {
+    use shinglefs_protocol::cluster::NodeSpace;
+    use shinglefs_protocol::{DriveId, NodeId, ShardId};
+
     use super::*;
     use crate::policy::test_fixture::{create_map, create_segment};
 
-    fn select_with_last_drive_at(used_zone_count: u32) -> Vec<ColumnMove> {
-        let segments: Vec<_> = (0..80).map(|id| create_segment(id, 10, 1.0)).collect();
-        let create_report = |drive| DriveReport {
-            drive: DriveId(drive),
+    /// Node 4 has 5 of 100 zones empty, and the others 20.
+    fn select_test_move(drive: u64, empty_fraction: f32) -> Option<(SegmentId, u8)> {
+        let segments = [(1, 10, 0.5), (2, 10, 0.9), (3, 4, 1.0)]
+            .map(|(id, width, live)| create_segment(id, width, live));
+        let create_space = |node| NodeSpace {
             zone_count: 100,
-            empty_zone_count: if drive == 10 {
-                100 - used_zone_count
-            } else {
-                20
-            },
-            ..DriveReport::default()
+            empty_zone_count: if node == 4 { 5 } else { 20 },
+            ..NodeSpace::default()
         };
-        let reports: Vec<_> = (0..11).map(create_report).collect();
+        let usage = ClusterUsage {
+            nodes: (0..11)
+                .map(|node| (NodeId(node), create_space(node)))
+                .collect(),
+            ..ClusterUsage::default()
+        };
+        let destination = MoveDestination {
+            drive: DriveId(drive),
+            shard: ShardId::ROOT,
+            empty_fraction,
+        };
         let topology = Topology::new(&create_map(11), &Default::default());
-        select_moves(segments.iter(), &reports, &topology, 2, true)
+        select_move(segments.iter(), destination, &usage, &topology)
     }
 
     #[test]
-    fn rebalancing_fills_empty_drive_evenly_from_all_others() {
-        let moves = select_with_last_drive_at(0);
-        assert_eq!(moves.len(), 29);
-        assert!(moves.iter().all(|entry| entry.destination == DriveId(10)));
-        for column in 0..10 {
-            let move_count = moves.iter().filter(|entry| entry.column == column).count();
-            assert!(
-                (2..=3).contains(&move_count),
-                "column {column}: {move_count}"
-            );
-        }
+    fn move_takes_fullest_segment_from_fullest_node() {
+        assert_eq!(select_test_move(10, 0.5), Some((SegmentId(2), 4)));
     }
 
     #[test]
-    fn rebalancing_ignores_small_imbalance() {
-        assert_eq!(select_with_last_drive_at(68), []);
+    fn move_keeps_nodes_of_segment_distinct() {
+        assert_eq!(select_test_move(7, 0.5), Some((SegmentId(3), 0)));
+    }
+
+    #[test]
+    fn move_does_not_reverse_imbalance() {
+        assert!(select_test_move(10, 0.06).is_some());
+        assert_eq!(select_test_move(10, 0.05), None);
     }
 }

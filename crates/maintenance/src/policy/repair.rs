@@ -86,6 +86,11 @@ impl ColumnFaults {
         (self.unreadable | self.lost).count_ones() as usize
     }
 
+    /// Whether all faults end when the nodes that are down return.
+    pub fn is_transient(self) -> bool {
+        self.lost | self.draining | self.colocated == 0 && !self.is_pinned && !self.has_final_loss
+    }
+
     /// Damaged columns do not count, since a bad block is an erasure of its own codeword only.
     pub fn is_unreadable(self) -> bool {
         self.unreadable.count_ones() as usize > PARITY_COLUMN_COUNT
@@ -113,8 +118,9 @@ pub fn select_repair(
     if faults.is_unreadable() {
         return None;
     }
-    let is_urgent = faults.count_erasures() >= PARITY_COLUMN_COUNT;
-    let overdue = if is_urgent && faults.recently_down == 0 {
+    let is_unprotected = faults.count_erasures() >= PARITY_COLUMN_COUNT;
+    let is_urgent = is_unprotected && faults.lost != 0;
+    let overdue = if is_unprotected && faults.recently_down == 0 {
         faults.overdue
     } else {
         0
@@ -141,7 +147,7 @@ pub fn select_repair(
     let prefers_evacuation = match failure_count {
         // Without any intact column, a rebuild would mostly write placeholders.
         0 if faults.count_erasures() == segment.layout.columns.len() => true,
-        0 => is_mostly_dead && !is_urgent,
+        0 => is_mostly_dead && !is_unprotected,
         _ => failure_count % 5 == 4,
     };
     if can_evacuate && (column.is_none() || prefers_evacuation) {
@@ -193,14 +199,14 @@ mod tests {
     }
 
     #[test]
-    fn repair_is_urgent_for_two_overdue_nodes_outside_maintenance() {
+    fn repair_starts_within_its_budget_for_two_overdue_nodes_outside_maintenance() {
         let (mut map, segment) = (create_map(12), create_segment(1, 10, 0.1));
         set_liveness(&mut map, &[3, 5], NodeLiveness::Down);
         assert_eq!(select_test_repair(&map, &[], &segment), None);
         assert_eq!(select_test_repair(&map, &[3], &segment), None);
         assert_eq!(
             select_test_repair(&map, &[3, 5], &segment),
-            create_repair(Some(3), true)
+            create_repair(Some(3), false)
         );
         for node in [3, 5] {
             map.nodes.get_mut(&NodeId(node)).unwrap().mode = NodeMode::Maintenance;
@@ -223,7 +229,8 @@ mod tests {
             let mut map = map.clone();
             set_liveness(&mut map, down_nodes, NodeLiveness::Down);
             segment.damaged_columns = damaged_columns;
-            let expected = expected_column.and(create_repair(expected_column, true));
+            let expected =
+                expected_column.and(create_repair(expected_column, damaged_columns != 0));
             assert_eq!(select_test_repair(&map, down_nodes, &segment), expected);
         }
         set_liveness(&mut map, &[0, 6, 12], NodeLiveness::Lost);

@@ -8,7 +8,7 @@ use shinglefs_protocol::file::Timestamp;
 use shinglefs_protocol::segment::{OLDEST_GENERATION, Segment, SegmentState, Stream};
 use shinglefs_protocol::{BLOCK_SIZE_BYTES, MAX_COLUMN_COUNT, PARITY_COLUMN_COUNT, SegmentId};
 
-use super::cleaning::{scale_age, score_victim};
+use super::cleaning::{scale_age, score_urgent_victim, score_victim};
 use super::repair::{ColumnFaults, Repair, select_repair};
 use super::topology::Topology;
 
@@ -28,6 +28,10 @@ pub struct SurveyInput<'a> {
     pub shard_written_bytes: u64,
     pub cluster_written_bytes: u64,
     pub has_writable_segment: bool,
+    /// Whether the writable segments are below the lower watermark.
+    pub is_space_scarce: bool,
+    /// Whether a node is down or has a slow drive.
+    pub has_faulty_node: bool,
     /// Whether mounts have stopped writing to the shard.
     pub is_idle: bool,
     /// The open segments that no writer is using.
@@ -47,9 +51,6 @@ pub struct Survey {
     pub report: MaintenanceReport,
     /// Scores and segments, best first.
     pub victims: VecDeque<(f64, SegmentId)>,
-    /// The victims that were sealed with a long unwritten tail or hold sparse bulk data, the emptiest first.
-    /// Their score is low because they are young, although their garbage is no sign that the rest will die soon.
-    pub tail_victims: VecDeque<SegmentId>,
     /// Staging and narrow segments to rewrite at full width.
     pub conversions: VecDeque<SegmentId>,
     pub urgent_rebuilds: VecDeque<(SegmentId, Repair)>,
@@ -100,7 +101,12 @@ impl Survey {
         }
         // A lost node degrades an eighth of all segments, so skip the selection once it is futile.
         let is_backlogged = self.rebuilds.len().max(self.evacuations.len()) >= MAX_QUEUE_LENGTH;
-        if history.is_blocked || (is_backlogged && erasure_count < PARITY_COLUMN_COUNT) {
+        // No column is lost yet, so this precaution takes no space that writers need.
+        let is_deferred = faults.is_transient() && input.is_space_scarce;
+        if history.is_blocked
+            || is_deferred
+            || (is_backlogged && erasure_count < PARITY_COLUMN_COUNT)
+        {
             return;
         }
         let Some(repair) = select_repair(
@@ -113,13 +119,15 @@ impl Survey {
             return;
         };
         let entry = (segment.layout.id, repair);
-        match (repair.column, repair.is_urgent) {
-            (Some(_), true) => self.urgent_rebuilds.push_back(entry),
+        match (repair.column, erasure_count >= PARITY_COLUMN_COUNT) {
+            (Some(_), _) if repair.is_urgent => self.urgent_rebuilds.push_back(entry),
+            (Some(_), true) => self.rebuilds.push_front(entry),
             (Some(_), false) => self.rebuilds.push_back(entry),
             (None, true) => self.evacuations.push_front(entry),
             (None, false) => self.evacuations.push_back(entry),
         }
         self.urgent_rebuilds.truncate(MAX_QUEUE_LENGTH);
+        self.rebuilds.truncate(MAX_QUEUE_LENGTH);
         self.evacuations.truncate(MAX_QUEUE_LENGTH);
     }
 }
@@ -131,8 +139,6 @@ struct Candidates {
     /// Sealed segments, and the open ones of mounts. A tail scores like other garbage, so an
     /// open segment is chosen only after it has been idle.
     victims: Vec<(f64, SegmentId)>,
-    /// With the fraction of their zones that a copy frees.
-    tail_victims: Vec<(f64, SegmentId)>,
     open_survivors: Vec<(f64, SegmentId)>,
     /// An open segment of the oldest generation. It receives the open victims, so it is none.
     open_destination: Option<SegmentId>,
@@ -168,6 +174,7 @@ impl Candidates {
             if segment.stream == Stream::Staging {
                 self.staging.push_back(id);
             } else if destination_column_count == Some(MAX_COLUMN_COUNT)
+                && !input.is_space_scarce
                 && age_seconds >= MIN_WIDENING_AGE.as_secs()
             {
                 self.narrow.push_back(id);
@@ -190,9 +197,13 @@ impl Candidates {
             Stream::Bulk(_) => utilization <= MAX_TAIL_VICTIM_WRITTEN_FRACTION,
             _ => written_fraction <= MAX_TAIL_VICTIM_WRITTEN_FRACTION,
         };
-        if is_sealed && is_sparse {
-            self.tail_victims.push((1.0 - utilization, id));
-        }
+        let is_faulty = || {
+            segment
+                .layout
+                .list_drives()
+                .any(|drive| topology.is_faulty(drive))
+        };
+        let is_closed = is_sealed || is_faulty();
         let age = scale_age(
             input
                 .shard_written_bytes
@@ -200,8 +211,12 @@ impl Candidates {
             input.shard_written_bytes,
             input.cluster_written_bytes,
         );
-        let entry = (score_victim(utilization, age), id);
-        if is_sealed || !matches!(segment.stream, Stream::Survivor(_)) {
+        let is_urgent = input.is_space_scarce && is_closed && (is_sparse || input.has_faulty_node);
+        let entry = match is_urgent {
+            true => (score_urgent_victim(utilization), id),
+            false => (score_victim(utilization, age), id),
+        };
+        if is_closed || !matches!(segment.stream, Stream::Survivor(_)) {
             self.victims.push(entry);
         } else if segment.stream == Stream::Survivor(OLDEST_GENERATION)
             && self.open_destination.is_none()
@@ -241,8 +256,6 @@ impl Candidates {
         };
         survey.report.best_victim_score = victims.first().map_or(min_score, |victim| victim.0);
         survey.victims = victims.into();
-        let tail_victims = select_best_victims(self.tail_victims, MAX_QUEUE_LENGTH);
-        survey.tail_victims = tail_victims.into_iter().map(|(_, id)| id).collect();
     }
 }
 
@@ -279,6 +292,8 @@ mod tests {
             shard_written_bytes: 1000,
             cluster_written_bytes: 4000,
             has_writable_segment: true,
+            is_space_scarce: false,
+            has_faulty_node: false,
             is_idle: false,
             idle_segments: segments.iter().map(|segment| segment.layout.id).collect(),
             get_history: &|_| TaskHistory::default(),
@@ -378,7 +393,10 @@ mod tests {
         segments[4].committed_block_count = segments[1].committed_block_count;
         let survey = run_survey(&create_map(12), &segments, |_| {});
         assert_eq!(list_victims(&survey).last(), Some(&3));
-        assert_eq!(survey.tail_victims, [5, 3, 1].map(SegmentId));
+        let survey = run_survey(&create_map(12), &segments, |input| {
+            input.is_space_scarce = true
+        });
+        assert_eq!(list_victims(&survey), [5, 3, 1, 4, 2]);
     }
 
     #[test]

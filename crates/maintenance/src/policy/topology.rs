@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use rustc_hash::FxHashMap;
 use shinglefs_cluster::compute_full_width;
 use shinglefs_protocol::cluster::{
-    ClusterMap, ClusterParameters, DriveHealth, NodeLiveness, NodeMode,
+    ClusterMap, ClusterParameters, ClusterUsage, DriveHealth, NodeLiveness, NodeMode,
 };
 use shinglefs_protocol::segment::Segment;
 use shinglefs_protocol::{DriveId, NodeId, PARITY_COLUMN_COUNT};
@@ -26,6 +26,9 @@ pub struct Topology {
     pub parameters: ClusterParameters,
     /// Nodes that can receive new columns.
     pub writable_nodes: BTreeSet<NodeId>,
+    slow_drives: BTreeSet<DriveId>,
+    /// Those of them that already have more empty zones than segments can use.
+    stranded_drives: BTreeSet<DriveId>,
     drives: FxHashMap<DriveId, DriveCondition>,
     full_width: usize,
 }
@@ -63,9 +66,22 @@ impl Topology {
         Self {
             parameters: map.parameters,
             writable_nodes,
+            slow_drives: BTreeSet::new(),
+            stranded_drives: BTreeSet::new(),
             drives,
             full_width: compute_full_width(map),
         }
+    }
+
+    pub fn record_usage(&mut self, usage: &ClusterUsage) {
+        let destinations = usage.move_destinations.iter().map(|entry| entry.drive);
+        self.stranded_drives = &destinations.collect() & &usage.slow_drives;
+        self.slow_drives = usage.slow_drives.clone();
+    }
+
+    /// Whether the drive is slow or unreadable.
+    pub fn is_faulty(&self, drive: DriveId) -> bool {
+        self.slow_drives.contains(&drive) || !self.get_health(drive).is_readable()
     }
 
     pub fn get_health(&self, drive: DriveId) -> DriveHealth {
@@ -113,10 +129,11 @@ impl Topology {
 
     /// Returns the utilization of `segment` as a victim, or `None` if nothing can be written.
     pub fn get_utilization(&self, segment: &Segment) -> Option<f64> {
-        // A column on an unreadable drive frees no zone that a destination could use.
-        let columns = segment.layout.columns.iter();
-        let freed_count = columns
-            .filter(|column| self.get_health(column.drive).is_readable())
+        // Only these columns free a zone that a destination could use (I13).
+        let freed_count = (segment.layout.list_drives())
+            .filter(|drive| {
+                self.get_health(*drive).is_readable() && !self.stranded_drives.contains(drive)
+            })
             .count();
         Some(compute_utilization(
             segment.live_bytes,

@@ -44,7 +44,13 @@ pub(super) async fn reserve_destination(
         for &generation in &generations {
             let stream = Stream::Survivor(generation);
             match writer
-                .reserve_space(shard, stream, length_bytes, min_column_count)
+                .reserve_space(
+                    shard,
+                    stream,
+                    length_bytes,
+                    min_column_count,
+                    start_time.elapsed(),
+                )
                 .await
             {
                 Err(_) if start_time.elapsed() < RESERVATION_TIMEOUT => {}

@@ -44,13 +44,14 @@ impl Worker {
         for first_block in (0..block_count).step_by(cell_block_count as usize) {
             let block_count = cell_block_count.min(block_count - first_block);
             let length_bytes = block_count as usize * BLOCK_SIZE_BYTES;
-            let memory = if class == IoClass::UrgentRepair {
-                &self.urgent_repair_memory
-            } else {
+            if class == IoClass::Repair {
                 self.repair_bandwidth
                     .pace_transfer(source_count * length_bytes)
                     .await;
-                &self.repair_memory
+            }
+            let memory = match class {
+                IoClass::UrgentRepair => &self.urgent_repair_memory,
+                _ => &self.repair_memory,
             };
             let _permit = memory
                 .reserve_bytes((source_count + 1) * length_bytes)

@@ -126,6 +126,7 @@ impl ShardLeader {
                     column,
                     epoch,
                     stream,
+                    class: task.class,
                 },
             )
         };

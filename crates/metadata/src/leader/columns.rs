@@ -111,7 +111,7 @@ impl ShardLeader {
         let AllocateColumn {
             segment,
             column,
-            mut excluded_drives,
+            drive: required_drive,
         } = request;
         self.confirm_leadership().await?;
         let row = self
@@ -128,16 +128,25 @@ impl ShardLeader {
             );
             return Err(Error::NoWritableSegment { reason });
         }
-        let mut reason = String::new();
+        let (mut reason, mut excluded_drives) = (String::new(), Vec::new());
         for attempt_index in 0..MAX_BIND_ATTEMPT_COUNT {
             let sibling_drives = list_sibling_drives(&row.layout, column);
             let placement = PlaceColumn {
                 sibling_drives,
                 excluded_drives: excluded_drives.clone(),
             };
-            let drive = (self.cluster)
-                .call_group_with_timeout(GroupId::ClusterMap, &placement, SHARD_CALL_TIMEOUT)
-                .await?;
+            let drive = match required_drive {
+                Some(drive) => drive,
+                None => {
+                    (self.cluster)
+                        .call_group_with_timeout(
+                            GroupId::ClusterMap,
+                            &placement,
+                            SHARD_CALL_TIMEOUT,
+                        )
+                        .await?
+                }
+            };
             let (allocation, _pending_guard) = self.issue_allocation();
             let class = AllocationClass::Repair;
             let bind = BindZone {

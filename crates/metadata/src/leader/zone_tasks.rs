@@ -8,10 +8,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::stream::FuturesUnordered;
+use futures::stream::{FuturesOrdered, FuturesUnordered};
 use futures::{StreamExt, TryFutureExt};
 use imbl::OrdMap;
 use rustc_hash::FxHashMap;
+use shinglefs_protocol::DriveId;
 use shinglefs_protocol::cluster::DriveHealth;
 use shinglefs_protocol::drive::{ColumnLocation, FinishZone, ResetZone};
 use tokio::time::{MissedTickBehavior, interval, sleep};
@@ -27,48 +28,57 @@ const MAX_RUNNING_TASK_COUNT: usize = 1024;
 const MAX_RUNNING_TASK_COUNT_PER_DRIVE: usize = 32;
 
 impl ShardLeader {
+    /// Counts the zones that wait for a reset, on the drives that `is_counted` accepts.
+    pub fn count_pending_resets(&self, is_counted: impl Fn(DriveId) -> bool) -> usize {
+        let tasks = self.group.read(|state| state.zone_tasks().clone());
+        (tasks.iter())
+            .filter(|(location, task)| **task == ZoneTask::Reset && is_counted(location.drive))
+            .count()
+    }
+
     pub(super) async fn run_zone_tasks(self: Arc<Self>) {
         let mut running = FuturesUnordered::new();
         // Started tasks, until their removal from the replicated state.
         let mut started = BTreeSet::new();
         let mut running_counts = FxHashMap::<_, usize>::default();
-        // A copy of the tasks whose entries every live voter holds, and the wait for the next one.
-        let mut replicated_tasks = OrdMap::new();
-        let mut replication = FuturesUnordered::new();
+        // Copies of the tasks whose entries every live voter holds, and of those that wait for that.
+        let (mut replicated_tasks, mut awaited_tasks) = (OrdMap::new(), OrdMap::new());
+        let mut replication = FuturesOrdered::new();
         let mut ticks = interval(POLL_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             tokio::select! {
-                biased;
-                Some((item, is_done)) = running.next() => {
-                    let (location, _): (ColumnLocation, _) = item;
-                    *running_counts.entry(location.drive).or_default() -= 1;
-                    if is_done {
-                        self.soft_state.lock().finished_zone_tasks.push(item);
-                    } else {
-                        started.remove(&item);
-                    }
-                    continue;
-                }
-                Some(result) = replication.next() => match result {
-                    Ok(tasks) => replicated_tasks = tasks,
-                    Err(_) => continue,
-                },
-                () = self.zone_tasks_changed.notified() => {}
-                _ = ticks.tick() => {}
-            }
+                            biased;
+                            Some((item, is_done)) = running.next() => {
+                                let (location, _): (ColumnLocation, _) = item;
+                                *running_counts.entry(location.drive).or_default() -= 1;
+                                if is_done {
+                                    self.soft_state.lock().finished_zone_tasks.push(item);
+                                } else {
+                                    started.remove(&item);
+                                }
+                                continue;
+                            }
+                            Some(result) = replication.next() => match result {
+                                Ok(tasks) => replicated_tasks = tasks,
+                                Err(_) => {
+            awaited_tasks.clear();
+            continue;}
+                            },
+                            () = self.zone_tasks_changed.notified() => {}
+                            _ = ticks.tick() => {}
+                        }
             let tasks = self.group.read(|state| state.zone_tasks().clone());
             started.retain(|(location, task)| tasks.get(location) == Some(task));
             let is_unreplicated = |location: &ColumnLocation, task: &ZoneTask| {
                 *task == ZoneTask::Reset && replicated_tasks.get(location) != Some(task)
             };
-            if replication.is_empty()
-                && tasks
-                    .iter()
-                    .any(|(location, task)| is_unreplicated(location, task))
-            {
+            if (tasks.iter()).any(|(location, task)| {
+                is_unreplicated(location, task) && awaited_tasks.get(location) != Some(task)
+            }) {
+                awaited_tasks = tasks.clone();
                 let tasks = tasks.clone();
-                replication.push(self.group.wait_for_live_voters().map_ok(|()| tasks));
+                replication.push_back(self.group.wait_for_live_voters().map_ok(|()| tasks));
             }
             let map = self.cluster.get_map();
             for (location, task) in tasks {

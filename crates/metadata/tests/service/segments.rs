@@ -23,6 +23,7 @@ const SHARD: ShardId = ShardId::ROOT;
 
 async fn build_request(mount: &Mount, shard: ShardId, stream: Stream) -> GrantStripe {
     GrantStripe {
+        burst_bytes: 0,
         shard,
         stream,
         session: mount.sessions.wait_for_session(shard).await,
@@ -279,7 +280,7 @@ async fn zone_is_an_orphan_only_if_issued_and_neither_referenced_nor_pending() {
     let allocate = AllocateColumn {
         segment,
         column: 0,
-        excluded_drives: vec![source.drive],
+        drive: None,
     };
     let [moved, abandoned] = [
         mount.cluster.call_shard(&allocate).await.unwrap(),

@@ -83,6 +83,8 @@ async fn log_usage(cluster: ClusterClient) {
             target = usage.target_writable_segment_count,
             open = usage.sum_shards(|shard| shard.open_segment_count),
             copied_bytes = usage.sum_shards(|shard| shard.cleaner_bytes_written),
+            moved_bytes = usage.sum_shards(|shard| shard.repair_bytes_written),
+            reclaimable_zones = usage.sum_shards(|shard| shard.maintenance.reclaimable_zone_count),
             slow_drives = usage.slow_drives.len(),
             empty_zones = ?BTreeMap::from_iter(empty_zones),
             "usage"

@@ -1,3 +1,4 @@
+mod checkpoint_faults;
 mod cleaner;
 mod cleaner_reserve;
 mod creation_lease;

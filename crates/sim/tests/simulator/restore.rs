@@ -15,16 +15,16 @@ use tokio::task::JoinHandle;
 use crate::fixture::{measure_duration, wait_for_status};
 
 const SCALE: usize = 256;
-const NODE_COUNT: usize = 20;
-const MOUNT_COUNT: usize = 4;
-const RANK_COUNT: usize = 32;
-const RANK_BYTES: usize = 224 * READ_BYTES;
+pub const NODE_COUNT: usize = 20;
+pub const MOUNT_COUNT: usize = 4;
+pub const RANK_COUNT: usize = 32;
+pub const RANK_BYTES: usize = 224 * READ_BYTES;
 const READ_BYTES: usize = (1 << 20) / SCALE;
 
 /// A file's name, which also selects its content, and a range in it.
 type Slice = (usize, Range<usize>);
 
-fn start_cluster(seed: u64) -> Cluster {
+pub fn start_cluster(seed: u64) -> Cluster {
     let options = ClusterOptions {
         node_count: NODE_COUNT,
         data_drives_per_node: 6,
@@ -82,7 +82,7 @@ async fn verify_slice(client: &Client, (name, range): Slice) {
 }
 
 /// Starts ranks that each read their slices in turn.
-fn start_ranks(
+pub fn start_ranks(
     cluster: &mut Cluster,
     list_slices: impl Fn(usize) -> Vec<Slice>,
 ) -> Vec<JoinHandle<()>> {
@@ -153,7 +153,7 @@ fn choose_followers(cluster: &mut Cluster) -> Vec<usize> {
         .collect()
 }
 
-fn set_slowdown(cluster: &Cluster, node: usize, factor: u16) {
+pub fn set_slowdown(cluster: &Cluster, node: usize, factor: u16) {
     for drive in &cluster.hosts[node].drives[1..] {
         drive.inject_fault(Fault::Slowdown { factor });
     }

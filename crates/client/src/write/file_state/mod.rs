@@ -77,9 +77,20 @@ impl FileState {
         data: &[u8],
         stores: Option<Stores>,
         time: Timestamp,
-        permit: OwnedSemaphorePermit,
+        mut permit: OwnedSemaphorePermit,
         chunk_bytes: usize,
     ) {
+        let head_bytes = count_head_bytes(position, chunk_bytes);
+        if head_bytes < data.len() && stores.is_none() && self.burst_bytes >= chunk_bytes {
+            let (head, rest) = data.split_at(head_bytes);
+            let head_permit = permit
+                .split(head_bytes.min(permit.num_permits()))
+                .expect("the count is bounded");
+            self.push_small_write(position, head, None, time, head_permit, chunk_bytes);
+            self.close_tail();
+            let position = advance_position(position, head_bytes);
+            return self.push_small_write(position, rest, None, time, permit, chunk_bytes);
+        }
         let end_offset = self.end_offset;
         self.record_write(position, data.len());
         if stores.is_some() {
@@ -123,9 +134,20 @@ impl FileState {
         mut permit: OwnedSemaphorePermit,
         chunk_bytes: usize,
     ) {
+        let head_bytes = match self.burst_bytes >= chunk_bytes {
+            true => count_head_bytes(position, chunk_bytes).min(data.len()),
+            false => 0,
+        };
         self.record_write(position, data.len());
         self.close_tail();
-        let mut chunks = split_write(position, data, chunk_bytes).peekable();
+        let rest = split_write(
+            advance_position(position, head_bytes),
+            data.slice(head_bytes..),
+            chunk_bytes,
+        );
+        let mut chunks = split_write(position, data.slice(..head_bytes), chunk_bytes)
+            .chain(rest)
+            .peekable();
         while let Some((position, data)) = chunks.next() {
             let remaining_bytes = permit.num_permits();
             let charge_bytes = match chunks.peek() {
@@ -408,6 +430,14 @@ impl FileState {
             ..Self::default()
         };
     }
+}
+
+/// Returns the bytes up to the next multiple of `chunk_bytes`. The chunks of a bulk file end there, so
+/// that they fill its stripes without padding, whatever the sizes of its writes.
+fn count_head_bytes(position: WritePosition, chunk_bytes: usize) -> usize {
+    (position.get_offset()).map_or(usize::MAX, |offset| {
+        chunk_bytes - (offset % chunk_bytes as u64) as usize
+    })
 }
 
 /// Cuts a write into chunks of up to `chunk_bytes`. An append stays whole.

@@ -1,0 +1,73 @@
+//! Finds the drives that should receive columns from fuller nodes.
+//!
+//! Writers avoid slow nodes, so empty zones collect there. Moving a sealed column to such a node
+//! frees a zone elsewhere, needs no reserve, and delays no writer however long it takes (I13).
+
+use std::time::Duration;
+
+use shinglefs_protocol::cluster::{ClusterUsage, MoveDestination, NodeSpace, ShardReport};
+use shinglefs_protocol::{DriveId, ShardId};
+
+use super::SpaceTracker;
+use super::capacity::count_segments;
+
+/// A drive receives columns while its fill is this far below the mean.
+const MAX_FILL_DEFICIT: f64 = 0.15;
+/// How long one shard moves columns to a drive: several moves at the repair budget.
+const TURN_DURATION: Duration = Duration::from_secs(10);
+
+/// `elapsed` is the time since any fixed instant.
+pub(super) fn list_move_destinations(
+    space: &SpaceTracker,
+    usage: &ClusterUsage,
+    elapsed: Duration,
+) -> Vec<MoveDestination> {
+    let list_counts = |get_count: fn(&NodeSpace) -> u32| {
+        Vec::from_iter(usage.nodes.values().map(|node| u64::from(get_count(node))))
+    };
+    let empty_counts = list_counts(|node| node.empty_zone_count);
+    let mean_empty_fraction = empty_counts.iter().sum::<u64>() as f64
+        / list_counts(|node| node.zone_count).iter().sum::<u64>() as f64;
+    // A segment takes one zone of a node, so those beyond this are stranded.
+    let max_usable_count = count_segments(&empty_counts, space.nodes.get_min_width(0)) + 1;
+    let has_deficit = usage.writable_segment_count < usage.target_writable_segment_count;
+    let turn = elapsed.as_secs() / TURN_DURATION.as_secs();
+    let mut destinations = Vec::new();
+    for (node, node_space) in &usage.nodes {
+        let is_stranded = has_deficit && u64::from(node_space.empty_zone_count) > max_usable_count;
+        let stranded_fraction = max_usable_count as f64 / f64::from(node_space.zone_count);
+        for &drive in &space.nodes.drives[node] {
+            let report = &space.reports[&drive];
+            let empty_fraction = f64::from(report.empty_zone_count) / f64::from(report.zone_count);
+            let is_underfilled = empty_fraction > mean_empty_fraction + MAX_FILL_DEFICIT
+                && !usage.slow_drives.contains(&drive);
+            if (is_underfilled || is_stranded && empty_fraction > stranded_fraction)
+                && let Some(shard) = choose_shard(&usage.shards, drive, turn)
+            {
+                destinations.push(MoveDestination {
+                    drive,
+                    shard,
+                    empty_fraction: (report.empty_zone_count - 1) as f32 / report.zone_count as f32,
+                });
+            }
+        }
+    }
+    destinations
+}
+
+/// Gives the shards turns in proportion to their sealed segments, by Fibonacci hashing.
+fn choose_shard(shards: &[ShardReport], drive: DriveId, turn: u64) -> Option<ShardId> {
+    let count_sealed =
+        |shard: &ShardReport| shard.segment_count.saturating_sub(shard.open_segment_count);
+    let hash = drive
+        .0
+        .wrapping_add(turn)
+        .wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    let index = ((hash >> 32) * shards.iter().map(count_sealed).sum::<u64>()) >> 32;
+    let mut end_index = 0;
+    let contains_index = |shard: &&ShardReport| {
+        end_index += count_sealed(shard);
+        index < end_index
+    };
+    shards.iter().find(contains_index).map(|shard| shard.shard)
+}

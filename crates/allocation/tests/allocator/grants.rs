@@ -115,8 +115,8 @@ fn writer_without_a_pause_leaves_the_last_segments_to_a_burst() {
     };
     let paced = model.send_request(request);
     model.grant_stripe(BULK, 1);
-    // Six of the ten segments that the burst must leave are missing.
-    model.advance_time(5 * TICK);
+    // Five of the eight segments below the lower watermark are missing.
+    model.advance_time(6 * TICK);
     assert!(paced.is_empty());
     model.advance_time(TICK);
     assert!(!paced.is_empty());

@@ -31,7 +31,18 @@ their mount, with one append every 2 ms, on Linux 7.3 at load averages of 40 to 
 Bypassing every recently changed file was rejected, because each `mmap` of a direct handle drops the file's pages, and ranks map a new checkpoint together. Before Linux 6.6 a direct
 handle cannot be mapped at all, so readers there have only the second row. Such a kernel splits a cached write at its first page boundary, so appenders stay direct.
 
-A follower on the appender's mount waits for the commit that assigns the offsets: 15 ms in the median without a drive model, and 63 ms on `hdd`. Guessing them would show records twice when another mount appends.
+A follower on the appender's mount waits for the commit that assigns the offsets. Guessing them would show records twice when another mount appends.
+At those load averages its median was 15 ms without a drive model, and 63 ms on `hdd`. On an idle four-core virtual machine, 37a06e1 gave these times in ms, in one run of 5 s each with a write every 2 ms:
+
+| Follower | Its calls, median and maximum | The same on `hdd` | Slowest `write` |
+|---|---|---|---|
+| One thread | 3.8, 14 | 26, 46 | 8.6 |
+| At nice 19 | 4.0, 18 | 26, 47 | 5.4 |
+| Eight such threads | 4.2, 22 | 25, 43 | 7.4 |
+| The same, beside a writer without `O_APPEND` | 0.5, 8.3 | 0.4, 15 | 8.3 |
+| The same on another mount, beside an appender that syncs | 1.0, 27 | 5.4, 57 | 4.7 |
+
+The wait is drive time, whatever the threads and priorities: an `fsync` alone takes 3.5 and 14 ms. So it exceeds 50 ms whenever a commit or a drive read does.
 
 ## Truncations
 

@@ -65,3 +65,21 @@ checked with several bounds:
 
 The bound lengthens every operation, so the search for a linearization of the contended names grows exponentially. A history that
 is linearizable under a smaller bound is also linearizable under a larger one. [fault-test.md](fault-test.md#the-search-under-clock-skew) describes the search that replaced this one.
+
+## Shared segments
+
+Commit 37a06e1, which has stripe grants, ran on twelve one-core virtual machines, each with two emulated drives of 144 zones of 1 MiB. A four-core machine ran
+the workload on three mounts for 15 minutes, the last six with faults. The cluster was half full, and the cleaner copied 5.3 GiB for 15.9 GiB written.
+
+| Count | Power loss |
+|---|---|
+| 6 | One node, for 1 to 6 s |
+| 4 | Two nodes, for 3 to 19 s. Six of these ten faults hit a leader |
+| 8 | All nodes, for about 6 s; once 6 s after a restart, and once while two were already off |
+
+Then all nodes lost power again, and a new mount read every path back with two of them still off.
+
+The checker found no violation and no error in 246,240 operations; the longest took 9.5 s. Afterwards a scrub found no damaged column, fsck was clean and `rejected_write_count` was 0.
+
+A mount that dies leaves gaps in segments that other mounts share. So three storage nodes also ran a mount, which replaced one file by `fsync` and `rename` and lost power with its node.
+After each of 26 restarts, that file was complete, and was the last acknowledged version or the next one. The control without flushes was not repeated.

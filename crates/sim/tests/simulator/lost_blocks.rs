@@ -41,6 +41,15 @@ fn damage_block(cluster: &Cluster, location: ColumnLocation, bit: Option<u32>) {
     find_drive(cluster, location).damage_written_block(location.zone, BAD_BLOCK, bit);
 }
 
+/// Makes one block of the first three columns unreadable.
+fn start_cluster_with_bad_codeword(node_count: usize) -> (Cluster, Vec<ColumnLocation>) {
+    let (cluster, columns) = start_cluster(node_count);
+    for &location in &columns[..3] {
+        damage_block(&cluster, location, None);
+    }
+    (cluster, columns)
+}
+
 fn change_cluster(cluster: &mut Cluster, action: AdminAction) {
     let request = ChangeCluster {
         action,
@@ -198,10 +207,7 @@ fn bytes_return_with_a_node_whose_column_was_rebuilt_without_them() {
 fn drain_continues_past_undecodable_codeword_by_moving_or_by_cleaning() {
     // Ten nodes leave no destination for a column, so the cleaner narrows the segment.
     for node_count in [10, 12] {
-        let (mut cluster, columns) = start_cluster(node_count);
-        for &location in &columns[..3] {
-            damage_block(&cluster, location, None);
-        }
+        let (mut cluster, columns) = start_cluster_with_bad_codeword(node_count);
         drain_node(&mut cluster, columns[0]);
         let ranges = if node_count == 10 {
             assert_remainder(&mut cluster, columns[0], 3);
@@ -242,10 +248,7 @@ fn bytes_return_after_transient_errors_in_three_columns() {
 
 #[test]
 fn replaced_zones_survive_a_start_with_unreadable_headers() {
-    let (mut cluster, columns) = start_cluster(13);
-    for &location in &columns[..3] {
-        damage_block(&cluster, location, None);
-    }
+    let (mut cluster, columns) = start_cluster_with_bad_codeword(13);
     cluster.run_on_admin(async |auditor| auditor.scrub_drives().await);
     wait_until_replaced(&mut cluster, &columns[..3]);
     for &location in &columns[..3] {
@@ -262,10 +265,7 @@ fn replaced_zones_survive_a_start_with_unreadable_headers() {
 
 #[test]
 fn loss_is_final_once_the_drives_that_could_restore_it_are_removed() {
-    let (mut cluster, columns) = start_cluster(13);
-    for &location in &columns[..3] {
-        damage_block(&cluster, location, None);
-    }
+    let (mut cluster, columns) = start_cluster_with_bad_codeword(13);
     for &location in &columns[..3] {
         drain_node(&mut cluster, location);
     }

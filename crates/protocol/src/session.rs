@@ -115,21 +115,32 @@ pub struct CloseSession {
     pub session: SessionId,
 }
 
-/// Renews a session and replaces the leader's set of its open inodes.
+/// Renews a session and updates the leader's set of its open inodes.
 ///
 /// The leader also keeps every inode that was opened with a `handle_sequence` above this
-/// request's, and ignores the inodes of a keep-alive whose `handle_sequence` is not the newest.
-/// So there is no close request. The response is the leader's term.
+/// request's. So there is no close request. The response is the leader's term.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct KeepAlive {
     pub shard: ShardId,
     pub session: SessionId,
     pub handle_sequence: u64,
-    pub open_inodes: Vec<InodeId>,
+    /// Counts the session's keep-alives from 1. The leader ignores the inodes of all but the newest.
+    pub sequence: u64,
+    pub open_inodes: InodeList,
     /// `open_inodes` includes every handle that a leader before this term granted. A new leader's
     /// grace period waits for a keep-alive with its own term here, because a resent keep-alive
     /// can be older than the previous leader's last open.
     pub asserted_term: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum InodeList {
+    Whole(Vec<InodeId>),
+    /// The difference from the previous keep-alive. A leader that lacks that one ignores it.
+    Changes {
+        opened: Vec<InodeId>,
+        closed: Vec<InodeId>,
+    },
 }
 
 define_queries! {

@@ -39,6 +39,8 @@ use crate::{Connection, Network};
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A connection is stalled if it received nothing for this long while a call was unanswered.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// Exceeds the interval of checkpoints, which would otherwise begin with a handshake for each node.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(3600);
 const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 /// With fewer point reads in transit, a further one is sent at once.
 const MIN_BATCHING_READ_COUNT: usize = 4;
@@ -431,8 +433,13 @@ async fn send_requests(
     calls: &CallTable,
 ) -> io::Result<Infallible> {
     loop {
-        let batch = calls.wait_for_batch().await;
-        batch.write_to(&mut writer, &limit).await?;
+        match tokio::time::timeout(IDLE_TIMEOUT, calls.wait_for_batch()).await {
+            Ok(batch) => batch.write_to(&mut writer, &limit).await?,
+            Err(elapsed) if calls.state.lock().reply_senders.is_empty() => {
+                return Err(elapsed.into());
+            }
+            Err(_) => {}
+        }
     }
 }
 

@@ -13,10 +13,11 @@ use bytes::{BufMut, Bytes, BytesMut};
 use serde::Serialize;
 use shinglefs_buffer::allocate_aligned;
 use shinglefs_protocol::{Error, PROTOCOL_VERSION, Result, codec};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::Stream;
 use crate::link::RateLimit;
+use crate::read_buffer::BufferedStream;
 
 /// Limit of the encoded size of a request or response.
 pub const MAX_BODY_BYTES: usize = 16 << 20;
@@ -200,13 +201,13 @@ impl Batch {
 }
 
 pub(crate) struct FrameReader<R> {
-    reader: BufReader<R>,
+    reader: BufferedStream<R>,
     limit: RateLimit,
 }
 
 impl<R: AsyncRead + Unpin> FrameReader<R> {
     pub fn new(reader: R, limit: RateLimit) -> Self {
-        let reader = BufReader::with_capacity(READ_BUFFER_BYTES, reader);
+        let reader = BufferedStream::new(reader, READ_BUFFER_BYTES);
         Self { reader, limit }
     }
 
@@ -233,7 +234,7 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
     /// Discards the body and the payload that follow `header`, without allocating.
     pub async fn skip_content(&mut self, header: &Header) -> io::Result<()> {
         let mut content = (&mut self.reader).take(header.content_bytes() as u64);
-        tokio::io::copy_buf(&mut content, &mut tokio::io::sink()).await?;
+        tokio::io::copy(&mut content, &mut tokio::io::sink()).await?;
         if content.limit() > 0 {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }

@@ -27,7 +27,8 @@ use crate::frame::{
 use crate::link::RateLimit;
 use crate::{Handshake, Listener, Router};
 
-const MAX_CONNECTION_COUNT: usize = 16_384;
+/// Two for each of as many mounts as a shard has sessions.
+const MAX_CONNECTION_COUNT: usize = 131_072;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Limit of the time to receive or send one frame.
 const FRAME_TIMEOUT: Duration = Duration::from_secs(60);

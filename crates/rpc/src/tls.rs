@@ -19,12 +19,13 @@ use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig, SupportedCipherSuite};
 use shinglefs_protocol::Address;
-use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::watch;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::credentials::SERVER_NAME;
+use crate::read_buffer::BufferedStream;
 use crate::{
     CertificateInfo, CertificateSerial, Connection, Credentials, CredentialsError, Handshake, Link,
     Listener, Network, Stream,
@@ -220,11 +221,11 @@ impl TlsNetwork {
     }
 }
 
-type Socket = BufReader<TcpStream>;
+type Socket = BufferedStream<TcpStream>;
 
 fn prepare_socket(socket: TcpStream) -> io::Result<Socket> {
     socket.set_nodelay(true)?;
-    Ok(BufReader::with_capacity(SOCKET_READ_BUFFER_BYTES, socket))
+    Ok(BufferedStream::new(socket, SOCKET_READ_BUFFER_BYTES))
 }
 
 /// Returns the socket beneath `stream`. The server sends the last encrypted byte and waits for the

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use shinglefs_protocol::InodeId;
 use tokio::sync::Notify;
 
@@ -66,7 +66,7 @@ impl HandleSet {
     }
 
     /// Returns the open inodes, and the sequence number up to which that list is complete.
-    pub(crate) fn list_inodes(&self) -> (Vec<InodeId>, u64) {
+    pub(crate) fn list_inodes(&self) -> (FxHashSet<InodeId>, u64) {
         let state = self.state.lock();
         let sequence = state
             .pending_sequences
@@ -127,9 +127,9 @@ mod tests {
         let set = Arc::new(HandleSet::default());
         let pending = set.reserve_handle();
         let (handle, _) = set.open(InodeId(7));
-        assert_eq!(set.list_inodes(), (vec![InodeId(7)], 0));
+        assert_eq!(set.list_inodes(), (FxHashSet::from_iter([InodeId(7)]), 0));
         let _created = pending.into_open_handle(InodeId(8));
         drop(handle);
-        assert_eq!(set.list_inodes(), (vec![InodeId(8)], 3));
+        assert_eq!(set.list_inodes(), (FxHashSet::from_iter([InodeId(8)]), 3));
     }
 }

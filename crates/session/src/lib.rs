@@ -32,7 +32,7 @@ pub use lease_cache::{KernelRecall, LeasedAttributes, RecallListener};
 pub use leases::{FoundEntry, Leases};
 use shard_link::{Session, ShardLink};
 
-/// One process's sessions, opened on the first use of each shard and reopened after expiry.
+/// One process's sessions, opened on the first use of each shard and reopened after expiry or an idle hour.
 #[derive(Clone)]
 pub struct Sessions(Arc<Inner>);
 
@@ -213,6 +213,7 @@ impl Sessions {
             );
             link
         });
+        link.record_use();
         link.clone()
     }
 

@@ -1,14 +1,15 @@
-//! Keeps one session with one shard open.
+//! Keeps one session with one shard open while it is in use.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
 use shinglefs_cluster::ClusterClient;
-use shinglefs_protocol::session::{KeepAlive, OpenSession};
-use shinglefs_protocol::{Error, SessionId, ShardId};
-use tokio::sync::watch;
+use shinglefs_protocol::session::{CloseSession, InodeList, KeepAlive, OpenSession};
+use shinglefs_protocol::{Error, InodeId, SessionId, ShardId};
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::handles::HandleSet;
@@ -18,6 +19,8 @@ use crate::window::Window;
 /// The interval between keep-alives while handles change. It delays the freeing of unlinked files.
 const MIN_KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(3);
+/// Exceeds the interval of checkpoints, which would otherwise begin with one more commit.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(3600);
 
 pub(crate) struct Session {
     pub(crate) id: SessionId,
@@ -33,6 +36,9 @@ pub(crate) struct ShardLink {
     session: watch::Sender<Option<Arc<Session>>>,
     /// Outlives each session, so that a new session asserts the same handles.
     pub(crate) handles: Arc<HandleSet>,
+    /// When the session was last asked for or had a handle. It is locked while an idle session is discarded.
+    use_time: Mutex<Instant>,
+    session_requested: Notify,
 }
 
 impl ShardLink {
@@ -41,7 +47,23 @@ impl ShardLink {
             shard,
             session: watch::Sender::new(None),
             handles: Arc::default(),
+            use_time: Mutex::new(Instant::now()),
+            session_requested: Notify::new(),
         }
+    }
+
+    pub(crate) fn record_use(&self) {
+        *self.use_time.lock() = Instant::now();
+        self.session_requested.notify_one();
+    }
+
+    fn discard_if_idle(&self, id: SessionId) -> bool {
+        let use_time = self.use_time.lock();
+        let is_idle = use_time.elapsed() >= IDLE_TIMEOUT;
+        if is_idle {
+            self.discard_session(id);
+        }
+        is_idle
     }
 
     pub(crate) fn get_session(&self) -> Option<Arc<Session>> {
@@ -95,23 +117,52 @@ impl ShardLink {
                 abandoned_guards: Mutex::default(),
                 renewal_time,
             });
+            // Callers may have waited for longer than `IDLE_TIMEOUT`.
+            self.record_use();
             self.session.send_replace(Some(session.clone()));
             tokio::select! {
                 biased;
-                _ = receiver.wait_for(Option::is_none) => {}
-                () = self.renew_until_expired(&cluster, &session) => self.discard_session(id),
+                () = async { drop(receiver.wait_for(Option::is_none).await) } => {}
+                is_idle = self.renew_session(&cluster, &session) => if is_idle {
+                    // Without a reply, the session expires.
+                    let request = CloseSession { shard: self.shard, session: id };
+                    let _ = cluster.call_shard_with_timeout(&request, MAX_KEEP_ALIVE_INTERVAL).await;
+                    while self.use_time.lock().elapsed() >= IDLE_TIMEOUT {
+                        self.session_requested.notified().await;
+                    }
+                    continue;
+                },
             }
+            self.discard_session(id);
             tracing::warn!(shard = %self.shard, session = %id, "session expired");
         }
     }
 
-    async fn renew_until_expired(&self, cluster: &ClusterClient, session: &Session) {
+    /// Returns `true` after it has discarded the idle session, and `false` if the session has expired.
+    async fn renew_session(&self, cluster: &ClusterClient, session: &Arc<Session>) -> bool {
         let mut asserted_term = 0;
         let mut leader_term = 0;
         // Every handle that a leader before `leader_term` granted has at most this sequence number.
         let mut inherited_sequence = 0;
+        // The inodes of the previous keep-alive, if this leader has acknowledged it.
+        let mut known_inodes: Option<FxHashSet<InodeId>> = None;
+        let mut sequence = 0;
         loop {
-            let (open_inodes, handle_sequence) = self.handles.list_inodes();
+            let (inodes, handle_sequence) = self.handles.list_inodes();
+            // Besides `self` and the caller, each mutation in progress refers to the session.
+            if !inodes.is_empty() || Arc::strong_count(session) > 2 {
+                self.record_use();
+            } else if self.discard_if_idle(session.id) {
+                return true;
+            }
+            let open_inodes = match known_inodes.take() {
+                Some(known) => InodeList::Changes {
+                    opened: inodes.difference(&known).copied().collect(),
+                    closed: known.difference(&inodes).copied().collect(),
+                },
+                None => InodeList::Whole(inodes.iter().copied().collect()),
+            };
+            sequence += 1;
             if handle_sequence >= inherited_sequence {
                 asserted_term = leader_term;
             }
@@ -119,6 +170,7 @@ impl ShardLink {
                 shard: self.shard,
                 session: session.id,
                 handle_sequence,
+                sequence,
                 open_inodes,
                 asserted_term,
             };
@@ -131,8 +183,9 @@ impl ShardLink {
                         inherited_sequence = self.handles.get_last_sequence();
                         continue;
                     }
+                    known_inodes = Some(inodes);
                 }
-                Err(Error::SessionExpired { .. }) => return,
+                Err(Error::SessionExpired { .. }) => return false,
                 Err(error) => tracing::warn!(shard = %self.shard, %error, "keep-alive failed"),
             }
             sleep(MIN_KEEP_ALIVE_INTERVAL).await;

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use imbl::OrdSet;
-use rustc_hash::FxHashMap;
-use shinglefs_protocol::session::{KeepAlive, SESSION_TIMEOUT};
+use rustc_hash::{FxHashMap, FxHashSet};
+use shinglefs_protocol::session::{InodeList, KeepAlive, SESSION_TIMEOUT};
 use shinglefs_protocol::{Error, InodeId, Result, SessionId};
 use tokio::time::Instant;
 
@@ -24,11 +24,17 @@ struct SessionHandles {
     /// Whether the session may have handles that only a previous leader knew.
     is_unasserted: bool,
     keep_alive_sequence: u64,
-    /// The latest handle sequence of each open inode.
+    /// The open inodes of that keep-alive.
+    listed_inodes: FxHashSet<InodeId>,
+    /// The latest handle sequence of each inode whose open that keep-alive does not cover.
     handles: FxHashMap<InodeId, u64>,
 }
 
 impl SessionHandles {
+    fn count_references(&self, inode: &InodeId) -> u32 {
+        u32::from(self.listed_inodes.contains(inode)) + u32::from(self.handles.contains_key(inode))
+    }
+
     fn is_expired(&self) -> bool {
         // The first tick after a keep-alive can follow it at once, and counts in full.
         self.idle_time > SESSION_TIMEOUT
@@ -38,7 +44,7 @@ impl SessionHandles {
 #[derive(Default)]
 pub struct HandleTable {
     sessions: BTreeMap<SessionId, SessionHandles>,
-    /// The number of sessions that have each inode open.
+    /// How often each inode is in a session's `listed_inodes` or `handles`.
     holder_counts: FxHashMap<InodeId, u32>,
     /// When each orphan that is not chosen yet was first seen.
     orphan_times: FxHashMap<InodeId, Instant>,
@@ -97,10 +103,31 @@ impl HandleTable {
             });
         }
         session.idle_time = Duration::ZERO;
-        if request.handle_sequence < session.keep_alive_sequence {
-            return Ok(());
+        let (opened, closed) = match &request.open_inodes {
+            InodeList::Whole(inodes) if request.sequence > session.keep_alive_sequence => (
+                inodes,
+                &Vec::from_iter(session.listed_inodes.iter().copied()),
+            ),
+            InodeList::Changes { opened, closed }
+                if request.sequence.checked_sub(1) == Some(session.keep_alive_sequence) =>
+            {
+                (opened, closed)
+            }
+            _ => return Ok(()),
+        };
+        for inode in closed
+            .iter()
+            .filter(|inode| session.listed_inodes.remove(inode))
+        {
+            release_holder(&mut self.holder_counts, *inode);
         }
-        session.keep_alive_sequence = request.handle_sequence;
+        for inode in opened
+            .iter()
+            .filter(|inode| session.listed_inodes.insert(**inode))
+        {
+            *self.holder_counts.entry(*inode).or_default() += 1;
+        }
+        session.keep_alive_sequence = request.sequence;
         session.is_unasserted &= request.asserted_term != term;
         session.handles.retain(|inode, sequence| {
             let is_newer = *sequence > request.handle_sequence;
@@ -109,9 +136,6 @@ impl HandleTable {
             }
             is_newer
         });
-        for inode in &request.open_inodes {
-            self.add_handle(request.session, request.handle_sequence, *inode);
-        }
         Ok(())
     }
 
@@ -124,7 +148,7 @@ impl HandleTable {
         self.sessions.retain(|id, session| {
             let is_live = live_sessions.binary_search(id).is_ok();
             if !is_live {
-                for inode in session.handles.keys() {
+                for inode in session.handles.keys().chain(&session.listed_inodes) {
                     release_holder(&mut self.holder_counts, *inode);
                 }
             }
@@ -146,9 +170,9 @@ impl HandleTable {
             Vec::from_iter(sessions.filter(|session| session.idle_time > SILENCE_TIMEOUT));
         orphans.iter().copied().filter(move |inode| {
             let silent_holders =
-                (silent_sessions.iter()).filter(|session| session.handles.contains_key(inode));
+                (silent_sessions.iter()).map(|session| session.count_references(inode));
             (self.holder_counts.get(inode))
-                .is_none_or(|&count| count as usize == silent_holders.count())
+                .is_none_or(|&count| count == silent_holders.sum::<u32>())
         })
     }
 
@@ -193,14 +217,15 @@ mod tests {
     const TERM: u64 = 3;
 
     fn create_keep_alive(
-        handle_sequence: u64,
+        (sequence, handle_sequence): (u64, u64),
         inodes: &[InodeId],
         asserted_term: u64,
     ) -> KeepAlive {
-        let open_inodes = inodes.to_vec();
+        let open_inodes = InodeList::Whole(inodes.to_vec());
         KeepAlive {
             shard: ShardId::ROOT,
             session: SESSION,
+            sequence,
             handle_sequence,
             open_inodes,
             asserted_term,
@@ -219,12 +244,12 @@ mod tests {
         table.add_handle(SESSION, 5, INODE);
         for (sequence, inodes) in [(4, &[][..]), (6, &[INODE]), (5, &[])] {
             table
-                .renew_session(&create_keep_alive(sequence, inodes, TERM), TERM)
+                .renew_session(&create_keep_alive((sequence, sequence), inodes, TERM), TERM)
                 .unwrap();
             assert!(!is_deleted_after_grace_period(&mut table).await);
         }
         table
-            .renew_session(&create_keep_alive(6, &[], TERM), TERM)
+            .renew_session(&create_keep_alive((7, 6), &[], TERM), TERM)
             .unwrap();
         assert!(is_deleted_after_grace_period(&mut table).await);
         assert!(table.is_deleting(INODE));
@@ -234,11 +259,11 @@ mod tests {
     async fn orphan_survives_failover_until_every_session_asserts_its_handles() {
         let mut table = HandleTable::new(vec![SESSION], Vec::new(), InodeId(INODE.0 + 1));
         table
-            .renew_session(&create_keep_alive(1, &[], TERM - 1), TERM)
+            .renew_session(&create_keep_alive((1, 1), &[], TERM - 1), TERM)
             .unwrap();
         assert!(!is_deleted_after_grace_period(&mut table).await);
         table
-            .renew_session(&create_keep_alive(1, &[], TERM), TERM)
+            .renew_session(&create_keep_alive((2, 1), &[], TERM), TERM)
             .unwrap();
         assert!(is_deleted_after_grace_period(&mut table).await);
     }
@@ -259,6 +284,26 @@ mod tests {
         assert_eq!(table.choose_orphans(&orphans, 1), []);
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn changes_apply_only_directly_after_their_predecessor() {
+        let mut table = HandleTable::default();
+        let first_request = create_keep_alive((1, 1), &[INODE], TERM);
+        table.renew_session(&first_request, TERM).unwrap();
+        for (sequence, is_applied) in [(1, false), (3, false), (2, true)] {
+            let open_inodes = InodeList::Changes {
+                opened: Vec::new(),
+                closed: vec![INODE],
+            };
+            let request = KeepAlive {
+                sequence,
+                open_inodes,
+                ..first_request
+            };
+            table.renew_session(&request, TERM).unwrap();
+            assert_eq!(is_deleted_after_grace_period(&mut table).await, is_applied);
+        }
+    }
+
     #[test]
     fn expired_session_cannot_be_renewed() {
         let mut table = HandleTable::default();
@@ -269,7 +314,7 @@ mod tests {
         assert!(tick * (tick_count - 1) >= SESSION_TIMEOUT);
         let expected = Err(Error::SessionExpired { session: SESSION });
         assert_eq!(
-            table.renew_session(&create_keep_alive(1, &[], TERM), TERM),
+            table.renew_session(&create_keep_alive((1, 1), &[], TERM), TERM),
             expected
         );
     }

@@ -113,3 +113,21 @@ async fn session_is_not_current_from_a_suspend_until_its_renewal() {
     assert!(!sessions.is_current(ShardId::ROOT, session));
     wait_until(async || sessions.is_current(ShardId::ROOT, session)).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn idle_session_closes_unless_it_has_a_handle_and_reopens_on_use() {
+    let cluster = TestCluster::start(1).await;
+    let mount = cluster.create_mount("mount").await;
+    let holder = cluster.create_mount("holder").await;
+    let inode = mount.create_file(ROOT, "held").await;
+    let _handle = holder.sessions.open_file(inode).await.unwrap();
+    mount.remove_entry(ROOT, "held", false).await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    // Leaders count silence in ticks, so this expires no session.
+    tokio::time::advance(Duration::from_secs(3600)).await;
+    sleep(Duration::from_secs(10)).await;
+    let (leader, _) = cluster.find_leader(ShardId::ROOT).await;
+    assert_eq!(leader.get_report().session_count, 1);
+    mount.create_file(ROOT, "later").await;
+    assert_eq!(mount.get_attributes(inode).await.unwrap().link_count, 0);
+}

@@ -11,6 +11,7 @@ use crate::placement::Placer;
 pub(crate) struct DriveClaims {
     columns: BTreeMap<SegmentId, Vec<(DriveId, NodeId)>>,
     drives: BTreeSet<DriveId>,
+    /// With the columns of the segments that are being opened.
     node_column_counts: BTreeMap<NodeId, u32>,
 }
 
@@ -21,6 +22,13 @@ impl DriveClaims {
 
     pub fn get_node_column_counts(&self) -> &BTreeMap<NodeId, u32> {
         &self.node_column_counts
+    }
+
+    pub fn adjust_column_counts(&mut self, nodes: &[NodeId], change: i32) {
+        for &node in nodes {
+            let count = self.node_column_counts.entry(node).or_default();
+            *count = count.strict_add_signed(change);
+        }
     }
 
     /// Returns `false` if a drive of `layout` is claimed already.

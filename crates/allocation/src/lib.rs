@@ -61,6 +61,7 @@ struct Context {
 pub struct Allocator {
     context: Context,
     pools: BTreeMap<Stream, Pool>,
+    changed_streams: BTreeSet<Stream>,
     next_eviction_time: Instant,
 }
 
@@ -86,6 +87,7 @@ impl Allocator {
         Self {
             context,
             pools,
+            changed_streams: BTreeSet::new(),
             next_eviction_time: now,
         }
     }
@@ -96,8 +98,16 @@ impl Allocator {
         self.context.placer.set_inputs(map, usage, now);
     }
 
-    /// Returns the I/O that the calls so far require.
-    pub fn take_tasks(&mut self) -> Vec<Task> {
+    /// Answers the requests that the calls so far permit, and returns the I/O that they require. It visits
+    /// all waiters and open segments of the changed streams, so one call should follow a batch of others.
+    pub fn dispatch_requests(&mut self) -> Vec<Task> {
+        while let Some(stream) = self.changed_streams.pop_first() {
+            let pool = self
+                .pools
+                .get_mut(&stream)
+                .expect("pools are never removed");
+            pool.dispatch_requests(&mut self.context);
+        }
         std::mem::take(&mut self.context.tasks)
     }
 
@@ -205,6 +215,6 @@ impl Allocator {
             .entry(stream)
             .or_insert_with(|| Pool::new(stream));
         change(pool, &mut self.context);
-        pool.dispatch_requests(&mut self.context);
+        self.changed_streams.insert(stream);
     }
 }

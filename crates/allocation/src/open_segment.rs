@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shinglefs_protocol::cluster::{ClusterParameters, DriveHealth, NodeMode};
+use shinglefs_protocol::cluster::{ClusterMap, ClusterParameters, DriveHealth, NodeMode};
 use shinglefs_protocol::grant::GrantedStripe;
 use shinglefs_protocol::segment::{Segment, SegmentLayout, Stream, StripeAddress};
 use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, LeaseEpoch, Result};
@@ -66,6 +66,8 @@ pub(crate) struct OpenSegment {
     progress_time: Instant,
     /// When the segment was last available and writable.
     writable_time: Instant,
+    /// A version of the map in which no column is unavailable.
+    healthy_map_version: Option<u64>,
 }
 
 impl OpenSegment {
@@ -84,6 +86,7 @@ impl OpenSegment {
             min_seal_time: now,
             progress_time: now,
             writable_time: now,
+            healthy_map_version: None,
         }
     }
 
@@ -243,16 +246,8 @@ impl OpenSegment {
         } else {
             Condition::Healthy
         };
-        for column in &self.layout.columns {
-            let mode = placer
-                .map
-                .find_drive_node(column.drive)
-                .map(|(_, node)| node.mode);
-            match placer.map.get_drive_health(column.drive) {
-                DriveHealth::Healthy if mode == Some(NodeMode::Active) => {}
-                DriveHealth::Healthy | DriveHealth::Down => self.condition = Condition::Unavailable,
-                DriveHealth::Draining | DriveHealth::Lost => self.phase = Phase::Closed,
-            }
+        if self.healthy_map_version != Some(placer.map.version) {
+            self.check_drives(&placer.map);
         }
         if now >= self.progress_time + OUTAGE_TIMEOUT {
             self.require_fence(now);
@@ -262,6 +257,19 @@ impl OpenSegment {
         } else if now >= self.writable_time + OUTAGE_TIMEOUT {
             self.close();
         }
+    }
+
+    fn check_drives(&mut self, map: &ClusterMap) {
+        for drive in self.layout.list_drives() {
+            let mode = map.find_drive_node(drive).map(|(_, node)| node.mode);
+            match map.get_drive_health(drive) {
+                DriveHealth::Healthy if mode == Some(NodeMode::Active) => {}
+                DriveHealth::Healthy | DriveHealth::Down => self.condition = Condition::Unavailable,
+                DriveHealth::Draining | DriveHealth::Lost => self.phase = Phase::Closed,
+            }
+        }
+        self.healthy_map_version =
+            (self.condition != Condition::Unavailable).then_some(map.version);
     }
 
     /// Whether the zones or the open-zone slots are worth more than the unwritten tail.

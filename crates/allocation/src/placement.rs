@@ -1,6 +1,7 @@
 //! Chooses the nodes of a new segment, from the published space and this shard's own failures.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -90,11 +91,26 @@ impl Placer {
             || self.usage.slow_drives.contains(&drive)
     }
 
+    /// Counts the avoided drives of each writable node that has any.
+    fn count_avoided_drives(&self, stream: Stream) -> BTreeMap<NodeId, usize> {
+        let suspected_drives = self.suspected_drives.keys().map(|(drive, _)| drive);
+        let drives = suspected_drives.chain(&self.usage.slow_drives);
+        let nodes = BTreeSet::from_iter(drives.filter_map(|&drive| self.find_node(drive)));
+        let count_drives = |node| {
+            let drives = self.nodes.drives.get(&node)?.iter();
+            let count = drives
+                .filter(|&&drive| self.is_avoided(drive, stream))
+                .count();
+            (count > 0).then_some((node, count))
+        };
+        nodes.into_iter().filter_map(count_drives).collect()
+    }
+
     /// Counts the writable nodes that have a drive that is not avoided.
     pub fn count_unavoided_nodes(&self, stream: Stream) -> usize {
-        let is_usable =
-            |drives: &&Vec<DriveId>| drives.iter().any(|&drive| !self.is_avoided(drive, stream));
-        self.nodes.drives.values().filter(is_usable).count()
+        let mut counts = self.count_avoided_drives(stream);
+        counts.retain(|node, count| *count == self.nodes.drives[node].len());
+        self.nodes.drives.len() - counts.len()
     }
 
     pub fn get_max_width(&self, stream: Stream) -> usize {
@@ -120,9 +136,7 @@ impl Placer {
     fn get_constraints(&self, request: &PlacementRequest) -> (usize, bool) {
         let (stream, max_width) = (request.stream, self.get_max_width(request.stream));
         let unavoided_count = self.count_unavoided_nodes(stream);
-        let has_avoided_drive =
-            |drives: &&Vec<DriveId>| drives.iter().any(|&drive| self.is_avoided(drive, stream));
-        let avoided_count = self.nodes.drives.values().filter(has_avoided_drive).count();
+        let avoided_count = self.count_avoided_drives(stream).len();
         let is_overdue = request.wait_duration
             >= LAST_RESORT_DELAY.min(self.usage.space_timeout.unwrap_or(Duration::MAX));
         let reduced_width = self.nodes.get_min_width(PARITY_COLUMN_COUNT);
@@ -199,40 +213,36 @@ impl Placer {
     ) -> Result<Vec<(NodeId, Vec<DriveId>)>, String> {
         let (min_width, are_avoided_drives_allowed) = self.get_constraints(request);
         let class = self.get_class(request.stream);
-        let mut candidates = Vec::new();
-        for (&node, all_drives) in &self.nodes.drives {
-            let mut drives = all_drives.clone();
-            drives.retain(|&drive| {
-                are_avoided_drives_allowed || !self.is_avoided(drive, request.stream)
-            });
+        let avoided_counts = self.count_avoided_drives(request.stream);
+        let mut candidates = Vec::with_capacity(self.nodes.drives.len());
+        for (&node, drives) in &self.nodes.drives {
+            let avoided_count = avoided_counts.get(&node).copied().unwrap_or(0);
+            let drive_count =
+                drives.len() - avoided_count * usize::from(!are_avoided_drives_allowed);
             let zone_count = match are_avoided_drives_allowed {
                 true => self.usage.count_available_zones(node, class),
                 false => self.usage.count_fast_zones(node, class),
             };
             let column_count = request.node_column_counts.get(&node).copied().unwrap_or(0);
-            let used_share = f64::from(column_count) / drives.len() as f64;
-            if drives.is_empty()
+            let used_share = f64::from(column_count) / drive_count as f64;
+            if drive_count == 0
                 || zone_count == 0
                 || self.refusals.contains_key(&node)
                 || request.purpose == Purpose::Throughput && used_share >= 1.0
             {
                 continue;
             }
-            let is_postponed = drives
-                .iter()
-                .all(|&drive| self.is_avoided(drive, request.stream));
+            let is_postponed = avoided_count == drives.len();
             // All shards see the same counts, and without the noise would choose the same nodes.
-            let space = f64::from(zone_count) * self.generator.random_range(0.5..1.0);
-            candidates.push((
-                (
-                    self.silent_nodes.contains_key(&node),
-                    is_postponed,
-                    used_share,
-                    -space,
-                ),
-                node,
-                drives,
-            ));
+            let space: f64 = f64::from(zone_count) * self.generator.random_range(0.5..1.0);
+            // The bits of floats that are not negative have their order.
+            let rank = (
+                self.silent_nodes.contains_key(&node),
+                is_postponed,
+                used_share.to_bits(),
+                Reverse(space.to_bits()),
+            );
+            candidates.push(Reverse((rank, node)));
         }
         if candidates.len() < min_width {
             let refusal = self.refusals.values().next();
@@ -244,23 +254,33 @@ impl Placer {
                 refusal.map_or_else(String::new, |(_, error)| format!("; {error}")),
             ));
         }
-        candidates.sort_by(|left, right| left.0.partial_cmp(&right.0).expect("no rank is NaN"));
         let width = candidates.len().min(self.get_max_width(request.stream));
         let rack_limit = self.nodes.get_rack_limit(width);
         let mut rack_counts = BTreeMap::<&String, usize>::new();
-        let rank_by_rack = |(_, node, drives)| {
+        let (mut candidates, mut columns, mut accepted_count) =
+            (BinaryHeap::from(candidates), Vec::new(), 0);
+        while accepted_count < width
+            && let Some(Reverse((_, node))) = candidates.pop()
+        {
             let excess_count = self.map.nodes[&node].rack.as_ref().map_or(0, |rack| {
                 let count = rack_counts.entry(rack).or_default();
                 *count += 1;
                 count.saturating_sub(rack_limit)
             });
-            (excess_count, (node, drives))
-        };
-        let mut columns = Vec::from_iter(candidates.into_iter().map(rank_by_rack));
+            accepted_count += usize::from(excess_count == 0);
+            columns.push((excess_count, node));
+        }
         columns.sort_by_key(|(excess_count, _)| *excess_count);
         columns.truncate(width);
         // Parity columns serve no reads, so every node gets its share of them.
         columns.shuffle(&mut self.generator);
-        Ok(columns.into_iter().map(|(_, column)| column).collect())
+        let list_drives = |(_, node)| {
+            let mut drives = self.nodes.drives[&node].clone();
+            drives.retain(|&drive| {
+                are_avoided_drives_allowed || !self.is_avoided(drive, request.stream)
+            });
+            (node, drives)
+        };
+        Ok(columns.into_iter().map(list_drives).collect())
     }
 }

@@ -228,7 +228,7 @@ impl Pool {
                 .max(reservation.map_or(Duration::ZERO, |request| request.wait_duration)),
             accepted_column_count: reservation
                 .map_or(MAX_COLUMN_COUNT, |request| request.min_column_count),
-            node_column_counts: &self.segments.count_node_columns(),
+            node_column_counts: self.segments.count_node_columns(),
         })?;
         self.segments.start_open(
             columns,

@@ -165,12 +165,8 @@ impl SegmentSet {
     }
 
     /// Counts the columns of the active segments and the running opens on each node.
-    pub fn count_node_columns(&self) -> BTreeMap<NodeId, u32> {
-        let mut counts = self.claims.get_node_column_counts().clone();
-        for &node in self.openings.values().flat_map(|opening| &opening.nodes) {
-            *counts.entry(node).or_default() += 1;
-        }
-        counts
+    pub fn count_node_columns(&self) -> &BTreeMap<NodeId, u32> {
+        self.claims.get_node_column_counts()
     }
 
     pub fn start_open(
@@ -192,7 +188,8 @@ impl SegmentSet {
                     .collect(),
             )
         };
-        let (nodes, columns) = columns.into_iter().map(mark_drives).unzip();
+        let (nodes, columns): (Vec<_>, _) = columns.into_iter().map(mark_drives).unzip();
+        self.claims.adjust_column_counts(&nodes, 1);
         self.last_opening_sequence += 1;
         self.openings.insert(
             self.last_opening_sequence,
@@ -219,7 +216,9 @@ impl SegmentSet {
         layout: Option<SegmentLayout>,
         context: &mut Context,
     ) {
-        self.openings.remove(&task.sequence);
+        if let Some(opening) = self.openings.remove(&task.sequence) {
+            self.claims.adjust_column_counts(&opening.nodes, -1);
+        }
         let Some(layout) = layout else {
             return self.update_conditions(context);
         };

@@ -28,9 +28,9 @@ impl Client {
         let usage = self.cluster().fetch_usage().await;
         SpaceStatistics {
             capacity_bytes: usage.capacity_bytes,
-            free_bytes: usage.capacity_bytes.saturating_sub(usage.live_bytes()),
+            free_bytes: usage.capacity_bytes.saturating_sub(usage.live_bytes),
             available_bytes: usage.available_bytes(),
-            inode_count: usage.shards.iter().map(|shard| shard.inode_count).sum(),
+            inode_count: usage.inode_count,
         }
     }
 

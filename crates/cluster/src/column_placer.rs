@@ -1,7 +1,6 @@
 //! Places rebuilt columns so that a rebuild writes to all drives. It does no I/O.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, VecDeque};
 
 use shinglefs_protocol::cluster::PlaceColumn;
 use shinglefs_protocol::drive::AllocationClass;
@@ -12,19 +11,34 @@ use crate::SpaceTracker;
 /// Gives the drives columns in turn.
 #[derive(Default)]
 pub struct ColumnPlacer {
-    column_count: u64,
-    /// The `column_count` at which each drive and each node last received a column.
-    drive_turns: BTreeMap<DriveId, u64>,
-    node_turns: BTreeMap<NodeId, u64>,
+    /// The writable drives of the map with `map_version`. The last has received the latest column.
+    queue: VecDeque<(NodeId, DriveId)>,
+    map_version: Option<u64>,
 }
 
 impl ColumnPlacer {
+    /// Keeps the order of known drives. New ones come first, and alternate between the nodes.
+    fn update_queue(&mut self, space: &SpaceTracker) {
+        let ranks = BTreeMap::from_iter(self.queue.drain(..).zip(0..));
+        let mut drives = Vec::new();
+        for (&node, node_drives) in &space.nodes.drives {
+            for (index, &drive) in node_drives.iter().enumerate() {
+                drives.push((ranks.get(&(node, drive)), index, (node, drive)));
+            }
+        }
+        drives.sort_unstable();
+        self.queue
+            .extend(drives.into_iter().map(|(.., entry)| entry));
+    }
+
     pub fn place_column(&mut self, space: &SpaceTracker, request: &PlaceColumn) -> Result<DriveId> {
         let (map, usage) = (&space.map, space.get_usage());
+        if self.map_version.replace(map.version) != Some(map.version) {
+            self.update_queue(space);
+        }
         let sibling_nodes: Vec<NodeId> = (request.sibling_drives.iter())
             .filter_map(|drive| Some(map.drives.get(drive)?.node))
             .collect();
-        let excluded_drives = BTreeSet::from_iter(&request.excluded_drives);
         let rack_limit = space.nodes.get_rack_limit(request.sibling_drives.len() + 1);
         let is_urgent = (request.sibling_drives.iter())
             .any(|&drive| !map.get_drive_health(drive).is_readable());
@@ -36,37 +50,40 @@ impl ColumnPlacer {
             true => usage.count_available_zones(node, AllocationClass::Foreground) > 1,
             false => usage.count_available_zones(node, AllocationClass::Repair) > 0,
         };
-        let mut candidates = Vec::new();
-        for (&node, drives) in &space.nodes.drives {
-            if sibling_nodes.contains(&node) || !has_space(node) {
+        let mut best = None;
+        for (index, (node, drive)) in self.queue.iter().enumerate() {
+            let Some(report) = space
+                .reports
+                .get(drive)
+                .filter(|report| report.empty_zone_count > 0)
+            else {
+                continue;
+            };
+            if sibling_nodes.contains(node)
+                || !has_space(*node)
+                || request.excluded_drives.contains(drive)
+            {
                 continue;
             }
-            let rack = &map.nodes[&node].rack;
+            let rack = &map.nodes[node].rack;
             let is_in_rack =
                 |sibling: &&NodeId| rack.is_some() && map.nodes[*sibling].rack == *rack;
-            let is_rack_full = sibling_nodes.iter().filter(is_in_rack).count() >= rack_limit;
-            for report in drives.iter().filter_map(|drive| space.reports.get(drive)) {
-                if report.empty_zone_count > 0 && !excluded_drives.contains(&report.drive) {
-                    let rank = (
-                        report.open_zone_count >= report.foreground_open_zone_limit,
-                        is_rack_full,
-                        usage.slow_drives.contains(&report.drive),
-                        self.drive_turns.get(&report.drive).copied(),
-                        self.node_turns.get(&node).copied(),
-                        Reverse(report.empty_zone_count),
-                    );
-                    candidates.push((rank, node, report.drive));
-                }
+            let drawbacks = [
+                report.open_zone_count >= report.foreground_open_zone_limit,
+                sibling_nodes.iter().filter(is_in_rack).count() >= rack_limit,
+                usage.slow_drives.contains(drive),
+            ];
+            best = best.into_iter().chain([(drawbacks, index)]).min();
+            if !drawbacks.contains(&true) {
+                break;
             }
         }
-        let Some((_, node, drive)) = candidates.into_iter().min() else {
+        let Some((node, drive)) = best.and_then(|(_, index)| self.queue.remove(index)) else {
             let reason =
                 format!("no node other than {sibling_nodes:?} has an empty zone for a column");
             return Err(Error::NoWritableSegment { reason });
         };
-        self.column_count += 1;
-        self.drive_turns.insert(drive, self.column_count);
-        self.node_turns.insert(node, self.column_count);
+        self.queue.push_back((node, drive));
         Ok(drive)
     }
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use shinglefs_protocol::NodeId;
 use shinglefs_protocol::cluster::{ClusterMap, GroupReport, NodeLiveness, NodeMode};
+use shinglefs_protocol::drive::DriveReport;
 use shinglefs_replication::Candidate;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -15,6 +16,8 @@ use crate::messages::{Heartbeat, NodeReport};
 use crate::service::Context;
 
 const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(25);
+/// A smaller fraction of a drive's available zones waits for the next periodic heartbeat.
+const SPACE_CHANGE_DIVISOR: u32 = 64;
 const REFUSAL_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub(crate) async fn send_heartbeats(
@@ -63,12 +66,39 @@ pub(crate) async fn send_heartbeats(
             }
         }
         sleep(MIN_HEARTBEAT_INTERVAL).await;
+        let wait_for_urgent_change = async {
+            while changed.changed().await.is_ok() {
+                if is_change_urgent(&heartbeat.report.drives, &source().drives) {
+                    return Some(());
+                }
+                sleep(MIN_HEARTBEAT_INTERVAL).await;
+            }
+            None
+        };
         tokio::select! {
             biased;
-            Ok(()) = changed.changed() => {}
+            Some(()) = wait_for_urgent_change => {}
             () = sleep_until(start_time + config.get_heartbeat_interval()) => {}
         }
     }
+}
+
+fn is_change_urgent(old: &[DriveReport], new: &[DriveReport]) -> bool {
+    let get_condition = |report: &DriveReport| {
+        (
+            report.drive,
+            report.is_failed,
+            report.zone_count,
+            report.stall_seconds,
+        )
+    };
+    old.len() != new.len()
+        || old.iter().zip(new).any(|(old, new)| {
+            let available_count = new.empty_zone_count.saturating_sub(new.reserved_zone_count);
+            get_condition(old) != get_condition(new)
+                || old.empty_zone_count.abs_diff(new.empty_zone_count)
+                    > available_count / SPACE_CHANGE_DIVISOR
+        })
 }
 
 fn create_heartbeat(context: &Context, report: NodeReport) -> Heartbeat {
@@ -87,6 +117,7 @@ fn create_heartbeat(context: &Context, report: NodeReport) -> Heartbeat {
     Heartbeat {
         identity: context.get_identity(),
         known_map_version: context.client.get_map().version,
+        known_tables: context.client.view().get_table_version(),
         report,
         led_groups: led_groups.collect(),
         metadata_drive_fault: context.host.find_drive_fault(),

@@ -9,6 +9,7 @@ mod column_placer;
 mod config;
 mod heartbeat;
 mod leader;
+mod map_history;
 mod messages;
 mod service;
 mod space;

@@ -2,9 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 use shinglefs_protocol::cluster::{
-    ClusterParameters, ClusterUpdate, DelayCause, GroupReport, LeaderHint, MetadataDriveFault,
-    ShardReport,
+    ClusterParameters, DelayCause, GroupReport, LeaderHint, MetadataDriveFault, ShardReport,
 };
+use shinglefs_protocol::cluster_update::{ClusterUpdate, TableVersion};
 use shinglefs_protocol::drive::{DriveReport, DriveSlot};
 use shinglefs_protocol::{Address, ClusterId, GroupId, NodeId, define_requests};
 
@@ -31,6 +31,7 @@ pub(crate) struct NodeIdentity {
 pub(crate) struct Heartbeat {
     pub identity: NodeIdentity,
     pub known_map_version: u64,
+    pub known_tables: TableVersion,
     pub report: NodeReport,
     pub led_groups: Vec<GroupReport>,
     pub metadata_drive_fault: Option<MetadataDriveFault>,

@@ -6,8 +6,10 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use shinglefs_environment::Environment;
 use shinglefs_protocol::cluster::{
-    ChangeCluster, ClusterMap, ClusterUpdate, FindLeader, GetClusterStatus, GetClusterUsage,
-    LeaderHint, PlaceColumn, WatchCluster,
+    ChangeCluster, ClusterMap, FindLeader, GetClusterStatus, LeaderHint, PlaceColumn,
+};
+use shinglefs_protocol::cluster_update::{
+    ClusterUpdate, GetClusterUsage, UsageUpdate, WatchCluster,
 };
 use shinglefs_protocol::{Error, GroupId, Request, Result};
 use shinglefs_replication::{GroupSet, ReplicaHost};
@@ -97,8 +99,11 @@ impl Context {
         let is_current =
             (self.last_reply_time.lock()).is_some_and(|time| time.elapsed() < STALE_VIEW_TIMEOUT);
         Ok(ClusterUpdate {
-            map: Some(view.get_map()).filter(|map| map.version > request.known_map_version),
-            usage: is_current.then(|| self.client.get_usage()),
+            map: view.create_map_update(request.known_map_version),
+            usage: is_current.then(|| UsageUpdate {
+                summary: Arc::new(self.client.get_usage().omit_tables()),
+                tables: None,
+            }),
         })
     }
 
@@ -145,7 +150,7 @@ impl ClusterService {
         })
     }
 
-    /// Sends `source`'s report periodically, and early after each signal on `changed`.
+    /// Sends `source`'s report periodically, and early if it has changed much after a signal on `changed`.
     ///
     /// Call it once, after all drives have been started: a drive that is not reported has failed.
     pub fn start_heartbeats(
@@ -193,8 +198,8 @@ impl ClusterService {
             context
                 .with_monitor(|monitor, _| monitor.columns.place_column(&monitor.space, &request))
         });
-        self.add_route(router, |context, _: GetClusterUsage| {
-            context.with_monitor(|monitor, now| monitor.get_recent_usage(now))
+        self.add_route(router, |context, request: GetClusterUsage| {
+            context.with_monitor(|monitor, now| monitor.get_usage_update(request.known_tables, now))
         });
         self.add_route(router, |context, _: GetClusterStatus| {
             context.with_monitor(|monitor, now| monitor.get_status(now))

@@ -237,12 +237,16 @@ pub struct MaintenanceReport {
 }
 
 /// The map leader's summary of space. It is soft state, at most about a second old.
+/// A mount's copy has empty `nodes`, `shards` and `move_destinations`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ClusterUsage {
     /// File bytes that the data drives could hold at full width, reserves included.
     pub capacity_bytes: u64,
     /// The part of `capacity_bytes` that applications cannot fill.
     pub reserved_bytes: u64,
+    /// The sum over `shards`, as is `inode_count`.
+    pub live_bytes: u64,
+    pub inode_count: u64,
     /// Segments that foreground writers could allocate now, without a slow drive.
     pub writable_segment_count: u64,
     /// The cleaner runs while `writable_segment_count` is below this.
@@ -325,17 +329,13 @@ impl ClusterUsage {
         self.capacity_bytes > 0 && self.available_bytes() == 0
     }
 
-    pub fn live_bytes(&self) -> u64 {
-        self.sum_shards(|shard| shard.live_bytes)
-    }
-
     pub fn sum_shards(&self, get_value: impl Fn(&ShardReport) -> u64) -> u64 {
         self.shards.iter().map(get_value).sum()
     }
 
     pub fn available_bytes(&self) -> u64 {
         self.capacity_bytes
-            .saturating_sub(self.reserved_bytes + self.live_bytes())
+            .saturating_sub(self.reserved_bytes + self.live_bytes)
     }
 }
 
@@ -358,24 +358,6 @@ pub struct LeaderHint {
     pub term: u64,
     pub address: Address,
 }
-
-/// Asks any node for its cached view. It replies when it has a newer map, or after two seconds.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct WatchCluster {
-    pub known_map_version: u64,
-}
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct ClusterUpdate {
-    /// `None` unless it is newer than the caller's.
-    pub map: Option<Arc<ClusterMap>>,
-    /// `None` if the sender has no recent summary.
-    pub usage: Option<Arc<ClusterUsage>>,
-}
-
-/// Asks the map leader for its latest summary.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct GetClusterUsage;
 
 /// Asks the map leader for everything that `shinglefs status` shows.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -519,8 +501,6 @@ pub struct ChangeEffect {
 define_requests! {
     301: PlaceColumn => DriveId, Node, Control;
     302: FindLeader => Option<LeaderHint>, Client, Control;
-    303: WatchCluster => ClusterUpdate, Client, Control;
-    304: GetClusterUsage => Arc<ClusterUsage>, Client, Control;
     305: GetClusterStatus => ClusterStatus, Admin, Control;
     306: ChangeCluster => ChangeEffect, Admin, Control;
 }

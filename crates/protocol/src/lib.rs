@@ -3,6 +3,7 @@
 //! This crate does no I/O. `docs/format.md` has the rules that keep stored records readable.
 
 pub mod cluster;
+pub mod cluster_update;
 pub mod codec;
 pub mod drive;
 mod error;

@@ -141,7 +141,7 @@ impl Model {
 
     /// A fence finds columns of unequal lengths.
     fn run_tasks(&mut self) {
-        let tasks = self.allocator.take_tasks();
+        let tasks = self.allocator.dispatch_requests();
         let (has_tasks, mut bound_drives) = (!tasks.is_empty(), Vec::new());
         for task in tasks {
             match task {

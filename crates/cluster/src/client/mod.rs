@@ -9,7 +9,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::seq::IteratorRandom;
 use shinglefs_environment::Environment;
-use shinglefs_protocol::cluster::{ClusterMap, ClusterUsage, GetClusterUsage, NodeLiveness};
+use shinglefs_protocol::cluster::{ClusterMap, ClusterUsage, NodeLiveness};
+use shinglefs_protocol::cluster_update::GetClusterUsage;
 use shinglefs_protocol::session::ShardRequest;
 use shinglefs_protocol::{Address, DriveId, Error, GroupId, Request, Result};
 use shinglefs_rpc::RpcClient;
@@ -129,9 +130,12 @@ impl ClusterClient {
 
     /// Returns the map leader's summary, or the cached one if it does not answer within a second.
     pub async fn fetch_usage(&self) -> Arc<ClusterUsage> {
-        let fetch = self.call_map_leader(&GetClusterUsage);
+        // Only a node has tables, from its heartbeats.
+        let known_tables = Some(self.view().get_table_version()).filter(|known| known.term > 0);
+        let request = GetClusterUsage { known_tables };
+        let fetch = self.call_map_leader(&request);
         if let Ok(Ok(usage)) = timeout(FETCH_USAGE_TIMEOUT, fetch).await {
-            self.shared.view.set_usage(usage);
+            self.shared.view.update_usage(usage);
         }
         self.get_usage()
     }

@@ -1,19 +1,24 @@
 //! A process's cached map and usage, and the long poll that keeps a mount's copy current.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use shinglefs_environment::Environment;
-use shinglefs_protocol::cluster::{
-    ClusterMap, ClusterUpdate, ClusterUsage, NodeLiveness, WatchCluster,
+use shinglefs_protocol::cluster::{ClusterMap, ClusterUsage, NodeLiveness};
+use shinglefs_protocol::cluster_update::{
+    ClusterUpdate, MapUpdate, TableVersion, UsageUpdate, WatchCluster,
 };
 use shinglefs_protocol::{Address, Error};
 use shinglefs_rpc::RpcClient;
 use tokio::sync::watch;
 use tokio::time::sleep;
+
+use crate::map_history::MapHistory;
 
 /// How long a node holds a [`WatchCluster`] request while its map and slow drives are unchanged.
 pub(crate) const WATCH_HOLD_TIME: Duration = Duration::from_secs(2);
@@ -28,6 +33,9 @@ pub(crate) struct View {
     pub map: watch::Sender<Arc<ClusterMap>>,
     /// Notifies only when `slow_drives` changes.
     pub usage: watch::Sender<Arc<ClusterUsage>>,
+    /// Of `usage`, and locked while that is replaced.
+    table_version: Mutex<TableVersion>,
+    map_history: Mutex<MapHistory>,
 }
 
 impl View {
@@ -35,7 +43,33 @@ impl View {
         self.map.borrow().clone()
     }
 
-    pub fn set_usage(&self, new_usage: Arc<ClusterUsage>) {
+    pub fn create_map_update(&self, known_version: u64) -> Option<MapUpdate> {
+        let map = self.get_map();
+        self.map_history.lock().create_update(map, known_version)
+    }
+
+    pub fn get_table_version(&self) -> TableVersion {
+        *self.table_version.lock()
+    }
+
+    pub fn update_usage(&self, update: UsageUpdate) {
+        let mut version = self.table_version.lock();
+        let mut new_usage = update.summary;
+        if let Some(tables) = update.tables {
+            // The replies to heartbeats and to fetches overtake each other.
+            if tables.version < *version {
+                return;
+            }
+            let new_usage = Arc::make_mut(&mut new_usage);
+            if tables.version.term == version.term {
+                let usage = self.usage.borrow();
+                new_usage.nodes.clone_from(&usage.nodes);
+                new_usage.shards.clone_from(&usage.shards);
+                (new_usage.move_destinations).clone_from(&usage.move_destinations);
+            }
+            *version = tables.version;
+            tables.apply_to(new_usage);
+        }
         self.usage.send_if_modified(|usage| {
             std::mem::replace(usage, new_usage).slow_drives != usage.slow_drives
         });
@@ -43,17 +77,28 @@ impl View {
 
     pub fn apply_update(&self, update: ClusterUpdate) {
         if let Some(usage) = update.usage {
-            self.set_usage(usage);
+            self.update_usage(usage);
         }
-        if let Some(new_map) = update.map {
-            self.map.send_if_modified(|map| {
-                let is_newer = new_map.version > map.version;
-                if is_newer {
-                    *map = new_map;
+        let mut new_map = self.get_map();
+        match update.map {
+            None => return,
+            Some(MapUpdate::Whole(map)) => new_map = map,
+            Some(MapUpdate::Differences(differences)) => {
+                for difference in differences {
+                    if difference.base_version == new_map.version {
+                        new_map = Arc::new(difference.apply_to(&new_map));
+                        self.map_history.lock().add_difference(difference);
+                    }
                 }
-                is_newer
-            });
+            }
         }
+        self.map.send_if_modified(|map| {
+            let is_newer = new_map.version > map.version;
+            if is_newer {
+                *map = new_map;
+            }
+            is_newer
+        });
     }
 
     pub async fn wait_for_shards(&self) {
@@ -94,10 +139,12 @@ pub(crate) async fn poll_updates(
         addresses.sort();
         addresses.dedup();
         addresses.shuffle(&mut generator);
-        addresses.sort_by_key(|&address| {
-            !(map.nodes.values())
-                .any(|node| node.address == *address && node.liveness == NodeLiveness::Up)
-        });
+        let live_nodes = map
+            .nodes
+            .values()
+            .filter(|node| node.liveness == NodeLiveness::Up);
+        let live_addresses = BTreeSet::from_iter(live_nodes.map(|node| &node.address));
+        addresses.sort_by_key(|address| !live_addresses.contains(address));
         for address in addresses {
             while poll_node(&view, &rpc, address).await == Ok(true) {}
             sleep(environment.add_jitter(RETRY_DELAY)).await;

@@ -86,7 +86,7 @@ impl Monitor {
         let (map, next_map) = (&*status.map, &*next_state.map);
         let usable_bytes = self.space.compute_capacity(next_map).usable_bytes();
         let mut effect = ChangeEffect {
-            available_bytes: usable_bytes.saturating_sub(status.usage.live_bytes()),
+            available_bytes: usable_bytes.saturating_sub(status.usage.live_bytes),
             ..ChangeEffect::default()
         };
         let list_groups_with_voter = |node: NodeId| -> Vec<GroupId> {
@@ -189,7 +189,7 @@ fn count_drained_columns(
     usable_bytes: u64,
     is_drained: impl Fn(DriveId) -> bool,
 ) -> Result<u64> {
-    let live_bytes = status.usage.live_bytes();
+    let live_bytes = status.usage.live_bytes;
     if live_bytes >= usable_bytes {
         return Err(create_refusal(format!(
             "the remaining drives can hold {usable_bytes} bytes, but {live_bytes} bytes are live"

@@ -7,6 +7,7 @@ mod balance;
 mod flapping;
 mod monitor;
 mod problems;
+mod publisher;
 mod shards;
 mod status;
 
@@ -67,6 +68,7 @@ async fn lead_map(context: &Context, group: &Group<MapState>, term: u64) {
     tracing::info!(term, "leading the cluster map");
     *context.monitor.lock() = Some(Monitor::new(
         context.config.clone(),
+        term,
         group.read(|state| state.map.clone()),
         context.client.get_usage(),
         Instant::now(),

@@ -8,9 +8,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shinglefs_protocol::cluster::{
-    ClusterMap, ClusterUpdate, ClusterUsage, DelayCause, DriveInfo, GroupReport,
-    MetadataDriveFault, NodeLiveness, NodeMode, ShardReport,
+    ClusterMap, ClusterUsage, DelayCause, DriveInfo, GroupReport, MetadataDriveFault, NodeLiveness,
+    NodeMode, ShardReport,
 };
+use shinglefs_protocol::cluster_update::{ClusterUpdate, MapDifference, TableVersion, UsageUpdate};
 use shinglefs_protocol::drive::{DriveReport, DriveSlot};
 use shinglefs_protocol::{Address, DriveId, Error, GroupId, NodeId, Result, ShardId};
 use tokio::time::Instant;
@@ -21,6 +22,8 @@ use super::balance::{
 };
 use super::create_refusal;
 use super::flapping::OutageSeries;
+use super::publisher::UsagePublisher;
+use crate::map_history::MapHistory;
 use crate::messages::{Heartbeat, HeartbeatReply, NodeIdentity};
 use crate::state::MapChange;
 use crate::{ClusterConfig, ColumnPlacer, SpaceTracker};
@@ -40,6 +43,8 @@ pub(super) struct NodeRecord {
     pub identity: Option<NodeIdentity>,
     /// The accepted drives of the last heartbeat.
     pub drives: BTreeMap<DriveId, DriveReport>,
+    /// Whether the map has been found to agree with `drives`, and neither has changed since.
+    are_drives_registered: bool,
     /// Why the other drives of the last heartbeat were refused.
     pub drive_refusals: Vec<(DriveId, String)>,
     /// The metadata drive, then the data drives.
@@ -60,19 +65,32 @@ pub(crate) struct Monitor {
     pub(super) slow_start_times: BTreeMap<DriveId, Instant>,
     groups: BTreeMap<GroupId, (GroupReport, Instant)>,
     shards: BTreeMap<ShardId, ShardReport>,
+    /// The keys of the map's drives by node.
+    node_drives: BTreeMap<NodeId, Vec<DriveId>>,
+    map_history: MapHistory,
+    publisher: UsagePublisher,
     start_time: Instant,
     topology_change_time: Instant,
     next_balance_time: Instant,
-    /// The last summary, and the time until which it is reused.
-    recent_usage: Option<(Arc<ClusterUsage>, Instant)>,
+    /// The time until which the last summary is reused.
+    usage_expiry: Option<Instant>,
     leader_transfer: Option<LeaderTransfer>,
     eviction: Option<Eviction>,
+}
+
+fn group_drives(map: &ClusterMap) -> BTreeMap<NodeId, Vec<DriveId>> {
+    let mut node_drives = BTreeMap::<_, Vec<_>>::new();
+    for (&drive, info) in &map.drives {
+        node_drives.entry(info.node).or_default().push(drive);
+    }
+    node_drives
 }
 
 impl Monitor {
     /// `usage` is the last summary of the previous leader, and is used until nodes have reported.
     pub fn new(
         config: ClusterConfig,
+        term: u64,
         map: Arc<ClusterMap>,
         usage: Arc<ClusterUsage>,
         now: Instant,
@@ -85,6 +103,9 @@ impl Monitor {
         Self {
             space: SpaceTracker::new(map.clone(), usage, now),
             columns: ColumnPlacer::default(),
+            node_drives: group_drives(&map),
+            map_history: MapHistory::default(),
+            publisher: UsagePublisher::new(term, now),
             config,
             nodes: map
                 .nodes
@@ -98,7 +119,7 @@ impl Monitor {
             shards,
             start_time: now,
             topology_change_time: now,
-            recent_usage: None,
+            usage_expiry: None,
             next_balance_time: now,
             leader_transfer: None,
             eviction: None,
@@ -117,6 +138,13 @@ impl Monitor {
         for report in reports.filter(|report| !self.map.drives.contains_key(&report.drive)) {
             self.space.record_report(report);
         }
+        for record in self.nodes.values_mut() {
+            record.are_drives_registered = false;
+        }
+        if let Some(difference) = MapDifference::new(&self.map, &map) {
+            self.map_history.add_difference(Arc::new(difference));
+        }
+        self.node_drives = group_drives(&map);
         self.map = map;
     }
 
@@ -138,7 +166,10 @@ impl Monitor {
             }
         }
         let record = self.nodes.entry(node).or_default();
+        let get_info = |report: &DriveReport| (report.drive, report.zone_count, report.is_failed);
         *record = NodeRecord {
+            are_drives_registered: record.are_drives_registered
+                && (record.drives.values().map(get_info)).eq(drives.values().map(get_info)),
             silence: Duration::ZERO,
             outages: record.outages,
             delay_cause: heartbeat.delay_cause,
@@ -166,8 +197,9 @@ impl Monitor {
             .take_if(|transfer| transfer.source == node);
         Ok(HeartbeatReply {
             update: ClusterUpdate {
-                map: (self.map.version > heartbeat.known_map_version).then(|| self.map.clone()),
-                usage: Some(self.space.get_usage()).filter(|usage| !usage.shards.is_empty()),
+                map: (self.map_history)
+                    .create_update(self.map.clone(), heartbeat.known_map_version),
+                usage: self.publisher.create_update(Some(heartbeat.known_tables)),
             },
             leader_transfer: transfer.map(|transfer| (transfer.group, transfer.destination)),
             evicted_node: (self.eviction)
@@ -253,7 +285,7 @@ impl Monitor {
             }
             self.map.nodes.contains_key(node) || record.silence < self.config.down_timeout
         });
-        if self.update_usage(now).is_ok() && now >= self.next_balance_time {
+        if self.refresh_usage(now).is_ok() && now >= self.next_balance_time {
             self.next_balance_time = now + BALANCE_INTERVAL;
             let groups = self.list_group_reports(now);
             let is_stable = now >= self.topology_change_time + BALANCE_QUIET_PERIOD
@@ -272,6 +304,12 @@ impl Monitor {
         let mut changes = Vec::new();
         for (&node, record) in &self.nodes {
             self.list_node_changes(node, record, &mut changes);
+        }
+        if changes.is_empty() {
+            for record in self.nodes.values_mut() {
+                record.are_drives_registered =
+                    record.identity.is_some() && record.silence < self.config.down_timeout;
+            }
         }
         if changes
             .iter()
@@ -320,6 +358,9 @@ impl Monitor {
         }) {
             changes.push(MapChange::RegisterNode(identity.clone()));
         }
+        if record.are_drives_registered {
+            return;
+        }
         for (&id, report) in &record.drives {
             let known = self.map.drives.get(&id);
             let drive = DriveInfo {
@@ -332,8 +373,9 @@ impl Monitor {
                 changes.push(MapChange::RegisterDrive(id, drive));
             }
         }
-        for (&id, drive) in &self.map.drives {
-            if drive.node == node && !drive.is_failed && !record.drives.contains_key(&id) {
+        for &id in self.node_drives.get(&node).into_iter().flatten() {
+            let drive = &self.map.drives[&id];
+            if !drive.is_failed && !record.drives.contains_key(&id) {
                 changes.push(MapChange::RegisterDrive(
                     id,
                     DriveInfo {
@@ -347,11 +389,20 @@ impl Monitor {
 
     /// Like [`Self::update_usage`], but reuses a recent summary. Every busy shard asks 50 times a
     /// second, and an update visits every drive.
-    pub fn get_recent_usage(&mut self, now: Instant) -> Result<Arc<ClusterUsage>> {
-        match &self.recent_usage {
-            Some((usage, expiry)) if now < *expiry => Ok(usage.clone()),
-            _ => self.update_usage(now),
+    fn refresh_usage(&mut self, now: Instant) -> Result<()> {
+        if Some(now) >= self.usage_expiry {
+            self.update_usage(now)?;
         }
+        Ok(())
+    }
+
+    pub fn get_usage_update(
+        &mut self,
+        known_tables: Option<TableVersion>,
+        now: Instant,
+    ) -> Result<UsageUpdate> {
+        self.refresh_usage(now)?;
+        Ok((self.publisher.create_update(known_tables)).expect("a summary has been published"))
     }
 
     /// Fails with `Unavailable` until the nodes have had time to report to this leader.
@@ -379,7 +430,8 @@ impl Monitor {
         };
         self.slow_start_times = usage.slow_drives.iter().map(find_start_time).collect();
         let max_age = USAGE_AGE_PER_DRIVE * self.map.drives.len() as u32;
-        self.recent_usage = Some((usage.clone(), now + max_age));
+        self.usage_expiry = Some(now + max_age);
+        self.publisher.publish_usage(&usage, now);
         Ok(usage)
     }
 

@@ -17,7 +17,9 @@ impl Monitor {
             GroupId::Shard(shard) if report.leader.is_none() => Some(shard),
             _ => None,
         });
-        let drives: Vec<_> = self.space.reports.values().cloned().collect();
+        let drives = Vec::from_iter(
+            (self.map.drives.keys()).filter_map(|drive| self.space.reports.get(drive).cloned()),
+        );
         let mut status = ClusterStatus {
             health: Health::Healthy,
             problems: Vec::new(),
@@ -32,7 +34,7 @@ impl Monitor {
                 .unwrap_or(0),
             user_bytes_written: usage.sum_shards(|shard| shard.user_bytes_written),
             cleaner_bytes_written: usage.sum_shards(|shard| shard.cleaner_bytes_written),
-            can_rebuild_largest_node: usage.live_bytes()
+            can_rebuild_largest_node: usage.live_bytes
                 < self.compute_usable_bytes_after_node_loss(),
             map: self.map.clone(),
             usage,

@@ -5,9 +5,10 @@ mod exhaustion;
 mod imbalance;
 mod slow_drives;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use rustc_hash::FxHashMap;
 use shinglefs_protocol::cluster::{ClusterMap, ClusterUsage, NodeSpace, ShardReport};
 use shinglefs_protocol::drive::{AllocationClass, DriveReport};
 use shinglefs_protocol::{DriveId, NodeId};
@@ -25,12 +26,20 @@ const LOW_RESERVE_SEGMENT_COUNT: u64 = 3;
 pub struct SpaceTracker {
     pub(crate) map: Arc<ClusterMap>,
     pub(crate) nodes: WritableNodes,
-    pub(crate) reports: BTreeMap<DriveId, DriveReport>,
+    readable_drives: Vec<DriveId>,
+    pub(crate) reports: FxHashMap<DriveId, DriveReport>,
     /// Each after the time at which it counts as recovered.
     pub(crate) flapping_nodes: BTreeSet<(Option<Instant>, NodeId)>,
+    /// `None` if the map or a reserve has changed.
+    capacity: Option<Capacity>,
     usage: Arc<ClusterUsage>,
     exhaustion: ExhaustionTimer,
     start_time: Instant,
+}
+
+fn list_readable_drives(map: &ClusterMap) -> Vec<DriveId> {
+    let drives = map.drives.keys().copied();
+    Vec::from_iter(drives.filter(|&drive| map.get_drive_health(drive).is_readable()))
 }
 
 impl SpaceTracker {
@@ -38,8 +47,10 @@ impl SpaceTracker {
     pub fn new(map: Arc<ClusterMap>, usage: Arc<ClusterUsage>, now: Instant) -> Self {
         Self {
             nodes: WritableNodes::new(&map),
+            readable_drives: list_readable_drives(&map),
             map,
-            reports: BTreeMap::new(),
+            reports: FxHashMap::default(),
+            capacity: None,
             flapping_nodes: BTreeSet::new(),
             usage,
             exhaustion: ExhaustionTimer::new(now),
@@ -51,13 +62,20 @@ impl SpaceTracker {
         self.reports
             .retain(|drive, _| map.drives.contains_key(drive));
         self.nodes = WritableNodes::new(&map);
+        self.readable_drives = list_readable_drives(&map);
         self.map = map;
+        self.capacity = None;
     }
 
     /// Ignores a drive that the map lacks.
     pub fn record_report(&mut self, report: &DriveReport) {
-        if self.map.drives.contains_key(&report.drive) {
+        if let Some(known) = self.reports.get_mut(&report.drive)
+            && known.reserved_zone_count == report.reserved_zone_count
+        {
+            known.clone_from(report);
+        } else if self.map.drives.contains_key(&report.drive) {
             self.reports.insert(report.drive, report.clone());
+            self.capacity = None;
         }
     }
 
@@ -79,14 +97,24 @@ impl SpaceTracker {
         is_complete: bool,
         now: Instant,
     ) -> Arc<ClusterUsage> {
-        let capacity = self.compute_capacity(&self.map);
+        let capacity = self
+            .capacity
+            .unwrap_or_else(|| self.compute_capacity(&self.map));
+        self.capacity = Some(capacity);
         let sum_drives =
             |get_count: fn(&DriveReport) -> u32| self.reports.values().map(get_count).sum::<u32>();
+        let readable_reports = Vec::from_iter(
+            self.readable_drives
+                .iter()
+                .filter_map(|drive| self.reports.get(drive)),
+        );
         let (slow_drives, slow_seconds_per_byte, median_seconds_per_byte) =
-            slow_drives::list_slow_drives(&self.map, &self.reports, &self.flapping_nodes);
+            slow_drives::list_slow_drives(&self.map, &readable_reports, &self.flapping_nodes);
         let mut usage = ClusterUsage {
             capacity_bytes: capacity.total_bytes(),
             reserved_bytes: capacity.reserved_bytes,
+            live_bytes: shards.iter().map(|shard| shard.live_bytes).sum(),
+            inode_count: shards.iter().map(|shard| shard.inode_count).sum(),
             are_open_zones_scarce: 2 * sum_drives(|report| report.open_zone_count)
                 > sum_drives(|report| report.foreground_open_zone_limit),
             nodes: (self.nodes.drives.iter())
@@ -104,7 +132,7 @@ impl SpaceTracker {
         usage.writable_segment_count =
             self.count_available_segments(&usage, AllocationClass::Foreground);
         usage.target_writable_segment_count =
-            capacity.compute_target(usage.live_bytes(), self.map.drives.len());
+            capacity.compute_target(usage.live_bytes, self.map.drives.len());
         usage.is_reserve_low = usage.writable_segment_count == 0
             && self.count_available_segments(&usage, AllocationClass::Clean)
                 < LOW_RESERVE_SEGMENT_COUNT;

@@ -1,6 +1,6 @@
 //! Finds the drives that writers and readers should avoid.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use shinglefs_protocol::cluster::{AVOIDED_PART_DIVISOR, ClusterMap};
 use shinglefs_protocol::drive::{DriveReport, MAX_HEALTHY_CELL_SECONDS};
@@ -14,14 +14,9 @@ const SLOW_DRIVE_FACTOR: f64 = 2.0;
 /// Also returns the cost above which a drive is slow, unless too many are, and the median cost.
 pub(super) fn list_slow_drives(
     map: &ClusterMap,
-    reports: &BTreeMap<DriveId, DriveReport>,
+    reports: &[&DriveReport],
     flapping_nodes: &BTreeSet<(Option<Instant>, NodeId)>,
 ) -> (BTreeSet<DriveId>, Option<f64>, f64) {
-    let reports = Vec::from_iter(
-        reports
-            .values()
-            .filter(|report| map.get_drive_health(report.drive).is_readable()),
-    );
     let mut costs = Vec::from_iter(reports.iter().map(|report| report.seconds_per_byte));
     if costs.is_empty() {
         return Default::default();

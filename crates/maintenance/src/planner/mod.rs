@@ -3,6 +3,7 @@
 //! A planner holds only soft state. After a change of leader the new one derives the same work
 //! from the segment table.
 
+mod survey_schedule;
 mod task;
 mod task_table;
 
@@ -24,15 +25,18 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use crate::policy::cleaning::{MIN_SCORE_RATIO, compute_max_task_count, compute_task_count};
 use crate::policy::rebalance::select_move;
 use crate::policy::repair::{ColumnFaults, Repair, select_repair};
-use crate::policy::survey::{Survey, SurveyInput};
+use crate::policy::survey::{Survey, SurveyBuilder, SurveyInput};
 use crate::policy::topology::Topology;
 use crate::worker::retry_lost_blocks;
+use survey_schedule::SurveyRecord;
 use task_table::{Subject, TaskKind, TaskTable};
 
-const BUSY_SURVEY_INTERVAL: Duration = Duration::from_millis(20);
-const IDLE_SURVEY_INTERVAL: Duration = Duration::from_millis(100);
-/// Spaces the surveys of a large table, whose tasks are long too, to about 1% of a core.
-const SURVEY_INTERVAL_PER_SEGMENT: Duration = Duration::from_micros(10);
+const BUSY_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Bounds the busy planners' requests to the map leader, to 3,200 a second in all.
+const FETCH_INTERVAL_PER_SHARD: Duration = Duration::from_micros(312);
+/// A survey yields to requests after this many segments.
+const SURVEY_BATCH_LENGTH: usize = 512;
 /// A shard is idle after this long without a commit by a mount.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A node that is down for this long makes the repair of unprotected segments start.
@@ -79,6 +83,8 @@ pub struct Planner {
     /// The map version and the overdue nodes from which `topology` was built.
     topology_inputs: (u64, BTreeSet<NodeId>),
     survey: Survey,
+    /// `None` if `topology` has changed since the survey.
+    survey_record: Option<SurveyRecord<[bool; 3]>>,
     /// Where the next search for a column to move starts.
     move_cursor: SegmentId,
     fragmented_inodes: VecDeque<InodeId>,
@@ -107,6 +113,7 @@ impl Planner {
             tasks: TaskTable::default(),
             throttled_tasks: BTreeMap::new(),
             survey: Survey::default(),
+            survey_record: None,
             move_cursor: SegmentId(0),
             fragmented_inodes: VecDeque::new(),
             down_times: BTreeMap::new(),
@@ -120,16 +127,20 @@ impl Planner {
         loop {
             let is_busy = !self.is_idle() || !self.tasks.is_empty();
             let (usage, interval) = match is_busy {
-                true => (self.cluster.fetch_usage().await, BUSY_SURVEY_INTERVAL),
-                false => (self.cluster.get_usage(), IDLE_SURVEY_INTERVAL),
+                true => (
+                    self.cluster.fetch_usage().await,
+                    BUSY_POLL_INTERVAL.max(FETCH_INTERVAL_PER_SHARD * self.count_shards() as u32),
+                ),
+                false => (self.cluster.get_usage(), IDLE_POLL_INTERVAL),
             };
             self.usage = usage;
-            let segment_count = self.survey_segments();
+            self.update_inputs();
+            self.survey_segments().await;
+            self.publish_report();
             self.preempt_throttled_tasks();
             self.survey_fragmented_files();
             self.start_moves();
-            let deadline =
-                Instant::now() + interval.max(SURVEY_INTERVAL_PER_SEGMENT * segment_count);
+            let deadline = Instant::now() + interval;
             loop {
                 self.start_tasks();
                 tokio::select! {
@@ -152,8 +163,7 @@ impl Planner {
             .saturating_sub(usage.writable_segment_count)
     }
 
-    /// Replaces the queues and the report. Returns the size of the segment table.
-    fn survey_segments(&mut self) -> u32 {
+    fn update_inputs(&mut self) {
         let map = self.cluster.get_map();
         let down_nodes = map
             .nodes
@@ -178,6 +188,7 @@ impl Planner {
         if inputs != self.topology_inputs {
             self.topology = Topology::new(&map, &inputs.1);
             self.topology_inputs = inputs;
+            self.survey_record = None;
         }
         self.topology.record_usage(&self.usage);
 
@@ -186,9 +197,13 @@ impl Planner {
         self.cleaner_progress
             .set_value((self.get_deficit() > 0).then_some(copied_bytes));
         self.written_bytes
-            .set_value(self.leader.get_report().user_bytes_written);
+            .set_value(self.leader.get_load_report().user_bytes_written);
         self.tasks.expire_records();
-        let segments = self.leader.get_segments();
+    }
+
+    /// Replaces the queues if they are outdated.
+    async fn survey_segments(&mut self) {
+        let (map, shards) = (self.cluster.get_map(), &self.usage.shards);
         let input = SurveyInput {
             topology: &self.topology,
             wall_time: self.cluster.environment().get_wall_time().into(),
@@ -205,14 +220,35 @@ impl Planner {
             idle_segments: self.leader.list_idle_segments(),
             get_history: &|segment| self.tasks.get_history(Subject::Segment(segment)),
         };
-        self.survey = Survey::new(segments.values().map(|segment| &**segment), &input);
+        let record = SurveyRecord {
+            segments: self.leader.get_segments(),
+            inputs: [
+                input.has_writable_segment,
+                input.is_space_scarce,
+                input.has_faulty_node,
+            ],
+            time: Instant::now(),
+        };
+        if (self.survey_record.as_ref()).is_some_and(|previous| !previous.is_outdated(&record)) {
+            return;
+        }
+        let mut builder = SurveyBuilder::default();
+        for (count, segment) in (1..).zip(record.segments.values()) {
+            builder.add_segment(segment, &input);
+            if count % SURVEY_BATCH_LENGTH == 0 {
+                tokio::task::yield_now().await;
+            }
+        }
+        (self.survey, self.survey_record) = (builder.finish_survey(&input), Some(record));
+    }
+
+    fn publish_report(&mut self) {
         self.survey.report.cleaning_task_count = self.tasks.count_tasks(TaskKind::Cleaning) as u64;
         let reset_count = self
             .leader
             .count_pending_resets(|drive| !self.topology.is_faulty(drive));
         self.survey.report.pending_reset_count = (reset_count / MAX_DATA_COLUMN_COUNT) as u64;
         *self.report.lock() = self.survey.report.clone();
-        segments.len() as u32
     }
 
     /// Ends each throttled task whose segment now needs an urgent repair, which it would block.
@@ -438,7 +474,7 @@ impl Planner {
             && let Some(node) = self.select_worker()
         {
             let preemption = self.create_preemption(segment, class == IoClass::Repair);
-            let free_bytes = (self.usage.capacity_bytes).saturating_sub(self.usage.live_bytes());
+            let free_bytes = (self.usage.capacity_bytes).saturating_sub(self.usage.live_bytes);
             let free_count = free_bytes / self.get_segment_bytes() / self.count_shards() as u64;
             let cluster = self.cluster.clone();
             let task = task::clean_segment(cluster, node, row, free_count, class, preemption);

@@ -36,7 +36,7 @@ pub struct SurveyInput<'a> {
     pub is_idle: bool,
     /// The open segments that no writer is using.
     pub idle_segments: BTreeSet<SegmentId>,
-    pub get_history: &'a dyn Fn(SegmentId) -> TaskHistory,
+    pub get_history: &'a (dyn Fn(SegmentId) -> TaskHistory + Sync),
 }
 
 #[derive(Clone, Copy, Default)]
@@ -61,24 +61,32 @@ pub struct Survey {
     pub loss_retries: VecDeque<SegmentId>,
 }
 
-impl Survey {
-    pub fn new<'a>(segments: impl Iterator<Item = &'a Segment>, input: &SurveyInput) -> Self {
-        let mut survey = Self::default();
-        let mut candidates = Candidates::default();
-        for segment in segments {
-            let faults = ColumnFaults::new(segment, input.topology);
-            let history = (input.get_history)(segment.layout.id);
-            if faults != ColumnFaults::default() {
-                survey.add_faulty_segment(segment, faults, history, input);
-            }
-            if !faults.is_unreadable() && !faults.is_pinned {
-                candidates.add_segment(segment, history, input);
-            }
+#[derive(Default)]
+pub struct SurveyBuilder {
+    survey: Survey,
+    candidates: Candidates,
+}
+
+impl SurveyBuilder {
+    pub fn add_segment(&mut self, segment: &Segment, input: &SurveyInput) {
+        let faults = ColumnFaults::new(segment, input.topology);
+        let history = (input.get_history)(segment.layout.id);
+        if faults != ColumnFaults::default() {
+            self.survey
+                .add_faulty_segment(segment, faults, history, input);
         }
-        candidates.fill_queues(&mut survey, input);
-        survey
+        if !faults.is_unreadable() && !faults.is_pinned {
+            self.candidates.add_segment(segment, history, input);
+        }
     }
 
+    pub fn finish_survey(mut self, input: &SurveyInput) -> Survey {
+        self.candidates.fill_queues(&mut self.survey, input);
+        self.survey
+    }
+}
+
+impl Survey {
     fn add_faulty_segment(
         &mut self,
         segment: &Segment,
@@ -299,7 +307,11 @@ mod tests {
             get_history: &|_| TaskHistory::default(),
         };
         adjust(&mut input);
-        Survey::new(segments.iter(), &input)
+        let mut builder = SurveyBuilder::default();
+        for segment in segments {
+            builder.add_segment(segment, &input);
+        }
+        builder.finish_survey(&input)
     }
 
     fn list_victims(survey: &Survey) -> Vec<u64> {

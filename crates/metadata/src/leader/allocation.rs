@@ -11,7 +11,7 @@ use shinglefs_protocol::grant::{GrantStripe, GrantedStripe, ReportGrants, Reserv
 use shinglefs_protocol::maintenance::SealSegment;
 use shinglefs_protocol::segment::{SegmentLayout, SegmentState};
 use shinglefs_protocol::{DriveId, Error, Result, SegmentId, SessionId};
-use tokio::sync::oneshot;
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep};
 
 use super::ShardLeader;
@@ -21,9 +21,31 @@ use crate::state::Action;
 /// About the time that a drive takes for one cell.
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
 
+pub(super) type AllocatorChange = Box<dyn FnOnce(&mut Allocator) + Send>;
+
 impl ShardLeader {
+    /// Queues `change` for the next batch. The queue is bounded by the requests and tasks in progress.
+    fn change_allocator(&self, change: impl FnOnce(&mut Allocator) + Send + 'static) {
+        // It fails only after the end of the term.
+        let _ = self.allocator_changes.send(Box::new(change));
+    }
+
+    pub(super) async fn run_allocator_changes(
+        self: Arc<Self>,
+        mut receiver: mpsc::UnboundedReceiver<AllocatorChange>,
+    ) {
+        let mut changes = Vec::new();
+        while receiver.recv_many(&mut changes, usize::MAX).await > 0 {
+            self.apply_allocator_change(|allocator| {
+                changes.drain(..).for_each(|change| change(allocator))
+            });
+            // The handlers that are ready then form one batch.
+            tokio::task::yield_now().await;
+        }
+    }
+
     /// Runs `change` on the current inputs, and starts the tasks that it causes.
-    fn change_allocator(self: &Arc<Self>, change: impl FnOnce(&mut Allocator)) {
+    fn apply_allocator_change(self: &Arc<Self>, change: impl FnOnce(&mut Allocator)) {
         let mut allocator = self.allocator.lock();
         allocator.set_inputs(
             self.cluster.get_map(),
@@ -31,7 +53,7 @@ impl ShardLeader {
             Instant::now(),
         );
         change(&mut allocator);
-        for task in allocator.take_tasks() {
+        for task in allocator.dispatch_requests() {
             match task {
                 Task::Open(task) => self.spawn_in_term(self.clone().open_segment(task)),
                 Task::Fence(task) => self.spawn_in_term(self.clone().fence_segment(task)),
@@ -42,7 +64,9 @@ impl ShardLeader {
     }
 
     pub(super) fn advance_allocator(self: &Arc<Self>) {
-        self.change_allocator(|allocator| self.group.read(|state| allocator.advance_time(state)));
+        self.apply_allocator_change(|allocator| {
+            self.group.read(|state| allocator.advance_time(state))
+        });
     }
 
     pub(super) async fn run_allocator(self: Arc<Self>) {
@@ -84,20 +108,22 @@ impl ShardLeader {
     }
 
     pub(crate) async fn report_grants(self: Arc<Self>, request: ReportGrants) -> Result<()> {
-        self.change_allocator(|allocator| allocator.record_events(request.stream, request.events));
+        self.change_allocator(move |allocator| {
+            allocator.record_events(request.stream, request.events)
+        });
         Ok(())
     }
 
     /// A deposed leader's answer only wastes a write, because its successor fences each segment first.
-    async fn queue_request<T>(
+    async fn queue_request<T: Send + 'static>(
         self: Arc<Self>,
         session: SessionId,
-        enqueue: impl FnOnce(&mut Allocator, Reply<T>),
+        enqueue: impl FnOnce(&mut Allocator, Reply<T>) + Send + 'static,
     ) -> Result<T> {
         self.confirm_leadership().await?;
         self.group.read(|state| state.get_mount_id(session))?;
         let (reply, receiver) = oneshot::channel();
-        self.change_allocator(|allocator| enqueue(allocator, reply));
+        self.change_allocator(move |allocator| enqueue(allocator, reply));
         receiver.await.unwrap_or_else(|_| {
             let reason = "a duplicate has replaced this request".to_owned();
             Err(Error::Unavailable { reason })
@@ -107,7 +133,7 @@ impl ShardLeader {
     async fn open_segment(self: Arc<Self>, task: OpenTask) {
         let result = self.create_segment(&task).await;
         tracing::debug!(shard = %self.shard, stream = ?task.stream, ?result, "opened a segment");
-        self.change_allocator(|allocator| allocator.finish_open(task, result));
+        self.change_allocator(move |allocator| allocator.finish_open(task, result));
     }
 
     async fn create_segment(
@@ -177,7 +203,7 @@ impl ShardLeader {
         };
         let results = join_all(task.layout.columns.clone().into_iter().map(fence_zone)).await;
         tracing::debug!(segment = %task.layout.id, ?results, "fenced a segment");
-        self.change_allocator(|allocator| allocator.finish_fence(task, results));
+        self.change_allocator(move |allocator| allocator.finish_fence(task, results));
     }
 
     async fn finish_zones(self: Arc<Self>, layout: SegmentLayout) -> Vec<Result<()>> {

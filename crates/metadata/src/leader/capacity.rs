@@ -40,7 +40,7 @@ impl RequestRate {
 
 impl ShardLeader {
     /// Returns the report without the parts that need a lock on soft state.
-    pub(super) fn get_load_report(&self) -> ShardReport {
+    pub fn get_load_report(&self) -> ShardReport {
         let report = self.group.read(ShardState::get_report);
         ShardReport {
             is_full: report.memory_bytes >= self.get_memory_cap_bytes(),

@@ -165,7 +165,7 @@ impl HandleTable {
 
     /// Lists the `orphans` that only silent sessions may have open.
     pub fn list_unused_orphans(&self, orphans: &OrdSet<InodeId>) -> impl Iterator<Item = InodeId> {
-        let sessions = self.sessions.values();
+        let sessions = self.sessions.values().take_while(|_| !orphans.is_empty());
         let silent_sessions =
             Vec::from_iter(sessions.filter(|session| session.idle_time > SILENCE_TIMEOUT));
         orphans.iter().copied().filter(move |inode| {

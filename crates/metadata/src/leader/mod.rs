@@ -44,7 +44,7 @@ use shinglefs_protocol::{
     AllocationId, Error, GroupId, InodeId, Result, SegmentId, SessionId, ShardId, codec,
 };
 use shinglefs_replication::Group;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::{Notify, Semaphore, mpsc};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
@@ -108,6 +108,7 @@ pub struct ShardLeader {
     segment_mutex: KeyedMutex<SegmentId>,
     /// Locked before the replicated state is read, and never together with `soft_state`.
     allocator: Mutex<Allocator>,
+    allocator_changes: mpsc::UnboundedSender<allocation::AllocatorChange>,
     move_permits: Semaphore,
     /// Nothing else is locked while this is.
     inode_placer: Mutex<InodePlacer>,
@@ -176,6 +177,7 @@ impl ShardLeader {
                 Instant::now(),
             )
         });
+        let (allocator_changes, change_receiver) = mpsc::unbounded_channel();
         let leader = Arc::new(Self {
             shard,
             term,
@@ -196,9 +198,11 @@ impl ShardLeader {
             name_mutex: KeyedMutex::default(),
             segment_mutex: KeyedMutex::default(),
             allocator: Mutex::new(allocator),
+            allocator_changes,
             move_permits: Semaphore::new(MAX_PENDING_MOVE_COUNT),
         });
         leader.start_background_tasks();
+        leader.spawn_in_term(leader.clone().run_allocator_changes(change_receiver));
         leader
     }
 

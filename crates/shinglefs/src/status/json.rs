@@ -93,7 +93,7 @@ pub fn encode_status(status: &ClusterStatus) -> Value {
         "empty_zone_count": sum_readable_drives(status, |report| report.empty_zone_count),
         "capacity_bytes": usage.capacity_bytes,
         "available_bytes": usage.available_bytes(),
-        "live_bytes": usage.live_bytes(),
+        "live_bytes": usage.live_bytes,
         "lost_bytes": usage.sum_shards(|shard| shard.lost_bytes),
         "live_raw_bytes": usage.sum_shards(|shard| shard.live_raw_bytes),
         "inode_count": usage.sum_shards(|shard| shard.inode_count),

@@ -28,7 +28,7 @@ pub fn format_status(status: &ClusterStatus, repair_bytes_per_second: Option<f64
         .filter(|node| node.liveness == NodeLiveness::Up)
         .count();
     let readable_count = sum_readable_drives(status, |_| 1);
-    let live_bytes = usage.live_bytes();
+    let live_bytes = usage.live_bytes;
     let mut lines = vec![
         format!("Health    {health}"),
         format!("Nodes     {up_count} of {} up", map.nodes.len()),

@@ -12,6 +12,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::InodeId;
+use shinglefs_protocol::cluster::{ClusterStatus, GetClusterStatus};
 use shinglefs_zone::DeviceGeometry;
 use tracing::Level;
 
@@ -74,8 +75,7 @@ pub fn run_liveness_seed(seed: u64, log_level: Option<Level>) -> Outcome {
 }
 
 async fn log_usage(cluster: ClusterClient) {
-    loop {
-        let usage = cluster.fetch_usage().await;
+    while let Ok(ClusterStatus { usage, .. }) = cluster.call_map_leader(&GetClusterStatus).await {
         let empty_zones =
             (usage.nodes.iter()).map(|(node, space)| (node.0, space.empty_zone_count));
         tracing::info!(

@@ -143,7 +143,7 @@ fn writes_resume_when_all_empty_zones_are_on_two_nodes() {
     FAULTY_NODES
         .into_iter()
         .for_each(|node| cluster.set_paused(node, false));
-    let usage = cluster.run_on_client(0, async |client| client.cluster().fetch_usage().await);
+    let usage = cluster.run_on_admin(async |auditor| auditor.get_status().await.usage);
     let nodes_with_zones = usage
         .nodes
         .values()

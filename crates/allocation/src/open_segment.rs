@@ -179,6 +179,7 @@ impl OpenSegment {
             layout: self.layout.clone(),
             epoch: self.epoch,
             address,
+            has_waited_for_space: false,
         }
     }
 

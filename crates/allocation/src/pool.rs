@@ -29,6 +29,7 @@ const NO_SPACE_REPORT_DURATION: Duration = Duration::from_secs(10);
 struct Waiter {
     request: GrantStripe,
     arrival_time: Instant,
+    has_lacked_space: bool,
     reply: Reply<GrantedStripe>,
 }
 
@@ -103,6 +104,7 @@ impl Pool {
             Waiter {
                 request,
                 arrival_time: now,
+                has_lacked_space: false,
                 reply,
             },
         );
@@ -321,9 +323,16 @@ impl Pool {
             }
             has_granted |= stripe.is_some();
             let Some(result) = stripe
-                .map(Ok)
+                .map(|stripe| {
+                    Ok(GrantedStripe {
+                        has_waited_for_space: waiter.has_lacked_space,
+                        ..stripe
+                    })
+                })
                 .or_else(|| self.find_timeout(waiter, is_full, context).map(Err))
             else {
+                self.waiters[index].has_lacked_space |=
+                    is_full || !is_admitted || self.refusal.is_some();
                 index += 1;
                 continue;
             };

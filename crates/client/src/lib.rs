@@ -3,6 +3,7 @@
 //! The caller checks permissions. Every operation retries transient failures without limit, and is
 //! cancelled by dropping its future; a cancelled mutation may still take effect.
 
+mod activity;
 mod attributes;
 mod byte_cache;
 mod directory;
@@ -25,6 +26,7 @@ use shinglefs_protocol::{InodeId, Result};
 use shinglefs_segment::{SegmentReader, SegmentWriter};
 use shinglefs_session::{Leases, Sessions};
 
+pub use activity::{ActivityRecorder, CompletedFlush};
 pub use directory::Directory;
 pub use file::{Access, File};
 pub use mapped_pages::{PAGE_BYTES, RangeChange, WriteBack};
@@ -85,6 +87,7 @@ pub struct Client {
 
 struct ClientState {
     config: ClientConfig,
+    activity: ActivityRecorder,
     cluster: ClusterClient,
     sessions: Sessions,
     pipeline: WritePipeline,
@@ -106,6 +109,7 @@ impl Client {
         let cell_bytes = cluster.get_map().parameters.max_cell_payload_bytes();
         let state = ClientState {
             config,
+            activity: ActivityRecorder::new(cluster.clone(), writer.waits().clone()),
             pipeline: WritePipeline::new(writer, sessions.clone(), config.write_buffer_bytes),
             reader: SegmentReader::new(cluster.clone()),
             prefetch_cache: Mutex::new(PrefetchCache::new(
@@ -128,6 +132,14 @@ impl Client {
 
     pub fn cluster(&self) -> &ClusterClient {
         &self.state.cluster
+    }
+
+    pub fn activity(&self) -> &ActivityRecorder {
+        &self.state.activity
+    }
+
+    pub fn mount_id(&self) -> u64 {
+        self.state.sessions.mount_id()
     }
 
     fn leases(&self) -> &Leases {

@@ -4,6 +4,7 @@
 //! docs/cluster.md describes the rules.
 
 mod bootstrap;
+mod bursts;
 mod client;
 mod column_placer;
 mod config;
@@ -17,6 +18,7 @@ mod state;
 mod writable_nodes;
 
 pub use bootstrap::create_cluster;
+pub use bursts::BurstTable;
 pub use client::ClusterClient;
 pub use column_placer::ColumnPlacer;
 pub use config::ClusterConfig;

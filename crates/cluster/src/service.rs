@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use shinglefs_environment::Environment;
+use shinglefs_protocol::activity::{GetActivitySummary, ListMounts, ReportActivity};
 use shinglefs_protocol::cluster::{
     ChangeCluster, ClusterMap, FindLeader, GetClusterStatus, LeaderHint, PlaceColumn,
 };
@@ -200,6 +201,15 @@ impl ClusterService {
         });
         self.add_route(router, |context, request: GetClusterUsage| {
             context.with_monitor(|monitor, now| monitor.get_usage_update(request.known_tables, now))
+        });
+        self.add_route(router, |context, report: ReportActivity| {
+            context.with_monitor(|monitor, now| Ok(monitor.mounts.record_report(report, now)))
+        });
+        self.add_route(router, |context, ListMounts { after_mount_id }| {
+            context.with_monitor(|monitor, now| Ok(monitor.mounts.list_mounts(after_mount_id, now)))
+        });
+        self.add_route(router, |context, _: GetActivitySummary| {
+            context.with_monitor(|monitor, now| Ok(monitor.mounts.get_summary(now)))
         });
         self.add_route(router, |context, _: GetClusterStatus| {
             context.with_monitor(|monitor, now| monitor.get_status(now))

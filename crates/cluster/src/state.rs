@@ -16,6 +16,9 @@ use shinglefs_replication::{Member, StateMachine};
 
 use crate::messages::{InitializeMap, NodeIdentity};
 
+/// Every process receives the list. Changing this changes the effect of stored commands.
+const MAX_EVICTED_MOUNT_COUNT: usize = 1024;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum MapChange {
     Initialize(InitializeMap),
@@ -107,6 +110,11 @@ impl MapState {
             }
             MapChange::Administer(AdminAction::RevokeCertificate(serial)) => {
                 map.revoked_serials.insert(serial);
+            }
+            MapChange::Administer(AdminAction::EvictMount(mount_id)) => {
+                map.evicted_mounts.retain(|other_id| *other_id != mount_id);
+                map.evicted_mounts.insert(0, mount_id);
+                map.evicted_mounts.truncate(MAX_EVICTED_MOUNT_COUNT);
             }
         }
     }

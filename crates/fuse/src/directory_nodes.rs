@@ -3,18 +3,23 @@
 //! The kernel allows one dentry per directory node. If a lookup returns a known node under another
 //! parent, it moves the old dentry, and fails with `ESTALE` if any cross-directory rename is in
 //! progress on the mount, including the caller's own. So a directory that another mount has moved
-//! gets an alias: a new node id for the same inode. Every other node id is the inode id.
+//! gets an alias: a new node id for the same inode. The mount's root has the id 1, and every other
+//! node id is the inode id.
 //!
 //! Invariant: each node is returned under one parent only, until a rename on this mount moves it.
 //! The table holds only nodes that the kernel has not forgotten.
 
+use std::ffi::OsStr;
 use std::hash::BuildHasher;
+use std::os::unix::ffi::OsStrExt;
 
 use bytes::Bytes;
 use fuser::INodeNo;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use shinglefs_protocol::InodeId;
 use shinglefs_protocol::file::{Attributes, FileKind};
+
+use crate::MountRoot;
 
 /// The highest bit of an inode's sequence number, which no shard reaches.
 const ALIAS_BIT: u64 = 1 << 51;
@@ -37,6 +42,7 @@ struct Node {
 
 #[derive(Default)]
 pub struct DirectoryNodes {
+    root: MountRoot,
     nodes: FxHashMap<INodeNo, Node>,
     ids_by_inode: FxHashMap<InodeId, Vec<INodeNo>>,
     ids_by_location: FxHashMap<Location, INodeNo>,
@@ -49,17 +55,27 @@ fn allocate_alias(alias_count: &mut u64) -> INodeNo {
 }
 
 impl DirectoryNodes {
+    pub fn new(root: MountRoot) -> Self {
+        Self {
+            root,
+            ..Self::default()
+        }
+    }
+
     /// The alias of a file stands for no inode here. So a request that would open or resize the file
     /// through it gets `ESTALE`, and the kernel resolves the path again.
     pub fn get_inode(&self, id: INodeNo) -> InodeId {
         let inode = self.resolve_alias(id);
-        match self.ids_by_inode.contains_key(&inode) {
+        match id == INodeNo::ROOT || self.ids_by_inode.contains_key(&inode) {
             true => inode,
             false => InodeId(id.0),
         }
     }
 
     pub fn resolve_alias(&self, id: INodeNo) -> InodeId {
+        if id == INodeNo::ROOT {
+            return self.root.inode;
+        }
         self.nodes
             .get(&id)
             .map_or(InodeId(id.0), |node| node.attributes.inode)
@@ -68,7 +84,7 @@ impl DirectoryNodes {
     /// The kernel must not cache an aliased directory, because a change through one node does not
     /// invalidate the others.
     pub fn has_alias(&self, inode: InodeId) -> bool {
-        (self.ids_by_inode.get(&inode)).is_some_and(|ids| ids[..] != [INodeNo(inode.0)])
+        (self.ids_by_inode.get(&inode)).is_some_and(|ids| ids[..] != [self.root.get_node(inode)])
     }
 
     /// Counts one lookup that found `inode` at `location`, and returns the node id for the reply.
@@ -140,7 +156,7 @@ impl DirectoryNodes {
     /// Whether `directory` is `ancestor` or below it, if the kernel has exactly one path to it.
     pub fn is_within(&self, mut directory: InodeId, ancestor: InodeId) -> Option<bool> {
         for _ in 0..=self.nodes.len() {
-            if directory == ancestor || directory == InodeId::ROOT {
+            if directory == ancestor || directory == self.root.inode {
                 return Some(directory == ancestor);
             }
             let [id] = self.ids_by_inode.get(&directory)?[..] else {
@@ -149,6 +165,30 @@ impl DirectoryNodes {
             directory = self.get_inode(self.nodes[&id].location.0);
         }
         None
+    }
+
+    /// Returns the path at which the kernel last found `directory`. An unknown part is `...`.
+    pub fn format_path(&self, directory: InodeId) -> String {
+        let ids = self.ids_by_inode.get(&directory);
+        let mut id = ids
+            .and_then(|ids| ids.last().copied())
+            .unwrap_or(self.root.get_node(directory));
+        let mut names = Vec::new();
+        while let Some(node) = self
+            .nodes
+            .get(&id)
+            .filter(|_| names.len() < self.nodes.len())
+        {
+            names.push(OsStr::from_bytes(&node.location.1));
+            id = node.location.0;
+        }
+        let mut path = if id == INodeNo::ROOT {
+            self.root.path.clone()
+        } else {
+            "...".into()
+        };
+        path.extend(names.into_iter().rev());
+        path.display().to_string()
     }
 
     /// Returns the directory that the kernel holds at `location`.

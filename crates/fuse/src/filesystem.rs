@@ -17,8 +17,10 @@ use fuser::{
 use rustix::fs::OFlags;
 use shinglefs_client::SeekTarget;
 use shinglefs_protocol::InodeId;
+use shinglefs_protocol::activity::Operation;
 use shinglefs_protocol::file::{Attributes, FileLock, RemoveEntry, RenameMode};
 
+use crate::accounting::Call;
 use crate::attributes::AttributeChange;
 use crate::capabilities::{KernelFeatures, request_capabilities};
 use crate::convert::{
@@ -47,11 +49,15 @@ pub struct FuseFilesystem {
 }
 
 /// Runs `$operation`, an expression that may await and use `?`, for a request on `$node`. Then calls
-/// `$respond` with `$reply` and the value, or sends the error.
+/// `$respond` with `$reply` and the value, or sends the error. `$count_bytes` returns the bytes that
+/// the value stands for.
 macro_rules! dispatch {
-    (($self:ident, $request:ident, $kind:expr, $node:expr, $reply:ident), |$services:ident| $operation:expr, $respond:expr) => {{
+    ($context:tt, $call:expr, |$services:ident| $operation:expr, $respond:expr) => {
+        dispatch!($context, $call, |$services| $operation, $respond, |_| 0)
+    };
+    (($self:ident, $request:ident, $kind:expr, $node:expr, $reply:ident), $call:expr, |$services:ident| $operation:expr, $respond:expr, $count_bytes:expr) => {{
         let $services = $self.get_services().clone();
-        let entries = $services.entries.clone();
+        let (entries, call) = ($services.entries.clone(), $call);
         $self.get_services().dispatcher.run_request(
             $request.request_id(),
             $request.pid(),
@@ -61,8 +67,13 @@ macro_rules! dispatch {
                 RequestResult::Ok(value)
             },
             move |result| match result {
-                Ok(value) => $respond($reply, value),
+                Ok(value) => {
+                    let transferred_bytes = $count_bytes(&value);
+                    $respond($reply, value);
+                    call.record_reply(&entries.client, transferred_bytes);
+                }
                 Err(error) => {
+                    call.record_reply(&entries.client, 0);
                     if error.0 == Errno::ESTALE {
                         entries.expect_retry($node);
                     }
@@ -102,6 +113,7 @@ impl FuseFilesystem {
         );
         dispatch!(
             (self, request, Mutation, parent, reply),
+            Call::start(request, Operation::Create),
             |services| services
                 .entries
                 .create_entry(parent, new_inode, content)
@@ -121,6 +133,7 @@ impl FuseFilesystem {
         };
         dispatch!(
             (self, request, Mutation, parent, reply),
+            Call::start(request, Operation::Remove),
             |services| services
                 .client
                 .remove_entry(removal)
@@ -137,6 +150,7 @@ impl FuseFilesystem {
         let (name, value) = (to_bytes(name), value.map(Bytes::copy_from_slice));
         dispatch!(
             (self, request, Mutation, node, reply),
+            Call::start(request, Operation::Other),
             |services| Xattrs::new(&services.client, &services.nodes, node)
                 .set_value(name, value, flags)
                 .await?,
@@ -151,6 +165,7 @@ impl FuseFilesystem {
         let (open, id) = (find_file!(self, handle, reply), request.request_id());
         dispatch!(
             (self, request, Repeatable, node, reply),
+            Call::start(request, Operation::Lock),
             |services| set_lock(
                 &open,
                 lock,
@@ -178,6 +193,7 @@ impl Filesystem for FuseFilesystem {
         let (thread_id, location) = (request.pid(), (parent, to_bytes(name)));
         dispatch!(
             (self, request, Repeatable, parent, reply),
+            Call::start(request, Operation::Lookup),
             |services| services.entries.look_up_entry(thread_id, location).await?,
             send_entry
         );
@@ -191,6 +207,7 @@ impl Filesystem for FuseFilesystem {
         self.get_services().entries.record_node_use(node);
         dispatch!(
             (self, request, Repeatable, node, reply),
+            Call::start(request, Operation::Stat),
             |services| services.attributes.get_attributes(node).await?,
             send_attributes
         );
@@ -217,6 +234,7 @@ impl Filesystem for FuseFilesystem {
         };
         dispatch!(
             (self, request, Mutation, node, reply),
+            Call::start(request, Operation::Other),
             |services| {
                 if let Some(open) = truncated_file {
                     open.check_truncation(&services.client).await?;
@@ -230,6 +248,7 @@ impl Filesystem for FuseFilesystem {
     fn readlink(&self, request: &Request, node: INodeNo, reply: ReplyData) {
         dispatch!(
             (self, request, Repeatable, node, reply),
+            Call::start(request, Operation::Other),
             |services| vec![
                 services
                     .client
@@ -300,6 +319,7 @@ impl Filesystem for FuseFilesystem {
         let target = (target_parent, to_bytes(target_name));
         dispatch!(
             (self, request, Mutation, source_parent, reply),
+            Call::start(request, Operation::Rename),
             |services| services
                 .publisher
                 .rename_entry(source, target, mode)
@@ -314,6 +334,7 @@ impl Filesystem for FuseFilesystem {
         let location = (parent, to_bytes(name));
         dispatch!(
             (self, request, Mutation, node, reply),
+            Call::start(request, Operation::Create),
             |services| services.publisher.create_link(node, location).await?,
             send_entry
         );
@@ -323,6 +344,7 @@ impl Filesystem for FuseFilesystem {
         let respond = |reply: ReplyOpen, (handle, flags)| reply.opened(handle, flags);
         dispatch!(
             (self, request, Repeatable, node, reply),
+            Call::start(request, Operation::Open),
             |services| services.files.open_file(InodeId(node.0), flags).await?,
             respond
         );
@@ -342,6 +364,7 @@ impl Filesystem for FuseFilesystem {
         let open = OpenRequest::new(request, flags, is_unprivileged);
         dispatch!(
             (self, request, Mutation, parent, reply),
+            Call::start(request, Operation::Create),
             |services| services.files.create_file(parent, new_inode, open).await?,
             send_created_file
         );
@@ -373,6 +396,7 @@ impl Filesystem for FuseFilesystem {
         };
         dispatch!(
             (self, request, Mutation, parent, reply),
+            Call::start(request, Operation::Create),
             |services| services.files.create_file(parent, new_inode, open).await?,
             respond
         );
@@ -390,11 +414,13 @@ impl Filesystem for FuseFilesystem {
         );
         dispatch!(
             (self, request, Repeatable, node, reply),
+            Call::start(request, Operation::Read),
             |services| match owner {
                 Some(_) => open.read_directly(range, services.kernel.features).await?,
                 None => open.fill_pages(range).await?,
             },
-            send_buffers
+            send_buffers,
+            |buffers: &Vec<Bytes>| buffers.iter().map(|buffer| buffer.len() as u64).sum()
         );
     }
 
@@ -405,8 +431,13 @@ impl Filesystem for FuseFilesystem {
         let (open, length_bytes) = (find_file!(self, handle, reply), data.len() as u32);
         let respond = move |reply: ReplyWrite, ()| reply.written(length_bytes);
         let Services {
-            writer, dispatcher, ..
+            client,
+            writer,
+            dispatcher,
+            ..
         } = &**self.get_services();
+        let call = Call::start(request, Operation::Write);
+        open.unflushed_writes.add_write(&call, length_bytes.into());
         let _context = dispatcher.runtime.enter();
         if write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
             let (write_back, data) = (
@@ -415,11 +446,13 @@ impl Filesystem for FuseFilesystem {
             );
             return dispatch!(
                 (self, request, Mutation, node, reply),
+                call,
                 |services| services
                     .writer
                     .write_back_pages(&open, write_back, offset, data)
                     .await?,
-                respond
+                respond,
+                |_| length_bytes.into()
             );
         }
         let is_unprivileged = write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID);
@@ -432,12 +465,15 @@ impl Filesystem for FuseFilesystem {
             caller: UnprivilegedCaller::from_request(request, is_unprivileged),
         };
         let Some(write) = writer.begin_write(&open, write, data) else {
-            return reply.written(length_bytes);
+            reply.written(length_bytes);
+            return call.record_reply(client, length_bytes.into());
         };
         dispatch!(
             (self, request, Mutation, node, reply),
+            call,
             |services| services.writer.finish_write(&open, write).await?,
-            respond
+            respond,
+            |_| length_bytes.into()
         );
     }
 
@@ -447,9 +483,13 @@ impl Filesystem for FuseFilesystem {
         reply: ReplyEmpty,
     ) {
         let open = find_file!(self, handle, reply);
+        let call = Call::start(request, Operation::Close);
         dispatch!(
             (self, request, Mutation, node, reply),
-            |services| open.flush_descriptor(owner).await?,
+            call,
+            |services| call
+                .record_flush(&services, &open, open.flush_descriptor(owner))
+                .await?,
             send_empty
         );
     }
@@ -475,9 +515,13 @@ impl Filesystem for FuseFilesystem {
         &self, request: &Request, node: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty,
     ) {
         let open = find_file!(self, handle, reply);
+        let call = Call::start(request, Operation::Fsync);
         dispatch!(
             (self, request, Repeatable, node, reply),
-            |services| open.sync_file(&services.lost_stores).await?,
+            call,
+            |services| call
+                .record_flush(&services, &open, open.sync_file(&services.lost_stores))
+                .await?,
             send_empty
         );
     }
@@ -485,6 +529,7 @@ impl Filesystem for FuseFilesystem {
     fn syncfs(&self, request: &Request, node: INodeNo, reply: ReplyEmpty) {
         dispatch!(
             (self, request, Repeatable, node, reply),
+            Call::start(request, Operation::Fsync),
             |services| services.client.flush_all().await?,
             send_empty
         );
@@ -494,6 +539,7 @@ impl Filesystem for FuseFilesystem {
         let respond = |reply: ReplyOpen, handle| reply.opened(handle, FopenFlags::empty());
         dispatch!(
             (self, request, Repeatable, node, reply),
+            Call::start(request, Operation::List),
             |services| services
                 .directories
                 .open_directory(node, services.nodes.get_inode(node))
@@ -511,6 +557,7 @@ impl Filesystem for FuseFilesystem {
         let respond = move |reply, listing| send_listing(reply, inode, after_cookie, listing);
         dispatch!(
             (self, request, Repeatable, node, reply),
+            Call::start(request, Operation::List),
             |services| services
                 .directories
                 .list_entries(handle, after_cookie, max_count)
@@ -534,6 +581,7 @@ impl Filesystem for FuseFilesystem {
     fn statfs(&self, request: &Request, node: INodeNo, reply: ReplyStatfs) {
         dispatch!(
             (self, request, Repeatable, node, reply),
+            Call::start(request, Operation::Other),
             |services| services.client.get_space_statistics().await,
             send_statistics
         );
@@ -564,6 +612,7 @@ impl Filesystem for FuseFilesystem {
         let respond = move |reply, value| send_xattr(reply, value, capacity_bytes);
         dispatch!(
             (self, request, Repeatable, node, reply),
+            Call::start(request, Operation::Other),
             |services| Xattrs::new(&services.client, &services.nodes, node)
                 .get_value(name)
                 .await?,
@@ -576,6 +625,7 @@ impl Filesystem for FuseFilesystem {
         let respond = move |reply, names| send_xattr(reply, names, capacity_bytes);
         dispatch!(
             (self, request, Repeatable, node, reply),
+            Call::start(request, Operation::Other),
             |services| Xattrs::new(&services.client, &services.nodes, node)
                 .list_names(is_root)
                 .await?,
@@ -591,6 +641,7 @@ impl Filesystem for FuseFilesystem {
         let lock = create_range_lock(owner, first_offset, last_offset, lock_type, 0);
         dispatch!(
             (self, request, Repeatable, node, reply),
+            Call::start(request, Operation::Lock),
             |services| open.file.find_lock_conflict(lock).await?,
             send_conflict
         );
@@ -625,6 +676,7 @@ impl Filesystem for FuseFilesystem {
         let caller = UnprivilegedCaller::from_request(request, request.uid() != Some(0));
         dispatch!(
             (self, request, Mutation, node, reply),
+            Call::start(request, Operation::Other),
             |services| services
                 .writer
                 .allocate_range(&open, range, flags, caller)
@@ -644,6 +696,7 @@ impl Filesystem for FuseFilesystem {
         };
         dispatch!(
             (self, request, Repeatable, node, reply),
+            Call::start(request, Operation::Other),
             |services| open.seek_file(offset, target).await?,
             ReplyLseek::offset
         );

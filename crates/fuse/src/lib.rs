@@ -5,6 +5,7 @@
 //! request and on the cluster: the mount waits for no other process, and asks only whether an
 //! interrupted caller is exiting.
 
+mod accounting;
 mod append_order;
 mod attributes;
 mod cache_state;
@@ -20,6 +21,7 @@ mod filesystem;
 mod kernel;
 mod locks;
 mod lost_stores;
+mod mount_root;
 mod nodes;
 mod open_file;
 mod page_cache;
@@ -51,6 +53,7 @@ use tokio::sync::SetOnce;
 
 use filesystem::FuseFilesystem;
 use kernel::Kernel;
+pub use mount_root::MountRoot;
 use request_barrier::RequestBarrier;
 use services::Services;
 
@@ -72,6 +75,7 @@ pub struct MountOptions {
     /// Whether setuid bits and device nodes take effect. Off, because whoever controls any mount
     /// can create them; turn it on if all hosts with a mount are trusted.
     pub is_privileged_content_allowed: bool,
+    pub root: MountRoot,
     pub is_read_only: bool,
     pub is_execution_denied: bool,
     /// The first field of the mount's line in `/proc/mounts`.
@@ -91,6 +95,7 @@ impl Default for MountOptions {
                 .unwrap_or("/var/tmp".into())
                 .into(),
             is_privileged_content_allowed: false,
+            root: MountRoot::default(),
             is_read_only: false,
             is_execution_denied: false,
             source: "shinglefs".into(),

@@ -12,6 +12,7 @@ use shinglefs_protocol::InodeId;
 use shinglefs_protocol::file::{Attributes, FileKind};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::MountRoot;
 use crate::convert::RequestResult;
 use crate::directory_nodes::{DirectoryNodes, Location, LocationHash, hash_location};
 use crate::kernel::Kernel;
@@ -52,9 +53,9 @@ pub struct Nodes {
 }
 
 impl Nodes {
-    pub fn new(client: Client, kernel: Arc<Kernel>) -> Self {
+    pub fn new(client: Client, kernel: Arc<Kernel>, root: MountRoot) -> Self {
         Self {
-            directories: RwLock::default(),
+            directories: RwLock::new(DirectoryNodes::new(root)),
             inodes: Mutex::default(),
             client,
             kernel,

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use fuser::{Errno, LockOwner};
 use shinglefs_client::{Access, Client, File, SeekTarget};
 
+use crate::accounting::UnflushedWrites;
 use crate::append_order::AppendOrder;
 use crate::cache_state::{HandleMode, REPLY_DELAY};
 use crate::capabilities::KernelFeatures;
@@ -21,6 +22,7 @@ pub struct OpenFile {
     pub cache: Arc<PageCache>,
     pub mode: HandleMode,
     pub append_order: AppendOrder,
+    pub unflushed_writes: UnflushedWrites,
     /// Whether a write has failed since the last truncation through this handle.
     pub has_failed_write: AtomicBool,
     /// The data version at the handle's open, or at its latest lock or refused truncation.
@@ -36,6 +38,7 @@ impl OpenFile {
             cache,
             mode,
             append_order: AppendOrder::default(),
+            unflushed_writes: UnflushedWrites::default(),
             has_failed_write: AtomicBool::new(false),
         }
     }

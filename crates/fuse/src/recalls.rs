@@ -4,17 +4,19 @@ use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::sync::Arc;
 
-use fuser::INodeNo;
 use shinglefs_client::{KernelRecall, RecallListener};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
+use crate::MountRoot;
 use crate::kernel::Kernel;
 
 /// Each occupies a thread while it waits for a directory's lock. Further names expire by their TTL.
 const MAX_CONCURRENT_NAME_COUNT: usize = 32;
 
-pub fn create_recall_listener(kernel: &Arc<Kernel>, runtime: Handle) -> RecallListener {
+pub fn create_recall_listener(
+    kernel: &Arc<Kernel>, root: MountRoot, runtime: Handle,
+) -> RecallListener {
     let (kernel, permits) = (
         Arc::downgrade(kernel),
         Arc::new(Semaphore::new(MAX_CONCURRENT_NAME_COUNT)),
@@ -22,7 +24,7 @@ pub fn create_recall_listener(kernel: &Arc<Kernel>, runtime: Handle) -> RecallLi
     Box::new(move |recall| match (kernel.upgrade(), recall) {
         (None, _) => {}
         (Some(kernel), KernelRecall::Attributes(directory)) => {
-            if let Err(error) = kernel.invalidate_attributes(INodeNo(directory.0)) {
+            if let Err(error) = kernel.invalidate_attributes(root.get_node(directory)) {
                 tracing::debug!(%directory, %error, "cannot invalidate recalled attributes");
             }
         }
@@ -37,6 +39,7 @@ pub fn create_recall_listener(kernel: &Arc<Kernel>, runtime: Handle) -> RecallLi
             let Ok(permit) = permits.clone().try_acquire_owned() else {
                 return;
             };
+            let parent = root.get_node(parent);
             runtime.spawn_blocking(move || {
                 std::thread::sleep(
                     start_time
@@ -46,7 +49,7 @@ pub fn create_recall_listener(kernel: &Arc<Kernel>, runtime: Handle) -> RecallLi
                 // An old kernel cannot expire a name, which then ends with its TTL.
                 if kernel
                     .notifier
-                    .expire_entry(INodeNo(parent.0), OsStr::from_bytes(&name))
+                    .expire_entry(parent, OsStr::from_bytes(&name))
                     .is_ok()
                 {
                     copy.cancel();

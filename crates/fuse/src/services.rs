@@ -37,8 +37,16 @@ impl Services {
     pub fn new(
         client: Client, kernel: Arc<Kernel>, options: &MountOptions, runtime: Handle,
     ) -> Self {
-        client.set_recall_listener(create_recall_listener(&kernel, runtime.clone()));
-        let nodes = Arc::new(Nodes::new(client.clone(), kernel.clone()));
+        client.set_recall_listener(create_recall_listener(
+            &kernel,
+            options.root.clone(),
+            runtime.clone(),
+        ));
+        let nodes = Arc::new(Nodes::new(
+            client.clone(),
+            kernel.clone(),
+            options.root.clone(),
+        ));
         let lost_stores = Arc::<LostStores>::default();
         let entries = Arc::new(Entries {
             client: client.clone(),

@@ -136,6 +136,7 @@ impl MetadataService {
         self.add_route(router, ShardLeader::open_session);
         self.add_route(router, ShardLeader::close_session);
         self.add_route(router, ShardLeader::renew_session);
+        self.add_route(router, ShardLeader::list_holders);
 
         self.add_route(router, ShardLeader::look_up);
         self.add_route(router, ShardLeader::get_attributes);

@@ -120,6 +120,9 @@ pub struct ClusterMap {
     /// The voters of the cluster map's own Raft group.
     #[serde(default)]
     pub map_voters: Vec<NodeId>,
+    /// The ids of the latest evicted mounts, which get no session.
+    #[serde(default)]
+    pub evicted_mounts: Vec<u64>,
 }
 
 /// A decode costs k reads, so at most one in this many parts of a large cluster is avoided.
@@ -462,6 +465,18 @@ pub struct ClusterStatus {
     pub drives: Vec<DriveReport>,
     /// The cluster map's group, then the shards.
     pub groups: Vec<GroupReport>,
+    pub metadata_drive_faults: BTreeMap<NodeId, MetadataDriveFault>,
+    /// The running or latest one since this map leader's election.
+    pub last_rebuild: Option<RebuildProgress>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RebuildProgress {
+    /// Column bytes that were rebuilt or moved.
+    pub rebuilt_bytes: u64,
+    pub duration_seconds: f64,
+    /// Since its end.
+    pub age_seconds: f64,
 }
 
 /// An operator's change. Repeating one has no further effect.
@@ -476,6 +491,8 @@ pub enum AdminAction {
     /// Forgets a failed or absent drive that holds no column.
     RemoveDrive(DriveId),
     RevokeCertificate(u64),
+    /// Ends the mount with this id, and its sessions.
+    EvictMount(u64),
 }
 
 /// Fails with `Error::InvalidRequest` and the reason if `action` is unsafe, in a dry run too.

@@ -43,6 +43,8 @@ pub struct GrantedStripe {
     pub layout: SegmentLayout,
     pub epoch: LeaseEpoch,
     pub address: StripeAddress,
+    /// Whether the request has waited for the cleaner.
+    pub has_waited_for_space: bool,
 }
 
 impl GrantedStripe {

@@ -2,6 +2,7 @@
 //!
 //! This crate does no I/O. `docs/format.md` has the rules that keep stored records readable.
 
+pub mod activity;
 pub mod cluster;
 pub mod cluster_update;
 pub mod codec;

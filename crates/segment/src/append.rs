@@ -8,6 +8,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use shinglefs_cluster::ClusterClient;
 use shinglefs_erasure::StripeEncoder;
+use shinglefs_protocol::activity::WaitCause;
 use shinglefs_protocol::cluster::DriveHealth;
 use shinglefs_protocol::drive::{AppendBlocks, IoClass};
 use shinglefs_protocol::grant::GrantedStripe;
@@ -67,6 +68,7 @@ pub(crate) async fn append_stripe(
         layout,
         epoch,
         address,
+        ..
     } = guard.stripe.clone();
     let first_block = address.first_block;
     let mut encoder = StripeEncoder::new(
@@ -102,6 +104,7 @@ pub(crate) async fn append_stripe(
         FuturesUnordered::from_iter(std::iter::zip(layout.columns, cells).map(append_cell));
     let (start_time, mut late, mut maps) = (Instant::now(), Some(late), cluster.watch_map());
     let mut late_time = start_time + GAP_LAG_FACTOR * max_lag;
+    let wait = guard.begin_drive_wait();
     let (drive, error) = loop {
         tokio::select! {
             biased;
@@ -113,6 +116,7 @@ pub(crate) async fn append_stripe(
                 }
                 Some((drive, Ok(_))) => {
                     outstanding.remove(&drive);
+                    wait.set_cause(WaitCause::Drive(*outstanding.first().unwrap_or(&drive)));
                     if outstanding.len() == PARITY_COLUMN_COUNT {
                         late_time = Instant::now() + start_time.elapsed().max(max_lag);
                     }

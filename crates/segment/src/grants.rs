@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use shinglefs_protocol::activity::WaitCause;
 use shinglefs_protocol::grant::{
     GrantEvent, GrantId, GrantStripe, GrantedStripe, ReportGrants, ReserveSpace,
 };
@@ -14,6 +15,8 @@ use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::{WaitGuard, WaitLog};
+
 /// An event that no other writer waits for is delayed this long, to travel with the next request.
 const REPORT_DELAY: Duration = Duration::from_millis(50);
 /// The pause after a refusal that the leader did not delay itself.
@@ -21,6 +24,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(50);
 
 pub(crate) struct GrantClient {
     sessions: Sessions,
+    waits: WaitLog,
     shard: ShardId,
     stream: Stream,
     /// Guards are also dropped on threads outside the runtime.
@@ -57,9 +61,15 @@ pub struct Reservation {
 }
 
 impl GrantClient {
-    pub(crate) fn new(sessions: Sessions, shard: ShardId, stream: Stream) -> Arc<Self> {
+    pub(crate) fn new(
+        sessions: Sessions,
+        waits: WaitLog,
+        shard: ShardId,
+        stream: Stream,
+    ) -> Arc<Self> {
         Arc::new(Self {
             sessions,
+            waits,
             shard,
             stream,
             runtime: Handle::current(),
@@ -92,6 +102,7 @@ impl GrantClient {
     ) -> Result<StripeGuard> {
         let Self { shard, stream, .. } = **self;
         let (id, mut is_logged) = (self.generate_id(), lagging_drives.is_some());
+        let wait = self.waits.begin_wait(shard, WaitCause::Shard(shard));
         loop {
             let session = self.sessions.wait_for_session(shard).await;
             let request = GrantStripe {
@@ -108,6 +119,9 @@ impl GrantClient {
             };
             let error = match self.sessions.cluster().call_shard(&request).await {
                 Ok(stripe) => {
+                    if stripe.has_waited_for_space {
+                        wait.set_cause(WaitCause::Space);
+                    }
                     let (client, final_event) = (self.clone(), GrantEvent::Failed(None));
                     return Ok(StripeGuard {
                         client,
@@ -119,6 +133,12 @@ impl GrantClient {
                 }
                 Err(error) => error,
             };
+            if matches!(
+                error,
+                Error::NoWritableSegment { .. } | Error::File(FileError::NoSpace)
+            ) {
+                wait.set_cause(WaitCause::Space);
+            }
             match &error {
                 Error::File(FileError::NoSpace) => {
                     self.state.lock().no_space_time = Some(Instant::now());
@@ -206,6 +226,11 @@ impl GrantClient {
 }
 
 impl StripeGuard {
+    pub(crate) fn begin_drive_wait(&self) -> WaitGuard {
+        let cause = WaitCause::Drive(self.stripe.layout.columns[0].drive);
+        self.client.waits.begin_wait(self.client.shard, cause)
+    }
+
     pub(crate) fn get_lease(&self) -> SegmentLease {
         SegmentLease {
             segment: self.stripe.layout.id,

@@ -12,10 +12,12 @@ mod drive_delays;
 mod grants;
 mod hedge_budget;
 mod reader;
+mod waits;
 mod writer;
 mod written;
 
 pub use grants::Reservation;
 pub use reader::SegmentReader;
+pub use waits::{WaitGuard, WaitLog};
 pub use writer::SegmentWriter;
 pub use written::WrittenPiece;

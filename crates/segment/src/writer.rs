@@ -22,7 +22,7 @@ use crate::append::{Lateness, append_stripe};
 use crate::burst::BurstMeter;
 use crate::grants::GrantClient;
 use crate::hedge_budget::HedgeBudget;
-use crate::{Reservation, WrittenPiece};
+use crate::{Reservation, WaitLog, WrittenPiece};
 
 /// The full stripes of one stream that wait for a grant, for the encoder or for the link. That keeps
 /// each of them busy. With more, the stripes that other writers were granted next would wait for them.
@@ -51,6 +51,7 @@ struct Inner {
     parameters: ClusterParameters,
     bursts: Mutex<BTreeMap<Stream, BurstMeter>>,
     hedge_budget: HedgeBudget,
+    waits: WaitLog,
     /// The moving average of the appends that were not hedged. Busy drives differ by about as much.
     append_duration: Mutex<Duration>,
     /// With one permit for each byte of [`MAX_UNSENT_STRIPE_COUNT`] stripes.
@@ -66,9 +67,14 @@ impl SegmentWriter {
             bursts: Mutex::default(),
             sessions,
             hedge_budget: HedgeBudget::new(HEDGES_PER_STRIPE, MAX_HEDGE_BURST),
+            waits: WaitLog::default(),
             append_duration: Mutex::default(),
             streams: Mutex::default(),
         }))
+    }
+
+    pub fn waits(&self) -> &WaitLog {
+        &self.0.waits
     }
 
     /// Writes `pieces` back to back and returns where each one is. Fails only with `NoSpace`.
@@ -133,7 +139,7 @@ impl SegmentWriter {
                 MAX_UNSENT_STRIPE_COUNT * self.0.parameters.max_stripe_payload_bytes(),
             );
             (
-                GrantClient::new(self.0.sessions.clone(), shard, stream),
+                GrantClient::new(self.0.sessions.clone(), self.0.waits.clone(), shard, stream),
                 Arc::new(permits),
             )
         };

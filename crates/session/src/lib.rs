@@ -68,6 +68,10 @@ impl Sessions {
         }))
     }
 
+    pub fn mount_id(&self) -> u64 {
+        self.0.mount_id
+    }
+
     pub fn cluster(&self) -> &ClusterClient {
         &self.0.cluster
     }

@@ -54,12 +54,16 @@ pub struct Connector {
 impl Connector {
     pub fn new(access: ClusterAccess, required_role: Role) -> Result<Self> {
         let network = access.create_network(required_role)?;
+        Ok(Self::with_network(access, network))
+    }
+
+    pub fn with_network(access: ClusterAccess, network: TlsNetwork) -> Self {
         let rpc = RpcClient::new(Arc::new(network.clone()));
-        Ok(Self {
+        Self {
             access,
             network,
             rpc,
-        })
+        }
     }
 
     /// Waits for the cluster map.
@@ -110,7 +114,7 @@ impl Connector {
             .then(|| format!("{error_count} of {seed_count} nodes are unreachable: {causes}"))
     }
 
-    async fn diagnose_timeout(&self, limit: Duration) -> anyhow::Error {
+    pub async fn diagnose_timeout(&self, limit: Duration) -> anyhow::Error {
         let description = self.describe_unreachable_nodes().await;
         let cause = description.as_deref().unwrap_or(
             "all nodes answer, but the cluster map has no leader; a new cluster needs `shinglefs create`",

@@ -22,7 +22,7 @@ use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
 
 use operations::{
-    credentials, drives, file_info, fsck, inventory, metadata, scrub, space, topology,
+    credentials, drives, file_info, fsck, inventory, metadata, mounts, scrub, space, top, topology,
 };
 use process::{LogFormat, run_async};
 
@@ -72,6 +72,14 @@ enum Command {
     ListNodes(admin::AdminArguments),
     /// List the data drives, with their id, state and path
     ListDrives(inventory::ListDrivesArguments),
+    /// Show load and latency by user, mount and operation, and recent write bursts
+    Top(top::TopArguments),
+    /// List the mounts, with their id and host
+    ListMounts(admin::AdminArguments),
+    /// List the mounts that hold locks, or keep deleted files open
+    ListHolders(mounts::ListHoldersArguments),
+    /// End a mount, and release its locks and open files
+    Evict(mounts::EvictArguments),
     /// Show the extents of a file, their segments and their drives
     FileInfo(file_info::FileInfoArguments),
     /// Prepare a node for a restart, or return it to service
@@ -126,6 +134,10 @@ fn run_command(command: Command) -> Result<()> {
         Command::WaitHealthy(arguments) => run_async(topology::run_wait_healthy(arguments)),
         Command::ListNodes(arguments) => run_async(inventory::run_list_nodes(arguments)),
         Command::ListDrives(arguments) => run_async(inventory::run_list_drives(arguments)),
+        Command::Top(arguments) => run_async(top::run_top(arguments)),
+        Command::ListMounts(arguments) => run_async(mounts::run_list_mounts(arguments)),
+        Command::ListHolders(arguments) => run_async(mounts::run_list_holders(arguments)),
+        Command::Evict(arguments) => run_async(mounts::run_evict(arguments)),
         Command::FileInfo(arguments) => run_async(file_info::run_file_info(arguments)),
         Command::Maintenance(arguments) => run_async(topology::run_maintenance(arguments)),
         Command::Drain(arguments) => run_async(topology::run_drain(arguments)),

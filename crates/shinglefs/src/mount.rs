@@ -7,14 +7,16 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use futures::FutureExt;
 use shinglefs_client::{Client, ClientConfig};
-use shinglefs_fuse::MountOptions;
+use shinglefs_fuse::{MountOptions, MountRoot};
 use shinglefs_protocol::Role;
+use shinglefs_protocol::activity::MountIdentity;
 use tokio::runtime::Handle;
 use tokio::time::timeout;
 
 use crate::admin::Connector;
-use crate::config::{Budgets, ConfigFile, MountConfig, Period};
+use crate::config::{Budgets, ConfigFile, MountConfig, Period, format_hex_id};
 use crate::credential_updates::{follow_renewals, follow_revocations};
 use crate::mount_point::{check_fuse_device, detach_mount, is_mounted};
 use crate::process::{count_cores, limit_free_memory, run_on_workers, watch_termination};
@@ -33,7 +35,7 @@ pub struct MountArguments {
     /// How long to wait for the cluster before mounting
     #[arg(long, value_name = "DURATION", default_value = "60s")]
     timeout: Period,
-    /// Comma-separated: ro, noexec, nosuid, nodev, and the options that only mount(8) interprets
+    /// Comma-separated: ro, noexec, nosuid, nodev, subdir=PATH, and the options that only mount(8) interprets
     #[arg(short = 'o', value_name = "OPTIONS", default_value = "defaults")]
     flags: MountFlags,
     /// What `df` and /proc/mounts show as the source
@@ -44,8 +46,9 @@ pub struct MountArguments {
 }
 
 /// The options of mount(8). They can only restrict what the configuration file permits.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub struct MountFlags {
+    subdirectory: PathBuf,
     is_read_only: bool,
     is_execution_denied: bool,
     is_privileged_content_denied: bool,
@@ -65,9 +68,16 @@ impl std::str::FromStr for MountFlags {
                     bail!("mount option {option:?} is set by `mount_settings.allow_setuid`")
                 }
                 "defaults" | "auto" | "noauto" | "_netdev" | "nofail" | "noatime" | "relatime" => {}
+                _ if option.starts_with("subdir=") => {
+                    flags.subdirectory = option["subdir=".len()..].into();
+                    ensure!(
+                        !flags.subdirectory.as_os_str().is_empty(),
+                        "mount option {option:?} lacks a path"
+                    );
+                }
                 _ if option.starts_with("x-") => {}
                 _ => bail!(
-                    "mount option {option:?} is unknown, expected ro, rw, noexec, exec, nosuid, nodev or noatime"
+                    "mount option {option:?} is unknown, expected ro, rw, noexec, exec, nosuid, nodev, noatime or subdir=PATH"
                 ),
             }
         }
@@ -162,18 +172,43 @@ async fn serve_mount(
     options.is_read_only = arguments.flags.is_read_only;
     options.is_execution_denied = arguments.flags.is_execution_denied;
     options.source = arguments.source.clone();
+    let path = &arguments.flags.subdirectory;
+    options.root = timeout(arguments.timeout.0, MountRoot::resolve_path(&client, path))
+        .await
+        .unwrap_or_else(|error| Err(error.into()))
+        .with_context(|| format!("cannot mount the subdirectory {path:?}"))?;
+    let identity = MountIdentity {
+        mount_id: client.mount_id(),
+        host: rustix::system::uname().nodename().to_string_lossy().into(),
+        mount_point: mount_point.display().to_string(),
+        process_id: std::process::id(),
+    };
 
     let termination = watch_termination()?;
     let mount = shinglefs_fuse::mount(client.clone(), mount_point, options, Handle::current())
         .with_context(|| format!("cannot mount at {}", mount_point.display()))?;
-    tracing::info!(mount_point = %mount_point.display(), "mounted");
+    tracing::info!(mount_point = %mount_point.display(), id = format_hex_id(identity.mount_id), "mounted");
+    sd_notify::notify(&[sd_notify::NotifyState::Ready]).context("cannot notify systemd")?;
+    let mut maps = client.cluster().watch_map();
     let unmount_result = tokio::select! {
         result = mount.wait() => result.context("the FUSE session failed"),
         () = termination => mount.unmount().or_else(|_| detach_mount(mount_point)),
+        never = client.activity().send_reports(&identity) => match never {},
+        true = maps.wait_for(|map| map.evicted_mounts.contains(&identity.mount_id)).map(|result| result.is_ok()) => {
+            // Without an unmount, programs get errors instead of the directory below the mount point.
+            std::mem::forget(mount);
+            bail!("an administrator has evicted this mount")
+        }
     };
 
     let flush_result = timeout(FLUSH_TIMEOUT, client.flush_all()).await;
-    let close_result = timeout(CLOSE_TIMEOUT, client.close()).await;
+    let (close_result, _) = tokio::join!(
+        timeout(CLOSE_TIMEOUT, client.close()),
+        timeout(
+            CLOSE_TIMEOUT,
+            client.activity().send_report(&identity, true)
+        )
+    );
     if close_result.is_err() {
         tracing::warn!("the sessions were not closed within {CLOSE_TIMEOUT:?}");
     }

@@ -15,6 +15,7 @@ use shinglefs_storage::ReadCache;
 use shinglefs_zone::{DriveKind, open_device};
 use tokio::task::spawn_blocking;
 
+use crate::admin::Connector;
 use crate::config::{Budgets, ConfigFile, NodeConfig};
 use crate::credential_updates::{apply_revocations, follow_renewals, follow_revocations};
 use crate::monitoring::serve_http;
@@ -83,7 +84,7 @@ async fn serve_node(config: &NodeConfig) -> Result<()> {
             address,
             NodeId(config.node.id),
             node.clone(),
-            network.clone(),
+            Connector::with_network(config.cluster.clone(), network.clone()),
         )
         .await
         {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use shinglefs_protocol::activity::WaitCause;
 use shinglefs_protocol::file::{CommitWrites, MAX_EXTENT_COUNT};
 use shinglefs_protocol::segment::Lifetime;
 use shinglefs_protocol::{Error, FileError, InodeId, Result, ShardId};
@@ -257,7 +258,10 @@ impl ShardBuffer {
 
     async fn send_commit(self: Arc<Self>, inodes: Vec<InodeId>, request: CommitWrites) {
         let updated_inodes: Vec<_> = request.updates.iter().map(|update| update.inode).collect();
+        let wait =
+            (self.context.writer.waits()).begin_wait(self.shard, WaitCause::Shard(self.shard));
         let result = self.context.sessions.mutate(request).await;
+        drop(wait);
         let mut state = self.state.lock();
         state.commit_count -= 1;
         for (inode, update_result) in updated_inodes.into_iter().zip(result.iter().flatten()) {

@@ -171,7 +171,7 @@ impl Monitor {
                     )));
                 }
             }
-            AdminAction::RevokeCertificate(_) => {}
+            AdminAction::RevokeCertificate(_) | AdminAction::EvictMount(_) => {}
         }
         effect.moved_bytes = effect.moved_column_count * map.parameters.zone_size_bytes;
         Ok(effect)

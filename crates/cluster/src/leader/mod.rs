@@ -6,8 +6,10 @@ mod admin;
 mod balance;
 mod flapping;
 mod monitor;
+mod mounts;
 mod problems;
 mod publisher;
+mod rebuilds;
 mod shards;
 mod status;
 

@@ -22,7 +22,9 @@ use super::balance::{
 };
 use super::create_refusal;
 use super::flapping::OutageSeries;
+use super::mounts::MountTable;
 use super::publisher::UsagePublisher;
+use super::rebuilds::RebuildTracker;
 use crate::map_history::MapHistory;
 use crate::messages::{Heartbeat, HeartbeatReply, NodeIdentity};
 use crate::state::MapChange;
@@ -57,6 +59,8 @@ pub(super) struct NodeRecord {
 pub(crate) struct Monitor {
     pub space: SpaceTracker,
     pub columns: ColumnPlacer,
+    pub mounts: MountTable,
+    pub(super) rebuilds: RebuildTracker,
     pub(super) config: ClusterConfig,
     pub(super) map: Arc<ClusterMap>,
     pub(super) nodes: BTreeMap<NodeId, NodeRecord>,
@@ -106,6 +110,8 @@ impl Monitor {
             node_drives: group_drives(&map),
             map_history: MapHistory::default(),
             publisher: UsagePublisher::new(term, now),
+            mounts: MountTable::new(&map.parameters, now),
+            rebuilds: RebuildTracker::default(),
             config,
             nodes: map
                 .nodes
@@ -189,6 +195,7 @@ impl Monitor {
         for report in heartbeat.report.shards {
             let group = self.groups.get(&GroupId::Shard(report.shard));
             if group.is_some_and(|(group, _)| group.leader == Some(node)) {
+                (self.rebuilds).record_report(self.shards.get(&report.shard), &report, now);
                 self.shards.insert(report.shard, report);
             }
         }

@@ -40,6 +40,10 @@ impl Monitor {
             usage,
             drives,
             groups,
+            metadata_drive_faults: (self.nodes.iter())
+                .filter_map(|(&node, record)| Some((node, record.metadata_drive_fault.clone()?)))
+                .collect(),
+            last_rebuild: self.rebuilds.get_progress(now),
         };
         let check = HealthCheck {
             status: &status,

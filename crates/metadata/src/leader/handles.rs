@@ -82,6 +82,11 @@ impl HandleTable {
         table
     }
 
+    pub fn list_handles(&self) -> impl Iterator<Item = (InodeId, SessionId)> {
+        (self.sessions.iter())
+            .flat_map(|(&id, session)| session.handles.keys().map(move |&inode| (inode, id)))
+    }
+
     pub fn is_deleting(&self, inode: InodeId) -> bool {
         self.chosen_orphans.contains(&inode)
     }

@@ -32,6 +32,16 @@ impl ShardState {
         self.locks.get(&inode).map_or(&[], |locks| locks)
     }
 
+    /// Lists the locks of `inode`, or else of all inodes.
+    pub fn list_held_locks(
+        &self,
+        inode: Option<InodeId>,
+    ) -> impl Iterator<Item = (InodeId, HeldLock)> {
+        let inodes = inode.unwrap_or_default()..=inode.unwrap_or(InodeId(u64::MAX));
+        (self.locks.range(inodes))
+            .flat_map(|(&inode, locks)| locks.iter().map(move |&lock| (inode, lock)))
+    }
+
     pub fn find_lock_conflict(
         &self,
         session: SessionId,

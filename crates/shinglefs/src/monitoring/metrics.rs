@@ -10,20 +10,23 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
-use prometheus_client::metrics::MetricType::{self, Counter, Gauge};
+use prometheus_client::metrics::MetricType::{self, Counter, Gauge, Histogram};
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 use shinglefs_protocol::NodeId;
+use shinglefs_protocol::activity::{
+    ActivitySummary, LATENCY_BOUNDS_SECONDS, OperationStatistics, WriteBurst,
+};
 use shinglefs_protocol::cluster::{
-    ClusterStatus, GroupReport, NodeInfo, NodeLiveness, NodeMode, ShardReport,
+    ClusterMap, ClusterStatus, GroupReport, NodeInfo, NodeLiveness, NodeMode, ShardReport,
 };
 use shinglefs_protocol::drive::DriveReport;
 use shinglefs_protocol::worker::ScrubStatus;
 use shinglefs_replication::GroupStatus;
 
 use crate::config::format_hex_id;
-use crate::status::format_variant;
+use crate::status::{format_uid, format_variant};
 
 /// What a node knows at the time of a scrape.
 #[derive(Debug)]
@@ -34,7 +37,7 @@ pub struct Snapshot {
     pub groups: Vec<GroupStatus>,
     pub credentials_expiry_time: SystemTime,
     /// Present on the leader of the cluster map.
-    pub cluster: Option<Arc<ClusterStatus>>,
+    pub cluster: Option<Arc<(ClusterStatus, ActivitySummary)>>,
 }
 
 /// The name, type, help text and value of a metric of `T`.
@@ -120,6 +123,81 @@ const SHARD_METRICS: &[Metric<ShardReport>] = &[
     ("shard_repair_written_bytes", Counter, "Column bytes that were rebuilt or moved", |shard| shard.repair_bytes_written as f64),
 ];
 
+#[rustfmt::skip]
+const ACTIVITY_METRICS: &[Metric<ActivitySummary>] = &[
+    ("mounts", Gauge, "Mounts that have reported recently", |activity| activity.mount_count as f64),
+    ("mount_pending_wait_seconds", Gauge, "The longest unfinished wait of any mount's writes", |activity| activity.pending_wait.map_or(0.0, |wait| wait.duration.as_secs_f64())),
+];
+
+#[rustfmt::skip]
+const OPERATION_METRICS: &[Metric<OperationStatistics>] = &[
+    ("mount_transferred_bytes", Counter, "Bytes that programs have read or written, page cache hits aside", |calls| calls.transferred_bytes as f64),
+];
+
+#[rustfmt::skip]
+const BURST_METRICS: &[Metric<WriteBurst>] = &[
+    ("burst_bytes", Gauge, "Size of a directory's latest write burst", |burst| burst.size_bytes as f64),
+    ("burst_duration_seconds", Gauge, "From its first write to its last flush", |burst| burst.duration.as_secs_f64()),
+    ("burst_age_seconds", Gauge, "Since its last flush", |burst| burst.age.as_secs_f64()),
+];
+
+fn encode_activity(
+    encoder: &mut DescriptorEncoder<'_>,
+    activity: &ActivitySummary,
+    map: &ClusterMap,
+) -> fmt::Result {
+    encode_families(encoder, ACTIVITY_METRICS, [(Vec::new(), activity)])?;
+    let series = activity
+        .operations
+        .0
+        .iter()
+        .map(|(&(uid, operation), calls)| {
+            (
+                vec![
+                    ("uid", format_uid(uid)),
+                    ("operation", format_variant(operation)),
+                ],
+                calls,
+            )
+        });
+    let transfers = series
+        .clone()
+        .filter(|(_, calls)| calls.transferred_bytes > 0);
+    encode_families(encoder, OPERATION_METRICS, transfers)?;
+    let mut family = encoder.encode_descriptor(
+        "mount_request_seconds",
+        "Latency of the requests to mounts",
+        None,
+        Histogram,
+    )?;
+    for (labels, calls) in series {
+        let bounds = LATENCY_BOUNDS_SECONDS.into_iter().chain([f64::MAX]);
+        let buckets = Vec::from_iter(bounds.zip(calls.bucket_counts));
+        family.encode_family(&labels)?.encode_histogram::<Labels>(
+            calls.total_seconds,
+            calls.count_calls(),
+            &buckets,
+            None,
+        )?;
+    }
+    let mut paths = BTreeSet::new();
+    let bursts = activity
+        .bursts
+        .iter()
+        .filter(|burst| paths.insert(&burst.path))
+        .map(|burst| {
+            let part = burst.longest_wait.map(|wait| wait.cause.describe_in(map));
+            (
+                vec![
+                    ("directory", burst.path.clone()),
+                    ("slowest_part", part.unwrap_or_default()),
+                ],
+                burst,
+            )
+        });
+    encode_families(encoder, BURST_METRICS, bursts)
+}
+
 fn encode_families<'a, T: 'a>(
     encoder: &mut DescriptorEncoder<'_>,
     metrics: &[Metric<T>],
@@ -157,9 +235,10 @@ impl Collector for Snapshot {
             )
         });
         encode_families(&mut encoder, DRIVE_METRICS, drives)?;
-        let Some(status) = self.cluster.as_deref() else {
+        let Some((status, activity)) = self.cluster.as_deref() else {
             return Ok(());
         };
+        encode_activity(&mut encoder, activity, &status.map)?;
         encode_families(&mut encoder, CLUSTER_METRICS, [(Vec::new(), status)])?;
         let nodes =
             (status.map.nodes.iter()).map(|(&node, info)| (vec![create_node_label(node)], info));

@@ -2,7 +2,7 @@
 //!
 //! Invariants:
 //! - Every route is a GET that changes nothing. There is no authentication, so the server listens
-//!   on loopback by default and never serves file names or file data.
+//!   on loopback by default and serves no file data, and no names but those of busy directories.
 //! - The page is static. It inserts names as text nodes, and its policy forbids inline scripts.
 //! - Requests cost the map leader at most one status call per [`STATUS_LIFETIME`].
 
@@ -26,32 +26,35 @@ use serde_json::{Value, json};
 use shinglefs_cluster::ClusterClient;
 use shinglefs_node::Node;
 use shinglefs_node::admin::ListZoneMaps;
+use shinglefs_protocol::activity::{ActivitySummary, GetActivitySummary};
 use shinglefs_protocol::cluster::{ClusterStatus, GetClusterStatus};
 use shinglefs_protocol::{GroupId, NodeId};
-use shinglefs_rpc::TlsNetwork;
 use tokio::net::TcpListener;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
 
-use crate::admin::call_node;
+use crate::admin::{Connector, call_node};
 use crate::config::format_hex_id;
 use crate::status::json::{encode_failure, encode_status};
 
 const CLUSTER_TIMEOUT: Duration = Duration::from_secs(4);
 const STATUS_LIFETIME: Duration = Duration::from_secs(1);
 const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-const ASSETS: [(&str, &str, &str); 3] = [
+const ASSETS: [(&str, &str, &str); 6] = [
     ("/", "text/html; charset=utf-8", include_str!("page.html")),
     ("/page.css", "text/css", include_str!("page.css")),
     ("/page.js", "text/javascript", include_str!("page.js")),
+    ("/cards.js", "text/javascript", include_str!("cards.js")),
+    ("/dom.js", "text/javascript", include_str!("dom.js")),
+    ("/nodes.js", "text/javascript", include_str!("nodes.js")),
 ];
 
-type StatusResult = Result<Arc<ClusterStatus>, String>;
+type StatusResult = Result<Arc<(ClusterStatus, ActivitySummary)>, String>;
 
 struct Server {
     id: NodeId,
     node: Arc<Node>,
-    network: TlsNetwork,
+    connector: Connector,
     cached_status: Mutex<Option<(Instant, StatusResult)>>,
 }
 
@@ -78,13 +81,34 @@ impl Server {
         result
     }
 
-    async fn fetch_status(&self) -> Result<ClusterStatus> {
-        let cluster = self.wait_for_client().await?;
-        let result = timeout(CLUSTER_TIMEOUT, cluster.call_map_leader(&GetClusterStatus)).await;
-        Ok((result.ok()).with_context(|| {
-            format!("the cluster map did not answer within {CLUSTER_TIMEOUT:?}")
-        })??)
+    async fn fetch_status(&self) -> Result<(ClusterStatus, ActivitySummary)> {
+        let calls = async {
+            let cluster = self.node.wait_for_client().await;
+            tokio::try_join!(
+                cluster.call_map_leader(&GetClusterStatus),
+                cluster.call_map_leader(&GetActivitySummary)
+            )
+        };
+        match timeout(CLUSTER_TIMEOUT, calls).await {
+            Ok(result) => Ok(result?),
+            Err(_) => Err(self.connector.diagnose_timeout(CLUSTER_TIMEOUT).await),
+        }
     }
+}
+
+fn encode_page_status((status, activity): &(ClusterStatus, ActivitySummary)) -> Value {
+    let bursts = activity.bursts.iter().map(|burst| {
+        json!({
+            "directory": burst.path,
+            "size_bytes": burst.size_bytes,
+            "duration_seconds": burst.duration.as_secs_f64(),
+            "age_seconds": burst.age.as_secs_f64(),
+            "slowest_part": burst.longest_wait.map(|wait| wait.describe_in(&status.map)),
+        })
+    });
+    let mut value = encode_status(status);
+    value["bursts"] = bursts.collect();
+    value
 }
 
 /// Returns only if `address` cannot be bound.
@@ -92,14 +116,14 @@ pub async fn serve_http(
     address: &str,
     id: NodeId,
     node: Arc<Node>,
-    network: TlsNetwork,
+    connector: Connector,
 ) -> Result<()> {
     let listener = TcpListener::bind(address).await;
     let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
     let server = Arc::new(Server {
         id,
         node,
-        network,
+        connector,
         cached_status: Mutex::default(),
     });
     let mut router = Router::new()
@@ -131,7 +155,7 @@ async fn add_headers(response: Response) -> Response {
 
 async fn serve_status(State(server): State<Arc<Server>>) -> Json<Value> {
     let mut value = match server.get_status().await {
-        Ok(status) => encode_status(&status),
+        Ok(status) => encode_page_status(&status),
         Err(reason) => encode_failure(&anyhow::anyhow!(reason)),
     };
     value["serving_node"] = json!(server.id);
@@ -172,7 +196,7 @@ async fn serve_metrics(State(server): State<Arc<Server>>) -> Response {
         drives: node.storage().list_reports(),
         scrub: node.maintenance().get_scrub_status(),
         groups,
-        credentials_expiry_time: server.network.get_info().expiry_time,
+        credentials_expiry_time: server.connector.network.get_info().expiry_time,
         cluster: if leads_map {
             server.get_status().await.ok()
         } else {

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::InodeId;
 use shinglefs_protocol::cluster::ClusterMap;
-use shinglefs_protocol::file::GetExtents;
+use shinglefs_protocol::file::{ExtentPage, GetExtents};
 use shinglefs_protocol::segment::{GetSegment, Segment, SegmentState};
 
 use super::{format_table, query_shard};
@@ -24,23 +25,42 @@ pub struct FileInfoArguments {
     path: PathBuf,
 }
 
-pub async fn run_file_info(arguments: FileInfoArguments) -> Result<()> {
-    let path = arguments.path.display();
+/// Fails unless `path` is in a mount of `cluster`.
+pub(super) async fn fetch_first_extents(
+    cluster: &ClusterClient,
+    path: &Path,
+) -> Result<ExtentPage> {
     let metadata =
-        std::fs::metadata(&arguments.path).with_context(|| format!("cannot stat {path}"))?;
-    ensure!(metadata.is_file(), "{path} is not a regular file");
-    let cluster = arguments.admin.connect().await?;
+        std::fs::metadata(path).with_context(|| format!("cannot stat {}", path.display()))?;
     let (inode, map) = (InodeId(metadata.ino()), cluster.get_map());
-    let mismatch = format!("{path} is not in a mount of {}", map.parameters.cluster);
+    let mismatch = format!(
+        "{} is not in a mount of {}",
+        path.display(),
+        map.parameters.cluster
+    );
+    ensure!(
+        metadata.is_file(),
+        "{} is not a regular file",
+        path.display()
+    );
     ensure!(
         map.list_shards().any(|shard| shard == inode.shard()),
         "{mismatch}"
     );
-    let first_page = query_shard(&cluster, &GetExtents { inode, offset: 0 }).await;
-    let mut page = first_page.with_context(|| mismatch.clone())?;
+    let page = query_shard(cluster, &GetExtents { inode, offset: 0 }).await;
+    let page = page.with_context(|| mismatch.clone())?;
     // Another filesystem may use the same inode number. Reads and writes keep the access time.
-    let (attributes, access_time) = (page.attributes, metadata.accessed()?);
-    ensure!(attributes.access_time == access_time.into(), "{mismatch}");
+    ensure!(
+        page.attributes.access_time == metadata.accessed()?.into(),
+        "{mismatch}"
+    );
+    Ok(page)
+}
+
+pub async fn run_file_info(arguments: FileInfoArguments) -> Result<()> {
+    let (cluster, path) = (arguments.admin.connect().await?, arguments.path.display());
+    let mut page = fetch_first_extents(&cluster, &arguments.path).await?;
+    let (attributes, inode, map) = (page.attributes, page.attributes.inode, cluster.get_map());
     let mut extents = std::mem::take(&mut page.extents);
     while page.end_offset != u64::MAX {
         page = query_shard(

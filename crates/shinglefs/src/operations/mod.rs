@@ -9,8 +9,10 @@ pub mod file_info;
 pub mod fsck;
 pub mod inventory;
 pub mod metadata;
+pub mod mounts;
 pub mod scrub;
 pub mod space;
+pub mod top;
 pub mod topology;
 
 use std::time::Duration;

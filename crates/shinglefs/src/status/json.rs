@@ -47,6 +47,7 @@ pub fn encode_status(status: &ClusterStatus) -> Value {
             "rack": info.rack,
             "liveness": format_variant(info.liveness),
             "mode": format_variant(info.mode),
+            "metadata_drive_fault": status.metadata_drive_faults.get(node).map(ToString::to_string),
         })
     });
     let drives = map.drives.iter().map(|(&drive, info)| {
@@ -56,6 +57,7 @@ pub fn encode_status(status: &ClusterStatus) -> Value {
             "node": info.node,
             "health": format_variant(map.get_drive_health(drive)),
             "is_failed": info.is_failed,
+            "is_slow": usage.slow_drives.contains(&drive),
             "zone_count": info.zone_count,
         });
         merge_objects(report.unwrap_or(&DriveReport::default()), fields)
@@ -88,6 +90,7 @@ pub fn encode_status(status: &ClusterStatus) -> Value {
         "cleaner_bytes_written": status.cleaner_bytes_written,
         "repair_bytes_written": get_repair_bytes_written(status),
         "pending_repair_bytes": get_pending_repair_bytes(status),
+        "last_rebuild": status.last_rebuild,
         "zone_size_bytes": zone_size_bytes,
         "raw_capacity_bytes": sum_readable_drives(status, |report| report.zone_count) * zone_size_bytes,
         "empty_zone_count": sum_readable_drives(status, |report| report.empty_zone_count),

@@ -8,6 +8,7 @@ mod text;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use shinglefs_protocol::activity::OTHER_UID;
 use shinglefs_protocol::cluster::{ClusterStatus, Health, Problem, ProblemKind};
 use shinglefs_protocol::drive::DriveReport;
 
@@ -58,6 +59,13 @@ fn describe_failure(error: &anyhow::Error) -> Problem {
 /// Returns the lowercase name of an enum's variant.
 pub fn format_variant(variant: impl std::fmt::Debug) -> String {
     format!("{variant:?}").to_lowercase()
+}
+
+pub fn format_uid(uid: u32) -> String {
+    match uid {
+        OTHER_UID => "other".to_owned(),
+        _ => uid.to_string(),
+    }
 }
 
 pub fn get_pending_repair_bytes(status: &ClusterStatus) -> u64 {

@@ -90,12 +90,11 @@ pub struct Server(Child);
 
 impl Server {
     pub fn start(directory: &Path, arguments: &str) -> Self {
-        Self(
-            create_command(directory, arguments)
-                .stderr(Stdio::null())
-                .spawn()
-                .unwrap(),
-        )
+        Self::spawn(&mut create_command(directory, arguments))
+    }
+
+    pub fn spawn(command: &mut Command) -> Self {
+        Self(command.stderr(Stdio::null()).spawn().unwrap())
     }
 }
 

@@ -1,5 +1,6 @@
 //! Tests of the `shinglefs` binary: separate processes, real sockets and FUSE mounts.
 
+mod attribution;
 mod bad_input;
 mod credentials;
 mod data_path;
@@ -13,3 +14,4 @@ mod scale;
 mod setup;
 mod signals;
 mod space;
+mod subdirectory;

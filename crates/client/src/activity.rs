@@ -1,0 +1,129 @@
+//! Collects a mount's calls and write bursts, and reports them to the map leader.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use shinglefs_cluster::{BurstTable, ClusterClient};
+use shinglefs_protocol::activity::{
+    MountActivity, MountIdentity, Operation, OperationTable, ReportActivity, WriteBurst,
+};
+use shinglefs_protocol::{InodeId, Result};
+use shinglefs_segment::WaitLog;
+use tokio::time::{Instant, sleep};
+
+/// Above the time of a whole checkpoint beside two failed nodes.
+const SLOW_FLUSH_DURATION: Duration = Duration::from_secs(2);
+const RETRY_DELAY: Duration = Duration::from_secs(2);
+
+/// An `fsync` or `close` that has followed writes.
+pub struct CompletedFlush {
+    pub inode: InodeId,
+    pub uid: u32,
+    pub directory: InodeId,
+    pub directory_path: String,
+    pub size_bytes: u64,
+    pub first_write_time: Instant,
+    pub start_time: Instant,
+}
+
+pub struct ActivityRecorder {
+    cluster: ClusterClient,
+    waits: WaitLog,
+    interval: Mutex<Interval>,
+}
+
+/// What has not been reported yet.
+struct Interval {
+    start_time: Instant,
+    operations: OperationTable,
+    bursts: BurstTable,
+}
+
+impl Interval {
+    fn start() -> Self {
+        Self {
+            start_time: Instant::now(),
+            operations: OperationTable::default(),
+            bursts: BurstTable::new(0),
+        }
+    }
+}
+
+impl ActivityRecorder {
+    pub(crate) fn new(cluster: ClusterClient, waits: WaitLog) -> Self {
+        let interval = Mutex::new(Interval::start());
+        Self {
+            cluster,
+            waits,
+            interval,
+        }
+    }
+
+    pub fn record_call(
+        &self,
+        uid: u32,
+        operation: Operation,
+        duration: Duration,
+        transferred_bytes: u64,
+    ) {
+        let operations = &mut self.interval.lock().operations;
+        operations
+            .get_series(uid, operation)
+            .record_call(duration, transferred_bytes);
+    }
+
+    /// Logs `flush` if it was slow.
+    pub fn record_flush(&self, flush: CompletedFlush) {
+        let find_wait = |time| self.waits.find_longest_wait(flush.inode.shard(), time);
+        if flush.start_time.elapsed() >= SLOW_FLUSH_DURATION {
+            tracing::warn!(
+                duration = ?flush.start_time.elapsed(),
+                longest_wait = find_wait(flush.start_time).map(|wait| wait.describe_in(&self.cluster.get_map())),
+                directory = flush.directory_path,
+                inode = flush.inode.0,
+                uid = flush.uid,
+                size_bytes = flush.size_bytes,
+                "slow fsync or close"
+            );
+        }
+        let burst = WriteBurst {
+            directory: flush.directory,
+            path: flush.directory_path,
+            size_bytes: flush.size_bytes,
+            duration: flush.first_write_time.elapsed(),
+            age: Duration::ZERO,
+            longest_wait: find_wait(flush.first_write_time),
+        };
+        self.interval.lock().bursts.add_burst(burst, Instant::now());
+    }
+
+    pub async fn send_reports(&self, identity: &MountIdentity) -> Infallible {
+        loop {
+            sleep(
+                self.send_report(identity, false)
+                    .await
+                    .unwrap_or(RETRY_DELAY),
+            )
+            .await;
+        }
+    }
+
+    /// Returns the time until the next report.
+    pub async fn send_report(&self, identity: &MountIdentity, is_final: bool) -> Result<Duration> {
+        let interval = std::mem::replace(&mut *self.interval.lock(), Interval::start());
+        let report = ReportActivity {
+            activity: MountActivity {
+                identity: identity.clone(),
+                interval: interval.start_time.elapsed(),
+                operations: interval.operations,
+                pending_wait: self.waits.find_pending_wait(),
+            },
+            bursts: interval
+                .bursts
+                .list_bursts(Instant::now(), |burst| burst.size_bytes),
+            is_final,
+        };
+        self.cluster.call_map_leader(&report).await
+    }
+}

@@ -1,0 +1,58 @@
+//! The directory that a mount shows at its mount point.
+
+use std::io;
+use std::path::{Component, Path, PathBuf};
+
+use fuser::INodeNo;
+use shinglefs_client::Client;
+use shinglefs_protocol::InodeId;
+use shinglefs_protocol::file::FileKind;
+
+use crate::convert::to_bytes;
+
+#[derive(Clone, Debug)]
+pub struct MountRoot {
+    pub(crate) inode: InodeId,
+    /// From the root of the filesystem, at the time of the mount.
+    pub(crate) path: PathBuf,
+}
+
+impl Default for MountRoot {
+    fn default() -> Self {
+        let (inode, path) = (InodeId::ROOT, "/".into());
+        Self { inode, path }
+    }
+}
+
+impl MountRoot {
+    /// Follows no symbolic link, because another user could redirect the mount with one.
+    pub async fn resolve_path(client: &Client, path: &Path) -> io::Result<Self> {
+        let mut root = Self::default();
+        for component in path.components() {
+            let name = match component {
+                Component::Normal(name) => name,
+                Component::ParentDir => return Err(io::Error::other("the path contains `..`")),
+                _ => continue,
+            };
+            root.path.push(name);
+            let entry = client.look_up(root.inode, to_bytes(name)).await;
+            let attributes = entry.map_err(io::Error::other)?.target.attributes;
+            if attributes.kind != FileKind::Directory {
+                return Err(io::Error::other(format!(
+                    "{:?} is not a directory",
+                    root.path
+                )));
+            }
+            root.inode = attributes.inode;
+        }
+        Ok(root)
+    }
+
+    /// Returns the node id of `directory`, aliases aside.
+    pub(crate) fn get_node(&self, directory: InodeId) -> INodeNo {
+        match directory == self.inode {
+            true => INodeNo::ROOT,
+            false => INodeNo(directory.0),
+        }
+    }
+}

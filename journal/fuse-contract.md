@@ -92,17 +92,17 @@ in progress. So data above the limit waits in temporary files.
 | Option | Result |
 |---|---|
 | Ignore it, or obey it at once | `ls` cannot be killed in an outage, or each `SIGCHLD` during a failover fails a job |
-| End the request 30 s after it (1b6fa29) | Both faults, in milder forms. It remains for callers that the next rows cannot name |
+| End the request 30 s after it (1b6fa29, chosen) | Both faults, in milder forms, and only in an outage of over 30 s |
 | Reply `ERESTARTSYS` | `fuse_dev_do_write` refuses errors of 512 and above |
 | Reply `ESTALE`, so that only a living caller retries | Only calls with a path retry, and only once |
 | Return the requests to the kernel's queue, where they are killable | Needs Linux 6.9, stops the whole mount, and `FLUSH` is never killable |
 | Read `/proc/TID/stat` (8881a29) | Exact and without a side effect, but the contract excludes `/proc` |
-| After an interrupt, call `process_mrelease` on the caller once a second (chosen) | It refuses every process that is not exiting, so no result that a program can see depends on it |
+| After an interrupt, call `process_mrelease` on the caller once a second (e38c128) | A killed process exited in 1 s, and 33 s of handled signals caused no error. Reverted: it inspects another process, needs Linux 5.15, and differs between pid namespaces |
 
-Its side effect is read from `mm/oom_kill.c` and was not reproduced: it frees the dying process's private memory, which holds the list of its robust futexes.
+It also has a side effect, which is read from `mm/oom_kill.c` and was not reproduced: it frees the dying process's private memory, which holds the list of its robust futexes.
 
 An earlier note said that an exiting process's `FLUSH` gets no interrupt, and commit 511758d weakened the `outage` scenario for that. It was wrong for a killed process: `get_signal` leaves
-the signal in the shared pending set. `strace` showed the interrupt after `SIGKILL`, `SIGTERM` and `SIGINT`. A normal exit has no pending signal and still waits, as close-to-open needs. The scenario is restored.
+the signal in the shared pending set. `strace` showed the interrupt after `SIGKILL`, `SIGTERM` and `SIGINT`. A normal exit has no pending signal and still waits, as close-to-open needs. The scenario again requires that exit during the outage, and allows it the same 30 s.
 
 The watchdog stays, because invalidations still wait for pages.
 

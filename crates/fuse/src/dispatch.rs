@@ -1,4 +1,4 @@
-//! Runs requests, and abandons those whose caller has been killed.
+//! Runs requests, and abandons those whose caller has received a signal.
 //!
 //! Invariant: a FUSE thread never waits for the cluster or for another request. It polls a request
 //! once, which answers whatever is cached or queues its RPC, and otherwise leaves it to the runtime.
@@ -14,12 +14,9 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
-use crate::convert::{RequestResult, run_blocking};
-use crate::fatal_signals::CallerProcess;
+use crate::convert::RequestResult;
 
-/// Longer than a failover, so that the check of a caller is limited to outages and overload.
-const KILL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// If the kernel cannot say whether a signal is fatal, a request outlasts it by the time after which
+/// The kernel does not say whether a signal is fatal. So a request outlasts it by the time after which
 /// the cluster, too, gives up on a mount that it cannot reach.
 const INTERRUPT_TIMEOUT: Duration = SESSION_TIMEOUT;
 
@@ -40,16 +37,6 @@ pub fn poll_or_spawn(task: impl Future<Output = ()> + Send + 'static) {
     }
 }
 
-/// Polls, because the kernel sends only one interrupt for a request. Fails if it cannot tell.
-async fn wait_until_killed(thread_id: u32) -> RequestResult<()> {
-    let process = run_blocking(move || Ok(CallerProcess::find_by_thread(thread_id))).await?;
-    let process = process.ok_or(Errno::ESRCH)?;
-    while !run_blocking(move || process.is_exiting()).await? {
-        sleep(KILL_CHECK_INTERVAL).await;
-    }
-    Ok(())
-}
-
 pub struct Dispatcher {
     pub runtime: Handle,
     /// When each recently interrupted request was interrupted.
@@ -65,7 +52,7 @@ impl Dispatcher {
     }
 
     pub fn run_request<T>(
-        self: &Arc<Self>, id: RequestId, thread_id: u32, kind: RequestKind,
+        self: &Arc<Self>, id: RequestId, kind: RequestKind,
         operation: impl Future<Output = RequestResult<T>> + Send + 'static,
         respond: impl FnOnce(RequestResult<T>) + Send + 'static,
     ) {
@@ -75,21 +62,18 @@ impl Dispatcher {
             RequestKind::Mutation => Errno::EIO,
         };
         poll_or_spawn(async move {
+            let abandonment = async {
+                // Keeps all shorter requests away from the shared table.
+                sleep(INTERRUPT_TIMEOUT).await;
+                let interrupt_time = dispatcher.wait_for_interrupt(id).await;
+                sleep(INTERRUPT_TIMEOUT.saturating_sub(interrupt_time.elapsed())).await;
+            };
             respond(tokio::select! {
                 biased;
                 result = operation => result,
-                () = dispatcher.wait_for_abandonment(id, thread_id) => Err(errno.into()),
+                () = abandonment => Err(errno.into()),
             });
         });
-    }
-
-    async fn wait_for_abandonment(&self, id: RequestId, thread_id: u32) {
-        // Keeps all shorter requests away from the shared table.
-        sleep(KILL_CHECK_INTERVAL).await;
-        let interrupt_time = self.wait_for_interrupt(id).await;
-        if wait_until_killed(thread_id).await.is_err() {
-            sleep(INTERRUPT_TIMEOUT.saturating_sub(interrupt_time.elapsed())).await;
-        }
     }
 
     pub fn record_interrupt(&self, id: RequestId) {
@@ -116,7 +100,7 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn request_of_unknown_caller_is_abandoned_one_timeout_after_its_interrupt() {
+    async fn request_is_abandoned_one_timeout_after_its_interrupt() {
         let dispatcher = Arc::new(Dispatcher::new(Handle::current()));
         for (id, kind, delay, expected) in [
             (
@@ -129,7 +113,7 @@ mod tests {
         ] {
             let (sender, receiver) = tokio::sync::oneshot::channel::<RequestResult<()>>();
             let respond = |result| sender.send(result).unwrap();
-            dispatcher.run_request(RequestId(id), 0, kind, std::future::pending(), respond);
+            dispatcher.run_request(RequestId(id), kind, std::future::pending(), respond);
             sleep(delay).await;
             let interrupt_time = Instant::now();
             dispatcher.record_interrupt(RequestId(id));

@@ -60,7 +60,6 @@ macro_rules! dispatch {
         let (entries, call) = ($services.entries.clone(), $call);
         $self.get_services().dispatcher.run_request(
             $request.request_id(),
-            $request.pid(),
             $kind,
             async move {
                 let value = $operation;

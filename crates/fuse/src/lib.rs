@@ -2,8 +2,7 @@
 //!
 //! The kernel checks permissions. It caches directory entries and attributes only for the rest of
 //! their lease, and file data only while it is unchanged at each open. A result depends only on the
-//! request and on the cluster: the mount waits for no other process, and asks only whether an
-//! interrupted caller is exiting.
+//! request and on the cluster: the mount neither inspects other processes nor waits for them.
 
 mod accounting;
 mod append_order;
@@ -15,7 +14,6 @@ mod directories;
 mod directory_nodes;
 mod dispatch;
 mod entries;
-mod fatal_signals;
 mod files;
 mod filesystem;
 mod kernel;

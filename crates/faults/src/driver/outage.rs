@@ -17,6 +17,8 @@ use crate::history::{ExemptionScope, get_time};
 
 /// The limit for ending a process or a mount, neither of which needs the cluster.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a call still waits for the cluster after a signal.
+const SIGNAL_DELAY: Duration = Duration::from_secs(30);
 /// Fits in a pipe, so the driver never blocks.
 const PART_BYTES: u64 = 32 << 10;
 
@@ -39,9 +41,7 @@ fn send_input(child: &mut Child, bytes: &[u8]) -> Result<()> {
 fn kill_blocked_process(child: &mut Child, description: &str) -> Result<()> {
     let status = child.try_wait()?;
     ensure!(status.is_none(), "{description} did not block: {status:?}");
-    child.kill()?;
-    wait_for_exit(child, EXIT_TIMEOUT).with_context(|| format!("cannot kill {description}"))?;
-    Ok(())
+    Ok(child.kill()?)
 }
 
 pub fn run_outage(harness: &mut Harness) -> Result<()> {
@@ -67,6 +67,9 @@ pub fn run_outage(harness: &mut Harness) -> Result<()> {
     kill_blocked_process(&mut reader, "a process in open")?;
     kill_blocked_process(&mut closing_writer, "a process in close")?;
     kill_blocked_process(&mut idle_writer, "a process with buffered writes")?;
+    wait_for_exit(&mut reader, SIGNAL_DELAY + EXIT_TIMEOUT).context("open was not interrupted")?;
+    wait_for_exit(&mut closing_writer, EXIT_TIMEOUT).context("close was not interrupted")?;
+    wait_for_exit(&mut idle_writer, EXIT_TIMEOUT).context("a killed writer did not exit")?;
     let mut unmount = Command::new("fusermount3");
     run_command(unmount.arg("-u").arg(&mounts[MOUNT_COUNT]), EXIT_TIMEOUT)?;
     harness.wait_for_mount_exit(MOUNT_COUNT, EXIT_TIMEOUT)?;

@@ -12,6 +12,5 @@ mod mount_helper;
 mod operations;
 mod scale;
 mod setup;
-mod signals;
 mod space;
 mod subdirectory;

@@ -85,6 +85,9 @@ pub struct SetupArguments {
     /// Churn before the run, as a multiple of the free space [default: 2 if --fill >= 0.5, else 0]
     #[arg(long, value_name = "MULTIPLE")]
     pub age: Option<f64>,
+    /// Storage nodes, in place of the profile's. Shards, mounts, ranks, readers and churn follow in proportion
+    #[arg(long = "nodes", value_name = "COUNT", value_parser = clap::value_parser!(u16).range(10..))]
+    pub node_count: Option<u16>,
     /// Zones on each data drive
     #[arg(long, value_name = "COUNT")]
     pub zones_per_drive: Option<NonZeroU64>,
@@ -222,6 +225,13 @@ impl Settings {
                 Profile::ModelSmall | Profile::ModelDeep => (1.0 / 16.0, AGED_FILL, 4, 6, 2),
                 Profile::ModelFull => (1.0, 0.2, 64, 32, 8),
             };
+        let profile_node_count = cluster.node_count;
+        let node_count = arguments.node_count.map_or(profile_node_count, usize::from);
+        let resize = |count: usize| (count * node_count).div_ceil(profile_node_count);
+        let [rank_mount_count, reader_mount_count, churn_mount_count] =
+            [rank_mount_count, reader_mount_count, churn_mount_count].map(resize);
+        let load_share = load_share * node_count as f64 / profile_node_count as f64;
+        (cluster.node_count, cluster.shard_count) = (node_count, resize(cluster.shard_count));
         let rank_count = arguments
             .rank_count
             .map_or(8 * rank_mount_count, NonZeroUsize::get);

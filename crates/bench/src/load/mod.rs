@@ -5,6 +5,7 @@
 //! - Every answer is compared with the expected one, and a wrong answer or an error fails the run.
 //! - Several processes, on any hosts, can run against one tree at once.
 
+mod burst;
 mod fill;
 mod latency;
 mod light_writers;
@@ -57,6 +58,8 @@ enum Phase {
     Run(run::RunArguments),
     /// List the tree, and check that it has each file exactly once
     List(list::ListArguments),
+    /// Let all ranks of a job create and rename a file in one directory at once
+    Burst(burst::BurstArguments),
 }
 
 /// Creates independent clients of one cluster.
@@ -88,6 +91,7 @@ pub async fn run_load(arguments: &LoadArguments, connector: Connector) -> Result
         Phase::Run(phase) => {
             run::run_mix(phase, tree, &connector, &mut observer, &mut report).await?;
         }
+        Phase::Burst(phase) => burst::run_bursts(phase, &connector, &mut report).await?,
         Phase::List(phase) => list::list_tree(phase, tree, cluster, &mut report).await?,
     }
     observer.add_rows(&mut report).await?;

@@ -23,6 +23,7 @@ fn metadata_load_verifies_answers_of_library_clients_and_mounts() {
     assert_error(run_phase("run"), "`fill` must first create");
     assert_success(run_phase("fill --concurrency 16"));
     assert_success(run_phase("list"));
+    assert_success(run_phase("burst --clients 2 --rounds 1"));
     assert_success(run_phase("list --mount mnt/0"));
     let mix = "lookup=1,stat=1,read=1,create=1,write=1,save=1";
     let output = run_phase(&format!(

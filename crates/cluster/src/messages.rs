@@ -73,7 +73,7 @@ pub(crate) struct InitializeMap {
 }
 
 define_requests! {
-    310: Heartbeat => HeartbeatReply, Node, Control;
+    310: Heartbeat => HeartbeatReply, Node, Control, IS_POINT_READ;
     311: AnnounceLeader => (), Node, Control;
     312: InspectNode => NodeInspection, Admin, Control;
     313: InitializeMap => bool, Admin, Control;

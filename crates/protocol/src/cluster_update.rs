@@ -156,5 +156,5 @@ impl ClusterUsage {
 
 define_requests! {
     303: WatchCluster => ClusterUpdate, Client, Control;
-    304: GetClusterUsage => UsageUpdate, Client, Control;
+    304: GetClusterUsage => UsageUpdate, Client, Control, IS_POINT_READ;
 }

@@ -146,5 +146,5 @@ pub enum InodeList {
 define_queries! {
     400: OpenSession => SessionId, Client, |request| request.shard;
     401: CloseSession => (), Client, |request| request.shard;
-    402: KeepAlive => u64, Client, |request| request.shard;
+    402: KeepAlive => u64, Client, |request| request.shard, IS_POINT_READ;
 }

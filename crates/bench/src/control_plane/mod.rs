@@ -277,8 +277,8 @@ impl Run {
             };
             let cpu_seconds = get_increase(|sample| sample.usage.cpu_seconds);
             let traffic_mb = get_increase(|sample| sample.traffic_bytes as f64) / 1e6;
-            let read_count =
-                get_increase(|sample| sample.drive_read_count as f64) / f64::from(DRIVES_PER_NODE);
+            let read_count = get_increase(|sample| sample.drive_read_count as f64).max(0.0)
+                / f64::from(DRIVES_PER_NODE);
             let resident_mb = after[index].usage.resident_bytes / 1_000_000;
             let text = format!(
                 "{role}: {:.3} cores ({cpu_seconds:.2} s), {resident_mb} MB, {:.2} MB/s, {read_count:.0} reads per drive",

@@ -11,6 +11,7 @@ use rand_chacha::ChaCha8Rng;
 use shinglefs_cluster::WritableNodes;
 use shinglefs_protocol::cluster::{ClusterMap, ClusterUsage};
 use shinglefs_protocol::drive::AllocationClass;
+use shinglefs_protocol::grant::Lag;
 use shinglefs_protocol::segment::Stream;
 use shinglefs_protocol::{DriveId, Error, MIN_COLUMN_COUNT, NodeId, PARITY_COLUMN_COUNT};
 use tokio::time::Instant;
@@ -159,7 +160,28 @@ impl Placer {
         )
     }
 
-    pub fn suspect_drives(
+    /// The drives of a node mostly fail together, so a fault of one makes all of them suspect.
+    pub fn record_lag(&mut self, lag: &Lag, stream: Stream, now: Instant) {
+        let (Lag::Faulty(drives) | Lag::Unexplained(drives)) = lag;
+        for &drive in drives.iter().take(PARITY_COLUMN_COUNT) {
+            match lag {
+                Lag::Faulty(_) if !self.usage.slow_drives.contains(&drive) => {
+                    self.suspect_node(drive, now)
+                }
+                _ => self.suspect_drives([drive], Some(stream), now),
+            }
+        }
+    }
+
+    fn suspect_node(&mut self, drive: DriveId, now: Instant) {
+        if let Some(node) = self.find_node(drive) {
+            self.silent_nodes.insert(node, now + SUSPICION_DURATION);
+            let drives = self.nodes.drives.get(&node).cloned().unwrap_or_default();
+            self.suspect_drives(drives, None, now);
+        }
+    }
+
+    fn suspect_drives(
         &mut self,
         drives: impl IntoIterator<Item = DriveId>,
         stream: Option<Stream>,
@@ -173,15 +195,8 @@ impl Placer {
 
     /// Suspects `drive` or its whole node, unless `error` is a mere refusal.
     pub fn record_failure(&mut self, drive: DriveId, error: &Error, now: Instant) {
-        if error.is_transient()
-            && let Some(node) = self.find_node(drive)
-        {
-            self.silent_nodes.insert(node, now + SUSPICION_DURATION);
-            self.suspect_drives(
-                self.nodes.drives.get(&node).cloned().unwrap_or_default(),
-                None,
-                now,
-            );
+        if error.is_transient() {
+            self.suspect_node(drive, now);
         } else if matches!(error, Error::DriveFailed { .. }) {
             self.suspect_drives([drive], None, now);
         }

@@ -45,7 +45,7 @@ impl Waiter {
     }
 
     fn is_hedge(&self) -> bool {
-        self.request.lagging_drives.is_some()
+        self.request.lag.is_some()
     }
 }
 
@@ -87,12 +87,8 @@ impl Pool {
             return;
         }
         let now = context.now;
-        if let Some(drives) = &request.lagging_drives {
-            context.placer.suspect_drives(
-                drives.iter().copied().take(PARITY_COLUMN_COUNT),
-                Some(self.stream),
-                now,
-            );
+        if let Some(lag) = &request.lag {
+            context.placer.record_lag(lag, self.stream, now);
             self.segments.update_conditions(context);
         }
         self.waiters

@@ -105,13 +105,14 @@ struct ClientState {
 impl Client {
     pub fn new(cluster: ClusterClient, config: ClientConfig) -> Self {
         let sessions = Sessions::new(cluster.clone());
-        let writer = SegmentWriter::new(sessions.clone());
+        let reader = SegmentReader::new(cluster.clone());
+        let writer = SegmentWriter::with_reader(&reader, sessions.clone());
         let cell_bytes = cluster.get_map().parameters.max_cell_payload_bytes();
         let state = ClientState {
             config,
             activity: ActivityRecorder::new(cluster.clone(), writer.waits().clone()),
             pipeline: WritePipeline::new(writer, sessions.clone(), config.write_buffer_bytes),
-            reader: SegmentReader::new(cluster.clone()),
+            reader,
             prefetch_cache: Mutex::new(PrefetchCache::new(
                 config.read_buffer_bytes as u64,
                 cell_bytes as u64,

@@ -30,12 +30,21 @@ pub struct GrantStripe {
     pub burst_bytes: u64,
     /// How long earlier requests for this stripe have waited.
     pub wait_duration: Duration,
-    /// Set for a hedge: the drives that delay the first copy.
-    pub lagging_drives: Option<Vec<DriveId>>,
+    /// Set for a hedge.
+    pub lag: Option<Lag>,
     /// The reservation that the stripe is taken from.
     pub reservation: Option<GrantId>,
     /// Saves a [`ReportGrants`].
     pub events: Vec<(GrantId, GrantEvent)>,
+}
+
+/// The drives that delay the first copy of a stripe.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Lag {
+    /// They are slow, or their nodes are silent.
+    Faulty(Vec<DriveId>),
+    /// They may only be busy. Empty if there are more than two.
+    Unexplained(Vec<DriveId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -41,7 +41,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// Exceeds the interval of checkpoints, which would otherwise begin with a handshake for each node.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(3600);
-const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(200);
+const SILENCE_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 /// With fewer point reads in transit, a further one is sent at once.
 const MIN_BATCHING_READ_COUNT: usize = 4;
 /// Limit of the time for which point reads wait for a larger batch.
@@ -122,7 +122,7 @@ impl RpcClient {
             let relays = relays?;
             let mut start = channel.calls.create_call_start();
             loop {
-                channel.calls.wait_for_stall(&mut start).await;
+                channel.calls.wait_for_silence(&mut start).await;
                 if relays.get_relay(address) != relay {
                     return Some(Error::Unreachable {
                         address: address.clone(),
@@ -287,15 +287,13 @@ impl CallTable {
     }
 
     /// Waits for at least one check. Moves `start` forward whenever bytes have arrived.
-    async fn wait_for_stall(&self, start: &mut CallStart) {
+    async fn wait_for_silence(&self, start: &mut CallStart) {
         loop {
-            tokio::time::sleep(STALL_CHECK_INTERVAL).await;
-            if self.is_stalled_since(start) {
+            tokio::time::sleep(SILENCE_CHECK_INTERVAL).await;
+            if self.is_silent_since(start) {
                 return;
             }
-            if !self.is_silent_since(start) {
-                *start = self.create_call_start();
-            }
+            *start = self.create_call_start();
         }
     }
 

@@ -26,12 +26,13 @@ use crate::client::{Channel, Reply};
 use crate::frame::{Frame, FrameKind};
 use crate::{Router, RpcClient};
 
-/// Also the interval between the pings of one address.
-const DIRECT_PING_TIMEOUT: Duration = Duration::from_secs(1);
+const PING_INTERVAL: Duration = Duration::from_secs(1);
+/// Longer than a retransmission. A blocked path then costs about as much as a failover.
+const DIRECT_PING_TIMEOUT: Duration = Duration::from_millis(390);
 /// Relayed pings start and end well within the direct one, so that a server which returns or fails
 /// meanwhile cannot answer only them.
-const RELAYED_PING_DELAY: Duration = Duration::from_millis(200);
-const RELAYED_PING_TIMEOUT: Duration = Duration::from_millis(400);
+const RELAYED_PING_DELAY: Duration = Duration::from_millis(40);
+const RELAYED_PING_TIMEOUT: Duration = Duration::from_millis(300);
 
 #[derive(Serialize, Deserialize)]
 struct Ping;
@@ -99,7 +100,7 @@ impl RelayFinder {
     /// Returns once `target` answers directly, or on no path.
     async fn maintain_relay(self: Arc<Self>, target: Address) {
         loop {
-            let interval = sleep(DIRECT_PING_TIMEOUT);
+            let interval = sleep(PING_INTERVAL);
             let Some(relay) = self.find_relay(&target).await else {
                 if self.relays.write().remove(&target).is_some() {
                     tracing::info!(%target, "stopped relaying calls");

@@ -6,16 +6,17 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use shinglefs_cluster::ClusterClient;
 use shinglefs_erasure::StripeEncoder;
 use shinglefs_protocol::activity::WaitCause;
 use shinglefs_protocol::cluster::DriveHealth;
 use shinglefs_protocol::drive::{AppendBlocks, IoClass};
-use shinglefs_protocol::grant::GrantedStripe;
+use shinglefs_protocol::grant::{GrantedStripe, Lag};
 use shinglefs_protocol::{DriveId, Error, PARITY_COLUMN_COUNT};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use tokio::time::{Instant, sleep_until};
 
+use crate::drive_caller::{DriveCaller, PROBE_INTERVAL};
+use crate::drive_delays::Delay;
 use crate::grants::StripeGuard;
 
 /// An append outlasts a pause of its node that is shorter than this, and the segment then continues.
@@ -27,8 +28,7 @@ const GAP_LAG_FACTOR: u32 = 4;
 /// Says that an append is worth a second copy.
 pub(crate) struct Lateness {
     pub(crate) elapsed: Duration,
-    /// Empty if more than two columns are outstanding.
-    pub(crate) lagging_drives: Vec<DriveId>,
+    pub(crate) lag: Lag,
 }
 
 /// The last buffer of a cell. It closes a channel when the transport drops it.
@@ -52,11 +52,12 @@ fn track_payload(payload: &mut Vec<Bytes>) -> oneshot::Receiver<()> {
 }
 
 /// Returns the stripe once every column is durable. Holds `send_permit` until k cells have been sent.
-/// Sends to `late` if the last two columns trail the others by `max_lag`, and by their own time.
+/// Sends to `late` if a column waits for a faulty drive, or the last two trail the others by `max_lag`
+/// and by their own time.
 ///
 /// This must run to completion, because the segment's later stripes wait for its blocks.
 pub(crate) async fn append_stripe(
-    cluster: &ClusterClient,
+    drives: &DriveCaller,
     mut guard: StripeGuard,
     buffers: Vec<Bytes>,
     class: IoClass,
@@ -70,7 +71,7 @@ pub(crate) async fn append_stripe(
         address,
         ..
     } = guard.stripe.clone();
-    let first_block = address.first_block;
+    let (cluster, first_block) = (&drives.cluster, address.first_block);
     let mut encoder = StripeEncoder::new(
         layout.id,
         first_block,
@@ -105,6 +106,7 @@ pub(crate) async fn append_stripe(
     let (start_time, mut late, mut maps) = (Instant::now(), Some(late), cluster.watch_map());
     let mut late_time = start_time + GAP_LAG_FACTOR * max_lag;
     let wait = guard.begin_drive_wait();
+    let (mut check_time, mut probes) = (start_time + PROBE_INTERVAL, FuturesUnordered::new());
     let (drive, error) = loop {
         tokio::select! {
             biased;
@@ -117,8 +119,12 @@ pub(crate) async fn append_stripe(
                 Some((drive, Ok(_))) => {
                     outstanding.remove(&drive);
                     wait.set_cause(WaitCause::Drive(*outstanding.first().unwrap_or(&drive)));
+                    drives.record_reply(drive);
                     if outstanding.len() == PARITY_COLUMN_COUNT {
                         late_time = Instant::now() + start_time.elapsed().max(max_lag);
+                        // One cell's time explains no more than this lag.
+                        let deadline = Instant::now() - PROBE_INTERVAL / 2;
+                        probes.extend(outstanding.iter().map(|&drive| drives.probe_drive(drive, deadline)));
                     }
                 }
                 Some((drive, Err(error))) => break (drive, error),
@@ -126,11 +132,13 @@ pub(crate) async fn append_stripe(
             Some(_) = unsent_cells.next() => {
                 send_permit.take_if(|_| unsent_cells.len() <= PARITY_COLUMN_COUNT);
             }
-            () = sleep_until(late_time), if late.is_some() => {
-                let is_minority = outstanding.len() <= PARITY_COLUMN_COUNT;
-                let lagging_drives = outstanding.iter().copied().filter(|_| is_minority).collect();
-                // The receiver is gone if the write was cancelled.
-                late.take().map(|late| late.send(Lateness { elapsed: start_time.elapsed(), lagging_drives }));
+            Some(never) = probes.next(), if late.is_some() => match never {},
+            () = sleep_until(check_time), if late.is_some() => {
+                check_time = Instant::now() + PROBE_INTERVAL / 4;
+                if let Some(lag) = find_lag(drives, &outstanding, Instant::now() >= late_time) {
+                    // The receiver is gone if the write was cancelled.
+                    late.take().map(|late| late.send(Lateness { elapsed: start_time.elapsed(), lag }));
+                }
             }
             Ok(()) = maps.changed() => {
                 let map = cluster.get_map();
@@ -144,4 +152,23 @@ pub(crate) async fn append_stripe(
     tracing::warn!(segment = %layout.id, %error, "append failed");
     guard.report_failure(drive, error);
     None
+}
+
+/// The hedging rule: returns `Some` if an append that waits for `outstanding` is worth a second copy.
+fn find_lag(drives: &DriveCaller, outstanding: &BTreeSet<DriveId>, is_late: bool) -> Option<Lag> {
+    let is_faulty = |drive: &DriveId| drives.estimate_delay(*drive) >= Delay::Slow;
+    let faulty_drives = Vec::from_iter(outstanding.iter().copied().filter(is_faulty));
+    if (1..=PARITY_COLUMN_COUNT).contains(&faulty_drives.len()) {
+        return Some(Lag::Faulty(faulty_drives));
+    }
+    let is_minority = outstanding.len() <= PARITY_COLUMN_COUNT;
+    is_late.then(|| {
+        Lag::Unexplained(
+            outstanding
+                .iter()
+                .copied()
+                .filter(|_| is_minority)
+                .collect(),
+        )
+    })
 }

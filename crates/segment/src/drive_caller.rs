@@ -17,7 +17,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 /// For a drive that is believed to be unavailable, and is tried only as a last resort.
 const UNAVAILABLE_DRIVE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The time of the largest transfer. A node answers a probe from memory, in far less.
-const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+pub(crate) const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) struct DriveCaller {
     pub(crate) cluster: ClusterClient,
@@ -68,8 +68,14 @@ impl DriveCaller {
         result.map(|(_, payload)| payload)
     }
 
-    /// Finds out why a read is late. Its latency alone does not tell a fault from a long queue.
-    async fn probe_drive(&self, drive: DriveId, deadline: Instant) -> Infallible {
+    pub(crate) fn record_reply(&self, drive: DriveId) {
+        if let Some(node) = self.find_node(drive) {
+            self.delays.lock().record_reply(node);
+        }
+    }
+
+    /// Finds out why a request is late. Its latency alone does not tell a fault from a long queue.
+    pub(crate) async fn probe_drive(&self, drive: DriveId, deadline: Instant) -> Infallible {
         sleep_until(deadline + PROBE_INTERVAL).await;
         loop {
             if let (Delay::Queued(_), Some(node)) =

@@ -6,7 +6,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use shinglefs_protocol::activity::WaitCause;
 use shinglefs_protocol::grant::{
-    GrantEvent, GrantId, GrantStripe, GrantedStripe, ReportGrants, ReserveSpace,
+    GrantEvent, GrantId, GrantStripe, GrantedStripe, Lag, ReportGrants, ReserveSpace,
 };
 use shinglefs_protocol::segment::{SegmentLease, Stream};
 use shinglefs_protocol::{DriveId, Error, FileError, Result, SessionId, ShardId};
@@ -96,13 +96,13 @@ impl GrantClient {
         self: &Arc<Self>,
         length_bytes: usize,
         burst_bytes: u64,
-        lagging_drives: Option<Vec<DriveId>>,
+        lag: Option<Lag>,
         start_time: Instant,
         is_abandoned: impl Fn() -> bool,
     ) -> Result<StripeGuard> {
         let Self { shard, stream, .. } = **self;
-        let (id, mut is_logged) = (self.generate_id(), lagging_drives.is_some());
         let wait = self.waits.begin_wait(shard, WaitCause::Shard(shard));
+        let (id, mut is_logged) = (self.generate_id(), lag.is_some());
         loop {
             let session = self.sessions.wait_for_session(shard).await;
             let request = GrantStripe {
@@ -113,7 +113,7 @@ impl GrantClient {
                 length_bytes: length_bytes as u64,
                 burst_bytes,
                 wait_duration: start_time.elapsed(),
-                lagging_drives: lagging_drives.clone(),
+                lag: lag.clone(),
                 reservation: { self.state.lock().reservation },
                 events: { std::mem::take(&mut self.state.lock().events) },
             };

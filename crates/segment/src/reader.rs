@@ -41,7 +41,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Clone)]
 pub struct SegmentReader {
-    drives: Arc<DriveCaller>,
+    pub(crate) drives: Arc<DriveCaller>,
     bypass_budget: Arc<HedgeBudget>,
 }
 

@@ -12,17 +12,19 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use shinglefs_protocol::cluster::ClusterParameters;
 use shinglefs_protocol::drive::IoClass;
+use shinglefs_protocol::grant::Lag;
 use shinglefs_protocol::segment::Stream;
-use shinglefs_protocol::{DriveId, Result, ShardId};
+use shinglefs_protocol::{Result, ShardId};
 use shinglefs_session::Sessions;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::{Instant, sleep};
 
 use crate::append::{Lateness, append_stripe};
 use crate::burst::BurstMeter;
+use crate::drive_caller::DriveCaller;
 use crate::grants::GrantClient;
 use crate::hedge_budget::HedgeBudget;
-use crate::{Reservation, WaitLog, WrittenPiece};
+use crate::{Reservation, SegmentReader, WaitLog, WrittenPiece};
 
 /// The full stripes of one stream that wait for a grant, for the encoder or for the link. That keeps
 /// each of them busy. With more, the stripes that other writers were granted next would wait for them.
@@ -35,7 +37,7 @@ const BACKGROUND_MAX_LAG: Duration = Duration::from_secs(2);
 /// has used up the drives' allowance for that class.
 const MAX_PRIORITY_DURATION: Duration = Duration::from_secs(2);
 const HEDGES_PER_STRIPE: f64 = 0.1;
-/// Enough for all pending stripes of a burst when one node goes silent.
+/// The budget applies only to hedges without a known fault.
 const MAX_HEDGE_BURST: f64 = 16.0;
 /// Beyond the budget, a late stripe is hedged after this multiple of its time so far. Its last
 /// columns have then taken ten times as long as the others, which no general overload explains.
@@ -48,6 +50,7 @@ pub struct SegmentWriter(Arc<Inner>);
 
 struct Inner {
     sessions: Sessions,
+    drives: Arc<DriveCaller>,
     parameters: ClusterParameters,
     bursts: Mutex<BTreeMap<Stream, BurstMeter>>,
     hedge_budget: HedgeBudget,
@@ -62,7 +65,13 @@ type StreamEntry = (Arc<GrantClient>, Arc<Semaphore>);
 
 impl SegmentWriter {
     pub fn new(sessions: Sessions) -> Self {
+        Self::with_reader(&SegmentReader::new(sessions.cluster().clone()), sessions)
+    }
+
+    /// Shares the estimates of the drives' delays with `reader`.
+    pub fn with_reader(reader: &SegmentReader, sessions: Sessions) -> Self {
         Self(Arc::new(Inner {
+            drives: reader.drives.clone(),
             parameters: sessions.cluster().get_map().parameters,
             bursts: Mutex::default(),
             sessions,
@@ -173,14 +182,14 @@ enum NextCopy {
     /// Of bytes that have had their turn: after a failure, or as the remainder of a short stripe.
     Repeated,
     /// With the drives that delay the previous copy.
-    Hedge(Vec<DriveId>),
+    Hedge(Lag),
     Started(Append),
 }
 
 enum Attempt {
     Written(WrittenPiece),
     Failed,
-    Late(BoxFuture<'static, Option<WrittenPiece>>, Vec<DriveId>),
+    Late(BoxFuture<'static, Option<WrittenPiece>>, Lag),
 }
 
 impl<'a> Write<'a> {
@@ -219,9 +228,9 @@ impl<'a> Write<'a> {
                         failure_count += 1;
                         NextCopy::Repeated
                     }
-                    Ok(Attempt::Late(result, lagging_drives)) => {
+                    Ok(Attempt::Late(result, lag)) => {
                         late_appends.push(result);
-                        NextCopy::Hedge(lagging_drives)
+                        NextCopy::Hedge(lag)
                     }
                     Err(error) => return late_copies.next().await.ok_or(error),
                 }
@@ -235,7 +244,7 @@ impl<'a> Write<'a> {
         copy: NextCopy,
         failure_count: u32,
     ) -> Result<Attempt> {
-        let (send_permit, lagging_drives) = match copy {
+        let (send_permit, lag) = match copy {
             NextCopy::Started(append) => {
                 return Ok(self.wait_for_append(append, failure_count).await);
             }
@@ -243,9 +252,7 @@ impl<'a> Write<'a> {
             NextCopy::Repeated => (None, None),
             NextCopy::Hedge(drives) => (None, Some(drives)),
         };
-        let (append, capacity_bytes) = self
-            .start_append(buffers.clone(), send_permit, lagging_drives)
-            .await?;
+        let (append, capacity_bytes) = self.start_append(buffers.clone(), send_permit, lag).await?;
         let remainder = split_off_buffers(&mut buffers, capacity_bytes);
         if remainder.is_empty() {
             return Ok(self.wait_for_append(append, failure_count).await);
@@ -263,7 +270,7 @@ impl<'a> Write<'a> {
         self,
         mut buffers: Vec<Bytes>,
         send_permit: Option<OwnedSemaphorePermit>,
-        lagging_drives: Option<Vec<DriveId>>,
+        lag: Option<Lag>,
     ) -> Result<(Append, usize)> {
         let Self {
             class,
@@ -271,7 +278,7 @@ impl<'a> Write<'a> {
             start_time,
             ..
         } = self;
-        let (grants, cluster) = (self.grants.clone(), self.writer.sessions.cluster().clone());
+        let (grants, drives) = (self.grants.clone(), self.writer.drives.clone());
         let ((capacity_sender, capacity), (late_sender, late)) =
             (oneshot::channel(), oneshot::channel());
         let min_lag = match class {
@@ -285,7 +292,7 @@ impl<'a> Write<'a> {
                 .request_stripe(
                     count_bytes(&buffers),
                     burst_bytes,
-                    lagging_drives,
+                    lag,
                     start_time,
                     is_abandoned,
                 )
@@ -296,7 +303,7 @@ impl<'a> Write<'a> {
             split_off_buffers(&mut buffers, capacity_bytes.ok()?);
             let length_bytes = count_bytes(&buffers);
             let guard = append_stripe(
-                &cluster,
+                &drives,
                 grant.ok()?,
                 buffers,
                 class,
@@ -321,16 +328,18 @@ impl<'a> Write<'a> {
         let start_time = Instant::now();
         let wait_for_hedge = async {
             let lateness = append.late.await.ok()?;
-            if !self.writer.hedge_budget.try_take_token() {
+            if matches!(lateness.lag, Lag::Unexplained(_))
+                && !self.writer.hedge_budget.try_take_token()
+            {
                 sleep(lateness.elapsed * UNBUDGETED_HEDGE_DELAY_FACTOR).await;
             }
-            tracing::debug!(elapsed = ?lateness.elapsed, drives = ?lateness.lagging_drives, "hedging a stripe");
-            Some(lateness.lagging_drives)
+            tracing::debug!(elapsed = ?lateness.elapsed, lag = ?lateness.lag, "hedging a stripe");
+            Some(lateness.lag)
         };
         let result = tokio::select! {
             biased;
             result = &mut append.result => result,
-            Some(lagging_drives) = wait_for_hedge => return Attempt::Late(append.result, lagging_drives),
+            Some(lag) = wait_for_hedge => return Attempt::Late(append.result, lag),
         };
         if result.is_some() {
             let mut average = self.writer.append_duration.lock();

@@ -75,7 +75,9 @@ fn hedge_avoids_the_lagging_drive_and_the_late_segment_continues_afterwards() {
     let (late_id, late) = model.grant_stripe(BULK, 0);
     let lagging_drive = late.layout.columns[0].drive;
     let request = GrantStripe {
-        lagging_drives: Some(vec![lagging_drive]),
+        lag: Some(shinglefs_protocol::grant::Lag::Unexplained(vec![
+            lagging_drive,
+        ])),
         ..model.build_request(BULK, 0)
     };
     assert!(
@@ -191,7 +193,9 @@ fn hedge_gets_a_segment_however_many_have_stalled_on_its_lagging_drive() {
         model.advance_time(SECOND);
     }
     let request = GrantStripe {
-        lagging_drives: Some(vec![model.reports[0].drive]),
+        lag: Some(shinglefs_protocol::grant::Lag::Unexplained(vec![
+            model.reports[0].drive,
+        ])),
         ..model.build_request(BULK, 0)
     };
     assert!(!model.place_request(request).unwrap().contains(&0));

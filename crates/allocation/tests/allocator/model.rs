@@ -235,7 +235,7 @@ impl Model {
             length_bytes: self.map.parameters.max_stripe_payload_bytes() as u64,
             burst_bytes: 0,
             wait_duration: Duration::ZERO,
-            lagging_drives: None,
+            lag: None,
             reservation: None,
             events: Vec::new(),
         }

@@ -102,7 +102,7 @@ impl Mount {
                 id,
                 length_bytes: PARAMETERS.max_stripe_payload_bytes() as u64,
                 wait_duration: burst.start_time.elapsed().unwrap_or_default(),
-                lagging_drives: None,
+                lag: None,
                 reservation: None,
                 events: Vec::new(),
             };

@@ -122,7 +122,7 @@ impl Worker {
         }
         let copy = Copy {
             worker: self,
-            writer: SegmentWriter::new(self.sessions.clone()),
+            writer: SegmentWriter::with_reader(&self.reader, self.sessions.clone()),
             layouts: layouts
                 .into_iter()
                 .map(|layout| (layout.id, layout))

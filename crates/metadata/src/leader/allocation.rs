@@ -158,7 +158,7 @@ impl ShardLeader {
         };
         let binds = Vec::from_iter((0..).zip(&task.columns).map(create_bind));
         let timeout =
-            (task.wait_duration).clamp(self.config.bind_timeout, BACKGROUND_DRIVE_TIMEOUT);
+            (task.wait_duration / 4).clamp(self.config.bind_timeout, BACKGROUND_DRIVE_TIMEOUT);
         let calls = binds
             .iter()
             .map(|(drive, bind)| self.call_drive(*drive, bind, timeout));

@@ -30,7 +30,7 @@ async fn build_request(mount: &Mount, shard: ShardId, stream: Stream) -> GrantSt
         id: GrantId(mount.cluster.environment().generate_u64()),
         length_bytes: 10,
         wait_duration: Duration::ZERO,
-        lagging_drives: None,
+        lag: None,
         reservation: None,
         events: Vec::new(),
     }

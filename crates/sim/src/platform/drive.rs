@@ -97,6 +97,8 @@ impl SimulatedDrive {
                 reason: std::io::ErrorKind::NotFound.into(),
             });
         };
+        // Each process has its own clock.
+        self.emulator.set_timing_enabled(true);
         Ok(OpenedDevice {
             device: Arc::new(AttachedDrive {
                 drive: self.clone(),

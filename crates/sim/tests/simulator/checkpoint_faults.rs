@@ -10,7 +10,7 @@ use shinglefs_sim::Cluster;
 use shinglefs_sim::files::{create_path, generate_content, write_file};
 use tokio::task::JoinHandle;
 
-use crate::fixture::wait_for_status;
+use crate::fixture::{get_seed, wait_for_status};
 use crate::restore::{
     MOUNT_COUNT, NODE_COUNT, RANK_BYTES, RANK_COUNT, set_slowdown, start_cluster, start_ranks,
 };
@@ -188,7 +188,7 @@ fn run_faulty_round(
 
 #[test]
 fn checkpoints_and_restores_keep_their_limits_under_pairs_of_faults() {
-    let seed = std::env::var("SHINGLEFS_TEST_SEED").map_or(0, |text| text.parse().unwrap());
+    let seed = get_seed();
     let (mut cluster, mut generator) = (start_cluster(seed), ChaCha8Rng::seed_from_u64(seed));
     let mut violations = Vec::new();
     for first_name in (0..5).map(|round| round * RANK_COUNT) {

@@ -98,3 +98,13 @@ pub fn measure_duration(cluster: &mut Cluster, run: impl FnOnce(&mut Cluster)) -
     run(cluster);
     Duration::from_millis(cluster.observer.get_time_ms() - start_time_ms)
 }
+
+/// Returns `SHINGLEFS_TEST_SEED`, or 0.
+pub fn get_seed() -> u64 {
+    std::env::var("SHINGLEFS_TEST_SEED").map_or(0, |text| text.parse().unwrap())
+}
+
+/// Returns `SHINGLEFS_TEST_LOG`.
+pub fn get_log_level() -> Option<tracing::Level> {
+    Some(std::env::var("SHINGLEFS_TEST_LOG").ok()?.parse().unwrap())
+}

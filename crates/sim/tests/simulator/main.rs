@@ -24,5 +24,6 @@ mod shard_capacity;
 mod status;
 mod step_crashes;
 mod stored_cluster;
+mod stranded_zones;
 mod write_budget;
 mod write_retries;

@@ -12,7 +12,7 @@ use shinglefs_sim::{Cluster, ClusterOptions};
 use shinglefs_zone::{DeviceGeometry, Fault, TimingModel, ZonedDevice};
 use tokio::task::JoinHandle;
 
-use crate::fixture::{measure_duration, wait_for_status};
+use crate::fixture::{get_log_level, measure_duration, wait_for_status};
 
 const SCALE: usize = 256;
 pub const NODE_COUNT: usize = 20;
@@ -38,6 +38,7 @@ pub fn start_cluster(seed: u64) -> Cluster {
         data_drive_timing: Some(TimingModel::for_hard_disk(SCALE as u32)),
         max_drive_latency_ms: 0,
         max_network_latency_ms: 0,
+        log_level: get_log_level(),
         read_cache_bytes: Some((256 << 20) / SCALE as u64),
         client: ClientConfig {
             write_buffer_bytes: (2432 << 20) / SCALE,
@@ -267,7 +268,7 @@ fn slow_drives_are_listed_and_named_until_they_recover_without_traffic() {
 
 #[test]
 fn flapping_node_is_named_and_avoided_until_it_recovers() {
-    for period_ms in [1500, 6000] {
+    for period_ms in [120, 400, 1500, 6000] {
         let mut cluster = start_cluster(3);
         let node = choose_followers(&mut cluster)[0];
         for elapsed_ms in 0..9000 {
@@ -279,5 +280,35 @@ fn flapping_node_is_named_and_avoided_until_it_recovers() {
             has_problem(status, node, "is flapping") && status.usage.slow_drives.len() == 6
         });
         assert_status_within(&mut cluster, 9000, |status| status.problems.is_empty());
+    }
+}
+
+#[test]
+fn slow_link_and_slow_metadata_drive_are_named_until_they_recover() {
+    let mut cluster = start_cluster(4);
+    let node = choose_followers(&mut cluster)[0];
+    let voter = wait_for_status(&mut cluster, |_| true).groups[1].voters[1].0 as usize;
+    cluster.spawn_on_client(0, async |client| {
+        for name in 0.. {
+            write_file(&client, &create_path(InodeId::ROOT, name), &[])
+                .await
+                .unwrap();
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+    });
+    for delay_ms in [80, 0] {
+        (cluster.network)
+            .set_host_delay(&cluster.hosts[node].name, Duration::from_millis(delay_ms));
+        cluster.hosts[voter].drives[0]
+            .pending_faults
+            .lock()
+            .extra_latency_ms = delay_ms;
+        assert_status_within(&mut cluster, 10_000, |status| match delay_ms {
+            0 => status.problems.is_empty(),
+            _ => {
+                has_problem(status, node, "link")
+                    && has_problem(status, voter, "slow metadata drive")
+            }
+        });
     }
 }

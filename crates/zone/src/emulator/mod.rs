@@ -230,9 +230,10 @@ impl Emulator {
         self.0.timing_model.is_some()
     }
 
-    /// Switches the timing model, if the drive has one. It starts enabled.
+    /// Switches the timing model, if the drive has one. It starts enabled, and restarts idle.
     pub fn set_timing_enabled(&self, is_enabled: bool) {
-        self.0.controller.lock().is_timing_disabled = !is_enabled;
+        let mut controller = self.0.controller.lock();
+        (controller.is_timing_disabled, controller.clock) = (!is_enabled, VirtualClock::default());
     }
 
     /// Copies the contents of an in-memory drive. Panics for a file.

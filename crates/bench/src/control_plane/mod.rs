@@ -29,7 +29,7 @@ use crate::Report;
 use crate::load::Connector;
 use crate::settings::parse_seconds;
 use layout::{DRIVES_PER_NODE, Layout, MEASURED_NODE, WIDTH};
-use mounts::Burst;
+use mounts::{Burst, Writers};
 pub use process::run_control_plane_process;
 use process::{Assignment, CREDENTIALS_NAME, Event, Process, Sample};
 
@@ -138,6 +138,11 @@ pub async fn run_control_plane(arguments: &ControlPlaneArguments) -> Result<Repo
         run.processes.push(spawn_process(0..0, mounts).await?);
     }
     run.run_phases().await?;
+    // It saturates the host, which then delays all phases after it.
+    if layout.is_complete {
+        run.measure_burst("all mounts", Writers::AllShards, Lifetime::Long)
+            .await?;
+    }
     Ok(run.report)
 }
 
@@ -156,13 +161,12 @@ impl Run {
         sleep(self.phase_duration / 2).await;
         self.measure_phase("idle", Event::Nothing).await?;
         self.measure_phase("readers", Event::StartLookups).await?;
-        self.measure_burst("one job", true, Lifetime::Short).await?;
-        self.measure_burst("all mounts", false, Lifetime::Long)
+        self.measure_burst("one job", Writers::OneJob, Lifetime::Short)
             .await?;
-        self.measure_burst("all again", false, Lifetime::Long)
+        self.measure_burst("shard's mounts", Writers::OneShard, Lifetime::Long)
             .await?;
         self.measure_power_cut().await?;
-        self.measure_burst("next job", true, Lifetime::Short)
+        self.measure_burst("next job", Writers::OneJob, Lifetime::Short)
             .await?;
         self.measure_phase("drive failure", Event::FailDrive)
             .await?;
@@ -193,7 +197,7 @@ impl Run {
     async fn measure_burst(
         &mut self,
         name: &str,
-        is_one_job: bool,
+        writers: Writers,
         lifetime: Lifetime,
     ) -> Result<()> {
         sleep(self.phase_duration / 8).await;
@@ -202,7 +206,7 @@ impl Run {
             name,
             Event::Burst(Burst {
                 start_time,
-                is_one_job,
+                writers,
                 lifetime,
             }),
         )

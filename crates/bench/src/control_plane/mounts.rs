@@ -25,10 +25,19 @@ const FILE_INTERVAL: Duration = Duration::from_millis(43);
 const DRIVE_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Writers {
+    /// One job's mounts, on the root's shard.
+    OneJob,
+    /// The root's shard's share of `AllShards`.
+    OneShard,
+    /// Every mount, on its own shard.
+    AllShards,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Burst {
     pub start_time: SystemTime,
-    /// One job's mounts write to the root's shard, instead of all mounts to all shards.
-    pub is_one_job: bool,
+    pub writers: Writers,
     /// A burst opens its own segments, unless an earlier one had the same lifetime.
     pub lifetime: Lifetime,
 }
@@ -81,10 +90,11 @@ impl Mount {
 
     /// Returns the time from the burst's start to each grant.
     pub async fn run_burst(self, burst: Burst) -> Result<Vec<Duration>> {
-        let shard = match burst.is_one_job {
-            true if !self.index.is_multiple_of(JOB_MOUNT_DIVISOR) => return Ok(Vec::new()),
-            true => ShardId::ROOT,
-            false => self.get_own_shard(),
+        let shard = match burst.writers {
+            Writers::OneJob if self.index.is_multiple_of(JOB_MOUNT_DIVISOR) => ShardId::ROOT,
+            Writers::OneShard if self.get_own_shard() == ShardId::ROOT => ShardId::ROOT,
+            Writers::AllShards => self.get_own_shard(),
+            _ => return Ok(Vec::new()),
         };
         sleep((burst.start_time.duration_since(SystemTime::now())).unwrap_or_default()).await;
         try_join_all((0..GRANT_WINDOW).map(|_| self.hold_stripe(shard, burst))).await

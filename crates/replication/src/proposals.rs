@@ -1,0 +1,81 @@
+//! Group commit: a leader appends its proposals in batches.
+//!
+//! Each append costs a message to and from every follower, whose drives flush in batches anyway.
+
+use std::any::Any;
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use openraft::raft::WriteOption;
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinHandle;
+use tokio::time::timeout;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::types::{EncodedCommand, Raft};
+
+/// A batch waits this long at most for the commit of the previous one. It is half a flush of a hard
+/// disk, so that waiting rarely misses the next flush.
+const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(2);
+
+type Response = Box<dyn Any + Send>;
+
+struct Proposal {
+    term: u64,
+    command: EncodedCommand,
+    reply: oneshot::Sender<Response>,
+}
+
+/// Its length is bounded by the callers' permits.
+pub(crate) struct ProposalQueue {
+    sender: mpsc::UnboundedSender<Proposal>,
+    _task: AbortOnDropHandle<()>,
+}
+
+impl ProposalQueue {
+    pub fn new(raft: Raft) -> Self {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        let task = tokio::spawn(append_batches(raft, receiver));
+        Self {
+            sender,
+            _task: AbortOnDropHandle::new(task),
+        }
+    }
+
+    /// Returns `None` if `term` has ended. `command` is appended in that term or not at all.
+    pub async fn commit_command(&self, term: u64, command: EncodedCommand) -> Option<Response> {
+        let (reply, response) = oneshot::channel();
+        let proposal = Proposal {
+            term,
+            command,
+            reply,
+        };
+        self.sender.send(proposal).ok()?;
+        response.await.ok()
+    }
+}
+
+async fn append_batches(raft: Raft, mut receiver: mpsc::UnboundedReceiver<Proposal>) {
+    let mut batch = Vec::new();
+    while receiver.recv_many(&mut batch, usize::MAX).await > 0 {
+        if let Some(commit) = append_batch(&raft, std::mem::take(&mut batch)).await {
+            let _ = timeout(MAX_BATCH_INTERVAL, commit).await;
+        }
+    }
+}
+
+/// Returns the task that answers the proposals. It drops the replies of those that fail.
+async fn append_batch(raft: &Raft, mut batch: Vec<Proposal>) -> Option<JoinHandle<Option<()>>> {
+    let term = batch.iter().map(|proposal| proposal.term).max()?;
+    batch.retain(|proposal| proposal.term == term);
+    let commands = Vec::from_iter(batch.iter().map(|proposal| proposal.command.clone()));
+    let results = raft.client_write_many(commands, WriteOption::expect_leader(term));
+    let mut results = results.await.ok()?;
+    Some(tokio::spawn(async move {
+        for proposal in batch {
+            let response = results.try_next().await.ok()??.ok()?.response;
+            let _ = proposal.reply.send(response.value.into_inner()?);
+        }
+        Some(())
+    }))
+}

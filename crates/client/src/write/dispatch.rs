@@ -18,6 +18,8 @@ use super::packing::plan_stripe;
 pub(super) const MAX_QUEUE_TIME: Duration = Duration::from_secs(2);
 /// A file that takes this many cells between two flushes is bulk data.
 const BULK_CELL_COUNT: usize = 2;
+/// A flush may interrupt a burst if it has at most this fraction of a cell, which takes half a seek.
+const SMALL_WRITE_DIVISOR: usize = 8;
 /// Further flushes wait for one of these stripes and then share the next one.
 const MAX_PARTIAL_STRIPE_COUNT: usize = 2;
 /// The same for large files: one stripe for each rank of a host.
@@ -199,7 +201,7 @@ pub(super) fn take_batches(
             };
             *batch_count += 1;
             let (stream, class) = match queue {
-                _ if is_staged => (Stream::Staging, IoClass::SmallWrite),
+                _ if is_staged => (Stream::Staging, IoClass::Write),
                 // Many files of a few cells make a burst too.
                 Stream::Packed(lifetime) if is_large && 2 * backlog_bytes >= stripe_bytes => {
                     (Stream::Bulk(lifetime), IoClass::Bulk)
@@ -216,6 +218,12 @@ pub(super) fn take_batches(
                 pieces: Vec::new(),
             };
             batch.add_chunks(files, &selected_inodes, stripe_bytes);
+            if is_staged
+                && batch.pieces.iter().map(Bytes::len).sum::<usize>()
+                    <= cell_bytes / SMALL_WRITE_DIVISOR
+            {
+                batch.class = IoClass::SmallWrite;
+            }
             batches.push(batch);
         }
     }

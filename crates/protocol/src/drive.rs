@@ -12,7 +12,7 @@ use crate::{AllocationId, DriveId, LeaseEpoch, SegmentId, ZoneId, define_request
 pub enum IoClass {
     /// Appends of a mount that streams large files, such as a checkpoint.
     Bulk,
-    /// Appends of flushes below a cell, which alone interrupt a burst.
+    /// Appends of flushes of up to an eighth of a cell, which alone interrupt a burst.
     SmallWrite,
     /// Other appends of mounts, and finishes and resets.
     Write,

@@ -271,6 +271,8 @@ impl DriveService {
                         if piece_count == 0 {
                             state.queue_mutation(class, location.zone, Mutation::Append);
                             self.shared.job_queued.notify_one();
+                        } else if class == IoClass::SmallWrite {
+                            state.promote_append(location.zone);
                         }
                         break (progress, None);
                     }
@@ -439,6 +441,7 @@ impl DriveService {
             ReadJob {
                 zone,
                 range,
+                prefix: Vec::new(),
                 deadline,
                 reply,
             },

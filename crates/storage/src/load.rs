@@ -110,6 +110,11 @@ impl LoadMeter {
         seconds.max(update_cost(seconds, drive_time, cell_count)) / self.cell_bytes
     }
 
+    /// Returns zero before the first large transfer.
+    pub fn estimate_transfer_time(&self, length_bytes: u64) -> Duration {
+        Duration::from_secs_f64(self.seconds_per_byte * length_bytes as f64)
+    }
+
     /// Counts a finish or a reset.
     pub fn record_zone_command(&mut self) {
         self.batch_cell_count += SEEK_CELL_COUNT;

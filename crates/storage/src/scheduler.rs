@@ -139,13 +139,18 @@ impl Scheduler {
         }
     }
 
+    /// Whether queued bulk writes would go before all other classes.
+    pub fn has_burst_budget(&self, now: Instant) -> bool {
+        self.write_burst_budget.is_available(now)
+    }
+
     pub fn choose_class(&mut self, is_queued: impl Fn(IoClass) -> bool, now: Instant) -> Decision {
         let is_repair_allowed = self.repair_budget.is_available(now);
         let is_ready = |class| is_queued(class) && (class != IoClass::Repair || is_repair_allowed);
         if !is_queued(IoClass::SmallWrite) {
             self.small_write_time = now;
         }
-        if is_queued(IoClass::Bulk) && self.write_burst_budget.is_available(now) {
+        if is_queued(IoClass::Bulk) && self.has_burst_budget(now) {
             let is_write_due = now >= self.small_write_time + SMALL_WRITE_INTERVAL;
             return Decision::Serve(if is_write_due {
                 IoClass::SmallWrite

@@ -33,6 +33,8 @@ pub(crate) struct ReadJob {
     pub zone: ZoneId,
     /// In bytes from the start of the zone.
     pub range: Range<u64>,
+    /// The bytes before `range`, which were read before a burst interrupted the transfer.
+    pub prefix: Vec<u8>,
     pub deadline: Instant,
     /// `Ok(None)` reports a medium error.
     pub reply: Reply<Option<Bytes>>,
@@ -236,6 +238,20 @@ impl DriveState {
             generation: self.zones.get_entry(zone).generation,
             mutation,
         }));
+    }
+
+    /// Gives the queued pieces of `zone` the class of a small write that must wait for them.
+    pub fn promote_append(&mut self, zone: ZoneId) {
+        let queue = &mut self.queues[IoClass::Write as usize];
+        let is_append = |job: &Job| match job {
+            Job::Mutation(job) => job.zone == zone && matches!(job.mutation, Mutation::Append),
+            Job::Read(_) => false,
+        };
+        let job = queue
+            .iter()
+            .position(is_append)
+            .and_then(|index| queue.remove(index));
+        self.queues[IoClass::SmallWrite as usize].extend(job);
     }
 
     /// Stops the appends to `zone`, if it is open. They fail with `error`, or else are refused.

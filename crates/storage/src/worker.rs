@@ -19,11 +19,18 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use crate::health::HealthMonitor;
 use crate::load::Direction;
 use crate::scheduler::{Decision, Scheduler};
-use crate::state::{Job, Mutation, MutationJob, ReadJob, Reply, SharedDrive, get_block_offset};
+use crate::state::{
+    BLOCK_BYTES, Job, Mutation, MutationJob, ReadJob, Reply, SharedDrive, get_block_offset,
+};
 use crate::{DriveConfig, ZoneState};
 
 /// A batch starts no further mutation after this time, so a read never waits long for one batch.
 const MAX_BATCH_TIME: Duration = Duration::from_millis(80);
+/// A long read is a series of commands of this fraction of the largest transfer, about the time of a
+/// seek. A burst waits for only one of them.
+const READ_SLICE_COUNT: u64 = 8;
+/// A device that reads a slice faster is no hard disk, and joining the slices would only cost a copy.
+const MIN_READ_SLICE_TIME: Duration = Duration::from_millis(4);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// For an idle drive that was slow. It equals the interval of the reports.
 const SLOW_PROBE_INTERVAL: Duration = Duration::from_millis(250);
@@ -143,9 +150,11 @@ impl Worker {
             self.execute_mutations(class, start).await;
             return Direction::Write;
         }
+        // The slices of several transfers would alternate, with a seek each.
+        let is_sliced = transfers.len() == 1;
         let commands = transfers
             .iter()
-            .map(|(range, reads)| self.issue_read(class, reads[0].zone, range));
+            .map(|(range, reads)| self.issue_read(class, reads[0].zone, range, is_sliced));
         for (result, (range, reads)) in join_all(commands).await.into_iter().zip(transfers) {
             let result = self
                 .complete_read(reads[0].zone, &range, result, start)
@@ -204,12 +213,13 @@ impl Worker {
         )
     }
 
-    /// Returns `None` if the read has failed slowly before.
+    /// Returns `None` if the read has failed slowly before. If `is_sliced`, a burst can end it early.
     async fn issue_read(
         &self,
         class: IoClass,
         zone: ZoneId,
         range: &Range<u64>,
+        is_sliced: bool,
     ) -> Result<Option<Bytes>, ZoneError> {
         let content = self.get_content(zone);
         if self.slow_failures.iter().any(|(failed_content, failed)| {
@@ -217,11 +227,30 @@ impl Worker {
         }) {
             return Ok(None);
         }
-        let (start, length_bytes) = (Instant::now(), range.end - range.start);
-        let command = self.device.read(zone, range.start, length_bytes as usize);
-        let data = self.health.await_command(command).await?;
-        self.record_transfer(class, Direction::Read, length_bytes, start);
-        Ok(Some(data))
+        let mut slice_bytes =
+            (self.shared.max_transfer_bytes / READ_SLICE_COUNT).next_multiple_of(BLOCK_BYTES);
+        let slice_time = (self.shared.state.lock().load).estimate_transfer_time(slice_bytes);
+        if !is_sliced || slice_time < MIN_READ_SLICE_TIME {
+            slice_bytes = u64::MAX;
+        }
+        let (start, mut offset, mut slices) = (Instant::now(), range.start, Vec::new());
+        while offset < range.end && (slices.is_empty() || !self.is_burst_waiting()) {
+            let length_bytes = slice_bytes.min(range.end - offset);
+            let command = self.device.read(zone, offset, length_bytes as usize);
+            slices.push(self.health.await_command(command).await?);
+            offset += length_bytes;
+        }
+        self.record_transfer(class, Direction::Read, offset - range.start, start);
+        Ok(Some(match &slices[..] {
+            [data] => data.clone(),
+            _ => slices.concat().into(),
+        }))
+    }
+
+    fn is_burst_waiting(&self) -> bool {
+        let now = Instant::now();
+        self.scheduler.has_burst_budget(now)
+            && self.shared.state.lock().has_due_job(IoClass::Bulk, now)
     }
 
     async fn read_range(
@@ -231,7 +260,10 @@ impl Worker {
         range: &Range<u64>,
     ) -> Result<Option<Bytes>> {
         self.shared.state.lock().check_alive()?;
-        let (start, result) = (Instant::now(), self.issue_read(class, zone, range).await);
+        let (start, result) = (
+            Instant::now(),
+            self.issue_read(class, zone, range, false).await,
+        );
         self.complete_read(zone, range, result, start).await
     }
 
@@ -273,8 +305,17 @@ impl Worker {
         reads: Vec<ReadJob>,
         result: Result<Option<Bytes>>,
     ) {
-        for read in reads {
-            let own_result = match &result {
+        for mut read in reads {
+            let mut own_result = match &result {
+                Ok(Some(data)) if range.start + (data.len() as u64) < read.range.end => {
+                    let part = data
+                        .get((read.range.start - range.start) as usize..)
+                        .unwrap_or_default();
+                    read.prefix.extend_from_slice(part);
+                    read.range.start += part.len() as u64;
+                    self.shared.state.lock().queue_read(class, read);
+                    continue;
+                }
                 _ if read.range == range => result.clone(),
                 // A copy, because a slice would keep the whole buffer in the cache.
                 Ok(Some(data)) => {
@@ -286,6 +327,11 @@ impl Worker {
                 Ok(None) => self.read_range(class, read.zone, &read.range).await,
                 Err(error) => Err(error.clone()),
             };
+            if let Ok(Some(data)) = &mut own_result
+                && !read.prefix.is_empty()
+            {
+                *data = [&read.prefix, &data[..]].concat().into();
+            }
             let _ = read.reply.send(own_result);
         }
     }
@@ -307,6 +353,7 @@ impl Worker {
         let mut job_count = self.shared.state.lock().queues[class as usize].len();
         let mut completions = Vec::new();
         while start.elapsed() < MAX_BATCH_TIME
+            && (class <= IoClass::SmallWrite || !self.is_burst_waiting())
             && let Some(job) = self.take_mutation(class, &mut job_count)
         {
             let (zone, generation) = (job.zone, job.generation);

@@ -9,6 +9,9 @@ use tokio::time::{Instant, sleep, timeout};
 use super::*;
 
 const CELL_BLOCK_COUNT: u32 = 32;
+/// The longest read command.
+const SLICE_BLOCK_COUNT: u64 = 8;
+const CELL_READ_COUNT: u64 = CELL_BLOCK_COUNT as u64 / SLICE_BLOCK_COUNT;
 
 async fn start_with_cache(capacity_bytes: usize) -> Fixture {
     let config = DriveConfig {
@@ -35,11 +38,19 @@ async fn queued_appends_share_one_write_per_zone_and_one_flush() {
 async fn nearby_reads_are_merged() {
     let fixture = Fixture::start().await;
     let location = fixture.write_column(1, 100).await;
-    let before = fixture.drive.get_report().read_count;
+    let before = fixture.drive.get_report();
     let reads =
         [8, 90, 0, 4, 14].map(|block| fixture.verify_blocks(location, block, 4, IoClass::Clean));
     try_join_all(reads).await.unwrap();
-    assert_eq!(fixture.drive.get_report().read_count - before, 2);
+    let after = fixture.drive.get_report();
+    assert_eq!(
+        after.read_bytes - before.read_bytes,
+        (18 + 4) * BLOCK as u64
+    );
+    assert_eq!(
+        after.read_count - before.read_count,
+        18_u64.div_ceil(SLICE_BLOCK_COUNT) + 1
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -98,12 +109,12 @@ async fn cache_serves_repeated_reads_within_its_capacity() {
         .verify_blocks(location, 5, 7, IoClass::Read)
         .await
         .unwrap();
-    assert_eq!(count_reads(), 1);
+    assert_eq!(count_reads(), CELL_READ_COUNT);
     fixture
         .verify_blocks(location, 0, 32, IoClass::Scrub)
         .await
         .unwrap();
-    assert_eq!(count_reads(), 2);
+    assert_eq!(count_reads(), 2 * CELL_READ_COUNT);
     fixture
         .verify_blocks(location, 100, 32, IoClass::Read)
         .await
@@ -112,7 +123,7 @@ async fn cache_serves_repeated_reads_within_its_capacity() {
         .verify_blocks(location, 0, 32, IoClass::Read)
         .await
         .unwrap();
-    assert_eq!(count_reads(), 4);
+    assert_eq!(count_reads(), 4 * CELL_READ_COUNT);
 }
 
 #[tokio::test(start_paused = true)]
@@ -218,4 +229,57 @@ async fn repair_stays_within_budget_in_every_window() {
         let seconds = window[100] - window[0];
         assert!((2.5..=3.0).contains(&seconds), "{seconds}");
     }
+}
+
+/// Returns the time that the append took.
+async fn measure_append(
+    fixture: &Fixture,
+    location: ColumnLocation,
+    blocks: std::ops::Range<u32>,
+    class: IoClass,
+) -> Duration {
+    let (start, first_block) = (Instant::now(), blocks.start);
+    let request = AppendBlocks {
+        location,
+        epoch: EPOCH,
+        first_block,
+        class,
+    };
+    let payload = create_expected(location, first_block, blocks.len() as u32);
+    fixture.drive.append_blocks(request, payload).await.unwrap();
+    start.elapsed()
+}
+
+#[tokio::test(start_paused = true)]
+async fn burst_interrupts_merged_reads_which_then_return_all_their_bytes() {
+    for delay_ms in (1..100).step_by(9) {
+        let fixture = Fixture::start().await;
+        let location = fixture.write_column(1, 100).await;
+        let reads = [(0, 10), (5, 40), (47, 17)]
+            .map(|(block, count)| fixture.verify_blocks(location, block, count, IoClass::Clean));
+        let append_cells = async {
+            for allocation in [2, 3] {
+                sleep(Duration::from_millis(delay_ms)).await;
+                let location = fixture.bind_column(allocation);
+                let duration =
+                    measure_append(&fixture, location, 0..CELL_BLOCK_COUNT, IoClass::Bulk).await;
+                // A seek and a slice, and then a seek, the cell and a flush.
+                assert!(duration < Duration::from_millis(85), "{duration:?}");
+            }
+        };
+        tokio::join!(try_join_all(reads), append_cells).0.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_write_behind_a_larger_one_does_not_wait_for_the_burst() {
+    let fixture = Fixture::start().await;
+    let [bulk, staging] = [1, 2].map(|allocation| fixture.bind_column(allocation));
+    let (burst_duration, _, small_duration) = tokio::join!(
+        biased;
+        measure_append(&fixture, bulk, 0..16 * CELL_BLOCK_COUNT, IoClass::Bulk),
+        measure_append(&fixture, staging, 0..16, IoClass::Write),
+        measure_append(&fixture, staging, 16..17, IoClass::SmallWrite),
+    );
+    assert!(small_duration < burst_duration / 3, "{small_duration:?}");
 }

@@ -11,7 +11,7 @@ use futures::FutureExt;
 use shinglefs_protocol::file::{
     Attributes, GetXattrs, MAX_FILE_SIZE_BYTES, MAX_XATTR_BYTES, SetAttributes, SetXattr,
 };
-use shinglefs_protocol::{FileError, InodeId, Result};
+use shinglefs_protocol::{Error, FileError, InodeId, Result};
 use shinglefs_session::LeasedAttributes;
 
 use crate::Client;
@@ -59,7 +59,10 @@ impl Client {
                 file.flush().now_or_never().transpose()?;
                 return Ok(self.get_attributes(inode).await?.attributes);
             }
-            self.flush_inode(inode).await?;
+            match self.flush_inode(inode).await {
+                Err(Error::File(FileError::QuotaExceeded)) if changes.size_bytes.is_some() => {}
+                result => result?,
+            }
         }
         let pending = self.sample_pending_writes(inode).await;
         let attributes = match self

@@ -69,6 +69,7 @@ impl Client {
             extents: Vec::new(),
             layouts: Vec::new(),
             end_offset: u64::MAX,
+            allowed_bytes: entry.allowed_bytes,
         };
         let file = self.create_handle(handle, &page, access);
         file.inode.extent_cache.lock().insert_page(0, page, 0);
@@ -77,6 +78,8 @@ impl Client {
 
     fn create_handle(&self, handle: OpenHandle, page: &ExtentPage, access: Access) -> File {
         let (inode, id) = self.register_handle(handle, page.attributes, page.lifetime, access);
+        (inode.quota_credit_bytes)
+            .fetch_min(page.allowed_bytes.unwrap_or(u64::MAX), Ordering::Relaxed);
         File {
             inode,
             id,
@@ -121,6 +124,7 @@ impl File {
         self.inode.client.balance_buffers();
         if !self.inode.client.has_space(data.len() as u64)
             || self.inode.find_unconfirmed_session().is_some()
+            || !self.inode.take_quota_credit(data.len() as u64)
         {
             return None;
         }
@@ -152,6 +156,9 @@ impl File {
         self.check_write(WritePosition::At(offset), length_bytes)?;
         self.flush().await?;
         if !is_hole_punched {
+            self.inode
+                .check_quotas(WritePosition::At(offset), length_bytes)
+                .await?;
             let allocated_bytes = self.get_cached_attributes().allocated_bytes;
             client
                 .check_space(length_bytes.saturating_sub(allocated_bytes))
@@ -191,6 +198,7 @@ impl File {
         self.inode.client.balance_buffers();
         self.check_write(position, length_bytes)?;
         self.inode.confirm_locks().await?;
+        self.inode.check_quotas(position, length_bytes).await?;
         self.inode.client.check_space(length_bytes).await
     }
 

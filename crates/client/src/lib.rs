@@ -12,6 +12,7 @@ mod locks;
 mod mapped_pages;
 mod namespace;
 mod open_inodes;
+mod quota;
 mod read;
 mod space;
 pub mod write;

@@ -5,7 +5,7 @@
 //! - No `OpenInode` is dropped while the table is locked, because its destructor locks the table.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -37,6 +37,8 @@ pub(crate) struct OpenInode {
     /// Set if a mapped page could not be merged with another mount's change.
     pub has_lost_stores: AtomicBool,
     pub has_small_read_cache: AtomicBool,
+    /// What may be written before the shard is asked about the quotas again.
+    pub quota_credit_bytes: AtomicU64,
     is_writable: AtomicBool,
     /// Keeps the inode alive on its shard after its last link is removed.
     _handle: OpenHandle,
@@ -83,6 +85,7 @@ impl Client {
                 mapped_pages: MappedPages::default(),
                 has_lost_stores: AtomicBool::new(false),
                 has_small_read_cache: AtomicBool::new(false),
+                quota_credit_bytes: AtomicU64::new(u64::MAX),
                 is_writable: AtomicBool::new(false),
                 _handle: handle,
             }),

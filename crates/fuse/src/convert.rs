@@ -61,6 +61,8 @@ impl From<Error> for RequestError {
             FileError::FileTooLarge => Errno::EFBIG,
             FileError::TooManyLinks => Errno::EMLINK,
             FileError::NoSpace => Errno::ENOSPC,
+            FileError::QuotaExceeded => Errno::EDQUOT,
+            FileError::CrossesQuotaTrees => Errno::EXDEV,
             FileError::NoAttribute => Errno::ENODATA,
             FileError::AttributeTooLarge => Errno::E2BIG,
             FileError::LockConflict => Errno::EAGAIN,

@@ -581,7 +581,10 @@ impl Filesystem for FuseFilesystem {
         dispatch!(
             (self, request, Repeatable, node, reply),
             Call::start(request, Operation::Other),
-            |services| services.client.get_space_statistics().await,
+            |services| services
+                .client
+                .get_tree_statistics(services.nodes.resolve_alias(node))
+                .await,
             send_statistics
         );
     }

@@ -89,12 +89,15 @@ pub fn send_attributes(reply: ReplyAttr, record: impl Into<LeasedAttributes>) {
 pub fn send_statistics(reply: ReplyStatfs, statistics: SpaceStatistics) {
     let block_bytes = BLOCK_SIZE_BYTES as u32;
     let to_block_count = |size_bytes| size_bytes / u64::from(block_bytes);
+    let free_inode_count = statistics
+        .free_inode_count
+        .unwrap_or(REPORTED_FREE_INODE_COUNT);
     reply.statfs(
         to_block_count(statistics.capacity_bytes),
         to_block_count(statistics.free_bytes),
         to_block_count(statistics.available_bytes),
-        statistics.inode_count + REPORTED_FREE_INODE_COUNT,
-        REPORTED_FREE_INODE_COUNT,
+        statistics.inode_count + free_inode_count,
+        free_inode_count,
         block_bytes,
         MAX_NAME_BYTES as u32,
         block_bytes,

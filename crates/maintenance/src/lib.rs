@@ -14,11 +14,13 @@ mod fsck;
 mod planner;
 pub mod policy;
 mod query;
+mod quotas;
 mod service;
 mod worker;
 
 pub use fsck::{FsckReport, check_filesystem, repair_namespace};
 pub use query::list_segments;
+pub use quotas::{change_quota, fetch_quota_report};
 pub use service::{MaintenanceConfig, MaintenanceService};
 
 /// The steps of cleaning a sealed victim, in order, at which fault tests interrupt a node.

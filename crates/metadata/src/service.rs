@@ -173,6 +173,7 @@ impl MetadataService {
         self.add_route(router, ShardLeader::list_segments);
         self.add_route(router, ShardLeader::list_columns);
         self.add_route(router, ShardLeader::list_inodes);
+        self.add_route(router, ShardLeader::find_name);
         self.add_route(router, ShardLeader::repair_namespace);
         self.add_route(router, ShardLeader::find_orphan_zones);
         self.add_route(router, ShardLeader::report_damaged_column);
@@ -180,6 +181,13 @@ impl MetadataService {
         self.add_route(router, ShardLeader::list_absent_zones);
         self.add_route(router, ShardLeader::allocate_column);
         self.add_route(router, ShardLeader::replace_column);
+
+        self.add_route(router, ShardLeader::change_quota);
+        self.add_route(router, ShardLeader::synchronize_quotas);
+        self.add_route(router, ShardLeader::get_tree_quotas);
+        self.add_route(router, ShardLeader::answer_exchange);
+        self.add_route(router, ShardLeader::assign_tree);
+        self.add_route(router, ShardLeader::list_inode_trees);
 
         self.add_route(router, ShardLeader::prepare_transaction);
         self.add_route(router, ShardLeader::finish_transaction);

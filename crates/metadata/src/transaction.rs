@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shinglefs_protocol::file::{Attributes, EntryTarget, FileKind, Timestamp};
 use shinglefs_protocol::segment::Lifetime;
-use shinglefs_protocol::{InodeId, ShardId, define_queries};
+use shinglefs_protocol::{InodeId, ShardId, TreeId, define_queries};
 
 /// Only a log entry of `term` on `coordinator` can commit the transaction.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -33,6 +33,8 @@ pub struct NewInode {
     pub lifetime_xattr: Option<Bytes>,
     pub hash_seed: u64,
     pub time: Timestamp,
+    #[serde(default)]
+    pub tree: TreeId,
 }
 
 /// A change to one shard, with its precondition.
@@ -57,6 +59,9 @@ pub enum Step {
     MoveInode {
         inode: InodeId,
         new_parent: Option<InodeId>,
+        /// That of the directories, whose scan could otherwise miss the moved entry.
+        #[serde(default)]
+        tree: TreeId,
     },
     /// Takes the cluster-wide lock on directory parents. While it is held, the coordinator checks
     /// for each `(directory, new_parent)` that `directory` is not an ancestor of `new_parent`.
@@ -96,6 +101,9 @@ pub struct Vote {
     pub linked_attributes: Option<Attributes>,
     /// Whether the steps remove a directory whose contents were short-lived.
     pub is_young_directory_removed: bool,
+    /// Of the directories that the steps change, and of the inode that they link.
+    #[serde(default)]
+    pub trees: Vec<TreeId>,
 }
 
 /// Replicates an intent. Returns `None`, without waiting, on a conflict with another intent or if

@@ -144,4 +144,8 @@ pub enum FileError {
         "a mapped page, or a write that may be an append, would replace bytes of another mount; use a lock"
     )]
     WriteConflict,
+    #[error("a quota is exceeded")]
+    QuotaExceeded,
+    #[error("the source and the target are in different quota trees")]
+    CrossesQuotaTrees,
 }

@@ -183,6 +183,8 @@ pub struct ExtentPage {
     pub layouts: Vec<SegmentLayout>,
     /// The page describes the file up to this offset; `u64::MAX` if no extent follows.
     pub end_offset: u64,
+    /// What the quotas let the file grow by. `None` if it has no quota.
+    pub allowed_bytes: Option<u64>,
 }
 
 /// Creates an inode of any kind. Fails with `AlreadyExists` if the name exists.
@@ -213,6 +215,9 @@ pub struct CreatedEntry {
     pub attributes: Attributes,
     pub lifetime: Lifetime,
     pub parent_attributes: Attributes,
+    /// As in [`ExtentPage`].
+    #[serde(default)]
+    pub allowed_bytes: Option<u64>,
 }
 
 /// Creates a file, and asks for a lease on it as a lookup does.

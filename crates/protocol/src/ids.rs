@@ -60,6 +60,10 @@ define_id!(
     /// Increases each time a segment gets a new writer.
     LeaseEpoch(u32), "epoch {}"
 );
+define_id!(
+    /// A directory tree with a quota. A later tree has a higher id.
+    TreeId(u64), "tree {}"
+);
 
 const SHARD_SHIFT: u32 = 52;
 const TERM_SHIFT: u32 = 30;
@@ -68,6 +72,10 @@ pub const MAX_SHARD_COUNT: usize = 1 << (u64::BITS - SHARD_SHIFT);
 impl ShardId {
     /// The shard of the root directory.
     pub const ROOT: Self = Self(0);
+}
+
+impl TreeId {
+    pub const NONE: Self = Self(0);
 }
 
 impl InodeId {

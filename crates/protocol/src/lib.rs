@@ -14,6 +14,7 @@ mod ids;
 pub mod lease;
 pub mod loss;
 pub mod maintenance;
+pub mod quota;
 mod request;
 pub mod segment;
 pub mod session;

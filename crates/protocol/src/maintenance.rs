@@ -82,6 +82,13 @@ pub struct ListInodes {
     pub after: Option<InodeId>,
 }
 
+/// Searches all entries of `parent` for a name of `inode`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindName {
+    pub parent: InodeId,
+    pub inode: InodeId,
+}
+
 /// Returns those of `zones` that can never be referenced again and may be reset (I8).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FindOrphanZones {
@@ -158,6 +165,7 @@ define_queries! {
     603: ListSegments => Vec<Segment>, Admin, |request| request.shard;
     609: ListColumns => Vec<ListedColumn>, Admin, |request| request.shard;
     604: ListInodes => Vec<Attributes>, Admin, |request| request.shard;
+    621: FindName => Option<Bytes>, Admin, |request| request.parent.shard();
     620: RepairNamespace => (), Admin, |request| request.shard;
     605: FindOrphanZones => Vec<ColumnLocation>, Node, |request| request.shard;
     606: ReportDamagedColumn => (), Node, |request| request.segment.shard();

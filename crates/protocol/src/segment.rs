@@ -159,6 +159,20 @@ pub fn merge_adjacent_extents(extents: &mut Vec<Extent>) {
     });
 }
 
+/// Counts the bytes of `file_range` that none of the disjoint `extents` maps.
+pub fn count_unmapped_bytes(
+    extents: impl IntoIterator<Item = Extent>,
+    file_range: Range<u64>,
+) -> u64 {
+    let overlaps =
+        (extents.into_iter()).filter_map(|extent| extent.clip_to_range(file_range.clone()));
+    file_range.end
+        - file_range.start
+        - overlaps
+            .map(|extent| u64::from(extent.length_bytes))
+            .sum::<u64>()
+}
+
 /// Identifies the bytes to which the sorted `extents` map `file_range`, however they are split.
 /// Stored commands contain the result, so it is part of the format.
 pub fn hash_extents(extents: impl IntoIterator<Item = Extent>, file_range: &Range<u64>) -> u64 {

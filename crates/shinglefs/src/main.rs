@@ -22,7 +22,8 @@ use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
 
 use operations::{
-    credentials, drives, file_info, fsck, inventory, metadata, mounts, scrub, space, top, topology,
+    credentials, drives, file_info, fsck, inventory, metadata, mounts, quota, scrub, space, top,
+    topology,
 };
 use process::{LogFormat, run_async};
 
@@ -82,6 +83,9 @@ enum Command {
     Evict(mounts::EvictArguments),
     /// Show the extents of a file, their segments and their drives
     FileInfo(file_info::FileInfoArguments),
+    /// Limit and show the bytes and inodes of directory trees and users
+    #[command(subcommand)]
+    Quota(quota::QuotaCommand),
     /// Prepare a node for a restart, or return it to service
     Maintenance(topology::MaintenanceArguments),
     /// Move all data off a node or a drive
@@ -139,6 +143,7 @@ fn run_command(command: Command) -> Result<()> {
         Command::ListHolders(arguments) => run_async(mounts::run_list_holders(arguments)),
         Command::Evict(arguments) => run_async(mounts::run_evict(arguments)),
         Command::FileInfo(arguments) => run_async(file_info::run_file_info(arguments)),
+        Command::Quota(command) => run_async(quota::run_quota(command)),
         Command::Maintenance(arguments) => run_async(topology::run_maintenance(arguments)),
         Command::Drain(arguments) => run_async(topology::run_drain(arguments)),
         Command::Remove(arguments) => run_async(topology::run_remove(arguments)),

@@ -6,6 +6,7 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
+use shinglefs_protocol::InodeId;
 use tracing::Level;
 
 use crate::Cluster;
@@ -52,6 +53,11 @@ pub fn run_seed(seed: u64, log_level: Option<Level>) -> Outcome {
         cluster.get_admin_index(),
         cluster.get_auditor().run_audit_loop(),
     );
+    let admin_index = cluster.get_admin_index();
+    let tenant = model
+        .clone()
+        .run_tenant(cluster.get_auditor().cluster, admin_index);
+    let tenant_task = cluster.spawn_task(admin_index, tenant);
 
     let mut injector = Injector::new(cluster, model.clone(), generator);
     injector.cluster.run_for(Duration::from_secs(2));
@@ -70,7 +76,7 @@ pub fn run_seed(seed: u64, log_level: Option<Level>) -> Outcome {
         workload_tasks,
         ..
     } = injector;
-    for task in workload_tasks.into_values() {
+    for task in workload_tasks.into_values().chain([tenant_task]) {
         cluster.wait_for_task("a client's workloads", task);
     }
     cluster.run_on_admin(Auditor::wait_until_repaired);
@@ -89,7 +95,9 @@ pub fn run_seed(seed: u64, log_level: Option<Level>) -> Outcome {
     let report = cluster.run_on_admin(Auditor::check_filesystem);
     assert!(report.is_clean(), "fsck: {report:?}");
     let task = cluster.spawn_task(host_index, async move {
-        remove_tree(&client).await.and(client.close().await)
+        remove_tree(&client, InodeId::ROOT)
+            .await
+            .and(client.close().await)
     });
     cluster
         .wait_for_task("deleting all files", task)

@@ -4,6 +4,7 @@
 //! is an error only if it recurs, with the same values and change time, in every one of several passes.
 
 mod namespace;
+mod quotas;
 mod segments;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -71,8 +72,10 @@ pub async fn check_filesystem(cluster: &ClusterClient) -> Result<FsckReport> {
     let mut pass_count = 0;
     loop {
         let namespace = Namespace::load(cluster).await?;
+        let usage_suspects = quotas::check_usage(cluster, &namespace).await?;
         let mut check = SegmentCheck::check_segments(cluster, &namespace, &mut inspections).await?;
         check.suspects.append(&mut namespace.find_suspects());
+        check.suspects.extend(usage_suspects);
         if let Some((suspects, lost_inodes)) = &earlier {
             check.suspects.retain(|suspect| suspects.contains(suspect));
             check

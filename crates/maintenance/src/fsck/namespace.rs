@@ -87,8 +87,8 @@ impl Namespace {
         })
     }
 
-    /// Visits each entry that the root reaches, with its path. A directory is entered once.
-    fn walk_entries(&self, mut visit: impl FnMut(&str, &DirectoryEntry)) {
+    /// Visits each entry that the root reaches, with its path and parent. A directory is entered once.
+    pub fn walk_entries(&self, mut visit: impl FnMut(&str, InodeId, &DirectoryEntry)) {
         let mut entered = BTreeSet::from([InodeId::ROOT]);
         let mut stack = vec![(InodeId::ROOT, String::new())];
         while let Some((inode, path)) = stack.pop() {
@@ -99,7 +99,7 @@ impl Namespace {
                 .flat_map(|directory| &directory.entries)
             {
                 let path = format!("{path}/{}", String::from_utf8_lossy(&entry.name));
-                visit(&path, entry);
+                visit(&path, inode, entry);
                 if entry.target.kind == FileKind::Directory && entered.insert(entry.target.inode) {
                     stack.push((entry.target.inode, path));
                 }
@@ -110,7 +110,7 @@ impl Namespace {
     /// Returns each value under every path of its inode, or under the id of an inode that has none.
     pub fn index_by_path<T: Clone>(&self, values: &BTreeMap<InodeId, T>) -> BTreeMap<String, T> {
         let (mut paths, mut unnamed) = (BTreeMap::new(), values.clone());
-        self.walk_entries(|path, entry| {
+        self.walk_entries(|path, _, entry| {
             if let Some(value) = values.get(&entry.target.inode) {
                 unnamed.remove(&entry.target.inode);
                 paths.insert(path.to_owned(), value.clone());
@@ -166,7 +166,7 @@ impl Namespace {
             }
         }
         let mut reachable = BTreeSet::from([InodeId::ROOT]);
-        self.walk_entries(|_, entry| {
+        self.walk_entries(|_, _, entry| {
             if entry.target.kind == FileKind::Directory {
                 reachable.insert(entry.target.inode);
             }
@@ -204,7 +204,7 @@ impl Namespace {
 }
 
 #[cfg(test)]
-mod tests {
+pub mod tests {
     use shinglefs_protocol::file::{EntryTarget, Timestamp};
 
     use super::*;
@@ -265,7 +265,7 @@ mod tests {
     }
 
     /// Inode 3 has two names, and inode 4 is unlinked but open.
-    fn create_namespace() -> Namespace {
+    pub fn create_namespace() -> Namespace {
         let mut namespace = Namespace::default();
         namespace.add_inode(1, FileKind::Directory, 3, 1);
         namespace.add_inode(2, FileKind::Directory, 2, 1);

@@ -47,6 +47,8 @@ impl ShardLeader {
         self.spawn_in_term(self.clone().run_garbage_collection());
         self.spawn_in_term(self.clone().run_transaction_recovery());
         self.spawn_in_term(self.clone().run_zone_tasks());
+        self.spawn_in_term(self.clone().run_quota_exchange());
+        self.spawn_in_term(self.clone().run_tree_scans());
     }
 
     async fn run_expiry(self: Arc<Self>) {

@@ -112,6 +112,7 @@ impl ShardLeader {
                     // An inode whose shard is full or unreachable is created on another one.
                     if let Operation::Create(request) = &mut operation
                         && let Some(shard) = request.inode_shard
+                        && error != FileError::QuotaExceeded.into()
                     {
                         refusing_shards.push(shard);
                         request.inode_shard = self.choose_inode_shard(request, &refusing_shards);

@@ -18,6 +18,8 @@ mod leased_reads;
 mod leases;
 mod lock_queue;
 mod participant;
+mod quota_ledger;
+mod quotas;
 mod reads;
 mod sessions;
 mod zone_tasks;
@@ -113,6 +115,7 @@ pub struct ShardLeader {
     /// Nothing else is locked while this is.
     inode_placer: Mutex<InodePlacer>,
     pub(crate) request_rate: RequestRate,
+    quota_state: quotas::QuotaState,
 }
 
 /// Changes the soft state when it is dropped.
@@ -186,6 +189,7 @@ impl ShardLeader {
             environment,
             inode_placer: Mutex::new(InodePlacer::new(config.shard_memory_cap_bytes)),
             request_rate: RequestRate::default(),
+            quota_state: Default::default(),
             config,
             term_end: CancellationToken::new(),
             soft_state: Mutex::new(soft_state),

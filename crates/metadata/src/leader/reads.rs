@@ -12,7 +12,7 @@ use shinglefs_protocol::file::{
     ReadSymlink,
 };
 use shinglefs_protocol::maintenance::{
-    ListColumns, ListInodes, ListLiveExtents, ListSegments, ListedColumn, LiveExtent,
+    FindName, ListColumns, ListInodes, ListLiveExtents, ListSegments, ListedColumn, LiveExtent,
 };
 use shinglefs_protocol::segment::{GetSegment, Segment};
 use shinglefs_protocol::{FileError, Result};
@@ -39,6 +39,17 @@ impl ShardLeader {
     pub(super) async fn synchronize_scope(&self, scope: ReadScope<'_>) -> Result<()> {
         self.confirm_leadership().await?;
         self.wait_for_intents(scope).await;
+        Ok(())
+    }
+
+    /// Does the same for the whole state.
+    pub(super) async fn synchronize_shard(&self) -> Result<()> {
+        self.confirm_leadership().await?;
+        let max_sequence = self.group.read(ShardState::last_sequence);
+        self.wait_until(&self.intent_finished, |state| {
+            (!state.has_intent_up_to(max_sequence)).then_some(())
+        })
+        .await;
         Ok(())
     }
 
@@ -124,13 +135,17 @@ impl ShardLeader {
         self: Arc<Self>,
         request: ListInodes,
     ) -> Result<Vec<Attributes>> {
-        self.confirm_leadership().await?;
-        let max_sequence = self.group.read(ShardState::last_sequence);
-        self.wait_until(&self.intent_finished, |state| {
-            (!state.has_intent_up_to(max_sequence)).then_some(())
-        })
-        .await;
+        self.synchronize_shard().await?;
         Ok(self.group.read(|state| state.list_inodes(&request)))
+    }
+
+    pub(crate) async fn find_name(
+        self: Arc<Self>,
+        FindName { parent, inode }: FindName,
+    ) -> Result<Option<Bytes>> {
+        self.synchronize_scope(ReadScope::InodeAndEntries(parent))
+            .await?;
+        Ok(self.group.read(ShardState::clone).find_name(parent, inode))
     }
 
     pub(crate) async fn list_segments(

@@ -13,7 +13,7 @@ use shinglefs_protocol::segment::{SegmentLayout, SegmentLease, Stream};
 use shinglefs_protocol::session::RequestId;
 use shinglefs_protocol::{Error, FileError, InodeId, SegmentId, SessionId, ShardId};
 
-use super::ReleaseSegment;
+use super::{QuotaAction, ReleaseSegment};
 use crate::transaction::{
     FinishTransaction, LeaseKey, PrepareTransaction, Step, TransactionId, Vote,
 };
@@ -62,6 +62,7 @@ pub enum Action {
         stream: Stream,
         column_block_count: u32,
     },
+    Quota(QuotaAction),
 }
 
 /// State that the leader has found to be no longer needed.

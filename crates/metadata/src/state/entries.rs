@@ -176,6 +176,13 @@ impl ShardState {
         Ok(self.search_entry(parent, name)?.1)
     }
 
+    pub fn find_name(&self, parent: InodeId, inode: InodeId) -> Option<Bytes> {
+        (self.entries.iter_from((parent, 0)))
+            .take_while(|(key, _)| key.0 == parent)
+            .find(|(_, entry)| entry.target().inode == inode)
+            .map(|(_, entry)| Bytes::copy_from_slice(entry.name()))
+    }
+
     pub(super) fn insert_entry(&mut self, parent: InodeId, cookie: u64, entry: Entry) {
         self.variable_bytes += entry.estimate_heap_bytes();
         if let Some(replaced) = self.entries.insert((parent, cookie), entry) {

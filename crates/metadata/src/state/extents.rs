@@ -174,12 +174,12 @@ impl ShardState {
         if totals == TotalsChange::default() {
             return;
         }
-        let file = self.inodes.get_mut(&inode).expect("an extent has an inode");
-        file.allocated_bytes = file
-            .allocated_bytes
-            .strict_add_signed(totals.allocated_bytes);
-        let had_many_extents = file.extent_count >= MANY_EXTENTS_COUNT;
-        file.extent_count = file.extent_count.strict_add_signed(totals.extent_count);
+        let file = self.change_charged_fields(inode, |file| {
+            file.allocated_bytes = (file.allocated_bytes).strict_add_signed(totals.allocated_bytes);
+            file.extent_count = file.extent_count.strict_add_signed(totals.extent_count);
+        });
+        let had_many_extents =
+            file.extent_count.strict_sub_signed(totals.extent_count) >= MANY_EXTENTS_COUNT;
         match (had_many_extents, file.extent_count >= MANY_EXTENTS_COUNT) {
             (false, true) => _ = self.many_extent_inodes.insert(inode),
             (true, false) => _ = self.many_extent_inodes.remove(&inode),

@@ -1,6 +1,6 @@
 //! Changes to one inode: attributes, data and extended attributes.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -10,10 +10,10 @@ use shinglefs_protocol::file::{
     XattrPrecondition, clear_privilege_bits,
 };
 use shinglefs_protocol::maintenance::{ExtentMove, RelocateExtents};
-use shinglefs_protocol::segment::hash_extents;
+use shinglefs_protocol::segment::{count_unmapped_bytes, hash_extents};
 use shinglefs_protocol::{Error, FileError, InodeId, Result, SessionId};
 
-use super::inode::convert_to_nanoseconds;
+use super::inode::{WRITTEN_UNLINKED_BIT, convert_to_nanoseconds};
 use super::lifetime::parse_lifetime;
 use super::{Context, Refusal, ShardState, check_condition};
 
@@ -68,6 +68,9 @@ impl ShardState {
             }
             self.unmap_range(request.inode, size_bytes..u64::MAX);
         }
+        if let Some(uid) = request.uid {
+            self.change_charged_fields(request.inode, |inode| inode.uid = uid);
+        }
         let inode = self.touch_inode(request.inode, context.time);
         if let Some(size_bytes) = request.size_bytes {
             inode.size_bytes = size_bytes;
@@ -78,7 +81,6 @@ impl ShardState {
             inode.mode = clear_privilege_bits(inode.mode);
         }
         inode.mode = request.mode.unwrap_or(inode.mode) & MODE_MASK | inode.mode & !MODE_MASK;
-        inode.uid = request.uid.unwrap_or(inode.uid);
         inode.gid = request.gid.unwrap_or(inode.gid);
         if let Some(time) = request.access_time {
             inode.access_time_ns = convert_to_nanoseconds(time);
@@ -132,19 +134,25 @@ impl ShardState {
         }
         let extents = request.updates.iter().flat_map(|update| &update.extents);
         self.validate_extents(session, &request.leases, extents.clone())?;
-        let mut conflicting_inodes = BTreeSet::new();
+        // A later update must not succeed after one that left a gap.
+        let mut failures = BTreeMap::new();
         let results = request.updates.iter().map(|update| {
             let is_met = |precondition| self.is_precondition_met(update.inode, precondition);
             if update.is_exclusive && self.is_overwrite(update)
                 || !update.preconditions.iter().all(is_met)
             {
-                conflicting_inodes.insert(update.inode);
+                failures
+                    .entry(update.inode)
+                    .or_insert(FileError::WriteConflict);
             }
-            check_condition(
-                !conflicting_inodes.contains(&update.inode),
-                FileError::WriteConflict,
-            )?;
-            self.apply_update(context, update)
+            if let Some(error) = failures.get(&update.inode) {
+                return Err(*error);
+            }
+            let result = self.apply_update(context, update);
+            if result == Err(FileError::QuotaExceeded) {
+                failures.insert(update.inode, FileError::QuotaExceeded);
+            }
+            result
         });
         let results = results.collect();
         self.commit_stripes(extents);
@@ -173,17 +181,38 @@ impl ShardState {
         })
     }
 
+    /// Counts the bytes of a validated `update` that replace none.
+    fn count_added_bytes(&self, update: &FileUpdate, base_offset: u64) -> u64 {
+        let mut added_bytes = 0;
+        for extent in &update.extents {
+            let range = base_offset + extent.file_offset..base_offset + extent.end_offset();
+            added_bytes +=
+                count_unmapped_bytes(self.list_extents(update.inode, range.clone()), range);
+        }
+        added_bytes
+    }
+
     fn apply_update(
         &mut self,
         context: Context,
         update: &FileUpdate,
     ) -> Result<Attributes, FileError> {
-        let mut size_bytes = self.get_regular_file(update.inode)?.size_bytes;
+        let file = self.get_regular_file(update.inode)?;
+        let mut size_bytes = file.size_bytes;
         check_condition(!context.is_memory_exhausted, FileError::NoSpace)?;
         let base_offset = if update.is_append { size_bytes } else { 0 };
         for extent in &update.extents {
             let start = get_range_end(base_offset, extent.file_offset)?;
             size_bytes = size_bytes.max(get_range_end(start, extent.length_bytes.into())?);
+        }
+        if let Some(allowed_bytes) = self.find_allowed_bytes(update.inode, file.uid) {
+            check_condition(
+                self.count_added_bytes(update, base_offset) <= allowed_bytes,
+                FileError::QuotaExceeded,
+            )?;
+        }
+        if file.link_count == 0 {
+            self.change_charged_fields(update.inode, |file| file.mode |= WRITTEN_UNLINKED_BIT);
         }
         for mut extent in update.extents.iter().copied() {
             extent.file_offset += base_offset;

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use shinglefs_protocol::file::{Attributes, FileKind, LIFETIME_XATTR, Timestamp};
 use shinglefs_protocol::segment::Lifetime;
-use shinglefs_protocol::{FileError, InodeId, ShardId};
+use shinglefs_protocol::{FileError, InodeId, ShardId, TreeId};
 
 use super::entries::Directory;
+use super::files::MODE_MASK;
 use super::lifetime::LifetimeHistory;
 use super::{ReadScope, ShardState, check_condition};
 use crate::transaction::NewInode;
@@ -20,6 +21,8 @@ pub const MANY_EXTENTS_COUNT: u32 = 64;
 pub const ANONYMOUS_BIT: u16 = 1 << 15;
 /// Marks a file that has replaced long-lived data.
 pub const LONG_LIVED_BIT: u16 = 1 << 14;
+/// Marks a file that was written without a link, and so counts toward its quotas.
+pub const WRITTEN_UNLINKED_BIT: u16 = 1 << 13;
 
 /// Clamps `time` to the years 1677 to 2262.
 pub fn convert_to_nanoseconds(time: Timestamp) -> i64 {
@@ -41,7 +44,7 @@ pub struct Inode {
     pub kind: FileKind,
     /// The lifetime of the parent directory's files when this inode was created.
     pub lifetime: Lifetime,
-    /// The permission bits, [`ANONYMOUS_BIT`] and [`LONG_LIVED_BIT`].
+    /// The permission bits, [`ANONYMOUS_BIT`], [`LONG_LIVED_BIT`] and [`WRITTEN_UNLINKED_BIT`].
     pub mode: u16,
     pub uid: u32,
     pub gid: u32,
@@ -88,7 +91,7 @@ impl Inode {
         Attributes {
             inode,
             kind: self.kind,
-            mode: self.mode & !(ANONYMOUS_BIT | LONG_LIVED_BIT),
+            mode: self.mode & MODE_MASK,
             uid: self.uid,
             gid: self.gid,
             link_count: self.link_count,
@@ -143,13 +146,19 @@ impl ShardState {
             lifetime_xattr: None,
             hash_seed: 0,
             time: Timestamp::default(),
+            tree: TreeId::NONE,
         };
         self.counters.last_sequence = InodeId::ROOT.0;
         self.create_inode(InodeId::ROOT, &template);
     }
 
     pub(super) fn create_inode(&mut self, inode: InodeId, template: &NewInode) {
-        self.inodes.insert(inode, Inode::new(template));
+        if template.tree != TreeId::NONE {
+            self.inode_trees.insert(inode, template.tree);
+        }
+        let record = Inode::new(template);
+        self.update_usage(inode, None, Some(&record));
+        self.inodes.insert(inode, record);
         if template.mode & ANONYMOUS_BIT != 0 {
             self.orphans.insert(inode);
         }
@@ -190,6 +199,8 @@ impl ShardState {
         if let Some(target) = self.symlinks.remove(&inode) {
             self.variable_bytes -= target.len() as u64;
         }
-        self.inodes.remove(&inode);
+        let record = self.inodes.remove(&inode);
+        self.update_usage(inode, record.as_ref(), None);
+        self.forget_tree(inode);
     }
 }

@@ -10,7 +10,7 @@ use shinglefs_protocol::file::{FileKind, MAX_LINK_COUNT, Timestamp};
 use shinglefs_protocol::{Error, FileError, InodeId};
 
 use super::entries::is_directory;
-use super::inode::{ANONYMOUS_BIT, convert_to_nanoseconds};
+use super::inode::{ANONYMOUS_BIT, WRITTEN_UNLINKED_BIT, convert_to_nanoseconds};
 use super::{Context, Refusal, ShardState, check_condition};
 use crate::transaction::{
     FinishTransaction, LeaseKey, PrepareTransaction, Step, TransactionId, Vote,
@@ -235,13 +235,16 @@ impl ShardState {
                     self.create_inode(InodeId::new(self.shard, new_inode_sequence), template);
                 }
                 Step::AddLink(id) => {
-                    self.orphans.remove(id);
-                    let inode = self.touch_inode(*id, time);
-                    inode.link_count += 1;
-                    inode.mode &= !ANONYMOUS_BIT;
+                    let inode = self.get_inode(*id).expect("the inode was validated");
+                    self.set_link_count(*id, inode.link_count + 1, time);
                 }
                 Step::DropLink { inode, parent } => self.drop_link(*inode, *parent, time),
-                Step::MoveInode { inode, new_parent } => {
+                Step::MoveInode {
+                    inode,
+                    new_parent,
+                    tree,
+                } => {
+                    self.assign_tree(*inode, *tree);
                     self.touch_inode(*inode, time);
                     if let Some(parent) = new_parent
                         && let Some(directory) = self.get_directory_mut(*inode)
@@ -254,6 +257,13 @@ impl ShardState {
         }
     }
 
+    /// `link_count` must not be 0.
+    pub(super) fn set_link_count(&mut self, id: InodeId, link_count: u32, time: Timestamp) {
+        self.orphans.remove(&id);
+        self.change_charged_fields(id, |inode| inode.link_count = link_count);
+        self.touch_inode(id, time).mode &= !(ANONYMOUS_BIT | WRITTEN_UNLINKED_BIT);
+    }
+
     fn is_young_directory(&self, inode: InodeId, time: Timestamp) -> bool {
         self.directories
             .get(&inode)
@@ -261,15 +271,16 @@ impl ShardState {
     }
 
     fn drop_link(&mut self, id: InodeId, parent: InodeId, time: Timestamp) {
-        let inode = self.inodes.get_mut(&id).expect("the inode was validated");
-        let now_ns = convert_to_nanoseconds(time);
-        let age_ms = now_ns.saturating_sub(inode.change_time_ns) / 1_000_000;
-        inode.change_time_ns = now_ns;
-        inode.link_count = if inode.kind == FileKind::Directory {
-            0
-        } else {
-            inode.link_count - 1
-        };
+        let (now_ns, mut age_ms) = (convert_to_nanoseconds(time), 0);
+        let inode = self.change_charged_fields(id, |inode| {
+            age_ms = now_ns.saturating_sub(inode.change_time_ns) / 1_000_000;
+            inode.change_time_ns = now_ns;
+            inode.link_count = if inode.kind == FileKind::Directory {
+                0
+            } else {
+                inode.link_count - 1
+            };
+        });
         if inode.link_count > 0 {
             return;
         }
@@ -312,10 +323,12 @@ impl ShardState {
             return Err(Refusal::Blocked);
         }
         self.check_steps(&request.steps)?;
+        self.check_inode_quotas(&request.steps)?;
         let mut vote = Vote {
             intent_sequence: self.counters.last_sequence + 1,
             linked_attributes: None,
             is_young_directory_removed: false,
+            trees: self.list_step_trees(&request.steps).collect(),
         };
         for step in &request.steps {
             match step {

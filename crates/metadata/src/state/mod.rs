@@ -22,6 +22,8 @@ mod namespace;
 mod packed_items;
 mod paged_map;
 mod queries;
+mod quota_table;
+mod quotas;
 mod restore;
 mod segments;
 mod sessions;
@@ -39,7 +41,7 @@ use shinglefs_protocol::file::Timestamp;
 use shinglefs_protocol::segment::{Segment, SegmentState};
 use shinglefs_protocol::{
     Error, FileError, GroupId, InodeId, MAX_DATA_COLUMN_COUNT, Result, SegmentId, SessionId,
-    ShardId,
+    ShardId, TreeId,
 };
 use shinglefs_replication::StateMachine;
 
@@ -57,6 +59,8 @@ pub use locks::{HeldLock, is_conflicting};
 pub use namespace::Plan;
 use packed_items::PackedItems;
 use paged_map::PagedMap;
+pub use quota_table::QuotaTable;
+pub use quotas::QuotaAction;
 use sessions::Session;
 
 use crate::transaction::TransactionId;
@@ -65,6 +69,8 @@ use crate::transaction::TransactionId;
 const TABLE_ROW_BYTES: u64 = 192;
 /// The estimated memory of one segment with ten columns.
 const SEGMENT_ROW_BYTES: u64 = 416;
+/// The estimated memory of one packed item of `inode_trees`.
+const TREE_ROW_BYTES: u64 = 4;
 /// A shard may exceed its memory cap by this fraction.
 pub(crate) const HEADROOM_DIVISOR: u64 = 8;
 
@@ -79,6 +85,8 @@ struct Counters {
     repair_bytes_written: u64,
     #[serde(default)]
     lost_bytes: u64,
+    #[serde(default)]
+    started_scan_count: u64,
 }
 
 /// The values of the command that is being applied.
@@ -114,6 +122,11 @@ pub struct ShardState {
     intents: OrdMap<TransactionId, Arc<Intent>>,
     /// The participants and intent sequences of the transactions that this shard committed.
     decisions: OrdMap<TransactionId, Vec<(ShardId, u64)>>,
+    quota_table: QuotaTable,
+    /// The innermost quota tree of each inode that is in one.
+    inode_trees: PagedMap<InodeId, TreeId, PackedItems<2>>,
+    /// The directories whose entries are being assigned to their tree.
+    tree_scans: OrdMap<InodeId, quotas::TreeScan>,
 
     /// Derived: the keys of `extents` by segment.
     segment_index: PagedMap<(SegmentId, InodeId, u64), (), PackedItems<3>>,
@@ -151,6 +164,7 @@ impl ShardState {
             + self.entries.estimate_memory_bytes()
             + self.extents.estimate_memory_bytes()
             + self.segment_index.estimate_memory_bytes()
+            + self.inode_trees.len() as u64 * TREE_ROW_BYTES
             + row_count as u64 * TABLE_ROW_BYTES
             + self.segments.len() as u64 * SEGMENT_ROW_BYTES
             + self.variable_bytes
@@ -194,6 +208,7 @@ impl ShardState {
             Action::MarkExtentsLost(request) => self.mark_extents_lost(&request),
             Action::CollectGarbage(garbage) => self.collect_garbage(garbage),
             Action::RepairNamespace(repairs) => self.repair_namespace(context.time, repairs),
+            Action::Quota(action) => self.apply_quota_action(action)?,
             Action::OpenSegment {
                 layout,
                 stream,

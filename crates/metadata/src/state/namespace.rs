@@ -141,6 +141,7 @@ impl ShardState {
             lifetime_xattr: None,
             hash_seed: change.hash_seed,
             time: change.creation_time,
+            tree: self.get_tree(request.parent),
         };
         let parent = self.get_inode(request.parent)?;
         if parent.mode & SETGID_BIT != 0 {
@@ -263,7 +264,11 @@ impl ShardState {
             let new_parent =
                 (is_directory(moved) && source_parent != target_parent).then_some(parent);
             directory_moves.extend(new_parent.map(|parent| (inode, parent)));
-            steps.push(Step::MoveInode { inode, new_parent });
+            steps.push(Step::MoveInode {
+                inode,
+                new_parent,
+                tree: self.get_tree(*source_parent),
+            });
         }
         if !directory_moves.is_empty() {
             steps.push(Step::LockTopology(directory_moves));
@@ -297,6 +302,8 @@ impl ShardState {
         {
             return Err(Refusal::Outdated);
         }
+        self.check_tree_boundary(change, &plan)?;
+        self.check_inode_quotas(&plan.local_steps)?;
         if plan
             .local_steps
             .iter()
@@ -373,6 +380,7 @@ impl ShardState {
             attributes,
             lifetime: self.infer_lifetime(parent, change.creation_time),
             parent_attributes: self.get_attributes(parent)?,
+            allowed_bytes: self.find_allowed_bytes(parent, attributes.uid),
         })
     }
 }

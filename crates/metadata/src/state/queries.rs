@@ -15,7 +15,7 @@ use shinglefs_protocol::maintenance::{
 use shinglefs_protocol::segment::{Extent, Segment, SegmentState};
 use shinglefs_protocol::{
     BLOCK_PAYLOAD_BYTES, BLOCK_SIZE_BYTES, FileError, InodeId, PARITY_COLUMN_COUNT, SegmentId,
-    SessionId, ShardId,
+    SessionId, ShardId, TreeId,
 };
 
 use super::{ShardState, ZoneTask};
@@ -44,6 +44,7 @@ impl ShardState {
             extents: Vec::new(),
             layouts: Vec::new(),
             end_offset: u64::MAX,
+            allowed_bytes: self.find_allowed_bytes(inode, file.uid),
         };
         let mut segments = BTreeSet::new();
         for extent in self.list_extents(inode, offset..u64::MAX) {
@@ -118,6 +119,14 @@ impl ShardState {
             .take(MAX_PAGE_INODE_COUNT)
             .map(|(id, inode)| inode.to_attributes(*id))
             .collect()
+    }
+
+    pub fn list_inode_trees(&self, after: InodeId) -> Vec<(InodeId, TreeId)> {
+        let rows = self
+            .inode_trees
+            .iter_from(after)
+            .filter(|row| row.0 != after);
+        rows.take(MAX_PAGE_INODE_COUNT).collect()
     }
 
     /// Lists linked files with many small extents, starting after `cursor` and wrapping around.

@@ -4,7 +4,6 @@ use shinglefs_protocol::InodeId;
 use shinglefs_protocol::file::Timestamp;
 use shinglefs_protocol::maintenance::NamespaceRepair;
 
-use super::inode::ANONYMOUS_BIT;
 use super::{ReadScope, ShardState};
 
 /// Sequence numbers continue at `term << RESTORED_SEQUENCE_SHIFT`. A term has 22 bits, and a mount
@@ -59,13 +58,10 @@ impl ShardState {
                     {
                         continue;
                     }
-                    self.orphans.remove(&inode);
                     if let Some(directory) = self.get_directory_mut(inode) {
                         directory.parent = parent;
                     }
-                    let record = self.touch_inode(inode, time);
-                    record.link_count = link_count;
-                    record.mode &= !ANONYMOUS_BIT;
+                    self.set_link_count(inode, link_count, time);
                 }
             }
         }

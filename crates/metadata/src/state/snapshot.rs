@@ -13,8 +13,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shinglefs_protocol::drive::ColumnLocation;
+use shinglefs_protocol::quota::{Amount, Quota, QuotaKey};
 use shinglefs_protocol::segment::Segment;
-use shinglefs_protocol::{Error, InodeId, Result, SegmentId, SessionId, ShardId, codec};
+use shinglefs_protocol::{Error, InodeId, Result, SegmentId, SessionId, ShardId, TreeId, codec};
 
 use super::entries::{Directory, Entry};
 use super::extents::ExtentLocation;
@@ -22,6 +23,7 @@ use super::inode::{Inode, MANY_EXTENTS_COUNT};
 use super::intents::Intent;
 use super::locks::HeldLock;
 use super::paged_map::Page;
+use super::quotas::TreeScan;
 use super::sessions::Session;
 use super::{Counters, RequestResult, ShardState, ZoneTask};
 use crate::transaction::TransactionId;
@@ -48,6 +50,10 @@ enum Record {
     Intent(TransactionId, Arc<Intent>),
     Decision(TransactionId, Vec<(ShardId, u64)>),
     DiscardedRange(InodeId, Range<u64>),
+    Quota(QuotaKey, Quota),
+    RemoteUsage(QuotaKey, Amount),
+    InodeTrees(Page<InodeId, TreeId>),
+    TreeScan(InodeId, TreeScan),
 }
 
 impl ShardState {
@@ -55,9 +61,15 @@ impl ShardState {
         let directories = self.directories.into_iter();
         let tasks = self.zone_tasks.into_iter();
         let ranges = self.discarded_ranges.into_ranges();
+        let quotas = self.quota_table.quotas.into_iter();
+        let remote_usage = self.quota_table.remote_usage.into_iter();
+        let scans = self.tree_scans.into_iter();
         std::iter::once(Record::Counters(self.counters))
             .chain(self.extents.into_pages().map(Record::Extents))
             .chain(self.segment_index.into_pages().map(Record::SegmentIndex))
+            // The usage is derived from the inodes, by these two tables.
+            .chain(quotas.map(|(key, quota)| Record::Quota(key, quota)))
+            .chain(self.inode_trees.into_pages().map(Record::InodeTrees))
             .chain(self.inodes.into_pages().map(Record::Inodes))
             .chain(self.entries.into_pages().map(Record::Entries))
             .chain(directories.map(|(id, directory)| Record::Directory(id, directory)))
@@ -103,6 +115,8 @@ impl ShardState {
                     .map(|(id, votes)| Record::Decision(id, votes)),
             )
             .chain(ranges.map(|(id, range)| Record::DiscardedRange(id, range)))
+            .chain(remote_usage.map(|(key, usage)| Record::RemoteUsage(key, usage)))
+            .chain(scans.map(|(id, scan)| Record::TreeScan(id, scan)))
     }
 
     pub(super) fn encode_chunks(self) -> impl Iterator<Item = Vec<u8>> + Send {
@@ -142,10 +156,12 @@ impl ShardState {
             Record::Counters(counters) => {
                 // The root shard's initial state has the root directory.
                 self.inodes = Default::default();
+                self.quota_table = Default::default();
                 self.counters = counters;
             }
             Record::Inodes(page) => {
                 for (id, inode) in page.items.iter() {
+                    self.update_usage(*id, None, Some(inode));
                     if inode.link_count == 0 {
                         self.orphans.insert(*id);
                     }
@@ -174,6 +190,10 @@ impl ShardState {
             Record::Intent(id, intent) => self.insert_intent(id, intent),
             Record::Decision(id, votes) => _ = self.decisions.insert(id, votes),
             Record::DiscardedRange(id, range) => self.discarded_ranges.insert_range(id, range),
+            Record::Quota(key, quota) => _ = self.quota_table.quotas.insert(key, quota),
+            Record::RemoteUsage(key, usage) => _ = self.quota_table.remote_usage.insert(key, usage),
+            Record::InodeTrees(page) => return self.inode_trees.append_page(page),
+            Record::TreeScan(id, scan) => _ = self.tree_scans.insert(id, scan),
         }
         true
     }

@@ -1,16 +1,14 @@
 //! `file-info`: the extents of a file, their segments, and the drives of those.
 
 use std::collections::BTreeSet;
-use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
-use shinglefs_cluster::ClusterClient;
-use shinglefs_protocol::InodeId;
+use anyhow::{Context, Result};
 use shinglefs_protocol::cluster::ClusterMap;
-use shinglefs_protocol::file::{ExtentPage, GetExtents};
+use shinglefs_protocol::file::{FileKind, GetExtents};
 use shinglefs_protocol::segment::{GetSegment, Segment, SegmentState};
 
+use super::paths::fetch_first_extents;
 use super::{format_table, query_shard};
 use crate::admin::AdminArguments;
 use crate::config::format_hex_id;
@@ -25,41 +23,9 @@ pub struct FileInfoArguments {
     path: PathBuf,
 }
 
-/// Fails unless `path` is in a mount of `cluster`.
-pub(super) async fn fetch_first_extents(
-    cluster: &ClusterClient,
-    path: &Path,
-) -> Result<ExtentPage> {
-    let metadata =
-        std::fs::metadata(path).with_context(|| format!("cannot stat {}", path.display()))?;
-    let (inode, map) = (InodeId(metadata.ino()), cluster.get_map());
-    let mismatch = format!(
-        "{} is not in a mount of {}",
-        path.display(),
-        map.parameters.cluster
-    );
-    ensure!(
-        metadata.is_file(),
-        "{} is not a regular file",
-        path.display()
-    );
-    ensure!(
-        map.list_shards().any(|shard| shard == inode.shard()),
-        "{mismatch}"
-    );
-    let page = query_shard(cluster, &GetExtents { inode, offset: 0 }).await;
-    let page = page.with_context(|| mismatch.clone())?;
-    // Another filesystem may use the same inode number. Reads and writes keep the access time.
-    ensure!(
-        page.attributes.access_time == metadata.accessed()?.into(),
-        "{mismatch}"
-    );
-    Ok(page)
-}
-
 pub async fn run_file_info(arguments: FileInfoArguments) -> Result<()> {
     let (cluster, path) = (arguments.admin.connect().await?, arguments.path.display());
-    let mut page = fetch_first_extents(&cluster, &arguments.path).await?;
+    let mut page = fetch_first_extents(&cluster, &arguments.path, FileKind::Regular).await?;
     let (attributes, inode, map) = (page.attributes, page.attributes.inode, cluster.get_map());
     let mut extents = std::mem::take(&mut page.extents);
     while page.end_offset != u64::MAX {

@@ -10,6 +10,8 @@ pub mod fsck;
 pub mod inventory;
 pub mod metadata;
 pub mod mounts;
+mod paths;
+pub mod quota;
 pub mod scrub;
 pub mod space;
 pub mod top;

@@ -13,9 +13,10 @@ use shinglefs_protocol::activity::{
     Holder, ListHolders, ListMounts, MAX_HOLDER_COUNT, MountActivity, MountIdentity,
 };
 use shinglefs_protocol::cluster::AdminAction;
+use shinglefs_protocol::file::FileKind;
 use shinglefs_protocol::file::FileLock;
 
-use super::file_info::fetch_first_extents;
+use super::paths::fetch_first_extents;
 use super::{change_cluster, format_table, query_shard, wait_for_completion, wait_for_leader};
 use crate::admin::AdminArguments;
 use crate::config::{format_hex_id, parse_hex_id};
@@ -109,7 +110,12 @@ fn describe_lock(lock: FileLock) -> String {
 pub async fn run_list_holders(arguments: ListHoldersArguments) -> Result<()> {
     let cluster = arguments.admin.connect().await?;
     let inode = match &arguments.path {
-        Some(path) => Some(fetch_first_extents(&cluster, path).await?.attributes.inode),
+        Some(path) => Some(
+            fetch_first_extents(&cluster, path, FileKind::Regular)
+                .await?
+                .attributes
+                .inode,
+        ),
         None => None,
     };
     let (holders, mounts) =

@@ -10,6 +10,7 @@ mod life_cycle;
 mod metadata_recovery;
 mod mount_helper;
 mod operations;
+mod quotas;
 mod scale;
 mod setup;
 mod space;

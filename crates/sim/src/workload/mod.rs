@@ -11,6 +11,7 @@ mod locked_file;
 mod mapped_file;
 mod name_race;
 mod namespace;
+pub mod tenant;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -67,6 +68,8 @@ impl WorkloadKind {
 pub struct Conditions {
     pub is_stopping: bool,
     pub is_tolerance_exceeded: bool,
+    /// During its scan, the directories are in different trees.
+    pub has_root_quota: bool,
     /// The hosts whose sessions may have expired since their process started.
     pub silenced_hosts: BTreeSet<usize>,
 }
@@ -191,7 +194,7 @@ impl Model {
             application.modify_locked_file(file, 0).await?;
         }
         self.mapped_file.read_content(&client).await?;
-        let entries = list_tree(&client).await?;
+        let entries = list_tree(&client, InodeId::ROOT).await?;
         self.moving_entries
             .iter()
             .for_each(|entry| entry.verify_listing(&entries));
@@ -199,9 +202,9 @@ impl Model {
     }
 }
 
-/// Lists every entry below the root, parents first.
-async fn list_tree(client: &Client) -> Result<Vec<(Path, InodeId, FileKind)>> {
-    let (mut entries, mut directories) = (Vec::new(), vec![InodeId::ROOT]);
+/// Lists every entry below `top`, parents first.
+async fn list_tree(client: &Client, top: InodeId) -> Result<Vec<(Path, InodeId, FileKind)>> {
+    let (mut entries, mut directories) = (Vec::new(), vec![top]);
     while let Some(directory) = directories.pop() {
         for entry in list_directory(client, directory).await? {
             if entry.target.kind == FileKind::Directory {
@@ -217,8 +220,8 @@ async fn list_tree(client: &Client) -> Result<Vec<(Path, InodeId, FileKind)>> {
     Ok(entries)
 }
 
-pub async fn remove_tree(client: &Client) -> Result<()> {
-    for (path, _, kind) in list_tree(client).await?.iter().rev() {
+pub async fn remove_tree(client: &Client, top: InodeId) -> Result<()> {
+    for (path, _, kind) in list_tree(client, top).await?.iter().rev() {
         remove_path(client, path, *kind == FileKind::Directory).await?;
     }
     Ok(())
@@ -283,6 +286,10 @@ impl Application {
             Error::File(FileError::NoSpace) => (
                 "application error: no space",
                 self.model.profile.is_filling || conditions.is_tolerance_exceeded,
+            ),
+            Error::File(FileError::CrossesQuotaTrees) => (
+                "application error: quota boundary",
+                conditions.has_root_quota,
             ),
             Error::Undecodable { .. } => (
                 "application error: undecodable",

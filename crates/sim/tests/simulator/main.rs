@@ -13,6 +13,7 @@ mod old_drives;
 mod partial_failures;
 mod physical_drives;
 mod pooled_segments;
+mod quotas;
 mod racks;
 mod read_errors;
 mod restore;

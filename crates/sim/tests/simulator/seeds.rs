@@ -21,6 +21,7 @@ fn fixed_seeds_keep_all_promises_and_cover_maintenance() {
         "ReplaceColumn",
         "replacing a voter",
         "FenceZone",
+        "quota enforced",
         "PrepareTransaction",
     ] {
         assert!(

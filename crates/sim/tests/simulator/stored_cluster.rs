@@ -1,7 +1,10 @@
 //! The current code reads a cluster that format 1 wrote. Never regenerate that cluster.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
+use shinglefs_protocol::InodeId;
+use shinglefs_protocol::quota::Amount;
 use shinglefs_protocol::session::SESSION_TIMEOUT;
 use shinglefs_sim::Cluster;
 use shinglefs_sim::audit::Auditor;
@@ -9,6 +12,7 @@ use shinglefs_sim::stored::{ARCHIVE_NAME, MANIFEST_NAME, create_manifest, load_c
 use shinglefs_zone::Fault;
 
 use crate::fixture::{verify_files, write_files};
+use crate::quotas::limit_bytes;
 
 fn get_stored_path(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR"))
@@ -55,4 +59,28 @@ fn stored_parity_replaces_any_two_adjacent_drives() {
         }
         verify_manifest(&mut cluster);
     }
+}
+
+#[test]
+fn quota_counts_the_stored_files_exactly() {
+    let mut cluster = load_cluster(3, &get_stored_path(ARCHIVE_NAME));
+    let manifest = std::fs::read_to_string(get_stored_path(MANIFEST_NAME)).unwrap();
+    let sizes = BTreeMap::from_iter(manifest.lines().filter_map(|line| {
+        let find_field = |name| line.split(' ').find_map(|field| field.strip_prefix(name));
+        Some((
+            find_field("inode=")?,
+            find_field("allocated_bytes=").map_or(0, |text| text.parse().unwrap()),
+        ))
+    }));
+    let expected = Amount {
+        bytes: sizes.values().sum(),
+        inode_count: sizes.len() as u64 + 1,
+    };
+    limit_bytes(&mut cluster, InodeId(2), u64::MAX);
+    assert_eq!(limit_bytes(&mut cluster, InodeId::ROOT, 1), expected);
+    assert_eq!(
+        cluster.run_on_admin(Auditor::check_filesystem).errors,
+        [""; 0]
+    );
+    verify_manifest(&mut cluster);
 }

@@ -142,7 +142,7 @@ impl Repairer<'_> {
 
     async fn apply_remedies(&mut self, namespace: &Namespace, remedies: Remedies) -> Result<()> {
         let mut paths = BTreeMap::from([(InodeId::ROOT, String::new())]);
-        namespace.walk_entries(|path, entry| {
+        namespace.walk_entries(|path, _, entry| {
             if entry.target.kind == FileKind::Directory {
                 paths.insert(entry.target.inode, path.to_owned());
             }

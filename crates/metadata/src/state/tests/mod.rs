@@ -286,6 +286,7 @@ impl TestShard {
         assert!(index.eq(expected_index));
         assert_eq!(restored.intent_index, state.intent_index);
         assert_eq!(restored.open_segments, state.open_segments);
+        assert_eq!(restored.quota_table, state.quota_table);
         assert_eq!(restored.orphans, state.orphans);
         assert_eq!(restored.drive_index, state.drive_index);
         assert_eq!(restored.many_extent_inodes, state.many_extent_inodes);

@@ -1,0 +1,126 @@
+//! The soft state in which the leader of the root's shard sums the usage of all shards. It does no I/O.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use imbl::OrdMap;
+use imbl::ordmap::DiffItem;
+use serde::{Deserialize, Serialize};
+use shinglefs_protocol::quota::{Amount, Quota, QuotaKey};
+use shinglefs_protocol::{ShardId, define_queries};
+
+/// A leader's term, and a count of its changes or requests.
+pub type Version = (u64, u64);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct QuotaRows {
+    pub quotas: Vec<(QuotaKey, Quota)>,
+    pub usage: Vec<(QuotaKey, Amount)>,
+}
+
+/// Sends the rows of `shard` that changed since the response with `known_version`. Returns the
+/// ledger's rows that did, with the usage on the other shards; or `None` if the sender must start over.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ExchangeQuotas {
+    pub shard: ShardId,
+    /// Orders the requests of `shard`.
+    pub sequence: Version,
+    pub known_version: Option<Version>,
+    pub rows: QuotaRows,
+}
+
+define_queries! {
+    663: ExchangeQuotas => Option<(Version, QuotaRows)>, Node, |_request| ShardId::ROOT;
+}
+
+/// A removed row gets the default value. The time is proportional to the changes.
+pub fn list_changed_rows<V: Copy + Default + PartialEq>(
+    old: &OrdMap<QuotaKey, V>,
+    new: &OrdMap<QuotaKey, V>,
+) -> Vec<(QuotaKey, V)> {
+    Vec::from_iter(old.diff(new).map(|item| match item {
+        DiffItem::Add(key, value)
+        | DiffItem::Update {
+            new: (key, value), ..
+        } => (*key, *value),
+        DiffItem::Remove(key, _) => (*key, V::default()),
+    }))
+}
+
+#[derive(Default)]
+pub struct QuotaLedger {
+    quotas: OrdMap<QuotaKey, Quota>,
+    reports: BTreeMap<ShardId, (Version, BTreeMap<QuotaKey, Amount>)>,
+    totals: BTreeMap<QuotaKey, Amount>,
+    /// Whether all shards have reported. Until then, they keep the sums of the previous leader.
+    is_complete: bool,
+    change_count: u64,
+    /// The latest change of each quota, in both orders.
+    changes: BTreeMap<u64, QuotaKey>,
+    change_indexes: BTreeMap<QuotaKey, u64>,
+}
+
+impl QuotaLedger {
+    /// `quotas` are those of the root's shard, after it merged the request's.
+    pub fn exchange_rows(
+        &mut self,
+        request: ExchangeQuotas,
+        quotas: OrdMap<QuotaKey, Quota>,
+        term: u64,
+        shard_count: usize,
+    ) -> Option<(Version, QuotaRows)> {
+        if request
+            .known_version
+            .is_some_and(|version| version.0 != term)
+        {
+            return None;
+        }
+        let (sequence, usage) = self.reports.entry(request.shard).or_default();
+        if request.sequence < *sequence {
+            return None;
+        }
+        *sequence = request.sequence;
+        let mut changed_keys = BTreeSet::from_iter(
+            list_changed_rows(&self.quotas, &quotas)
+                .into_iter()
+                .map(|row| row.0),
+        );
+        let mut rows = BTreeMap::new();
+        if request.known_version.is_none() {
+            rows.extend(usage.keys().map(|key| (*key, Amount::default())));
+        }
+        rows.extend(request.rows.usage);
+        for (key, new) in rows {
+            let total = self.totals.entry(key).or_default();
+            *total = *total + new - usage.insert(key, new).unwrap_or_default();
+            changed_keys.insert(key);
+        }
+        if !self.is_complete && self.reports.len() >= shard_count {
+            self.is_complete = true;
+            changed_keys.extend(quotas.keys());
+        }
+        for key in changed_keys
+            .into_iter()
+            .filter(|key| quotas.contains_key(key))
+        {
+            if let Some(index) = self.change_indexes.insert(key, self.change_count) {
+                self.changes.remove(&index);
+            }
+            self.changes.insert(self.change_count, key);
+            self.change_count += 1;
+        }
+        self.quotas = quotas;
+
+        let mut rows = QuotaRows::default();
+        for (_, &key) in self
+            .changes
+            .range(request.known_version.unwrap_or_default().1..)
+        {
+            let [total, own] = [&self.totals, &self.reports[&request.shard].1]
+                .map(|usage| usage.get(&key).copied().unwrap_or_default());
+            rows.quotas.push((key, self.quotas[&key]));
+            rows.usage
+                .extend(self.is_complete.then_some((key, total - own)));
+        }
+        Some(((term, self.change_count), rows))
+    }
+}

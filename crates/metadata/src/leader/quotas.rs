@@ -1,0 +1,245 @@
+//! Exchanges quotas and usage with the root's shard, and scans new trees. No write waits for either.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use shinglefs_protocol::quota::{
+    Amount, ChangeQuota, GetTreeQuotas, ListInodeTrees, Quota, QuotaKey, QuotaReport,
+    SynchronizeQuotas,
+};
+use shinglefs_protocol::{Error, InodeId, Result, ShardId, TreeId, define_queries};
+use tokio::time::{Instant, sleep};
+
+use super::ShardLeader;
+use super::quota_ledger::{ExchangeQuotas, QuotaLedger, QuotaRows, Version, list_changed_rows};
+use crate::state::{Action, QuotaAction, QuotaTable, ShardState};
+
+const EXCHANGE_INTERVAL: Duration = Duration::from_millis(100);
+/// While there is no quota. The command that sets the first one makes all shards exchange at once.
+const IDLE_EXCHANGE_INTERVAL: Duration = Duration::from_secs(10);
+/// The most rows or inodes in one log entry.
+const MAX_BATCH_LENGTH: usize = 4096;
+/// A change of the remote usage by a smaller fraction of the headroom is not worth a log entry.
+const HEADROOM_DIVISOR: u64 = 16;
+
+/// Records that `inodes` have entries in directories of `tree`. Idempotent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AssignTree {
+    shard: ShardId,
+    tree: TreeId,
+    inodes: Vec<InodeId>,
+}
+
+define_queries! {
+    664: AssignTree => (), Node, |request| request.shard;
+}
+
+#[derive(Default)]
+struct ExchangeState {
+    request_count: u64,
+    /// The table that the last request reported, and the version of its response.
+    acknowledged: Option<(QuotaTable, Version)>,
+}
+
+#[derive(Default)]
+pub struct QuotaState {
+    exchange: tokio::sync::Mutex<ExchangeState>,
+    /// More recent than that of the replicated state.
+    remote_usage: Mutex<BTreeMap<QuotaKey, Amount>>,
+    ledger: Mutex<QuotaLedger>,
+}
+
+impl ShardLeader {
+    fn get_quota_table(&self) -> QuotaTable {
+        self.group.read(|state| state.quota_table().clone())
+    }
+
+    async fn commit_quota_action(&self, action: QuotaAction) -> Result<()> {
+        let outcome = self.propose(Action::Quota(action)).await?;
+        outcome.map(drop).map_err(|refusal| Error::Unavailable {
+            reason: format!("{} refused a change of its quotas: {refusal:?}", self.shard),
+        })
+    }
+
+    async fn merge_quotas(&self, mut rows: Vec<(QuotaKey, Quota)>) -> Result<()> {
+        let quotas = self.get_quota_table().quotas;
+        rows.retain(|(key, copy)| {
+            quotas
+                .get(key)
+                .is_none_or(|own| own.merge_copy(*copy) != *own)
+        });
+        rows.sort_by_key(|row| row.0);
+        for batch in rows.chunks(MAX_BATCH_LENGTH) {
+            self.commit_quota_action(QuotaAction::MergeQuotas(batch.to_vec()))
+                .await?;
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn change_quota(self: Arc<Self>, request: ChangeQuota) -> Result<()> {
+        self.commit_quota_action(QuotaAction::Change(request)).await
+    }
+
+    pub(crate) async fn answer_exchange(
+        self: Arc<Self>,
+        mut request: ExchangeQuotas,
+    ) -> Result<Option<(Version, QuotaRows)>> {
+        self.confirm_leadership().await?;
+        self.merge_quotas(std::mem::take(&mut request.rows.quotas))
+            .await?;
+        let (mut ledger, shard_count) = (
+            self.quota_state.ledger.lock(),
+            self.cluster.get_map().shards.len(),
+        );
+        Ok(ledger.exchange_rows(
+            request,
+            self.get_quota_table().quotas,
+            self.term,
+            shard_count,
+        ))
+    }
+
+    /// After a failure, the next exchange sends all rows.
+    async fn exchange_quotas(&self) -> Result<()> {
+        let mut exchange = self.quota_state.exchange.lock().await;
+        let table = self.get_quota_table();
+        let (version, mut rows) = loop {
+            let (reported, known_version) = exchange.acknowledged.take().unzip();
+            let reported = reported.unwrap_or_default();
+            exchange.request_count += 1;
+            let request = ExchangeQuotas {
+                shard: self.shard,
+                sequence: (self.term, exchange.request_count),
+                known_version,
+                rows: QuotaRows {
+                    quotas: list_changed_rows(&reported.quotas, &table.quotas),
+                    usage: list_changed_rows(&reported.local_usage, &table.local_usage),
+                },
+            };
+            match self.call_shard(&request).await? {
+                Some(response) => break response,
+                None if known_version.is_none() => return Err(self.create_not_leader_error()),
+                None => {}
+            }
+        };
+        self.quota_state
+            .remote_usage
+            .lock()
+            .extend(rows.usage.iter().copied());
+        self.merge_quotas(rows.quotas).await?;
+        let current = self.get_quota_table();
+        rows.usage.retain(|&(key, usage)| {
+            let change = usage.combine_fields(current.get_remote_usage(key), u64::abs_diff);
+            current.find_headroom(key).is_some_and(|headroom| {
+                change.bytes > headroom.bytes / HEADROOM_DIVISOR
+                    || change.inode_count > headroom.inode_count / HEADROOM_DIVISOR
+            })
+        });
+        for batch in rows.usage.chunks(MAX_BATCH_LENGTH) {
+            self.commit_quota_action(QuotaAction::SetRemoteUsage(batch.to_vec()))
+                .await?;
+        }
+        exchange.acknowledged = Some((table, version));
+        Ok(())
+    }
+
+    pub(super) async fn run_quota_exchange(self: Arc<Self>) {
+        let mut idle_deadline = Instant::now();
+        loop {
+            if Instant::now() >= idle_deadline || !self.get_quota_table().quotas.is_empty() {
+                match self.exchange_quotas().await {
+                    Ok(()) => idle_deadline = Instant::now() + IDLE_EXCHANGE_INTERVAL,
+                    Err(error) => {
+                        tracing::debug!(shard = %self.shard, %error, "quota exchange failed")
+                    }
+                }
+            }
+            sleep(EXCHANGE_INTERVAL).await;
+        }
+    }
+
+    pub(crate) async fn synchronize_quotas(
+        self: Arc<Self>,
+        _: SynchronizeQuotas,
+    ) -> Result<QuotaReport> {
+        self.exchange_quotas().await?;
+        self.synchronize_shard().await?;
+        Ok(self.group.read(ShardState::clone).get_quota_report())
+    }
+
+    pub(crate) async fn get_tree_quotas(
+        self: Arc<Self>,
+        request: GetTreeQuotas,
+    ) -> Result<Vec<(Amount, Amount)>> {
+        let (table, tree) = (
+            self.get_quota_table(),
+            self.group.read(|state| state.get_tree(request.inode)),
+        );
+        let remote_usage = self.quota_state.remote_usage.lock();
+        Ok(Vec::from_iter(table.list_trees(tree).filter_map(|key| {
+            let usage = table.get_local_usage(key)
+                + remote_usage
+                    .get(&key)
+                    .copied()
+                    .unwrap_or(table.get_remote_usage(key));
+            Some((table.find_limit(key)?, usage))
+        })))
+    }
+
+    pub(crate) async fn list_inode_trees(
+        self: Arc<Self>,
+        request: ListInodeTrees,
+    ) -> Result<Vec<(InodeId, TreeId)>> {
+        self.synchronize_shard().await?;
+        Ok(self
+            .group
+            .read(|state| state.list_inode_trees(request.after)))
+    }
+
+    pub(crate) async fn assign_tree(self: Arc<Self>, request: AssignTree) -> Result<()> {
+        self.commit_quota_action(QuotaAction::AssignTree(request.tree, request.inodes))
+            .await
+    }
+
+    async fn advance_tree_scans(&self) -> Result<()> {
+        let (mut scans, mut batches) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        for (scan, inodes) in self
+            .group
+            .read(|state| state.list_unassigned_inodes(MAX_BATCH_LENGTH))
+        {
+            for inode in inodes {
+                batches
+                    .entry((inode.shard(), scan.tree))
+                    .or_default()
+                    .push(inode);
+            }
+            scans.push(scan);
+        }
+        let requests =
+            Vec::from_iter(
+                batches
+                    .into_iter()
+                    .map(|((shard, tree), inodes)| AssignTree {
+                        shard,
+                        tree,
+                        inodes,
+                    }),
+            );
+        try_join_all(requests.iter().map(|request| self.call_shard(request))).await?;
+        self.commit_quota_action(QuotaAction::AdvanceScans(scans))
+            .await
+    }
+
+    pub(super) async fn run_tree_scans(self: Arc<Self>) {
+        loop {
+            while self.group.read(ShardState::has_tree_scans)
+                && self.advance_tree_scans().await.is_ok()
+            {}
+            sleep(EXCHANGE_INTERVAL).await;
+        }
+    }
+}

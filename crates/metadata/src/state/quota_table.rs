@@ -1,0 +1,81 @@
+//! A shard's copy of the quotas, and the usage that it compares with them.
+
+use imbl::OrdMap;
+use shinglefs_protocol::TreeId;
+use shinglefs_protocol::quota::{Amount, Quota, QuotaKey, list_trees};
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct QuotaTable {
+    pub quotas: OrdMap<QuotaKey, Quota>,
+    /// The usage on the other shards, as a leader last committed it.
+    pub remote_usage: OrdMap<QuotaKey, Amount>,
+    /// Derived: the usage of this shard's inodes, unless it is zero.
+    pub local_usage: OrdMap<QuotaKey, Amount>,
+}
+
+impl QuotaTable {
+    pub fn list_trees(&self, tree: TreeId) -> impl Iterator<Item = QuotaKey> {
+        list_trees(tree, |key| self.quotas.get(key).copied())
+    }
+
+    /// Whether both are one tree, once the removed trees have joined their parents.
+    pub fn is_same_tree(&self, first: TreeId, second: TreeId) -> bool {
+        let is_kept = |key: &QuotaKey| self.quotas.get(key).is_none_or(|quota| !quota.is_removed);
+        first == second
+            || self.list_trees(first).find(is_kept) == self.list_trees(second).find(is_kept)
+    }
+
+    pub fn get_local_usage(&self, key: QuotaKey) -> Amount {
+        self.local_usage.get(&key).copied().unwrap_or_default()
+    }
+
+    pub fn get_remote_usage(&self, key: QuotaKey) -> Amount {
+        self.remote_usage.get(&key).copied().unwrap_or_default()
+    }
+
+    pub fn find_limit(&self, key: QuotaKey) -> Option<Amount> {
+        Some(
+            self.quotas
+                .get(&key)
+                .filter(|quota| quota.is_in_effect(key))?
+                .limit,
+        )
+    }
+
+    pub fn find_headroom(&self, key: QuotaKey) -> Option<Amount> {
+        Some(self.find_limit(key)? - self.get_local_usage(key) - self.get_remote_usage(key))
+    }
+
+    /// Returns what `uid` may add to `tree`, or `None` if no quota applies.
+    pub fn find_allowance(&self, uid: u32, tree: TreeId) -> Option<Amount> {
+        (self.list_trees(tree).chain([QuotaKey::User(uid)]))
+            .filter_map(|key| self.find_headroom(key))
+            .reduce(|first, second| first.combine_fields(second, u64::min))
+    }
+
+    /// Replaces `old` by `new` in the usage of `uid`, and of `tree` and the trees that contain it.
+    pub fn replace_usage(&mut self, uid: Option<u32>, tree: TreeId, old: Amount, new: Amount) {
+        for key in
+            list_trees(tree, |key| self.quotas.get(key).copied()).chain(uid.map(QuotaKey::User))
+        {
+            let usage = self.local_usage.entry(key).or_default();
+            *usage = *usage + new - old;
+            if *usage == Amount::default() {
+                self.local_usage.remove(&key);
+            }
+        }
+    }
+
+    /// Moves `usage` between trees, and between the trees that contain those.
+    pub fn move_usage(&mut self, usage: Amount, source: TreeId, destination: TreeId) {
+        self.replace_usage(None, source, usage, Amount::default());
+        self.replace_usage(None, destination, Amount::default(), usage);
+    }
+
+    pub fn merge_quota(&mut self, key: QuotaKey, copy: Quota) {
+        let old = self.quotas.get(&key).copied().unwrap_or_default();
+        let new = old.merge_copy(copy);
+        self.quotas.insert(key, new);
+        self.move_usage(self.get_local_usage(key), old.parent, new.parent);
+    }
+}

@@ -1,0 +1,371 @@
+//! Assigns inodes to quota trees, and charges them to their tree and their owner.
+//!
+//! Invariants:
+//! - An inode's tree id only rises, so a late or repeated assignment has no effect.
+//! - A directory's entries have at least its tree id, unless it is in `tree_scans`. For the top of
+//!   another tree, that holds for the `parent` of its quota instead.
+
+use serde::{Deserialize, Serialize};
+use shinglefs_protocol::quota::{
+    Amount, ChangeQuota, MAX_QUOTA_COUNT, Quota, QuotaChange, QuotaKey, QuotaReport, QuotaSubject,
+};
+use shinglefs_protocol::{Error, FileError, InodeId, Result, TreeId};
+
+use super::inode::{Inode, WRITTEN_UNLINKED_BIT};
+use super::packed_items::Row;
+use super::{
+    NamespaceChange, Operation, Plan, QuotaTable, ReadScope, Refusal, ShardState, check_condition,
+};
+use crate::transaction::Step;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum QuotaAction {
+    Change(ChangeQuota),
+    MergeQuotas(Vec<(QuotaKey, Quota)>),
+    SetRemoteUsage(Vec<(QuotaKey, Amount)>),
+    AssignTree(TreeId, Vec<InodeId>),
+    /// Has no effect on a directory whose tree has changed since.
+    AdvanceScans(Vec<ScanProgress>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TreeScan {
+    /// The shard's latest intent when the scan started.
+    start_sequence: u64,
+    /// The entries before this one are assigned.
+    cookie: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ScanProgress {
+    directory: InodeId,
+    pub tree: TreeId,
+    /// The first entry that is not assigned yet.
+    next_cookie: Option<u64>,
+}
+
+impl Row<2> for (InodeId, TreeId) {
+    fn to_columns(&self) -> [u64; 2] {
+        [self.0.0, self.1.0]
+    }
+
+    fn from_columns([inode, tree]: [u64; 2]) -> Self {
+        (InodeId(inode), TreeId(tree))
+    }
+}
+
+impl Inode {
+    /// An unlink returns the quota at once, although the shard learns of the last close only later.
+    fn get_charge(&self) -> Amount {
+        match self.link_count > 0 || self.mode & WRITTEN_UNLINKED_BIT != 0 {
+            true => Amount::for_inode(self.allocated_bytes),
+            false => Amount::default(),
+        }
+    }
+}
+
+impl ShardState {
+    pub fn quota_table(&self) -> &QuotaTable {
+        &self.quota_table
+    }
+
+    pub fn get_tree(&self, inode: InodeId) -> TreeId {
+        let row = self.inode_trees.get_previous(&inode);
+        row.filter(|row| row.0 == inode).unwrap_or_default().1
+    }
+
+    /// Adds `new` to the usage and subtracts `old`, which are the states of `inode` around a change.
+    pub(super) fn update_usage(
+        &mut self,
+        inode: InodeId,
+        old: Option<&Inode>,
+        new: Option<&Inode>,
+    ) {
+        let [old, new] =
+            [old, new].map(|record| record.map(|record| (record.uid, record.get_charge())));
+        if old == new {
+            return;
+        }
+        let (tree, zero) = (self.get_tree(inode), Amount::default());
+        if let Some((uid, charge)) = new {
+            self.quota_table
+                .replace_usage(Some(uid), tree, zero, charge);
+        }
+        if let Some((uid, charge)) = old {
+            self.quota_table
+                .replace_usage(Some(uid), tree, charge, zero);
+        }
+    }
+
+    /// Every change of a validated inode's owner, allocated bytes or last link goes through this.
+    pub(super) fn change_charged_fields(
+        &mut self,
+        inode: InodeId,
+        change: impl FnOnce(&mut Inode),
+    ) -> Inode {
+        let record = self
+            .inodes
+            .get_mut(&inode)
+            .expect("the inode was validated");
+        let old = record.clone();
+        change(record);
+        let new = record.clone();
+        self.update_usage(inode, Some(&old), Some(&new));
+        new
+    }
+
+    /// Returns the bytes that `inode` may grow by, or `None` if no quota applies.
+    pub(super) fn find_allowed_bytes(&self, inode: InodeId, uid: u32) -> Option<u64> {
+        Some(
+            self.quota_table
+                .find_allowance(uid, self.get_tree(inode))?
+                .bytes,
+        )
+    }
+
+    pub(super) fn check_inode_quotas(&self, steps: &[Step]) -> Result<(), FileError> {
+        let is_exceeded = steps.iter().any(|step| {
+            matches!(step, Step::CreateInode(new) if (self.quota_table.find_allowance(new.uid, new.tree))
+                .is_some_and(|allowance| allowance.inode_count == 0))
+        });
+        check_condition(!is_exceeded, FileError::QuotaExceeded)
+    }
+
+    /// Lists the trees of the directories that `steps` change, and of the inodes that they link.
+    pub(super) fn list_step_trees(&self, steps: &[Step]) -> impl Iterator<Item = TreeId> {
+        steps.iter().filter_map(|step| match step {
+            Step::SetEntry { parent: inode, .. } | Step::AddLink(inode) => {
+                Some(self.get_tree(*inode))
+            }
+            _ => None,
+        })
+    }
+
+    /// Fails if `change` renames or links from one tree to another.
+    pub(super) fn check_tree_boundary(
+        &self,
+        change: &NamespaceChange,
+        plan: &Plan,
+    ) -> Result<(), FileError> {
+        let tree = match &change.operation {
+            Operation::Link(request) => self.get_tree(request.parent),
+            Operation::Rename(request) => self.get_tree(request.source_parent),
+            _ => return Ok(()),
+        };
+        let remote_trees = change
+            .participants
+            .iter()
+            .flat_map(|found| &found.vote.trees);
+        let mut trees = self
+            .list_step_trees(&plan.local_steps)
+            .chain(remote_trees.copied());
+        check_condition(
+            trees.all(|other| self.quota_table.is_same_tree(tree, other)),
+            FileError::CrossesQuotaTrees,
+        )
+    }
+
+    /// Returns the quota of the tree whose top is `directory`.
+    fn find_own_quota(&self, directory: InodeId) -> Option<(QuotaKey, Quota)> {
+        let key = QuotaKey::Tree(self.get_tree(directory));
+        let quota = *self.quota_table.quotas.get(&key)?;
+        (quota.directory == directory && !quota.is_removed).then_some((key, quota))
+    }
+
+    /// Records that `inode` has an entry in a directory of `tree`.
+    pub(super) fn assign_tree(&mut self, inode: InodeId, tree: TreeId) {
+        match self.find_own_quota(inode) {
+            Some((key, quota)) => self.quota_table.merge_quota(
+                key,
+                Quota {
+                    parent: tree,
+                    ..quota
+                },
+            ),
+            None => self.raise_tree(inode, tree),
+        }
+    }
+
+    fn raise_tree(&mut self, inode: InodeId, tree: TreeId) {
+        let old_tree = self.get_tree(inode);
+        if old_tree < tree
+            && let Ok(record) = self.get_inode(inode)
+        {
+            self.quota_table
+                .move_usage(record.get_charge(), old_tree, tree);
+            self.inode_trees.insert(inode, tree);
+            if self.count_entries(inode) > 0 {
+                let start_sequence = self.counters.last_sequence;
+                self.tree_scans.insert(
+                    inode,
+                    TreeScan {
+                        start_sequence,
+                        cookie: 0,
+                    },
+                );
+                self.counters.started_scan_count += 1;
+            }
+        }
+    }
+
+    /// Call it when `inode` ceases to exist.
+    pub(super) fn forget_tree(&mut self, inode: InodeId) {
+        if self.get_tree(inode) == TreeId::NONE {
+            return;
+        }
+        if let Some((key, quota)) = self.find_own_quota(inode) {
+            self.quota_table.merge_quota(
+                key,
+                Quota {
+                    is_removed: true,
+                    ..quota
+                },
+            );
+        }
+        self.inode_trees.remove(&inode);
+    }
+
+    /// Starts the scan of a new tree whose top is on this shard.
+    fn merge_quota(&mut self, key: QuotaKey, mut copy: Quota) {
+        if let QuotaKey::Tree(tree) = key
+            && copy.directory.shard() == self.shard
+            && !self.quota_table.quotas.contains_key(&key)
+        {
+            copy.is_removed |= !self.directories.contains_key(&copy.directory);
+            copy.parent = self.get_tree(copy.directory);
+            self.raise_tree(copy.directory, tree);
+        }
+        self.quota_table.merge_quota(key, copy);
+    }
+
+    fn change_quota(&mut self, ChangeQuota { subject, change }: ChangeQuota) -> Result<()> {
+        let quotas = &self.quota_table.quotas;
+        let list_effective = || {
+            quotas
+                .iter()
+                .filter(|(key, quota)| quota.is_in_effect(**key))
+        };
+        let (key, directory) = match subject {
+            QuotaSubject::User(uid) => (QuotaKey::User(uid), InodeId::default()),
+            QuotaSubject::Directory(directory) => {
+                let existing = list_effective().find(|(_, quota)| quota.directory == directory);
+                let tree_count = quotas.range(..QuotaKey::User(0)).count() as u64;
+                (
+                    existing.map_or(QuotaKey::Tree(TreeId(tree_count + 1)), |row| *row.0),
+                    directory,
+                )
+            }
+        };
+        let old_limit = self.quota_table.find_limit(key);
+        let mut quota = quotas.get(&key).copied().unwrap_or_default();
+        (quota.directory, quota.version) = (directory, quota.version + 1);
+        quota.limit = old_limit.unwrap_or(Amount::UNLIMITED);
+        match change {
+            QuotaChange::Remove if old_limit.is_none() => return Ok(()),
+            QuotaChange::Remove => {
+                (quota.limit, quota.is_removed) =
+                    (Amount::UNLIMITED, matches!(key, QuotaKey::Tree(_)));
+            }
+            _ if old_limit.is_none() && list_effective().count() >= MAX_QUOTA_COUNT => {
+                let reason = format!("the cluster has its limit of {MAX_QUOTA_COUNT} quotas");
+                return Err(Error::InvalidRequest { reason });
+            }
+            QuotaChange::Set { bytes, inode_count } => {
+                quota.limit.bytes = bytes.unwrap_or(quota.limit.bytes);
+                quota.limit.inode_count = inode_count.unwrap_or(quota.limit.inode_count);
+            }
+        }
+        self.merge_quota(key, quota);
+        Ok(())
+    }
+
+    pub fn get_quota_report(&self) -> QuotaReport {
+        QuotaReport {
+            quotas: self.quota_table.quotas.clone().into_iter().collect(),
+            usage: self.quota_table.local_usage.clone().into_iter().collect(),
+            is_scanning: self.has_tree_scans(),
+            started_scan_count: self.counters.started_scan_count,
+        }
+    }
+
+    pub fn has_tree_scans(&self) -> bool {
+        !self.tree_scans.is_empty()
+    }
+
+    /// Returns about `max_count` inodes that the scans have yet to assign, by directory.
+    pub fn list_unassigned_inodes(
+        &self,
+        mut max_count: usize,
+    ) -> Vec<(ScanProgress, Vec<InodeId>)> {
+        // An earlier intent may add an entry that was checked against the directory's previous tree.
+        let scans = (self.tree_scans.iter()).filter(|(directory, scan)| {
+            !self.is_blocked(ReadScope::InodeAndEntries(**directory), scan.start_sequence)
+        });
+        let scans = scans.map_while(|(&directory, &TreeScan { cookie, .. })| {
+            max_count = max_count.checked_sub(1)?;
+            let mut entries = (self.entries.iter_from((directory, cookie)))
+                .take_while(|(key, _)| key.0 == directory);
+            let inodes = Vec::from_iter(
+                entries
+                    .by_ref()
+                    .take(max_count)
+                    .map(|(_, entry)| entry.target().inode),
+            );
+            max_count -= inodes.len();
+            let (tree, next_cookie) = (
+                self.get_tree(directory),
+                entries.next().map(|(key, _)| key.1),
+            );
+            Some((
+                ScanProgress {
+                    directory,
+                    tree,
+                    next_cookie,
+                },
+                inodes,
+            ))
+        });
+        scans.collect()
+    }
+
+    pub(super) fn apply_quota_action(&mut self, action: QuotaAction) -> Result<(), Refusal> {
+        match action {
+            QuotaAction::Change(request) => self.change_quota(request)?,
+            QuotaAction::MergeQuotas(rows) => rows
+                .into_iter()
+                .for_each(|(key, copy)| self.merge_quota(key, copy)),
+            QuotaAction::SetRemoteUsage(rows) => self.quota_table.remote_usage.extend(rows),
+            QuotaAction::AssignTree(tree, inodes) => {
+                // Otherwise this could overtake the start of an earlier tree inside `tree`.
+                if !self.quota_table.quotas.contains_key(&QuotaKey::Tree(tree)) {
+                    return Err(Refusal::Outdated);
+                }
+                // An entry can precede the commit of its inode.
+                for &inode in inodes
+                    .iter()
+                    .filter(|inode| self.get_inode(**inode).is_err())
+                {
+                    self.check_unblocked(ReadScope::Inode(inode))?;
+                }
+                inodes
+                    .into_iter()
+                    .for_each(|inode| self.assign_tree(inode, tree));
+            }
+            QuotaAction::AdvanceScans(scans) => {
+                for scan in scans {
+                    match scan.next_cookie {
+                        _ if self.get_tree(scan.directory) != scan.tree => {}
+                        Some(cookie) => {
+                            _ = self
+                                .tree_scans
+                                .entry(scan.directory)
+                                .and_modify(|row| row.cookie = cookie)
+                        }
+                        None => _ = self.tree_scans.remove(&scan.directory),
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+}

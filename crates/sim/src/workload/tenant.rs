@@ -1,0 +1,129 @@
+//! A team whose tree gets a quota. It runs in the administrator's process, which has no faults, so its
+//! model is exact.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use shinglefs_client::Client;
+use shinglefs_cluster::ClusterClient;
+use shinglefs_maintenance::change_quota;
+use shinglefs_protocol::file::{FileKind, RenameEntry, RenameMode};
+use shinglefs_protocol::quota::{Amount, ChangeQuota, QuotaChange, QuotaSubject};
+use shinglefs_protocol::{FileError, InodeId, Result};
+use tokio::time::sleep;
+
+use super::{Application, Model, create_directory, remove_tree};
+use crate::files::{Path, create_path, describe_inode, generate_content, remove_path, write_file};
+
+/// Returns the usage of the tree.
+pub async fn set_tree_quota(
+    cluster: &ClusterClient,
+    directory: InodeId,
+    limit: Amount,
+) -> Result<Amount> {
+    let request = ChangeQuota {
+        subject: QuotaSubject::Directory(directory),
+        change: QuotaChange::Set {
+            bytes: Some(limit.bytes),
+            inode_count: Some(limit.inode_count),
+        },
+    };
+    let report = change_quota(cluster, request).await?;
+    let (key, _) = report
+        .quotas
+        .iter()
+        .rfind(|(_, quota)| quota.directory == directory)
+        .expect("the quota exists");
+    Ok(report.usage[key])
+}
+
+impl Model {
+    pub async fn run_tenant(self: Arc<Self>, cluster: ClusterClient, host_index: usize) {
+        let client = Client::new(cluster.clone(), self.profile.cluster.client);
+        let mut application = Application::new(client.clone(), host_index, self.clone());
+        while !self.conditions.lock().is_stopping {
+            let mut result = application.run_tenant_tree().await;
+            if result.is_ok() && cluster.environment().generate_u64().is_multiple_of(4) {
+                self.conditions.lock().has_root_quota = true;
+                result = set_tree_quota(&cluster, InodeId::ROOT, Amount::UNLIMITED)
+                    .await
+                    .map(drop);
+            }
+            match result {
+                Err(error) if !error.is_transient() => application.check_error(None, &error),
+                _ => {}
+            }
+            sleep(Duration::from_secs(2) + application.generate_delay(4000)).await;
+        }
+        client.close().await.expect("no file is open");
+    }
+}
+
+impl Application {
+    /// Moves the `files` in turn to the next of the `directories`, until `is_done` is set.
+    async fn move_files(
+        &self,
+        files: &mut [(Path, Vec<u8>)],
+        directories: &[InodeId],
+        is_done: impl Fn() -> bool,
+    ) -> Result<()> {
+        for index in (0..32).take_while(|_| !is_done()) {
+            let (parent, name) = &mut files[index % files.len()].0;
+            let target_parent = directories[index % directories.len()];
+            let request = RenameEntry {
+                source_parent: *parent,
+                source_name: name.clone(),
+                target_parent,
+                target_name: name.clone(),
+                mode: RenameMode::Replace,
+            };
+            match self.client.rename_entry(request).await {
+                Err(error) if error == FileError::CrossesQuotaTrees.into() => {}
+                result => *parent = result.map(|()| target_parent)?,
+            }
+        }
+        Ok(())
+    }
+
+    async fn run_tenant_tree(&mut self) -> Result<()> {
+        let (client, top) = (
+            self.client.clone(),
+            create_path(InodeId::ROOT, format!("tenant-{}", self.generate_id())),
+        );
+        let mut directories = vec![create_directory(&client, &top).await?];
+        for index in 0..2 {
+            directories.push(
+                create_directory(&client, &create_path(directories[index], "directory")).await?,
+            );
+        }
+        let (mut files, mut usage) = (
+            Vec::new(),
+            Amount {
+                bytes: 0,
+                inode_count: 3,
+            },
+        );
+        for index in 0..4 {
+            let path = create_path(directories[index % 3], index);
+            let content = generate_content(self.generate_id(), self.generate_length(32 << 10));
+            write_file(&client, &path, &content).await?;
+            usage = usage + Amount::for_inode(content.len() as u64);
+            files.push((path, content));
+        }
+
+        let (cluster, directory) = (client.cluster().clone(), directories[0]);
+        let task = tokio::spawn(async move { set_tree_quota(&cluster, directory, usage).await });
+        self.move_files(&mut files, &directories, || task.is_finished())
+            .await?;
+        assert_eq!(task.await.unwrap()?, usage, "the usage of a new quota tree");
+        let excess = describe_inode(&create_path(*self.choose_item(&directories), "excess"));
+        assert_eq!(
+            client.create_node(excess, FileKind::Regular, 0).await,
+            Err(FileError::QuotaExceeded.into())
+        );
+        self.model.observer.count_event("quota enforced");
+
+        remove_tree(&client, directory).await?;
+        remove_path(&client, &top, true).await
+    }
+}

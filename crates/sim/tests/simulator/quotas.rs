@@ -1,0 +1,186 @@
+//! Quotas of trees that span shards.
+
+use std::time::Duration;
+
+use shinglefs_client::{Access, Client, WritePosition};
+use shinglefs_protocol::file::{CreateLink, RenameEntry, RenameMode, SetAttributes};
+use shinglefs_protocol::quota::Amount;
+use shinglefs_protocol::{Error, FileError, InodeId, Result};
+use shinglefs_sim::audit::Auditor;
+use shinglefs_sim::files::{
+    create_directory_on, create_path, describe_inode, find_inode, remove_path, write_file,
+};
+use shinglefs_sim::{Cluster, ClusterOptions, set_tree_quota};
+
+use crate::metadata_drives::{ROOT_GROUP, list_voters};
+
+const EXCEEDED: Result<()> = Err(Error::File(FileError::QuotaExceeded));
+
+/// Returns a directory on each of three shards, each inside the previous one.
+pub fn start_cluster(seed: u64) -> (Cluster, [InodeId; 3]) {
+    let mut cluster = Cluster::start(
+        seed,
+        ClusterOptions {
+            shard_count: 3,
+            ..ClusterOptions::default()
+        },
+    );
+    let directories = cluster.run_on_client(0, async |client| {
+        let mut directories = vec![InodeId::ROOT];
+        for shard in 0..3 {
+            let path = create_path(directories[usize::from(shard)], "directory");
+            directories.push(create_directory_on(&client, &path, shard).await);
+        }
+        directories[1..].try_into().unwrap()
+    });
+    (cluster, directories)
+}
+
+pub fn limit_bytes(cluster: &mut Cluster, directory: InodeId, bytes: u64) -> Amount {
+    let limit = Amount {
+        bytes,
+        ..Amount::UNLIMITED
+    };
+    cluster.run_on_admin(async move |auditor| {
+        set_tree_quota(&auditor.cluster, directory, limit)
+            .await
+            .unwrap()
+    })
+}
+
+/// Returns after the other shards have learned of the write.
+fn write_bytes(cluster: &mut Cluster, directory: InodeId, length_bytes: usize) -> Result<()> {
+    let path = create_path(directory, length_bytes);
+    let result = cluster.run_on_client(0, async move |client| {
+        write_file(&client, &path, &vec![1; length_bytes]).await
+    });
+    cluster.run_for(Duration::from_millis(300));
+    result
+}
+
+#[test]
+fn nested_quotas_hold_across_shards_and_failovers() {
+    for is_outer_first in [false, true] {
+        let (mut cluster, [outer, middle, inner]) = start_cluster(1);
+        write_bytes(&mut cluster, inner, 300).unwrap();
+        let mut quotas = [(inner, 500, 2), (outer, 1000, 4)];
+        quotas.rotate_left(is_outer_first.into());
+        for (directory, limit, inode_count) in quotas {
+            assert_eq!(
+                limit_bytes(&mut cluster, directory, limit),
+                Amount {
+                    bytes: 300,
+                    inode_count
+                }
+            );
+        }
+        assert_eq!(write_bytes(&mut cluster, inner, 201), EXCEEDED);
+        write_bytes(&mut cluster, middle, 600).unwrap();
+        let leader = list_voters(&mut cluster, ROOT_GROUP)[0];
+        cluster.start_node(leader);
+        for directory in [outer, middle, inner] {
+            assert_eq!(write_bytes(&mut cluster, directory, 101), EXCEEDED);
+        }
+        write_bytes(&mut cluster, InodeId::ROOT, 5000).unwrap();
+        cluster.run_on_client(1, async move |client| {
+            remove_path(&client, &create_path(middle, 600), false)
+                .await
+                .unwrap()
+        });
+        cluster.run_for(Duration::from_secs(3));
+        write_bytes(&mut cluster, outer, 700).unwrap();
+        (0..cluster.options.node_count).for_each(|node| cluster.start_node(node));
+        assert_eq!(write_bytes(&mut cluster, inner, 1), EXCEEDED);
+        assert_eq!(
+            cluster.run_on_admin(Auditor::check_filesystem).errors,
+            [""; 0]
+        );
+    }
+}
+
+async fn link_and_rename(
+    client: Client,
+    source_parent: InodeId,
+    parent: InodeId,
+) -> [Result<()>; 2] {
+    let source = create_path(source_parent, 1);
+    let inode = find_inode(&client, &source).await.unwrap().unwrap();
+    let link = CreateLink {
+        parent,
+        name: "link".into(),
+        inode,
+    };
+    let rename = RenameEntry {
+        source_parent,
+        source_name: source.1.clone(),
+        target_parent: parent,
+        target_name: source.1,
+        mode: RenameMode::Replace,
+    };
+    [
+        client.create_link(link).await.map(drop),
+        client.rename_entry(rename).await,
+    ]
+}
+
+#[test]
+fn links_and_renames_cross_shards_but_not_quota_trees() {
+    let (mut cluster, [outer, middle, inner]) = start_cluster(2);
+    limit_bytes(&mut cluster, middle, 1000);
+    write_bytes(&mut cluster, inner, 1).unwrap();
+    write_bytes(&mut cluster, outer, 1).unwrap();
+    let refusal = Err(FileError::CrossesQuotaTrees);
+    for (source, target, expected) in [
+        (inner, outer, refusal),
+        (outer, middle, refusal),
+        (inner, middle, Ok(())),
+    ] {
+        let results = cluster.run_on_client(0, |client| link_and_rename(client, source, target));
+        assert_eq!(
+            results,
+            [expected; 2].map(|result| result.map_err(Error::File))
+        );
+    }
+    assert_eq!(
+        limit_bytes(&mut cluster, middle, 1000),
+        Amount {
+            bytes: 1,
+            inode_count: 3
+        }
+    );
+    assert_eq!(
+        cluster.run_on_admin(Auditor::check_filesystem).errors,
+        [""; 0]
+    );
+}
+
+#[test]
+fn shard_refuses_the_buffered_excess_of_concurrent_unlinked_files() {
+    let (mut cluster, [directory, ..]) = start_cluster(3);
+    limit_bytes(&mut cluster, directory, 1000);
+    cluster.run_on_client(0, async move |client| {
+        let mut files = Vec::new();
+        for _ in 0..2 {
+            let new_inode = describe_inode(&create_path(directory, ""));
+            files.push(
+                client
+                    .create_file(new_inode, Access::ReadWrite)
+                    .await
+                    .unwrap(),
+            );
+        }
+        for (file, expected) in files.iter().zip([Ok(()), EXCEEDED]) {
+            file.write(WritePosition::At(0), &[1; 600]).await.unwrap();
+            assert_eq!(file.flush().await, expected);
+        }
+        for file in files {
+            let truncation = SetAttributes {
+                inode: file.get_cached_attributes().inode,
+                size_bytes: Some(0),
+                ..SetAttributes::default()
+            };
+            client.set_attributes(truncation).await.unwrap();
+        }
+    });
+    write_bytes(&mut cluster, directory, 1000).unwrap();
+}

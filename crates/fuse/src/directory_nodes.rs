@@ -38,6 +38,8 @@ struct Node {
     attributes: Attributes,
     location: Location,
     lookup_count: u64,
+    /// The kernel never uses it again, even if the trash restores the directory.
+    is_removed: bool,
 }
 
 #[derive(Default)]
@@ -93,7 +95,7 @@ impl DirectoryNodes {
         let ids = self.ids_by_inode.entry(inode).or_default();
         let known_id = ids
             .iter()
-            .rfind(|id| self.nodes[id].location.0 == location.0);
+            .rfind(|id| self.nodes[id].location.0 == location.0 && !self.nodes[id].is_removed);
         let id = known_id.copied().unwrap_or_else(|| {
             let mut id = INodeNo(inode.0);
             if ids.contains(&id) {
@@ -106,6 +108,7 @@ impl DirectoryNodes {
             attributes,
             location: location.clone(),
             lookup_count: 0,
+            is_removed: false,
         });
         node.lookup_count += 1;
         self.move_node(id, location);
@@ -121,6 +124,7 @@ impl DirectoryNodes {
                 attributes,
                 location: location.clone(),
                 lookup_count: 1,
+                is_removed: false,
             },
         );
         if attributes.kind == FileKind::Directory {
@@ -201,10 +205,22 @@ impl DirectoryNodes {
         self.ids_by_location.remove(location);
     }
 
+    /// Records that this mount has removed or replaced the directory at `location`, if there is one.
+    pub fn record_removal(&mut self, location: &Location) {
+        if let Some(id) = self.ids_by_location.remove(location) {
+            self.nodes
+                .get_mut(&id)
+                .expect("the node is held")
+                .is_removed = true;
+        }
+    }
+
     /// Follows the kernel, which moves its dentries after a successful rename.
     pub fn record_rename(&mut self, source: Location, target: Location, is_exchange: bool) {
         let moved_id = self.ids_by_location.remove(&source);
-        if let Some(id) = self.ids_by_location.remove(&target).filter(|_| is_exchange) {
+        if !is_exchange {
+            self.record_removal(&target);
+        } else if let Some(id) = self.ids_by_location.remove(&target) {
             self.move_node(id, source);
         }
         if let Some(id) = moved_id {

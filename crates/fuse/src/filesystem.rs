@@ -133,11 +133,13 @@ impl FuseFilesystem {
         dispatch!(
             (self, request, Mutation, parent, reply),
             Call::start(request, Operation::Remove),
-            |services| services
-                .client
-                .remove_entry(removal)
-                .await
-                .map_err(to_entry_error)?,
+            |services| {
+                let location = (parent, removal.name.clone());
+                (services.client.remove_entry(removal).await).map_err(to_entry_error)?;
+                if is_directory {
+                    services.nodes.directories.write().record_removal(&location);
+                }
+            },
             send_empty
         );
     }

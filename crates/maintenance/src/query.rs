@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use shinglefs_cluster::ClusterClient;
+use shinglefs_protocol::file::{DirectoryEntry, ReadDirectory};
 use shinglefs_protocol::maintenance::{
     ListColumns, ListLiveExtents, ListSegments, ListedColumn, LiveExtent, MAX_PAGE_COLUMN_COUNT,
     SealSegment,
 };
 use shinglefs_protocol::segment::{GetSegment, Segment, SegmentState};
 use shinglefs_protocol::session::ShardRequest;
-use shinglefs_protocol::{DriveId, Error, Result, SegmentId, ShardId};
+use shinglefs_protocol::{DriveId, Error, FileError, InodeId, Result, SegmentId, ShardId};
 
 const SHARD_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -52,6 +53,44 @@ pub async fn collect_pages<T, R: ShardRequest<Response = Vec<T>>>(
         items.extend(page);
     }
     Ok(items)
+}
+
+pub struct Directory {
+    pub parent: InodeId,
+    pub entries: Vec<DirectoryEntry>,
+}
+
+/// Returns `None` if the directory has been removed.
+pub async fn read_directory(
+    cluster: &ClusterClient,
+    directory: InodeId,
+) -> Result<Option<(InodeId, Directory)>> {
+    let mut entries: Vec<DirectoryEntry> = Vec::new();
+    loop {
+        let after_cookie = entries.last().map_or(0, |entry| entry.cookie);
+        let page = match query_shard(
+            cluster,
+            ReadDirectory {
+                directory,
+                after_cookie,
+            },
+        )
+        .await
+        {
+            Err(Error::File(FileError::StaleInode | FileError::NotFound)) => return Ok(None),
+            result => result?,
+        };
+        entries.extend(page.entries);
+        if page.is_last {
+            return Ok(Some((
+                directory,
+                Directory {
+                    parent: page.parent,
+                    entries,
+                },
+            )));
+        }
+    }
 }
 
 pub async fn list_segments(cluster: &ClusterClient, shard: ShardId) -> Result<Vec<Segment>> {

@@ -32,12 +32,12 @@ pub async fn fetch_quota_report(cluster: &ClusterClient) -> Result<QuotaReport> 
 }
 
 /// A scan passes from shard to shard, so one report can miss it. Two with equal counts cannot.
-async fn wait_for_scans(cluster: &ClusterClient) -> Result<QuotaReport> {
+async fn wait_for_scans(cluster: &ClusterClient) -> Result<()> {
     let mut idle_count = None;
     loop {
         let report = fetch_quota_report(cluster).await?;
         if idle_count == Some(report.started_scan_count) {
-            return Ok(report);
+            return Ok(());
         }
         idle_count = (!report.is_scanning).then_some(report.started_scan_count);
         if report.is_scanning {
@@ -53,5 +53,7 @@ pub async fn change_quota(cluster: &ClusterClient, request: ChangeQuota) -> Resu
         wait_for_scans(cluster).await?;
     }
     query_shard(cluster, request).await?;
-    wait_for_scans(cluster).await
+    wait_for_scans(cluster).await?;
+    // All shards have reported their final usage, and now receive the sums.
+    fetch_quota_report(cluster).await
 }

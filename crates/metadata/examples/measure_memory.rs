@@ -71,6 +71,7 @@ impl Loader {
             expired_leases: Vec::new(),
             transaction: Default::default(),
             participants: Vec::new(),
+            has_trash: false,
         })))
     }
 

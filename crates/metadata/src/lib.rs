@@ -19,6 +19,8 @@ pub struct MetadataConfig {
     pub shard_memory_cap_bytes: u64,
     /// The shortest timeout of a bind or a fence, neither of which waits for a drive.
     pub bind_timeout: Duration,
+    /// How long the trash keeps what it has space for.
+    pub trash_retention: Duration,
 }
 
 impl Default for MetadataConfig {
@@ -26,6 +28,7 @@ impl Default for MetadataConfig {
         Self {
             shard_memory_cap_bytes: 6 << 30,
             bind_timeout: Duration::from_millis(200),
+            trash_retention: Duration::from_hours(24),
         }
     }
 }

@@ -188,6 +188,10 @@ impl MetadataService {
         self.add_route(router, ShardLeader::answer_exchange);
         self.add_route(router, ShardLeader::assign_tree);
         self.add_route(router, ShardLeader::list_inode_trees);
+        self.add_route(router, ShardLeader::list_trash);
+        self.add_route(router, ShardLeader::describe_trash);
+        self.add_route(router, ShardLeader::purge_trash);
+        self.add_operation(router, Operation::Restore);
 
         self.add_route(router, ShardLeader::prepare_transaction);
         self.add_route(router, ShardLeader::finish_transaction);

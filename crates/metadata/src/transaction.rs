@@ -68,12 +68,25 @@ pub enum Step {
     LockTopology(Vec<(InodeId, InodeId)>),
     /// Requires that a directory has entries, and changes nothing.
     RequireNonEmpty(InodeId),
+    /// Adds the entry that a `SetEntry` removes to the trash.
+    TrashEntry {
+        parent: InodeId,
+        name: Bytes,
+        target: EntryTarget,
+    },
+    /// Adds a link in a directory of `tree`. Requires that the inode still has all its bytes.
+    RestoreLink {
+        inode: InodeId,
+        tree: TreeId,
+    },
 }
 
 impl Step {
     pub fn shard(&self) -> ShardId {
         match self {
             Self::SetEntry { parent: inode, .. }
+            | Self::TrashEntry { parent: inode, .. }
+            | Self::RestoreLink { inode, .. }
             | Self::AddLink(inode)
             | Self::RequireNonEmpty(inode)
             | Self::DropLink { inode, .. }

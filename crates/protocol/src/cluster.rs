@@ -205,6 +205,7 @@ pub struct ShardReport {
     /// Filled in by the maintenance planner of the shard.
     pub maintenance: MaintenanceReport,
     pub allocation: AllocationReport,
+    pub trash: crate::trash::TrashReport,
 }
 
 /// The writers to which a shard cannot grant a stripe.

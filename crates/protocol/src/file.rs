@@ -29,6 +29,14 @@ pub struct Timestamp {
     pub nanoseconds: u32,
 }
 
+impl Timestamp {
+    /// Clamps to the years 1677 to 2262.
+    pub fn to_nanoseconds(self) -> i64 {
+        (self.seconds.saturating_mul(1_000_000_000))
+            .saturating_add((self.nanoseconds % 1_000_000_000).into())
+    }
+}
+
 impl From<SystemTime> for Timestamp {
     fn from(time: SystemTime) -> Self {
         let total_nanoseconds = match time.duration_since(UNIX_EPOCH) {

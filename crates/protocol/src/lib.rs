@@ -18,6 +18,7 @@ pub mod quota;
 mod request;
 pub mod segment;
 pub mod session;
+pub mod trash;
 pub mod worker;
 
 pub use error::{Error, FileError, Result};

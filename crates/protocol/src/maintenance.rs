@@ -35,7 +35,7 @@ pub struct ExtentMove {
 
 /// Remaps each byte that still maps as its `source` says. Returns the number of remapped bytes.
 ///
-/// A sealed segment is freed, and its zones are reset, as soon as it has no live byte.
+/// A sealed segment is freed, and its zones are reset, as soon as it has no live byte and no trash.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RelocateExtents {
     pub shard: ShardId,

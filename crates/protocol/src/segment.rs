@@ -94,6 +94,13 @@ pub struct Segment {
     pub loss: Option<Box<crate::loss::SegmentLoss>>,
 }
 
+impl Segment {
+    /// Whether it exists only for the trash.
+    pub fn is_retained(&self) -> bool {
+        self.state == SegmentState::Sealed && self.live_bytes == 0
+    }
+}
+
 /// The position of one stripe in its segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct StripeAddress {

@@ -23,7 +23,7 @@ use clap::{CommandFactory, Parser, Subcommand};
 
 use operations::{
     credentials, drives, file_info, fsck, inventory, metadata, mounts, quota, scrub, space, top,
-    topology,
+    topology, trash,
 };
 use process::{LogFormat, run_async};
 
@@ -86,6 +86,9 @@ enum Command {
     /// Limit and show the bytes and inodes of directory trees and users
     #[command(subcommand)]
     Quota(quota::QuotaCommand),
+    /// List, restore and purge deleted files
+    #[command(subcommand)]
+    Trash(trash::TrashCommand),
     /// Prepare a node for a restart, or return it to service
     Maintenance(topology::MaintenanceArguments),
     /// Move all data off a node or a drive
@@ -144,6 +147,7 @@ fn run_command(command: Command) -> Result<()> {
         Command::Evict(arguments) => run_async(mounts::run_evict(arguments)),
         Command::FileInfo(arguments) => run_async(file_info::run_file_info(arguments)),
         Command::Quota(command) => run_async(quota::run_quota(command)),
+        Command::Trash(command) => run_async(trash::run_trash(command)),
         Command::Maintenance(arguments) => run_async(topology::run_maintenance(arguments)),
         Command::Drain(arguments) => run_async(topology::run_drain(arguments)),
         Command::Remove(arguments) => run_async(topology::run_remove(arguments)),

@@ -120,6 +120,9 @@ fn create_options(config: &NodeConfig) -> NodeOptions {
     if let Some(size) = settings.shard_memory {
         options.metadata.shard_memory_cap_bytes = size.0;
     }
+    if let Some(period) = settings.trash_retention {
+        options.metadata.trash_retention = period.0;
+    }
     if let Some(period) = settings.drive_timeout {
         options.drive.hang_timeout = period.0;
     }

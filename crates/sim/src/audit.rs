@@ -8,7 +8,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use shinglefs_cluster::ClusterClient;
 use shinglefs_erasure::{BlockAddress, reconstruct_column, verify_block};
-use shinglefs_maintenance::{FsckReport, check_filesystem};
+use shinglefs_maintenance::{FsckReport, check_filesystem, purge_trash};
 use shinglefs_protocol::BLOCK_SIZE_BYTES;
 use shinglefs_protocol::cluster::{ClusterStatus, GetClusterStatus, Health};
 use shinglefs_protocol::drive::ColumnLocation;
@@ -230,6 +230,7 @@ impl Auditor {
     pub(crate) async fn wait_until_reclaimed(self) {
         let deadline = Instant::now() + RECOVERY_TIMEOUT;
         loop {
+            purge_trash(&self.cluster).await.expect("purging the trash");
             let (segments, status) = (self.audit_segments().await, self.get_status().await);
             let column_count: usize = segments
                 .iter()
@@ -249,6 +250,7 @@ impl Auditor {
             if kept_segment.is_none()
                 && used_zone_count as usize <= column_count
                 && inode_count == 1
+                && status.usage.sum_shards(|shard| shard.trash.memory_bytes) == 0
             {
                 return;
             }

@@ -20,4 +20,5 @@ pub use liveness::run_liveness_seed;
 pub use platform::drive::SimulatedDrive;
 pub use platform::observer::CrashTrigger;
 pub use run::{Outcome, run_seed};
+pub use workload::remove_tree;
 pub use workload::tenant::set_tree_quota;

@@ -6,55 +6,17 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use shinglefs_cluster::ClusterClient;
-use shinglefs_protocol::file::{Attributes, DirectoryEntry, FileKind, ReadDirectory};
+use shinglefs_protocol::file::{Attributes, DirectoryEntry, FileKind};
 use shinglefs_protocol::maintenance::ListInodes;
-use shinglefs_protocol::{Error, FileError, InodeId, Result};
+use shinglefs_protocol::{InodeId, Result};
 
 use super::{QUERY_CONCURRENCY, Suspect};
-use crate::query::{collect_pages, query_shard};
-
-struct Directory {
-    parent: InodeId,
-    entries: Vec<DirectoryEntry>,
-}
+use crate::query::{Directory, collect_pages, read_directory};
 
 #[derive(Default)]
 pub struct Namespace {
     pub inodes: BTreeMap<InodeId, Attributes>,
     directories: BTreeMap<InodeId, Directory>,
-}
-
-/// Returns `None` if the directory has been removed.
-async fn read_directory(
-    cluster: &ClusterClient,
-    directory: InodeId,
-) -> Result<Option<(InodeId, Directory)>> {
-    let mut entries: Vec<DirectoryEntry> = Vec::new();
-    loop {
-        let after_cookie = entries.last().map_or(0, |entry| entry.cookie);
-        let page = match query_shard(
-            cluster,
-            ReadDirectory {
-                directory,
-                after_cookie,
-            },
-        )
-        .await
-        {
-            Err(Error::File(FileError::StaleInode | FileError::NotFound)) => return Ok(None),
-            result => result?,
-        };
-        entries.extend(page.entries);
-        if page.is_last {
-            return Ok(Some((
-                directory,
-                Directory {
-                    parent: page.parent,
-                    entries,
-                },
-            )));
-        }
-    }
 }
 
 impl Namespace {

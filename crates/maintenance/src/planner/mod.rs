@@ -27,6 +27,7 @@ use crate::policy::rebalance::select_move;
 use crate::policy::repair::{ColumnFaults, Repair, select_repair};
 use crate::policy::survey::{Survey, SurveyBuilder, SurveyInput};
 use crate::policy::topology::Topology;
+use crate::policy::trash::count_segments_to_release;
 use crate::worker::retry_lost_blocks;
 use survey_schedule::SurveyRecord;
 use task_table::{Subject, TaskKind, TaskTable};
@@ -90,7 +91,7 @@ pub struct Planner {
     fragmented_inodes: VecDeque<InodeId>,
     down_times: BTreeMap<NodeId, Instant>,
     written_bytes: Observed<u64>,
-    /// The bytes that all shards have copied; `None` while there is no deficit.
+    /// Rises when any shard copies bytes or releases a segment; `None` while there is no deficit.
     cleaner_progress: Observed<Option<u64>>,
     next_worker_index: usize,
     defragmentation_survey_time: Instant,
@@ -135,6 +136,7 @@ impl Planner {
             };
             self.usage = usage;
             self.update_inputs();
+            self.release_trash().await;
             self.survey_segments().await;
             self.publish_report();
             self.preempt_throttled_tasks();
@@ -161,6 +163,30 @@ impl Planner {
         usage
             .target_writable_segment_count
             .saturating_sub(usage.writable_segment_count)
+    }
+
+    fn is_stalled(&self) -> bool {
+        self.cleaner_progress.change_time.elapsed() >= STALL_TIMEOUT
+    }
+
+    /// Counts the segments that all shards can free without a copy.
+    fn count_retained_segments(&self) -> u64 {
+        self.usage
+            .sum_shards(|shard| shard.trash.retained_segment_count)
+            * u64::from(!self.is_stalled())
+    }
+
+    async fn release_trash(&mut self) {
+        let (shard, report) = (self.leader.shard(), self.leader.get_load_report().trash);
+        let count = count_segments_to_release(&self.usage, shard, report, self.is_stalled());
+        let segments = self
+            .leader
+            .list_retained_segments(SURVEY_BATCH_LENGTH.min(count as usize));
+        if !segments.is_empty()
+            && let Err(error) = self.leader.clone().release_segments(segments).await
+        {
+            tracing::debug!(%shard, %error, "cannot release segments of the trash");
+        }
     }
 
     fn update_inputs(&mut self) {
@@ -193,9 +219,12 @@ impl Planner {
         self.topology.record_usage(&self.usage);
 
         let shards = &self.usage.shards;
-        let copied_bytes = shards.iter().map(|shard| shard.cleaner_bytes_written).sum();
+        let progress = shards
+            .iter()
+            .map(|shard| shard.cleaner_bytes_written + shard.trash.released_segment_count)
+            .sum();
         self.cleaner_progress
-            .set_value((self.get_deficit() > 0).then_some(copied_bytes));
+            .set_value((self.get_deficit() > 0).then_some(progress));
         self.written_bytes
             .set_value(self.leader.get_load_report().user_bytes_written);
         self.tasks.expire_records();
@@ -289,6 +318,7 @@ impl Planner {
         let class = match self.get_deficit() {
             0 if self.survey.report.pending_repair_bytes > 0 => return,
             0 => IoClass::Repair,
+            deficit if deficit <= self.count_retained_segments() => return,
             _ => IoClass::Clean,
         };
         for &destination in &usage.move_destinations {
@@ -413,8 +443,7 @@ impl Planner {
             .map(|other| other.maintenance.best_victim_score)
             .collect();
         let best_score = scores.iter().copied().fold(0.0, f64::max);
-        let is_stalled = self.cleaner_progress.change_time.elapsed() >= STALL_TIMEOUT;
-        let min_score = if is_stalled {
+        let min_score = if self.is_stalled() {
             0.0
         } else {
             best_score * MIN_SCORE_RATIO
@@ -433,7 +462,8 @@ impl Planner {
             .saturating_sub(other_task_count as usize)
             .max(1);
         let task_count = compute_task_count(
-            self.get_deficit().saturating_sub(reset_count),
+            self.get_deficit()
+                .saturating_sub(reset_count + self.count_retained_segments()),
             max_task_count,
             comparable_count + 1,
         )
@@ -466,6 +496,16 @@ impl Planner {
     }
 
     fn start_copy(&mut self, kind: TaskKind, segment: SegmentId, class: IoClass) {
+        if self
+            .find_segment(segment)
+            .is_some_and(|row| row.is_retained())
+        {
+            if kind == TaskKind::Evacuation {
+                let task = self.leader.clone().release_segments(vec![segment]);
+                self.tasks.start_task(kind, Subject::Segment(segment), task);
+            }
+            return;
+        }
         // A writer may have used an open victim since the survey.
         if let Some(row) = self.find_segment(segment)
             && (kind != TaskKind::Cleaning

@@ -8,3 +8,4 @@ pub mod survey;
 #[cfg(test)]
 pub(crate) mod test_fixture;
 pub mod topology;
+pub mod trash;

@@ -99,7 +99,7 @@ impl ColumnFaults {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Repair {
-    /// The column to rebuild or move. `None`: clean the whole segment instead.
+    /// The column to rebuild or move. `None`: clean the whole segment instead, or release a retained one.
     pub column: Option<u8>,
     pub is_urgent: bool,
 }
@@ -115,7 +115,8 @@ pub fn select_repair(
     has_writable_segment: bool,
     failure_count: u32,
 ) -> Option<Repair> {
-    if faults.is_unreadable() {
+    let is_retained = segment.is_retained();
+    if is_retained && faults.is_transient() || !is_retained && faults.is_unreadable() {
         return None;
     }
     let is_unprotected = faults.count_erasures() >= PARITY_COLUMN_COUNT;
@@ -139,6 +140,15 @@ pub fn select_repair(
         })
         .collect();
     let column = columns.iter().cycle().nth(failure_count as usize).copied();
+    if is_retained {
+        let can_rebuild = faults.count_erasures() <= PARITY_COLUMN_COUNT
+            && segment.loss.is_none()
+            && failure_count < 2;
+        return Some(Repair {
+            column: column.filter(|_| can_rebuild),
+            is_urgent: false,
+        });
+    }
 
     let utilization = topology.get_utilization(segment);
     let can_evacuate = (!faults.is_pinned || column.is_none())

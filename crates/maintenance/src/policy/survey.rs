@@ -55,6 +55,8 @@ pub struct Survey {
     pub conversions: VecDeque<SegmentId>,
     pub urgent_rebuilds: VecDeque<(SegmentId, Repair)>,
     pub rebuilds: VecDeque<(SegmentId, Repair)>,
+    /// They follow `rebuilds`.
+    trash_rebuilds: VecDeque<(SegmentId, Repair)>,
     /// Repairs by cleaning, urgent ones first.
     pub evacuations: VecDeque<(SegmentId, Repair)>,
     /// Segments whose placeholders an absent zone may restore.
@@ -75,13 +77,14 @@ impl SurveyBuilder {
             self.survey
                 .add_faulty_segment(segment, faults, history, input);
         }
-        if !faults.is_unreadable() && !faults.is_pinned {
+        if !faults.is_unreadable() && !faults.is_pinned && !segment.is_retained() {
             self.candidates.add_segment(segment, history, input);
         }
     }
 
     pub fn finish_survey(mut self, input: &SurveyInput) -> Survey {
         self.candidates.fill_queues(&mut self.survey, input);
+        (self.survey.rebuilds).append(&mut self.survey.trash_rebuilds);
         self.survey
     }
 }
@@ -128,6 +131,7 @@ impl Survey {
         };
         let entry = (segment.layout.id, repair);
         match (repair.column, erasure_count >= PARITY_COLUMN_COUNT) {
+            (Some(_), _) if segment.is_retained() => self.trash_rebuilds.push_back(entry),
             (Some(_), _) if repair.is_urgent => self.urgent_rebuilds.push_back(entry),
             (Some(_), true) => self.rebuilds.push_front(entry),
             (Some(_), false) => self.rebuilds.push_back(entry),
@@ -136,6 +140,7 @@ impl Survey {
         }
         self.urgent_rebuilds.truncate(MAX_QUEUE_LENGTH);
         self.rebuilds.truncate(MAX_QUEUE_LENGTH);
+        self.trash_rebuilds.truncate(MAX_QUEUE_LENGTH);
         self.evacuations.truncate(MAX_QUEUE_LENGTH);
     }
 }

@@ -71,7 +71,7 @@ impl Worker {
         self.copy_victim_extents(&layout, &extents, generation, class)
             .await?;
         match find_segment(&self.cluster, layout.id).await? {
-            Some(segment) if is_complete => Err(Error::Unavailable {
+            Some(segment) if is_complete && !segment.is_retained() => Err(Error::Unavailable {
                 reason: format!(
                     "{} keeps {} bytes that an absent or failing drive may restore",
                     layout.id, segment.live_bytes

@@ -14,7 +14,7 @@ use crate::state::{Action, Garbage, ShardState};
 use crate::transaction::TransactionId;
 
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
-const GARBAGE_INTERVAL: Duration = Duration::from_millis(100);
+pub const GARBAGE_INTERVAL: Duration = Duration::from_millis(100);
 /// An intent or decision that outlasts one interval is assumed to have lost its message.
 const RECOVERY_INTERVAL: Duration = Duration::from_millis(250);
 /// The most items of each kind in one log entry.
@@ -90,9 +90,11 @@ impl ShardLeader {
     /// Commits one batch, and returns whether more remains. The commit also settles earlier proposals.
     async fn collect_garbage(&self) -> Result<bool> {
         let orphans = self.group.read(|state| state.orphans().clone());
+        let horizon_ns = self.compute_trash_horizon();
         let (garbage, indeterminate_count, is_in_doubt) = {
             let soft = &mut *self.soft_state.lock();
             let garbage = Garbage {
+                trash_horizon_ns: Some(horizon_ns),
                 orphans: soft.handles.choose_orphans(&orphans, MAX_GARBAGE_COUNT),
                 decisions: soft
                     .finished_decisions
@@ -119,8 +121,10 @@ impl ShardLeader {
             garbage.decisions.len(),
             garbage.zone_tasks.len(),
         ];
-        let has_discarded_extents = || self.group.read(ShardState::has_discarded_extents);
-        if counts == [0; 3] && !is_in_doubt && !has_discarded_extents() {
+        let has_removals = |state: &ShardState| {
+            state.has_discarded_extents() || state.trash().has_item_up_to(horizon_ns)
+        };
+        if counts == [0; 3] && !is_in_doubt && !self.group.read(has_removals) {
             return Ok(false);
         }
         self.commit_action(Action::CollectGarbage(garbage)).await?;
@@ -129,7 +133,15 @@ impl ShardLeader {
         soft.settled_proposal_count = indeterminate_count;
         soft.finished_decisions.drain(..counts[1]);
         soft.finished_zone_tasks.drain(..counts[2]);
-        Ok(counts.contains(&MAX_GARBAGE_COUNT) || has_discarded_extents())
+        let (deferred_count, has_removals) = self.group.read(|state| {
+            (
+                soft.handles.retain_chosen(state.orphans()),
+                has_removals(state),
+            )
+        });
+        Ok(counts.contains(&MAX_GARBAGE_COUNT)
+            || has_removals
+            || (1..counts[0]).contains(&deferred_count))
     }
 
     async fn run_transaction_recovery(self: Arc<Self>) {

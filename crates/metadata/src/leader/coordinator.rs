@@ -38,6 +38,7 @@ fn get_entry_key(operation: &Operation) -> (InodeId, Bytes) {
         Operation::Create(request) => (request.parent, request.name.clone()),
         Operation::Link(request) => (request.parent, request.name.clone()),
         Operation::Remove(request) => (request.parent, request.name.clone()),
+        Operation::Restore(request) => (request.parent, request.name.clone()),
         Operation::Rename(request) => (request.source_parent, request.source_name.clone()),
     }
 }
@@ -139,6 +140,7 @@ impl ShardLeader {
             expired_leases: Vec::new(),
             transaction: TransactionId::default(),
             participants: Vec::new(),
+            has_trash: true,
         });
         let (plan, mount_id) = loop {
             let planned = self.wait_until(&self.intent_finished, |state| {

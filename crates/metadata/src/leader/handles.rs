@@ -181,9 +181,15 @@ impl HandleTable {
         })
     }
 
+    /// Forgets the deleted inodes, which the trash may restore. Returns the number of the others.
+    pub fn retain_chosen(&mut self, orphans: &OrdSet<InodeId>) -> usize {
+        self.chosen_orphans.retain(|inode| orphans.contains(inode));
+        self.chosen_orphans.len()
+    }
+
     /// Returns up to `max_count` of `orphans` to delete, and refuses new handles on them.
     pub fn choose_orphans(&mut self, orphans: &OrdSet<InodeId>, max_count: usize) -> Vec<InodeId> {
-        self.chosen_orphans.retain(|inode| orphans.contains(inode));
+        self.retain_chosen(orphans);
         // A file that was created without a name leaves `orphans` when it is linked.
         self.orphan_times.retain(|inode, _| orphans.contains(inode));
         if orphans.is_empty() {

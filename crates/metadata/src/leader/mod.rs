@@ -22,6 +22,7 @@ mod quota_ledger;
 mod quotas;
 mod reads;
 mod sessions;
+mod trash;
 mod zone_tasks;
 mod zones;
 
@@ -116,6 +117,7 @@ pub struct ShardLeader {
     inode_placer: Mutex<InodePlacer>,
     pub(crate) request_rate: RequestRate,
     quota_state: quotas::QuotaState,
+    trash_limits: trash::TrashLimits,
 }
 
 /// Changes the soft state when it is dropped.
@@ -184,6 +186,7 @@ impl ShardLeader {
         let leader = Arc::new(Self {
             shard,
             term,
+            trash_limits: group.read(trash::TrashLimits::new),
             group,
             cluster,
             environment,

@@ -28,8 +28,16 @@ pub struct ExchangeQuotas {
     pub rows: QuotaRows,
 }
 
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ExchangeResponse {
+    pub version: Version,
+    pub rows: QuotaRows,
+    /// Whether all shards have reported. Until then, each keeps the sums of the previous leader.
+    pub is_complete: bool,
+}
+
 define_queries! {
-    663: ExchangeQuotas => Option<(Version, QuotaRows)>, Node, |_request| ShardId::ROOT;
+    663: ExchangeQuotas => Option<ExchangeResponse>, Node, |_request| ShardId::ROOT;
 }
 
 /// A removed row gets the default value. The time is proportional to the changes.
@@ -51,7 +59,6 @@ pub struct QuotaLedger {
     quotas: OrdMap<QuotaKey, Quota>,
     reports: BTreeMap<ShardId, (Version, BTreeMap<QuotaKey, Amount>)>,
     totals: BTreeMap<QuotaKey, Amount>,
-    /// Whether all shards have reported. Until then, they keep the sums of the previous leader.
     is_complete: bool,
     change_count: u64,
     /// The latest change of each quota, in both orders.
@@ -67,7 +74,7 @@ impl QuotaLedger {
         quotas: OrdMap<QuotaKey, Quota>,
         term: u64,
         shard_count: usize,
-    ) -> Option<(Version, QuotaRows)> {
+    ) -> Option<ExchangeResponse> {
         if request
             .known_version
             .is_some_and(|version| version.0 != term)
@@ -121,6 +128,10 @@ impl QuotaLedger {
             rows.usage
                 .extend(self.is_complete.then_some((key, total - own)));
         }
-        Some(((term, self.change_count), rows))
+        Some(ExchangeResponse {
+            version: (term, self.change_count),
+            rows,
+            is_complete: self.is_complete,
+        })
     }
 }

@@ -15,7 +15,9 @@ use shinglefs_protocol::{Error, InodeId, Result, ShardId, TreeId, define_queries
 use tokio::time::{Instant, sleep};
 
 use super::ShardLeader;
-use super::quota_ledger::{ExchangeQuotas, QuotaLedger, QuotaRows, Version, list_changed_rows};
+use super::quota_ledger::{
+    ExchangeQuotas, ExchangeResponse, QuotaLedger, QuotaRows, Version, list_changed_rows,
+};
 use crate::state::{Action, QuotaAction, QuotaTable, ShardState};
 
 const EXCHANGE_INTERVAL: Duration = Duration::from_millis(100);
@@ -87,7 +89,7 @@ impl ShardLeader {
     pub(crate) async fn answer_exchange(
         self: Arc<Self>,
         mut request: ExchangeQuotas,
-    ) -> Result<Option<(Version, QuotaRows)>> {
+    ) -> Result<Option<ExchangeResponse>> {
         self.confirm_leadership().await?;
         self.merge_quotas(std::mem::take(&mut request.rows.quotas))
             .await?;
@@ -103,11 +105,15 @@ impl ShardLeader {
         ))
     }
 
-    /// After a failure, the next exchange sends all rows.
-    async fn exchange_quotas(&self) -> Result<()> {
+    /// Returns `ExchangeResponse::is_complete`. After a failure, the next exchange sends all rows.
+    async fn exchange_quotas(&self) -> Result<bool> {
         let mut exchange = self.quota_state.exchange.lock().await;
         let table = self.get_quota_table();
-        let (version, mut rows) = loop {
+        let ExchangeResponse {
+            version,
+            mut rows,
+            is_complete,
+        } = loop {
             let (reported, known_version) = exchange.acknowledged.take().unzip();
             let reported = reported.unwrap_or_default();
             exchange.request_count += 1;
@@ -144,7 +150,7 @@ impl ShardLeader {
                 .await?;
         }
         exchange.acknowledged = Some((table, version));
-        Ok(())
+        Ok(is_complete)
     }
 
     pub(super) async fn run_quota_exchange(self: Arc<Self>) {
@@ -152,7 +158,7 @@ impl ShardLeader {
         loop {
             if Instant::now() >= idle_deadline || !self.get_quota_table().quotas.is_empty() {
                 match self.exchange_quotas().await {
-                    Ok(()) => idle_deadline = Instant::now() + IDLE_EXCHANGE_INTERVAL,
+                    Ok(_) => idle_deadline = Instant::now() + IDLE_EXCHANGE_INTERVAL,
                     Err(error) => {
                         tracing::debug!(shard = %self.shard, %error, "quota exchange failed")
                     }
@@ -166,7 +172,9 @@ impl ShardLeader {
         self: Arc<Self>,
         _: SynchronizeQuotas,
     ) -> Result<QuotaReport> {
-        self.exchange_quotas().await?;
+        while !self.exchange_quotas().await? {
+            sleep(EXCHANGE_INTERVAL).await;
+        }
         self.synchronize_shard().await?;
         Ok(self.group.read(ShardState::clone).get_quota_report())
     }

@@ -88,7 +88,7 @@ impl ShardLeader {
         self.synchronize_scope(ReadScope::Inode(inode)).await?;
         self.read_settled(|soft, state| {
             state.get_mount_id(session)?;
-            if soft.handles.is_deleting(inode) {
+            if soft.handles.is_deleting(inode) && state.orphans().contains(&inode) {
                 return Err(FileError::StaleInode.into());
             }
             state.get_attributes(inode)?;

@@ -11,6 +11,7 @@ use shinglefs_protocol::loss::{ColumnLoss, MarkExtentsLost};
 use shinglefs_protocol::maintenance::{NamespaceRepair, RelocateExtents, ReportDamagedColumn};
 use shinglefs_protocol::segment::{SegmentLayout, SegmentLease, Stream};
 use shinglefs_protocol::session::RequestId;
+use shinglefs_protocol::trash::RestoreEntry;
 use shinglefs_protocol::{Error, FileError, InodeId, SegmentId, SessionId, ShardId};
 
 use super::{QuotaAction, ReleaseSegment};
@@ -63,6 +64,8 @@ pub enum Action {
         column_block_count: u32,
     },
     Quota(QuotaAction),
+    /// Frees those of the segments that exist only for the trash.
+    ReleaseSegments(Vec<SegmentId>),
 }
 
 /// State that the leader has found to be no longer needed.
@@ -72,6 +75,9 @@ pub struct Garbage {
     /// Decisions that every participant has applied.
     pub decisions: Vec<TransactionId>,
     pub zone_tasks: Vec<(ColumnLocation, ZoneTask)>,
+    /// What was deleted up to this time is purged. Without it, `orphans` bypass the trash.
+    #[serde(default)]
+    pub trash_horizon_ns: Option<u64>,
 }
 
 /// What the leader still has to do to a zone.
@@ -113,6 +119,7 @@ pub enum Operation {
     Link(CreateLink),
     Remove(RemoveEntry),
     Rename(RenameEntry),
+    Restore(RestoreEntry),
 }
 
 /// A namespace operation with all that the leader contributes to it.
@@ -132,6 +139,9 @@ pub struct NamespaceChange {
     pub transaction: TransactionId,
     /// Ordered by shard.
     pub participants: Vec<Participant>,
+    /// Whether a removed entry goes to the trash. Unset in the commands of 8881a29.
+    #[serde(default)]
+    pub has_trash: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

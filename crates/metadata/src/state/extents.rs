@@ -22,6 +22,16 @@ pub struct ExtentLocation {
     pub stripe_offset: u32,
 }
 
+impl From<Extent> for ExtentLocation {
+    fn from(extent: Extent) -> Self {
+        Self {
+            length_bytes: extent.length_bytes,
+            stripe: extent.stripe,
+            stripe_offset: extent.stripe_offset,
+        }
+    }
+}
+
 impl ExtentLocation {
     pub fn to_extent(self, file_offset: u64) -> Extent {
         let Self {
@@ -144,14 +154,9 @@ impl ShardState {
             file_offset,
             length_bytes,
             stripe,
-            stripe_offset,
+            ..
         } = extent;
-        let location = ExtentLocation {
-            length_bytes,
-            stripe,
-            stripe_offset,
-        };
-        self.extents.insert((inode, file_offset), location);
+        self.extents.insert((inode, file_offset), extent.into());
         self.segment_index
             .insert((stripe.segment, inode, file_offset), ());
         self.account_extent(extent, 1);

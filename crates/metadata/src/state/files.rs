@@ -13,7 +13,7 @@ use shinglefs_protocol::maintenance::{ExtentMove, RelocateExtents};
 use shinglefs_protocol::segment::{count_unmapped_bytes, hash_extents};
 use shinglefs_protocol::{Error, FileError, InodeId, Result, SessionId};
 
-use super::inode::{WRITTEN_UNLINKED_BIT, convert_to_nanoseconds};
+use super::inode::WRITTEN_UNLINKED_BIT;
 use super::lifetime::parse_lifetime;
 use super::{Context, Refusal, ShardState, check_condition};
 
@@ -33,6 +33,10 @@ fn count_xattr_bytes(xattrs: &[(Bytes, Bytes)]) -> usize {
         .iter()
         .map(|(name, value)| name.len() + value.len())
         .sum()
+}
+
+pub fn estimate_xattr_bytes(xattrs: &[(Bytes, Bytes)]) -> u64 {
+    (count_xattr_bytes(xattrs) + xattrs.len() * XATTR_OVERHEAD_BYTES) as u64
 }
 
 impl ShardState {
@@ -83,10 +87,10 @@ impl ShardState {
         inode.mode = request.mode.unwrap_or(inode.mode) & MODE_MASK | inode.mode & !MODE_MASK;
         inode.gid = request.gid.unwrap_or(inode.gid);
         if let Some(time) = request.access_time {
-            inode.access_time_ns = convert_to_nanoseconds(time);
+            inode.access_time_ns = time.to_nanoseconds();
         }
         if let Some(time) = request.modification_time {
-            inode.modification_time_ns = convert_to_nanoseconds(time);
+            inode.modification_time_ns = time.to_nanoseconds();
         }
         Ok(inode.to_attributes(request.inode))
     }
@@ -222,7 +226,7 @@ impl ShardState {
         let file = self.touch_inode(update.inode, context.time);
         file.size_bytes = size_bytes;
         file.data_version += 1;
-        file.modification_time_ns = convert_to_nanoseconds(update.modification_time);
+        file.modification_time_ns = update.modification_time.to_nanoseconds();
         Ok(file.to_attributes(update.inode))
     }
 
@@ -277,16 +281,13 @@ impl ShardState {
     }
 
     pub(super) fn store_xattrs(&mut self, inode: InodeId, xattrs: Vec<(Bytes, Bytes)>) {
-        let estimate_bytes = |xattrs: &[(Bytes, Bytes)]| {
-            (count_xattr_bytes(xattrs) + xattrs.len() * XATTR_OVERHEAD_BYTES) as u64
-        };
-        self.variable_bytes += estimate_bytes(&xattrs);
+        self.variable_bytes += estimate_xattr_bytes(&xattrs);
         let previous = if xattrs.is_empty() {
             self.xattrs.remove(&inode)
         } else {
             self.xattrs.insert(inode, Arc::new(xattrs))
         };
-        self.variable_bytes -= previous.map_or(0, |xattrs| estimate_bytes(&xattrs));
+        self.variable_bytes -= previous.map_or(0, |xattrs| estimate_xattr_bytes(&xattrs));
     }
 
     pub(super) fn set_xattr(

@@ -10,6 +10,7 @@ use shinglefs_protocol::{FileError, InodeId, ShardId, TreeId};
 use super::entries::Directory;
 use super::files::MODE_MASK;
 use super::lifetime::LifetimeHistory;
+use super::trash_tables::InodeDetails;
 use super::{ReadScope, ShardState, check_condition};
 use crate::transaction::NewInode;
 
@@ -23,13 +24,6 @@ pub const ANONYMOUS_BIT: u16 = 1 << 15;
 pub const LONG_LIVED_BIT: u16 = 1 << 14;
 /// Marks a file that was written without a link, and so counts toward its quotas.
 pub const WRITTEN_UNLINKED_BIT: u16 = 1 << 13;
-
-/// Clamps `time` to the years 1677 to 2262.
-pub fn convert_to_nanoseconds(time: Timestamp) -> i64 {
-    time.seconds
-        .saturating_mul(NANOSECONDS_PER_SECOND)
-        .saturating_add(i64::from(time.nanoseconds) % NANOSECONDS_PER_SECOND)
-}
 
 fn convert_to_timestamp(nanoseconds: i64) -> Timestamp {
     Timestamp {
@@ -63,7 +57,7 @@ const _: () = assert!(size_of::<Inode>() == 72);
 
 impl Inode {
     pub fn new(template: &NewInode) -> Self {
-        let time_ns = convert_to_nanoseconds(template.time);
+        let time_ns = template.time.to_nanoseconds();
         let is_directory = template.kind == FileKind::Directory;
         Self {
             kind: template.kind,
@@ -124,7 +118,7 @@ impl ShardState {
             .inodes
             .get_mut(&inode)
             .expect("the inode was validated");
-        record.change_time_ns = convert_to_nanoseconds(time);
+        record.change_time_ns = time.to_nanoseconds();
         record
     }
 
@@ -184,23 +178,27 @@ impl ShardState {
     }
 
     /// Does nothing unless `inode` is an orphan that no intent is about to link.
-    pub(super) fn delete_orphan(&mut self, inode: InodeId) {
-        if self.is_blocked(ReadScope::Inode(inode), u64::MAX)
-            || self.orphans.remove(&inode).is_none()
-        {
-            return;
+    pub(super) fn delete_orphan(&mut self, inode: InodeId) -> Option<(Inode, InodeDetails)> {
+        if self.is_blocked(ReadScope::Inode(inode), u64::MAX) {
+            return None;
         }
+        self.orphans.remove(&inode)?;
+        let details = InodeDetails {
+            directory: self.directories.remove(&inode),
+            symlink_target: self.symlinks.remove(&inode),
+            xattrs: self.get_xattrs(inode).unwrap_or_default(),
+        };
         self.unmap_range(inode, 0..u64::MAX);
         self.store_xattrs(inode, Vec::new());
         self.store_locks(inode, Vec::new());
-        if let Some(directory) = self.directories.remove(&inode) {
+        if let Some(directory) = &details.directory {
             self.empty_directory_count -= u64::from(directory.entry_count == 0);
         }
-        if let Some(target) = self.symlinks.remove(&inode) {
+        if let Some(target) = &details.symlink_target {
             self.variable_bytes -= target.len() as u64;
         }
-        let record = self.inodes.remove(&inode);
-        self.update_usage(inode, record.as_ref(), None);
-        self.forget_tree(inode);
+        let record = self.inodes.remove(&inode)?;
+        self.update_usage(inode, Some(&record), None);
+        Some((record, details))
     }
 }

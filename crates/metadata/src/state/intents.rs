@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use shinglefs_protocol::file::{FileKind, MAX_LINK_COUNT, Timestamp};
 use shinglefs_protocol::{Error, FileError, InodeId};
 
-use super::entries::is_directory;
-use super::inode::{ANONYMOUS_BIT, WRITTEN_UNLINKED_BIT, convert_to_nanoseconds};
+use super::entries::{Entry, is_directory};
+use super::inode::{ANONYMOUS_BIT, WRITTEN_UNLINKED_BIT};
 use super::{Context, Refusal, ShardState, check_condition};
 use crate::transaction::{
     FinishTransaction, LeaseKey, PrepareTransaction, Step, TransactionId, Vote,
@@ -30,6 +30,8 @@ impl Intent {
     fn get_index_key(&self, step: &Step) -> InodeId {
         match step {
             Step::SetEntry { parent: inode, .. }
+            | Step::TrashEntry { parent: inode, .. }
+            | Step::RestoreLink { inode, .. }
             | Step::AddLink(inode)
             | Step::RequireNonEmpty(inode)
             | Step::DropLink { inode, .. }
@@ -82,6 +84,7 @@ impl ShardState {
         self.has_intent(key, max_sequence, |_, step| match (scope, step) {
             (ReadScope::Entry(_, read_name), Step::SetEntry { name, .. }) => name == read_name,
             (ReadScope::Entry(..), Step::MoveInode { .. })
+            | (_, Step::TrashEntry { .. })
             | (ReadScope::Inode(_), Step::SetEntry { .. }) => false,
             _ => true,
         })
@@ -135,7 +138,12 @@ impl ShardState {
                     return Err(Refusal::Outdated);
                 }
             }
-            Step::CreateInode(_) => {}
+            Step::CreateInode(_) | Step::TrashEntry { .. } => {}
+            Step::RestoreLink { inode, .. } => {
+                self.check_unblocked(ReadScope::Inode(*inode))?;
+                let link_count = self.get_restorable_attributes(*inode)?.link_count;
+                check_condition(link_count < MAX_LINK_COUNT, FileError::TooManyLinks)?;
+            }
             Step::AddLink(id) => {
                 self.check_unblocked(ReadScope::Inode(*id))?;
                 let inode = self.get_inode(*id)?;
@@ -234,10 +242,19 @@ impl ShardState {
                 Step::CreateInode(template) => {
                     self.create_inode(InodeId::new(self.shard, new_inode_sequence), template);
                 }
-                Step::AddLink(id) => {
-                    let inode = self.get_inode(*id).expect("the inode was validated");
-                    self.set_link_count(*id, inode.link_count + 1, time);
+                Step::AddLink(inode) => self.add_link(*inode, time),
+                Step::RestoreLink { inode, tree } => {
+                    self.revive_inode(*inode);
+                    self.add_link(*inode, time);
+                    self.assign_tree(*inode, *tree);
                 }
+                Step::TrashEntry {
+                    parent,
+                    name,
+                    target,
+                } => self
+                    .trash
+                    .insert_entry(*parent, Entry::new(name, *target), time),
                 Step::DropLink { inode, parent } => self.drop_link(*inode, *parent, time),
                 Step::MoveInode {
                     inode,
@@ -257,6 +274,15 @@ impl ShardState {
         }
     }
 
+    fn add_link(&mut self, id: InodeId, time: Timestamp) {
+        let inode = self.get_inode(id).expect("the inode was validated");
+        self.set_link_count(
+            id,
+            inode.link_count + 1 + u32::from(inode.kind == FileKind::Directory),
+            time,
+        );
+    }
+
     /// `link_count` must not be 0.
     pub(super) fn set_link_count(&mut self, id: InodeId, link_count: u32, time: Timestamp) {
         self.orphans.remove(&id);
@@ -271,7 +297,7 @@ impl ShardState {
     }
 
     fn drop_link(&mut self, id: InodeId, parent: InodeId, time: Timestamp) {
-        let (now_ns, mut age_ms) = (convert_to_nanoseconds(time), 0);
+        let (now_ns, mut age_ms) = (time.to_nanoseconds(), 0);
         let inode = self.change_charged_fields(id, |inode| {
             age_ms = now_ns.saturating_sub(inode.change_time_ns) / 1_000_000;
             inode.change_time_ns = now_ns;
@@ -352,6 +378,11 @@ impl ShardState {
                     vote.is_young_directory_removed = self.is_young_directory(*inode, context.time);
                 }
                 _ => {}
+            }
+        }
+        for step in &request.steps {
+            if let Step::RestoreLink { inode, .. } = step {
+                self.revive_inode(*inode);
             }
         }
         self.counters.last_sequence += 1;

@@ -30,6 +30,8 @@ mod sessions;
 mod snapshot;
 #[cfg(test)]
 mod tests;
+mod trash;
+mod trash_tables;
 
 use std::sync::Arc;
 
@@ -62,6 +64,7 @@ use paged_map::PagedMap;
 pub use quota_table::QuotaTable;
 pub use quotas::QuotaAction;
 use sessions::Session;
+pub use trash_tables::TrashTables;
 
 use crate::transaction::TransactionId;
 
@@ -127,6 +130,7 @@ pub struct ShardState {
     inode_trees: PagedMap<InodeId, TreeId, PackedItems<2>>,
     /// The directories whose entries are being assigned to their tree.
     tree_scans: OrdMap<InodeId, quotas::TreeScan>,
+    trash: TrashTables,
 
     /// Derived: the keys of `extents` by segment.
     segment_index: PagedMap<(SegmentId, InodeId, u64), (), PackedItems<3>>,
@@ -153,7 +157,7 @@ pub struct ShardState {
 }
 
 impl ShardState {
-    /// Estimates the memory in use. All replicas compute the same value.
+    /// Estimates the memory in use, without the trash. All replicas compute the same value.
     pub fn estimate_memory_bytes(&self) -> u64 {
         let row_count = self.directories.len()
             + self.symlinks.len()
@@ -206,7 +210,8 @@ impl ShardState {
                 self.replace_column(&expected_layout, column, destination, loss)?;
             }
             Action::MarkExtentsLost(request) => self.mark_extents_lost(&request),
-            Action::CollectGarbage(garbage) => self.collect_garbage(garbage),
+            Action::CollectGarbage(garbage) => self.collect_garbage(garbage, context.time),
+            Action::ReleaseSegments(segments) => self.release_segments(segments),
             Action::RepairNamespace(repairs) => self.repair_namespace(context.time, repairs),
             Action::Quota(action) => self.apply_quota_action(action)?,
             Action::OpenSegment {
@@ -226,11 +231,15 @@ impl ShardState {
         Ok(Applied::Done)
     }
 
-    fn collect_garbage(&mut self, garbage: Garbage) {
+    fn collect_garbage(&mut self, garbage: Garbage, time: Timestamp) {
+        // The purge has a budget of its own, so that it keeps up with the deletions.
+        let budget = self.removal_budget;
         for inode in garbage.orphans {
-            self.delete_orphan(inode);
+            self.collect_orphan(inode, garbage.trash_horizon_ns, time);
         }
         self.remove_discarded_extents();
+        self.removal_budget = budget;
+        self.purge_trash(garbage.trash_horizon_ns.unwrap_or(0));
         for transaction in garbage.decisions {
             self.decisions.remove(&transaction);
         }

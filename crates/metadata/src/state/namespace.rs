@@ -10,6 +10,7 @@ use shinglefs_protocol::file::{
     CreateInode, CreateLink, CreatedEntry, EntryTarget, FileKind, MAX_SYMLINK_BYTES, RemoveEntry,
     RenameEntry, RenameMode,
 };
+use shinglefs_protocol::trash::RestoreEntry;
 use shinglefs_protocol::{FileError, InodeId, MAX_SHARD_COUNT, ShardId};
 
 use super::entries::{is_directory, validate_name};
@@ -45,6 +46,23 @@ fn create_entry_step(
         expected,
         target,
     }
+}
+
+/// Returns the steps that accompany the removal or replacement of an entry.
+fn list_removal_steps(
+    change: &NamespaceChange,
+    parent: InodeId,
+    name: &Bytes,
+    target: EntryTarget,
+) -> impl Iterator<Item = Step> {
+    let (inode, name) = (target.inode, name.clone());
+    std::iter::once(Step::DropLink { inode, parent }).chain(change.has_trash.then_some(
+        Step::TrashEntry {
+            parent,
+            name,
+            target,
+        },
+    ))
 }
 
 fn is_anonymous(request: &CreateInode) -> bool {
@@ -84,7 +102,8 @@ impl ShardState {
         let steps = match &change.operation {
             Operation::Create(request) => self.plan_create(change, request)?,
             Operation::Link(request) => self.plan_link(change, request)?,
-            Operation::Remove(request) => self.plan_remove(request)?,
+            Operation::Remove(request) => self.plan_remove(change, request)?,
+            Operation::Restore(request) => self.plan_restore(request)?,
             Operation::Rename(request) => self.plan_rename(change, request)?,
         };
         let mut local_steps = Vec::new();
@@ -192,16 +211,40 @@ impl ShardState {
         ])
     }
 
-    fn plan_remove(&self, request: &RemoveEntry) -> Result<Vec<Step>, Refusal> {
+    fn plan_remove(
+        &self,
+        change: &NamespaceChange,
+        request: &RemoveEntry,
+    ) -> Result<Vec<Step>, Refusal> {
         let victim = self
             .read_entry(request.parent, &request.name)?
             .ok_or(FileError::NotFound)?;
         check_victim_kind(victim, request.is_directory)?;
+        let mut steps = vec![create_entry_step(
+            request.parent,
+            &request.name,
+            Some(victim),
+            None,
+        )];
+        steps.extend(list_removal_steps(
+            change,
+            request.parent,
+            &request.name,
+            victim,
+        ));
+        Ok(steps)
+    }
+
+    fn plan_restore(&self, request: &RestoreEntry) -> Result<Vec<Step>, Refusal> {
+        let existing = self.read_entry(request.parent, &request.name)?;
+        check_condition(existing.is_none(), FileError::AlreadyExists)?;
+        let entry = self.trash.find_entry(request.parent, request.time_ns);
+        let target = entry.ok_or(FileError::NotFound)?.target();
         Ok(vec![
-            create_entry_step(request.parent, &request.name, Some(victim), None),
-            Step::DropLink {
-                inode: victim.inode,
-                parent: request.parent,
+            create_entry_step(request.parent, &request.name, None, Some(target)),
+            Step::RestoreLink {
+                inode: target.inode,
+                tree: self.get_tree(request.parent),
             },
         ])
     }
@@ -251,10 +294,12 @@ impl ShardState {
         ];
         if let Some(victim) = target.filter(|_| !is_exchange) {
             check_victim_kind(victim, source.kind == FileKind::Directory)?;
-            steps.push(Step::DropLink {
-                inode: victim.inode,
-                parent: *target_parent,
-            });
+            steps.extend(list_removal_steps(
+                change,
+                *target_parent,
+                target_name,
+                victim,
+            ));
         }
         let mut directory_moves = Vec::new();
         for (moved, parent) in [(Some(source), *target_parent), (exchanged, *source_parent)] {
@@ -286,7 +331,9 @@ impl ShardState {
         let is_full = match change.operation {
             // Only the entry is on this shard.
             Operation::Create(_) if !plan.prepared_steps.is_empty() => context.is_memory_exhausted,
-            Operation::Create(_) | Operation::Link(_) => context.is_at_memory_cap,
+            Operation::Create(_) | Operation::Link(_) | Operation::Restore(_) => {
+                context.is_at_memory_cap
+            }
             Operation::Remove(_) | Operation::Rename(_) => false,
         };
         check_condition(!is_full, FileError::NoSpace)?;
@@ -346,6 +393,10 @@ impl ShardState {
                     self.record_young_directory(request.parent, context.time);
                 }
                 RequestResult::new(&self.get_attributes(request.parent)?)
+            }
+            Operation::Restore(request) => {
+                self.trash.remove_entry(request.parent, request.time_ns);
+                RequestResult::new(&())
             }
             Operation::Rename(request) => {
                 RequestResult::new(&self.get_attributes(request.source_parent)?)

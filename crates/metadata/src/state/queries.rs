@@ -172,6 +172,7 @@ impl ShardState {
             user_bytes_written: self.counters.user_bytes_written,
             cleaner_bytes_written: self.counters.cleaner_bytes_written,
             repair_bytes_written: self.counters.repair_bytes_written,
+            trash: self.trash.get_report(),
             ..ShardReport::default()
         }
     }

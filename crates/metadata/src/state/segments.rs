@@ -3,7 +3,8 @@
 //! Invariants:
 //! - An extent refers to a stripe below its segment's committed length (I3), and is added only
 //!   while the segment is open (I6).
-//! - A sealed segment never reopens. It is freed by the command that takes its last live byte.
+//! - A sealed segment never reopens. It is freed by the command that takes its last live byte,
+//!   unless the trash retains it.
 //! - Each zone to finish or reset is in `zone_tasks`, so that a new leader continues the work.
 
 use std::sync::Arc;
@@ -131,7 +132,7 @@ impl ShardState {
                 continue;
             };
             let is_freed = match segment.state {
-                SegmentState::Sealed => true,
+                SegmentState::Sealed => !self.trash.set_retained(id, true),
                 SegmentState::Pooled => {
                     segment.committed_block_count > self.counters.column_block_count / 2
                 }

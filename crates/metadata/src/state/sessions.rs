@@ -8,7 +8,6 @@ use shinglefs_protocol::session::{MAX_PENDING_MUTATION_COUNT, RequestId};
 use shinglefs_protocol::{Error, InodeId, Result, SessionId, codec};
 
 use super::exclusive_leases::describe_lease;
-use super::inode::convert_to_nanoseconds;
 use super::{Change, Context, ReadScope, Refusal, RequestResult, ShardState};
 
 const MAX_SESSION_COUNT: usize = 65_536;
@@ -64,7 +63,7 @@ impl ShardState {
         {
             root.hash_seed = hash_seed;
             let root = self.touch_inode(InodeId::ROOT, context.time);
-            root.access_time_ns = convert_to_nanoseconds(context.time);
+            root.access_time_ns = context.time.to_nanoseconds();
             root.modification_time_ns = root.access_time_ns;
         }
         self.counters.last_session_sequence += 1;

@@ -25,6 +25,7 @@ use super::locks::HeldLock;
 use super::paged_map::Page;
 use super::quotas::TreeScan;
 use super::sessions::Session;
+use super::trash_tables::TrashRecord;
 use super::{Counters, RequestResult, ShardState, ZoneTask};
 use crate::transaction::TransactionId;
 
@@ -54,6 +55,7 @@ enum Record {
     RemoteUsage(QuotaKey, Amount),
     InodeTrees(Page<InodeId, TreeId>),
     TreeScan(InodeId, TreeScan),
+    Trash(TrashRecord),
 }
 
 impl ShardState {
@@ -117,6 +119,7 @@ impl ShardState {
             .chain(ranges.map(|(id, range)| Record::DiscardedRange(id, range)))
             .chain(remote_usage.map(|(key, usage)| Record::RemoteUsage(key, usage)))
             .chain(scans.map(|(id, scan)| Record::TreeScan(id, scan)))
+            .chain(self.trash.into_records().map(Record::Trash))
     }
 
     pub(super) fn encode_chunks(self) -> impl Iterator<Item = Vec<u8>> + Send {
@@ -194,6 +197,7 @@ impl ShardState {
             Record::RemoteUsage(key, usage) => _ = self.quota_table.remote_usage.insert(key, usage),
             Record::InodeTrees(page) => return self.inode_trees.append_page(page),
             Record::TreeScan(id, scan) => _ = self.tree_scans.insert(id, scan),
+            Record::Trash(record) => return self.trash.restore_record(record),
         }
         true
     }

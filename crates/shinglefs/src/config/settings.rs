@@ -176,6 +176,7 @@ pub struct NodeSettings {
     pub drive_wait: Option<Period>,
     pub peer_boot_timeout: Option<Period>,
     pub metadata_copy_period: Option<Period>,
+    pub trash_retention: Option<Period>,
 }
 
 /// An absent key means the default.

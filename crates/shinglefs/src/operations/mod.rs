@@ -16,6 +16,7 @@ pub mod scrub;
 pub mod space;
 pub mod top;
 pub mod topology;
+pub mod trash;
 
 use std::time::Duration;
 

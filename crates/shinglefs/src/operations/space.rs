@@ -28,6 +28,7 @@ pub async fn run_space(arguments: AdminArguments) -> Result<()> {
         for segment in list_segments(&cluster, shard).await? {
             let state = match segment.state {
                 SegmentState::Shared | SegmentState::Leased(_) | SegmentState::Pooled => "open",
+                SegmentState::Sealed if segment.is_retained() => "trash",
                 SegmentState::Sealed => "sealed",
             };
             let data_column_count = u64::from(segment.layout.data_column_count());

@@ -108,6 +108,11 @@ pub fn encode_status(status: &ClusterStatus) -> Value {
         "drives": drives.collect::<Value>(),
         "shards": shards.collect::<Value>(),
     });
+    value["trash"] = json!({
+        "entry_count": usage.sum_shards(|shard| shard.trash.entry_count),
+        "bytes": usage.sum_shards(|shard| shard.trash.bytes),
+        "reach_seconds": super::find_trash_reach_seconds(status),
+    });
     for shard in &status.unknown_shards {
         for name in REDUNDANCY_FIELDS {
             value[name] = Value::Null;

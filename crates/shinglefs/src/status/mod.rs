@@ -68,6 +68,20 @@ pub fn format_uid(uid: u32) -> String {
     }
 }
 
+/// Returns for how many seconds back every deletion can be undone, or `None` if the trash is empty.
+fn find_trash_reach_seconds(status: &ClusterStatus) -> Option<u64> {
+    let reports = status.usage.shards.iter().map(|shard| shard.trash);
+    let oldest_time_ns = reports
+        .clone()
+        .filter_map(|report| report.oldest_time_ns)
+        .min()?;
+    let time_ns = reports
+        .map(|report| report.horizon_ns)
+        .fold(oldest_time_ns, u64::max);
+    let time = std::time::UNIX_EPOCH + std::time::Duration::from_nanos(time_ns);
+    Some(time.elapsed().unwrap_or_default().as_secs())
+}
+
 pub fn get_pending_repair_bytes(status: &ClusterStatus) -> u64 {
     status
         .usage

@@ -50,6 +50,7 @@ pub fn format_status(status: &ClusterStatus, repair_bytes_per_second: Option<f64
             map.shards.len(),
             ByteSize(usage.sum_shards(|shard| shard.memory_bytes))
         ),
+        format!("Trash     {}", format_trash(status)),
         format!(
             "Cleaner   {} copied for {} written; {} segments writable, target {}",
             ByteSize(status.cleaner_bytes_written),
@@ -65,11 +66,22 @@ pub fn format_status(status: &ClusterStatus, repair_bytes_per_second: Option<f64
     if !status.unknown_shards.is_empty() {
         lines.truncate(3);
         lines.extend(
-            ["Space", "Metadata", "Cleaner", "Repair"]
+            ["Space", "Metadata", "Trash", "Cleaner", "Repair"]
                 .map(|title| format!("{title:10}unknown while a shard has no leader")),
         );
     }
     lines.join("\n") + &format_problems(&status.problems)
+}
+
+fn format_trash(status: &ClusterStatus) -> String {
+    super::find_trash_reach_seconds(status).map_or("empty".to_owned(), |seconds| {
+        format!(
+            "{} entries, {}; complete for the last {}",
+            status.usage.sum_shards(|shard| shard.trash.entry_count),
+            ByteSize(status.usage.sum_shards(|shard| shard.trash.bytes)),
+            humantime::format_duration(Duration::from_secs(seconds))
+        )
+    })
 }
 
 fn format_repair(status: &ClusterStatus, bytes_per_second: Option<f64>) -> String {

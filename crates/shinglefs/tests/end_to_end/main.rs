@@ -15,3 +15,4 @@ mod scale;
 mod setup;
 mod space;
 mod subdirectory;
+mod trash;

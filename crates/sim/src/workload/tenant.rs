@@ -1,19 +1,21 @@
-//! A team whose tree gets a quota. It runs in the administrator's process, which has no faults, so its
-//! model is exact.
+//! A team whose tree gets a quota, and is removed and restored. It runs in the administrator's process,
+//! which has no faults, so its model is exact.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use shinglefs_client::Client;
 use shinglefs_cluster::ClusterClient;
-use shinglefs_maintenance::change_quota;
+use shinglefs_maintenance::{RestoreRequest, change_quota, restore_path};
 use shinglefs_protocol::file::{FileKind, RenameEntry, RenameMode};
 use shinglefs_protocol::quota::{Amount, ChangeQuota, QuotaChange, QuotaSubject};
-use shinglefs_protocol::{FileError, InodeId, Result};
+use shinglefs_protocol::{Error, FileError, InodeId, Result};
 use tokio::time::sleep;
 
 use super::{Application, Model, create_directory, remove_tree};
-use crate::files::{Path, create_path, describe_inode, generate_content, remove_path, write_file};
+use crate::files::{
+    Path, create_path, describe_inode, generate_content, read_file, remove_path, write_file,
+};
 
 /// Returns the usage of the tree.
 pub async fn set_tree_quota(
@@ -124,6 +126,39 @@ impl Application {
         self.model.observer.count_event("quota enforced");
 
         remove_tree(&client, directory).await?;
-        remove_path(&client, &top, true).await
+        remove_path(&client, &top, true).await?;
+        sleep(self.generate_delay(6000)).await;
+        let request = RestoreRequest {
+            directory: top.0,
+            names: vec![top.1.clone()],
+            new_name: None,
+            max_age: Some(Duration::MAX),
+        };
+        // The trash may have yielded to space, or have expired by a clock step.
+        let summary = match restore_path(client.cluster(), request).await {
+            Err(Error::File(FileError::NotFound)) => return Ok(()),
+            result => result?,
+        };
+        let is_complete = summary.restored_count == usage.inode_count;
+        for (path, content) in &files {
+            match read_file(&client, path).await {
+                Err(Error::File(FileError::NotFound | FileError::StaleInode)) if !is_complete => {}
+                result => assert!(result? == *content, "the restored {path:?} differs"),
+            }
+        }
+        self.model.observer.count_event(if is_complete {
+            "tree restored"
+        } else {
+            "tree partly restored"
+        });
+        if is_complete {
+            assert_eq!(
+                set_tree_quota(client.cluster(), directory, usage).await?,
+                usage
+            );
+            remove_tree(&client, directory).await?;
+            remove_path(&client, &top, true).await?;
+        }
+        Ok(())
     }
 }

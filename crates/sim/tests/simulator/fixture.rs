@@ -7,9 +7,17 @@ use shinglefs_protocol::cluster::ClusterStatus;
 use shinglefs_protocol::drive::ColumnLocation;
 use shinglefs_protocol::segment::Segment;
 use shinglefs_protocol::{Error, InodeId};
-use shinglefs_sim::Cluster;
 use shinglefs_sim::SimulatedDrive;
 use shinglefs_sim::files::{Path, create_path, generate_content, read_file, write_file};
+use shinglefs_sim::{Cluster, ClusterOptions};
+
+/// For tests of what follows the freeing of a segment.
+pub fn create_options_without_trash() -> ClusterOptions {
+    ClusterOptions {
+        adjust_node_options: |options| options.metadata.trash_retention = Duration::ZERO,
+        ..ClusterOptions::default()
+    }
+}
 
 /// A file in the root directory is named by its length, which also selects its content.
 pub fn get_path(length_bytes: usize) -> Path {

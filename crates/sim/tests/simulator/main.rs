@@ -26,5 +26,6 @@ mod status;
 mod step_crashes;
 mod stored_cluster;
 mod stranded_zones;
+mod trash;
 mod write_budget;
 mod write_retries;

@@ -7,7 +7,9 @@ use shinglefs_protocol::{FileError, GroupId, InodeId, Result, ShardId};
 use shinglefs_sim::files::{create_path, describe_inode, read_file, remove_path};
 use shinglefs_sim::{Cluster, ClusterOptions};
 
-use crate::fixture::{get_path, measure_duration, verify_files, write_files};
+use crate::fixture::{
+    create_options_without_trash, get_path, measure_duration, verify_files, write_files,
+};
 
 pub const ROOT_GROUP: GroupId = GroupId::Shard(ShardId::ROOT);
 
@@ -114,7 +116,7 @@ fn full_drives_refuse_new_names_but_permit_mounting_and_deletion() {
 /// Deletes a file that fills a segment, and returns the time until that segment's zones are empty.
 fn measure_return_of_space(inject_fault: impl FnOnce(&mut Cluster, usize)) -> Duration {
     const LENGTH_BYTES: usize = 16 << 20;
-    let mut cluster = Cluster::start(3, ClusterOptions::default());
+    let mut cluster = Cluster::start(3, create_options_without_trash());
     write_files(&mut cluster, &[LENGTH_BYTES]);
     cluster.run_for(Duration::from_secs(5));
     let count_empty_zones = |cluster: &mut Cluster| -> u32 {

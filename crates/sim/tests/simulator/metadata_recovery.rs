@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shinglefs_maintenance::{FsckReport, list_segments, repair_namespace};
+use shinglefs_maintenance::{FsckReport, list_segments, purge_trash, repair_namespace};
 use shinglefs_protocol::cluster::{AdminAction, ChangeCluster};
 use shinglefs_protocol::file::{CreateLink, RenameEntry, RenameMode};
 use shinglefs_protocol::{
@@ -206,6 +206,7 @@ fn stale_extents_of_an_export_fail_and_are_listed_and_no_id_recurs() {
             .await
             .unwrap()
     });
+    cluster.run_on_admin(async |auditor| purge_trash(&auditor.cluster).await.unwrap());
     cluster.run_for(Duration::from_secs(20));
     let mut ids = Vec::new();
     for length_bytes in [5 << 20, 6 << 20, 7 << 20] {

@@ -22,6 +22,7 @@ fn fixed_seeds_keep_all_promises_and_cover_maintenance() {
         "replacing a voter",
         "FenceZone",
         "quota enforced",
+        "tree restored",
         "PrepareTransaction",
     ] {
         assert!(

@@ -16,7 +16,9 @@ use shinglefs_sim::{Cluster, ClusterOptions, CrashTrigger};
 use shinglefs_zone::Fault;
 use tokio::time::sleep;
 
-use crate::fixture::{get_path, list_column_nodes, list_live_segments, write_files};
+use crate::fixture::{
+    create_options_without_trash, get_path, list_column_nodes, list_live_segments, write_files,
+};
 
 /// Runs until a node emits `event` and loses power, and restarts that node.
 fn crash_at_event(cluster: &mut Cluster, event: &'static str) {
@@ -177,7 +179,7 @@ fn files_are_intact_after_a_crash_at_each_step_of_cleaning() {
         let options = ClusterOptions {
             node_count: 5,
             shard_count: 1,
-            ..ClusterOptions::default()
+            ..create_options_without_trash()
         };
         let mut cluster = Cluster::start(seed, options);
         let (victim, open_file) = write_victim(&mut cluster);
@@ -199,7 +201,7 @@ fn delayed_copy_loses_no_change_and_survives_rebuild() {
             node_count: 12,
             shard_count: 1,
             lost_timeout: Duration::from_secs(2),
-            ..ClusterOptions::default()
+            ..create_options_without_trash()
         };
         let mut cluster = Cluster::start(seed, options);
         // The rebuild has these segments to repair, whether or not the victim is freed first.
@@ -249,7 +251,7 @@ fn exchange_directories(seed: u64) {
     let options = ClusterOptions {
         node_count: 5,
         shard_count: 3,
-        ..ClusterOptions::default()
+        ..create_options_without_trash()
     };
     let mut cluster = Cluster::start(seed, options);
     let paths = cluster.run_on_client(0, async |client| {

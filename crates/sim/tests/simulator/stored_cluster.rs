@@ -6,13 +6,14 @@ use std::path::{Path, PathBuf};
 use shinglefs_protocol::InodeId;
 use shinglefs_protocol::quota::Amount;
 use shinglefs_protocol::session::SESSION_TIMEOUT;
-use shinglefs_sim::Cluster;
 use shinglefs_sim::audit::Auditor;
 use shinglefs_sim::stored::{ARCHIVE_NAME, MANIFEST_NAME, create_manifest, load_cluster};
+use shinglefs_sim::{Cluster, remove_tree};
 use shinglefs_zone::Fault;
 
 use crate::fixture::{verify_files, write_files};
 use crate::quotas::limit_bytes;
+use crate::trash::restore_name;
 
 fn get_stored_path(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR"))
@@ -83,4 +84,23 @@ fn quota_counts_the_stored_files_exactly() {
         [""; 0]
     );
     verify_manifest(&mut cluster);
+}
+
+#[test]
+fn trash_restores_all_stored_files() {
+    let mut cluster = load_cluster(4, &get_stored_path(ARCHIVE_NAME));
+    cluster.run_on_client(0, async |client| {
+        remove_tree(&client, InodeId::ROOT).await.unwrap()
+    });
+    cluster.run_for(4 * SESSION_TIMEOUT);
+    assert_eq!(
+        cluster.run_on_admin(Auditor::check_filesystem).inode_count,
+        1
+    );
+    assert_eq!(restore_name(&mut cluster, None).unwrap().failures, []);
+    verify_manifest(&mut cluster);
+    assert_eq!(
+        cluster.run_on_admin(Auditor::check_filesystem).errors,
+        [""; 0]
+    );
 }

@@ -102,8 +102,17 @@ impl KeyList<'_> {
             Operation::Link(request) => request.list_changed_keys(),
             Operation::Remove(request) => request.list_changed_keys(),
             Operation::Rename(request) => request.list_changed_keys(),
+            Operation::Restore(request) => request.list_changed_keys(),
         };
         self.add_requested(keys, false);
+        if let Operation::Restore(request) = &change.operation
+            && let Some(entry) = self
+                .state
+                .trash()
+                .find_entry(request.parent, request.time_ns)
+        {
+            self.add_resolved(entry.target().inode, false);
+        }
         for LeaseKey { directory, name } in &change.expired_leases {
             match name {
                 Some(name) => self.add_requested(vec![CacheKey::for_entry(*directory, name)], true),
@@ -152,8 +161,13 @@ impl KeyList<'_> {
             Step::DropLink { inode, .. } => {
                 self.add_resolved(*inode, self.may_be_directory(*inode))
             }
-            Step::MoveInode { inode, .. } => self.add_resolved(*inode, false),
-            Step::CreateInode(_) | Step::LockTopology(_) | Step::RequireNonEmpty(_) => {}
+            Step::MoveInode { inode, .. } | Step::RestoreLink { inode, .. } => {
+                self.add_resolved(*inode, false)
+            }
+            Step::CreateInode(_)
+            | Step::LockTopology(_)
+            | Step::RequireNonEmpty(_)
+            | Step::TrashEntry { .. } => {}
         }
     }
 }

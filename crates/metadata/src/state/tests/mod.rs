@@ -149,6 +149,7 @@ impl TestShard {
             expired_leases: Vec::new(),
             transaction: TransactionId::default(),
             participants: Vec::new(),
+            has_trash: true,
         })
     }
 

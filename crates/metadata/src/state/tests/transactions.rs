@@ -284,7 +284,7 @@ impl Simulation {
             Action::CollectGarbage(Garbage {
                 orphans,
                 decisions,
-                zone_tasks: Vec::new(),
+                ..Garbage::default()
             }),
         )
         .unwrap();

@@ -1,0 +1,128 @@
+//! Decides what the trash must purge, and serves the requests about it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use shinglefs_protocol::file::{Attributes, Timestamp};
+use shinglefs_protocol::trash::{DescribeTrash, ListTrash, PurgeTrash, TrashEntry};
+use shinglefs_protocol::{Result, SegmentId};
+
+use super::ShardLeader;
+use super::background::GARBAGE_INTERVAL;
+use crate::state::{Action, HEADROOM_DIVISOR, ReadScope, ShardState};
+
+/// Beyond the memory that deletions have freed, the trash may use this fraction of the shard's cap.
+const EXTRA_MEMORY_DIVISOR: u64 = 64;
+/// From this fill of the metadata drives on, the trash keeps nothing.
+const MAX_FILL_RATIO: f64 = 0.75;
+/// The mean memory of an entry and a small file.
+const ITEM_BYTES: u64 = 128;
+const MAX_PURGED_ITEM_COUNT: u64 = 4096;
+
+#[derive(Default)]
+pub struct TrashLimits {
+    /// Of the last `PurgeTrash`.
+    purge_time_ns: AtomicU64,
+    /// For the live state and the trash together. It follows the peak of the live state in this term.
+    memory_bytes: AtomicU64,
+}
+
+impl TrashLimits {
+    pub fn new(state: &ShardState) -> Self {
+        Self {
+            memory_bytes: (state.estimate_memory_bytes() + state.trash().estimate_memory_bytes())
+                .into(),
+            ..Self::default()
+        }
+    }
+}
+
+impl ShardLeader {
+    /// Returns the time up to which items are to be purged.
+    pub(super) fn compute_trash_horizon(&self) -> u64 {
+        let now = Timestamp::from(self.environment.get_wall_time());
+        // Rounded up to whole seconds, so that expiry takes at most one log entry a second.
+        let seconds = now.seconds + 1 - self.config.trash_retention.as_secs() as i64;
+        let expiry_ns = Timestamp {
+            seconds,
+            nanoseconds: 0,
+        }
+        .to_nanoseconds()
+        .max(0) as u64;
+        let (cap_bytes, limits) = (self.config.shard_memory_cap_bytes, &self.trash_limits);
+        let max_bytes = match self.group.get_fill_ratio() < MAX_FILL_RATIO {
+            true => cap_bytes - cap_bytes / HEADROOM_DIVISOR,
+            false => 0,
+        };
+        let excess_item = self.group.read(|state| {
+            let live_bytes = state.estimate_memory_bytes();
+            let min_bytes =
+                live_bytes + live_bytes / HEADROOM_DIVISOR + cap_bytes / EXTRA_MEMORY_DIVISOR;
+            let limit_bytes = limits
+                .memory_bytes
+                .fetch_max(min_bytes, Relaxed)
+                .max(min_bytes)
+                .min(max_bytes);
+            let excess_bytes =
+                (live_bytes + state.trash().estimate_memory_bytes()).saturating_sub(limit_bytes);
+            let count = excess_bytes.div_ceil(ITEM_BYTES).min(MAX_PURGED_ITEM_COUNT);
+            state.trash().list_items().take(count as usize).last()
+        });
+        (excess_item.unwrap_or_default().0)
+            .max(expiry_ns)
+            .max(limits.purge_time_ns.load(Relaxed))
+    }
+
+    /// Lists up to `max_count` retained segments, oldest first.
+    pub fn list_retained_segments(&self, max_count: usize) -> Vec<SegmentId> {
+        self.group.read(|state| {
+            state
+                .trash()
+                .list_retained_segments()
+                .take(max_count)
+                .collect()
+        })
+    }
+
+    /// Frees those of `segments` that are still retained.
+    pub async fn release_segments(self: Arc<Self>, segments: Vec<SegmentId>) -> Result<()> {
+        self.commit_action(Action::ReleaseSegments(segments))
+            .await?;
+        self.zone_tasks_changed.notify_one();
+        Ok(())
+    }
+
+    pub(crate) async fn list_trash(self: Arc<Self>, request: ListTrash) -> Result<Vec<TrashEntry>> {
+        self.synchronize_scope(ReadScope::InodeAndEntries(request.after.0))
+            .await?;
+        Ok(self.group.read(|state| state.trash().list_entries(request)))
+    }
+
+    pub(crate) async fn describe_trash(
+        self: Arc<Self>,
+        request: DescribeTrash,
+    ) -> Result<Vec<Option<Attributes>>> {
+        self.synchronize_shard().await?;
+        let state = self.group.read(ShardState::clone);
+        Ok(Vec::from_iter(
+            request
+                .inodes
+                .iter()
+                .map(|inode| state.get_restorable_attributes(*inode).ok()),
+        ))
+    }
+
+    pub(crate) async fn purge_trash(self: Arc<Self>, _: PurgeTrash) -> Result<()> {
+        self.synchronize_shard().await?;
+        let now = self.environment.get_wall_time().into();
+        let time_ns = self.group.read(|state| state.trash().get_next_time_ns(now)) - 1;
+        self.trash_limits.purge_time_ns.fetch_max(time_ns, Relaxed);
+        while self
+            .group
+            .read(|state| state.trash().has_item_up_to(time_ns))
+        {
+            tokio::time::sleep(GARBAGE_INTERVAL).await;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,108 @@
+//! Moves deleted inodes into the trash and back.
+//!
+//! The bytes of the trash are garbage to the cleaner and to the quotas. Their only effect on space is
+//! that an emptied segment is retained until the planner releases it.
+
+use shinglefs_protocol::file::{Attributes, FileKind, Timestamp};
+use shinglefs_protocol::{FileError, InodeId, SegmentId};
+
+use super::inode::{ANONYMOUS_BIT, WRITTEN_UNLINKED_BIT};
+use super::{ShardState, TrashTables};
+
+/// One command moves all extents of a file, so a file with more bypasses the trash.
+const MAX_TRASHED_EXTENT_COUNT: u32 = 32_768;
+
+impl ShardState {
+    pub fn trash(&self) -> &TrashTables {
+        &self.trash
+    }
+
+    /// Deletes an orphan, into the trash if it was unlinked after `horizon_ns`. Leaves it to a later
+    /// command if the `removal_budget` is spent.
+    pub(super) fn collect_orphan(
+        &mut self,
+        inode: InodeId,
+        horizon_ns: Option<u64>,
+        time: Timestamp,
+    ) {
+        let is_trashed = self.get_inode(inode).is_ok_and(|record| {
+            horizon_ns.is_some_and(|horizon_ns| record.change_time_ns > horizon_ns as i64)
+                && record.mode & ANONYMOUS_BIT == 0
+                && record.extent_count <= MAX_TRASHED_EXTENT_COUNT
+        });
+        if !is_trashed {
+            if self.delete_orphan(inode).is_some() {
+                self.forget_tree(inode);
+            }
+        } else if self.removal_budget > 0 {
+            let extents = Vec::from_iter(self.list_extents(inode, 0..u64::MAX));
+            let budget = self.removal_budget.saturating_sub(extents.len());
+            let allocated_bytes = extents
+                .iter()
+                .map(|extent| u64::from(extent.length_bytes))
+                .sum();
+            if let Some((mut record, details)) = self.delete_orphan(inode) {
+                record.allocated_bytes = allocated_bytes;
+                self.trash
+                    .insert_inode(inode, (record, details, extents), time);
+            }
+            self.removal_budget = budget.min(self.removal_budget);
+        }
+    }
+
+    /// Spends the `removal_budget` on the items up to `horizon_ns`.
+    pub(super) fn purge_trash(&mut self, horizon_ns: u64) {
+        while self.removal_budget > 0 && self.trash.has_item_up_to(horizon_ns) {
+            let (time_ns, inode) = self.trash.list_items().next().expect("there is an item");
+            self.trash.raise_horizon(time_ns);
+            self.removal_budget -= 1;
+            if self.trash.remove_entry(inode, time_ns).is_none()
+                && let Some((.., extents)) = self.trash.remove_inode(inode)
+            {
+                self.removal_budget = self.removal_budget.saturating_sub(extents.len());
+                self.emptied_segments
+                    .extend(extents.iter().map(|extent| extent.stripe.segment));
+                self.forget_tree(inode);
+            }
+        }
+    }
+
+    pub(super) fn release_segments(&mut self, segments: Vec<SegmentId>) {
+        for segment in segments {
+            self.trash.release_segment(segment);
+            self.emptied_segments.push(segment);
+        }
+    }
+
+    /// Fails unless a removed entry of `inode` can be restored.
+    pub fn get_restorable_attributes(&self, inode: InodeId) -> Result<Attributes, FileError> {
+        (self
+            .inodes
+            .get(&inode)
+            .or_else(|| self.trash.find_intact_inode(inode)))
+        .filter(|record| record.kind != FileKind::Directory || record.link_count == 0)
+        .map(|record| record.to_attributes(inode))
+        .ok_or(FileError::StaleInode)
+    }
+
+    /// Makes a restorable `inode` an orphan if it is in the trash. An intent then keeps its bytes.
+    pub(super) fn revive_inode(&mut self, inode: InodeId) {
+        let Some((mut record, details, extents)) = self.trash.remove_inode(inode) else {
+            return;
+        };
+        (record.allocated_bytes, record.mode) = (0, record.mode & !WRITTEN_UNLINKED_BIT);
+        self.inodes.insert(inode, record);
+        self.orphans.insert(inode);
+        self.store_xattrs(inode, details.xattrs);
+        if let Some(directory) = details.directory {
+            self.insert_directory(inode, directory);
+        }
+        if let Some(target) = details.symlink_target {
+            self.insert_symlink(inode, target);
+        }
+        for extent in extents {
+            self.trash.set_retained(extent.stripe.segment, false);
+            self.map_extent(inode, extent);
+        }
+    }
+}

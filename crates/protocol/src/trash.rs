@@ -1,0 +1,76 @@
+//! Removed entries and deleted inodes that can still be restored. See `docs/metadata.md`.
+//!
+//! Times are nanoseconds since the Unix epoch, and unique within a shard.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::file::{Attributes, EntryTarget};
+use crate::lease::CacheKey;
+use crate::{InodeId, ShardId, define_mutations, define_queries};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct TrashReport {
+    pub entry_count: u64,
+    /// File bytes whose segments still exist.
+    pub bytes: u64,
+    /// Not included in `ShardReport::memory_bytes`.
+    pub memory_bytes: u64,
+    pub oldest_time_ns: Option<u64>,
+    /// Nothing that was deleted later has been purged or has lost a segment.
+    pub horizon_ns: u64,
+    /// Segments for which `Segment::is_retained` holds.
+    pub retained_segment_count: u64,
+    /// The earliest of their last deletions.
+    pub oldest_segment_time_ns: Option<u64>,
+    /// Retained segments that have ever been released.
+    pub released_segment_count: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TrashEntry {
+    pub parent: InodeId,
+    pub time_ns: u64,
+    pub name: Bytes,
+    pub target: EntryTarget,
+}
+
+/// Lists the removed entries of one shard by parent and time. An empty page is the end.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListTrash {
+    pub after: (InodeId, u64),
+    /// Whether the listing ends with the directory in `after`.
+    pub is_one_directory: bool,
+}
+
+/// Returns the attributes of each of `inodes` that can be restored.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DescribeTrash {
+    pub shard: ShardId,
+    pub inodes: Vec<InodeId>,
+}
+
+/// Puts a removed entry back under `name`. Fails with `StaleInode` if any of the inode's bytes is gone.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RestoreEntry {
+    pub parent: InodeId,
+    pub time_ns: u64,
+    pub name: Bytes,
+}
+
+/// Purges everything that was removed before the request.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PurgeTrash {
+    pub shard: ShardId,
+}
+
+define_queries! {
+    670: ListTrash => Vec<TrashEntry>, Admin, |request| request.after.0.shard();
+    671: DescribeTrash => Vec<Option<Attributes>>, Admin, |request| request.shard;
+    672: PurgeTrash => (), Admin, |request| request.shard;
+}
+
+define_mutations! {
+    673: RestoreEntry => (), Admin, |request| request.parent.shard(),
+        CacheKey::list_for_change(request.parent, &request.name);
+}

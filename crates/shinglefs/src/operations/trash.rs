@@ -1,0 +1,208 @@
+//! `trash list`, `trash restore` and `trash purge`.
+
+use std::collections::BTreeMap;
+use std::ffi::OsString;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::path::PathBuf;
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Context, Result, bail, ensure};
+use bytesize::ByteSize;
+use shinglefs_cluster::ClusterClient;
+use shinglefs_maintenance::{RestoreRequest, list_trash, purge_trash, restore_path};
+use shinglefs_protocol::file::Attributes;
+use shinglefs_protocol::trash::{DescribeTrash, TrashEntry};
+use shinglefs_protocol::{Error, FileError, InodeId};
+
+use super::paths::{find_directory_path, format_path, resolve_directory};
+use super::{format_table, query_shard};
+use crate::admin::AdminArguments;
+use crate::config::Period;
+use crate::process::print_line;
+
+const DESCRIPTION_BATCH_LENGTH: usize = 1024;
+
+#[derive(clap::Subcommand)]
+pub enum TrashCommand {
+    /// List the removed files and trees, oldest first
+    List {
+        #[command(flatten)]
+        admin: AdminArguments,
+        /// Only those below this directory, in a mount of the cluster
+        directory: Option<PathBuf>,
+    },
+    /// Bring back a removed file or tree, or what was removed from an existing directory
+    Restore(RestoreArguments),
+    /// Empty the trash for good
+    Purge(AdminArguments),
+}
+
+#[derive(clap::Args)]
+pub struct RestoreArguments {
+    #[command(flatten)]
+    admin: AdminArguments,
+    /// Its path in a mount of the cluster
+    path: PathBuf,
+    /// Restore it under another name in the same directory
+    #[arg(long = "as", value_name = "NAME")]
+    new_name: Option<OsString>,
+    /// Undo all removals in the tree up to this age, and not only the last deletion
+    #[arg(long, value_name = "DURATION", value_parser = Period::parse_with_unit)]
+    since: Option<Period>,
+}
+
+pub async fn run_trash(command: TrashCommand) -> Result<()> {
+    match command {
+        TrashCommand::List { admin, directory } => {
+            run_list(&admin.connect().await?, directory).await
+        }
+        TrashCommand::Restore(arguments) => run_restore(arguments).await,
+        TrashCommand::Purge(admin) => {
+            purge_trash(&admin.connect().await?).await?;
+            print_line("Purged the trash")
+        }
+    }
+}
+
+#[derive(Default)]
+struct Listing {
+    /// By parent.
+    entries: BTreeMap<InodeId, Vec<TrashEntry>>,
+    /// `None` for an inode that cannot be restored.
+    targets: BTreeMap<InodeId, Option<Attributes>>,
+}
+
+impl Listing {
+    async fn load(cluster: &ClusterClient) -> Result<Self> {
+        let (mut listing, mut inodes) = (Self::default(), Vec::new());
+        for shard in cluster.get_map().list_shards() {
+            for entry in list_trash(cluster, InodeId::new(shard, 0), false).await? {
+                inodes.push(entry.target.inode);
+                listing.entries.entry(entry.parent).or_default().push(entry);
+            }
+        }
+        inodes.sort_unstable();
+        let groups = inodes.chunk_by(|first, second| first.shard() == second.shard());
+        for batch in groups.flat_map(|group| group.chunks(DESCRIPTION_BATCH_LENGTH)) {
+            let request = DescribeTrash {
+                shard: batch[0].shard(),
+                inodes: batch.to_vec(),
+            };
+            let descriptions = query_shard(cluster, &request).await?;
+            listing
+                .targets
+                .extend(request.inodes.into_iter().zip(descriptions));
+        }
+        Ok(listing)
+    }
+
+    /// The counts include the removed entries below `top`.
+    fn describe_tree(&self, top: &TrashEntry, path: &[u8]) -> [String; 6] {
+        let (mut stack, mut entry_count, mut lost_count, mut size_bytes) = (vec![top], 0, 0, 0);
+        while let Some(entry) = stack.pop() {
+            entry_count += 1;
+            match self.targets[&entry.target.inode] {
+                Some(attributes) => {
+                    size_bytes += attributes.allocated_bytes;
+                    stack.extend(self.entries.get(&attributes.inode).into_iter().flatten());
+                }
+                None => lost_count += 1,
+            }
+        }
+        [
+            humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_nanos(top.time_ns))
+                .to_string(),
+            self.targets[&top.target.inode]
+                .map_or("-".to_owned(), |attributes| attributes.uid.to_string()),
+            entry_count.to_string(),
+            lost_count.to_string(),
+            ByteSize(size_bytes).to_string(),
+            format_path(path),
+        ]
+    }
+}
+
+async fn run_list(cluster: &ClusterClient, directory: Option<PathBuf>) -> Result<()> {
+    let top = match directory {
+        Some(path) => resolve_directory(cluster, &path).await?,
+        None => InodeId::ROOT,
+    };
+    let mut prefix = find_directory_path(cluster, top)
+        .await?
+        .context("the directory has been removed")?;
+    prefix.push(b'/');
+    let (listing, mut rows) = (Listing::load(cluster).await?, Vec::new());
+    for (parent, entries) in &listing.entries {
+        if !listing.targets.contains_key(parent)
+            && let Some(parent_path) = find_directory_path(cluster, *parent).await?
+        {
+            for entry in entries {
+                let path = [&parent_path, &b"/"[..], &entry.name].concat();
+                rows.extend(
+                    path.starts_with(&prefix)
+                        .then(|| listing.describe_tree(entry, &path)),
+                );
+            }
+        }
+    }
+    rows.sort();
+    print_line(format_table(
+        ["REMOVED", "OWNER", "ENTRIES", "RECLAIMED", "SIZE", "PATH"],
+        rows,
+    ))
+}
+
+async fn run_restore(arguments: RestoreArguments) -> Result<()> {
+    let (cluster, path) = (
+        arguments.admin.connect().await?,
+        std::path::absolute(&arguments.path)?,
+    );
+    let has_own_entry = arguments.new_name.is_some() || path.is_symlink();
+    let mut ancestors = path.ancestors().skip(has_own_entry.into());
+    let directory = ancestors
+        .find(|ancestor| ancestor.is_dir())
+        .unwrap_or(&path);
+    let names = path.strip_prefix(directory)?.iter();
+    let request = RestoreRequest {
+        directory: resolve_directory(&cluster, directory).await?,
+        names: names.map(|name| name.as_bytes().to_vec().into()).collect(),
+        new_name: arguments.new_name.map(|name| name.into_vec().into()),
+        max_age: arguments.since.map(|period| period.0),
+    };
+    let summary = match restore_path(&cluster, request).await {
+        Err(Error::File(FileError::NotFound)) => bail!("{} is not in the trash", path.display()),
+        result => result?,
+    };
+    for (path, error) in &summary.failures {
+        let reason = match error {
+            FileError::StaleInode | FileError::NotFound => {
+                "its space has been reclaimed".to_owned()
+            }
+            FileError::AlreadyExists => "the name exists; choose another with --as".to_owned(),
+            error => error.to_string(),
+        };
+        eprintln!(
+            "cannot restore {}/{}: {reason}",
+            directory.display(),
+            format_path(path)
+        );
+    }
+    let (restored_count, failure_count) = (summary.restored_count, summary.failures.len());
+    print_line(format!("Restored {restored_count} entries"))?;
+    if summary.skipped_count > 0 {
+        print_line(format!(
+            "{} entries of earlier deletions stay in the trash; --since restores them",
+            summary.skipped_count
+        ))?;
+    }
+    ensure!(
+        failure_count == 0,
+        "{failure_count} entries were not restored"
+    );
+    ensure!(
+        restored_count > 0,
+        "{} exists, and nothing was removed from it; --as restores an earlier directory of that name",
+        path.display()
+    );
+    Ok(())
+}

@@ -1,0 +1,145 @@
+//! What the trash keeps, and how it yields.
+
+use std::time::Duration;
+
+use shinglefs_maintenance::{RestoreRequest, RestoreSummary, purge_trash, restore_path};
+use shinglefs_protocol::cluster::ShardReport;
+use shinglefs_protocol::file::FileKind;
+use shinglefs_protocol::{FileError, InodeId, Result};
+use shinglefs_sim::audit::Auditor;
+use shinglefs_sim::files::{create_path, describe_inode, remove_path};
+use shinglefs_sim::{Cluster, ClusterOptions};
+use shinglefs_zone::Fault;
+
+use crate::fixture::{get_path, verify_file, verify_files, wait_for_status, write_files};
+
+/// Without a `name`, restores the contents of the root directory.
+pub fn restore_name(cluster: &mut Cluster, name: Option<String>) -> Result<RestoreSummary> {
+    let request = RestoreRequest {
+        directory: InodeId::ROOT,
+        names: Vec::from_iter(name.map(Into::into)),
+        new_name: None,
+        max_age: None,
+    };
+    cluster.run_on_admin(async |auditor| restore_path(&auditor.cluster, request).await)
+}
+
+/// Returns once the shard has learned that the file is closed.
+fn remove_file(cluster: &mut Cluster, length_bytes: usize) {
+    cluster.run_on_client(0, async move |client| {
+        remove_path(&client, &get_path(length_bytes), false)
+            .await
+            .unwrap()
+    });
+    cluster.run_for(Duration::from_secs(4));
+}
+
+fn get_report(cluster: &mut Cluster) -> ShardReport {
+    cluster.run_for(Duration::from_secs(1));
+    wait_for_status(cluster, |_| true).usage.shards[0].clone()
+}
+
+fn create_options() -> ClusterOptions {
+    let mut options = ClusterOptions {
+        node_count: 12,
+        shard_count: 1,
+        ..ClusterOptions::default()
+    };
+    options.data_geometry.zone_size_bytes = 64 << 10;
+    options
+}
+
+#[test]
+fn trash_yields_its_oldest_segments_and_is_never_copied() {
+    let mut cluster = Cluster::start(1, create_options());
+    let capacity_bytes = wait_for_status(&mut cluster, |status| status.usage.capacity_bytes > 0)
+        .usage
+        .capacity_bytes;
+    let lengths = Vec::from_iter((0..20).map(|index| capacity_bytes as usize / 10 + index));
+    for &length_bytes in &lengths {
+        write_files(&mut cluster, &[length_bytes]);
+        remove_file(&mut cluster, length_bytes);
+    }
+    let report = get_report(&mut cluster);
+    assert_eq!((report.live_bytes, report.cleaner_bytes_written), (0, 0));
+    (0..12).for_each(|node| cluster.start_node(node));
+    let summary = restore_name(&mut cluster, None).unwrap();
+    assert!(summary.restored_count >= 6, "{summary:?}");
+    let (lost, kept) = lengths.split_at(summary.failures.len());
+    verify_files(&mut cluster, kept);
+    for &length_bytes in lost {
+        assert_eq!(
+            verify_file(&mut cluster, length_bytes),
+            Err(FileError::NotFound.into())
+        );
+    }
+    assert_eq!(
+        cluster.run_on_admin(Auditor::check_filesystem).errors,
+        [""; 0]
+    );
+}
+
+#[test]
+fn trash_is_rebuilt_after_drive_failures() {
+    let mut cluster = Cluster::start(2, create_options());
+    write_files(&mut cluster, &[3 << 20]);
+    remove_file(&mut cluster, 3 << 20);
+    for node in 0..2 {
+        cluster.hosts[node].drives[1].inject_fault(Fault::DeadDrive);
+        cluster.run_on_admin(async |auditor| auditor.scrub_drives().await);
+        cluster.run_for(Duration::from_secs(20));
+        wait_for_status(&mut cluster, |status| status.degraded_segment_count == 0);
+    }
+    cluster.hosts[2].drives[1].inject_fault(Fault::DeadDrive);
+    restore_name(&mut cluster, None).unwrap();
+    verify_files(&mut cluster, &[3 << 20]);
+}
+
+#[test]
+fn restore_undoes_the_last_deletion_and_the_rest_expires_or_is_purged() {
+    let mut options = create_options();
+    options.adjust_node_options =
+        |options| options.metadata.trash_retention = Duration::from_secs(100);
+    let mut cluster = Cluster::start(3, options);
+    write_files(&mut cluster, &[2 << 20, 10, 20]);
+    remove_file(&mut cluster, 2 << 20);
+    cluster.run_for(Duration::from_secs(70));
+    remove_file(&mut cluster, 10);
+    let summary = restore_name(&mut cluster, None).unwrap();
+    assert_eq!((summary.restored_count, summary.skipped_count), (1, 1));
+    verify_files(&mut cluster, &[10]);
+    remove_file(&mut cluster, 20);
+    cluster.run_for(Duration::from_secs(30));
+    assert_eq!(get_report(&mut cluster).trash.bytes, 20);
+    cluster.run_on_admin(async |auditor| purge_trash(&auditor.cluster).await.unwrap());
+    assert_eq!(get_report(&mut cluster).trash.memory_bytes, 0);
+    assert_eq!(
+        restore_name(&mut cluster, Some(20.to_string())),
+        Err(FileError::NotFound.into())
+    );
+}
+
+#[test]
+fn trash_of_short_lived_files_takes_a_small_part_of_the_memory_cap() {
+    let mut options = create_options();
+    options.adjust_node_options = |options| options.metadata.shard_memory_cap_bytes = 128 << 10;
+    let mut cluster = Cluster::start(4, options);
+    cluster.run_on_client(0, async |client| {
+        for index in 0..1000 {
+            let path = create_path(InodeId::ROOT, index);
+            client
+                .create_node(describe_inode(&path), FileKind::Regular, 0)
+                .await
+                .unwrap();
+            remove_path(&client, &path, false).await.unwrap();
+        }
+    });
+    let memory_bytes = get_report(&mut cluster).trash.memory_bytes;
+    assert!(memory_bytes < 16 << 10, "{memory_bytes}");
+    assert_eq!(
+        restore_name(&mut cluster, Some(999.to_string()))
+            .unwrap()
+            .restored_count,
+        1
+    );
+}

@@ -83,8 +83,15 @@ impl HandleTable {
     }
 
     pub fn list_handles(&self) -> impl Iterator<Item = (InodeId, SessionId)> {
-        (self.sessions.iter())
-            .flat_map(|(&id, session)| session.handles.keys().map(move |&inode| (inode, id)))
+        (self.sessions.iter()).flat_map(|(&id, session)| {
+            let unlisted = session
+                .handles
+                .keys()
+                .filter(|inode| !session.listed_inodes.contains(inode));
+            unlisted
+                .chain(&session.listed_inodes)
+                .map(move |&inode| (inode, id))
+        })
     }
 
     pub fn is_deleting(&self, inode: InodeId) -> bool {

@@ -23,12 +23,16 @@ activate_python_environment() {
     pip install --quiet --disable-pip-version-check --no-cache-dir --requirement "$2"
 }
 
-# Passes its arguments to `local up`, sets cluster_directory, and removes the cluster on exit.
-start_cluster() {
+build_shinglefs() {
     if [[ -z ${SHINGLEFS:-} ]]; then
         cargo build --release --manifest-path "$repository/Cargo.toml" --package shinglefs
         SHINGLEFS=${CARGO_TARGET_DIR:-$repository/target}/release/shinglefs
     fi
+}
+
+# Passes its arguments to `local up`, sets cluster_directory, and removes the cluster on exit.
+start_cluster() {
+    build_shinglefs
     cluster_directory=$(mktemp --directory)
     chmod 755 "$cluster_directory"
     trap stop_cluster EXIT

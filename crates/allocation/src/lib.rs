@@ -13,6 +13,7 @@ mod drive_claims;
 mod epoch;
 mod open_segment;
 mod pacing;
+mod parity_balance;
 mod placement;
 mod pool;
 mod reservations;

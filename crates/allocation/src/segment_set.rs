@@ -12,6 +12,7 @@ use tokio::time::Instant;
 
 use crate::drive_claims::DriveClaims;
 use crate::open_segment::{Condition, OpenSegment, Phase};
+use crate::parity_balance::ParityBalance;
 use crate::{Context, FenceTask, OpenTask, ShardTables, Task, get_next_epoch};
 
 /// The full cells that may wait for one drive. It writes two with each flush, and the others keep it
@@ -19,8 +20,8 @@ use crate::{Context, FenceTask, OpenTask, ShardTables, Task, get_next_epoch};
 const BACKLOG_CELL_COUNT: u32 = 4;
 /// A hard disk writes those cells in this time. Faster drives and smaller cells need as long a backlog.
 const BACKLOG_SECONDS: f64 = 0.16;
-/// Half a segment.
-const MAX_BACKLOG_CELL_COUNT: u32 = 16;
+/// A whole segment.
+const MAX_BACKLOG_CELL_COUNT: u32 = 32;
 
 /// A bind and a commit take less than this, which is about the time that a drive needs for a cell.
 const OPENING_DURATION: Duration = Duration::from_millis(40);
@@ -55,6 +56,7 @@ pub(crate) struct SegmentSet {
     /// The oldest first.
     segments: BTreeMap<SegmentId, OpenSegment>,
     claims: DriveClaims,
+    parity_balance: ParityBalance,
     openings: BTreeMap<u64, Opening>,
     last_opening_sequence: u64,
     grants: BTreeMap<GrantId, Grant>,
@@ -70,6 +72,7 @@ impl SegmentSet {
             stream,
             segments: BTreeMap::new(),
             claims: DriveClaims::default(),
+            parity_balance: ParityBalance::default(),
             openings: BTreeMap::new(),
             last_opening_sequence: 0,
             grants: BTreeMap::new(),
@@ -188,8 +191,9 @@ impl SegmentSet {
                     .collect(),
             )
         };
-        let (nodes, columns): (Vec<_>, _) = columns.into_iter().map(mark_drives).unzip();
+        let (nodes, mut columns): (Vec<_>, Vec<_>) = columns.into_iter().map(mark_drives).unzip();
         self.claims.adjust_column_counts(&nodes, 1);
+        self.parity_balance.sort_columns(&mut columns);
         self.last_opening_sequence += 1;
         self.openings.insert(
             self.last_opening_sequence,
@@ -222,6 +226,7 @@ impl SegmentSet {
         let Some(layout) = layout else {
             return self.update_conditions(context);
         };
+        self.parity_balance.record_segment(&layout);
         let mut segment = OpenSegment::new(layout, task.epoch, context.now);
         segment.update_condition(self.stream, context);
         self.segments.insert(segment.layout.id, segment);

@@ -30,6 +30,8 @@ const HEADER_BYTES: usize = 20;
 const READ_BUFFER_BYTES: usize = 16 << 10;
 /// A batch takes no further frame once it has this size.
 const BATCH_BYTES: usize = 256 << 10;
+/// rustls walks all slices for each record. A cell has two for each block, so these fill its send buffer.
+const MAX_WRITE_SLICE_COUNT: usize = 128;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum FrameKind {
@@ -191,7 +193,8 @@ impl Batch {
             .collect();
         let mut remaining = &mut slices[..];
         while !remaining.is_empty() {
-            match writer.write_vectored(remaining).await? {
+            let slice_count = remaining.len().min(MAX_WRITE_SLICE_COUNT);
+            match writer.write_vectored(&remaining[..slice_count]).await? {
                 0 => return Err(io::ErrorKind::WriteZero.into()),
                 written_bytes => IoSlice::advance_slices(&mut remaining, written_bytes),
             }

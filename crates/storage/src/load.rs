@@ -18,6 +18,8 @@ const FLUSH_CELL_COUNT: f64 = SEEK_CELL_COUNT / 2.0;
 const MAX_COMMAND_CELL_COUNT: f64 = 2.0;
 /// Limits the average cost, so that a few samples show a recovery.
 const MAX_CELL_SECONDS: f64 = 1.0;
+/// A drive without samples counts as fast. A cost of 0 would mean that it has not reported.
+const INITIAL_CELL_SECONDS: f64 = 1e-6;
 
 /// Drive time with exponential decay.
 #[derive(Clone, Copy)]
@@ -71,7 +73,7 @@ impl LoadMeter {
         Self {
             recent_times: [DecayingTime::new(now); 2],
             seconds_per_byte: 0.0,
-            cell_seconds: [0.0; 2],
+            cell_seconds: [INITIAL_CELL_SECONDS; 2],
             batch_start_time: None,
             batch_cell_count: 0.0,
             cell_bytes: cell_bytes as f64,

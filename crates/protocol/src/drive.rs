@@ -128,6 +128,8 @@ pub struct ReadBlocks {
 
 /// Bounds the time for which later reads can overtake a queued one.
 pub const MAX_READ_SLACK: Duration = Duration::from_secs(4);
+/// A read with less slack is urgent. That covers the whole window of a restore.
+pub const URGENT_READ_SLACK: Duration = Duration::from_millis(260);
 
 /// A seek, a cell on the innermost track and a flush take less than this.
 pub const MAX_HEALTHY_CELL_SECONDS: f64 = 0.1;

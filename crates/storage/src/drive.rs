@@ -443,6 +443,7 @@ impl DriveService {
                 range,
                 prefix: Vec::new(),
                 deadline,
+                slack: deadline - Instant::now(),
                 reply,
             },
         );

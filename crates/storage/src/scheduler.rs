@@ -1,7 +1,7 @@
 //! Chooses the I/O class that the drive serves next, by measured drive time.
 //!
 //! Two levels of start-time fair queuing: each write class against all other classes together, then
-//! those classes against each other. A short burst of bulk writes goes before both levels. The
+//! those classes against each other. A short burst of bulk writes or of urgent reads goes before both levels. The
 //! drive idles only if nothing but repair is queued and repair is at its cap.
 
 use std::time::Duration;
@@ -116,12 +116,20 @@ pub(crate) struct Scheduler {
     classes: FairShare<OTHER_CLASS_COUNT>,
     repair_budget: TimeBudget,
     write_burst_budget: TimeBudget,
+    /// The same for urgent reads.
+    read_burst_budget: TimeBudget,
+    pub has_urgent_read: bool,
     /// When a write of class `SmallWrite` last was served or none was queued.
     small_write_time: Instant,
 }
 
 impl Scheduler {
     pub fn new(max_repair_share: f64, now: Instant) -> Self {
+        let create_burst_budget = || TimeBudget {
+            rate: WRITE_BURST_RATE,
+            fill_time: MAX_WRITE_BURST_TIME.mul_f64(1.0 / WRITE_BURST_RATE - 1.0),
+            full_time: now,
+        };
         Self {
             groups: FairShare::new([BULK_WEIGHT, WRITE_WEIGHT, WRITE_WEIGHT, 1.0]),
             classes: FairShare::new(CLASS_WEIGHTS),
@@ -131,11 +139,9 @@ impl Scheduler {
                 fill_time: MAX_REPAIR_CREDIT,
                 full_time: now,
             },
-            write_burst_budget: TimeBudget {
-                rate: WRITE_BURST_RATE,
-                fill_time: MAX_WRITE_BURST_TIME.mul_f64(1.0 / WRITE_BURST_RATE - 1.0),
-                full_time: now,
-            },
+            write_burst_budget: create_burst_budget(),
+            read_burst_budget: create_burst_budget(),
+            has_urgent_read: false,
         }
     }
 
@@ -144,18 +150,29 @@ impl Scheduler {
         self.write_burst_budget.is_available(now)
     }
 
+    pub fn allows_read_burst(&self, now: Instant) -> bool {
+        self.read_burst_budget.is_available(now)
+    }
+
     pub fn choose_class(&mut self, is_queued: impl Fn(IoClass) -> bool, now: Instant) -> Decision {
         let is_repair_allowed = self.repair_budget.is_available(now);
         let is_ready = |class| is_queued(class) && (class != IoClass::Repair || is_repair_allowed);
         if !is_queued(IoClass::SmallWrite) {
             self.small_write_time = now;
         }
-        if is_queued(IoClass::Bulk) && self.has_burst_budget(now) {
+        let burst_class = match is_queued(IoClass::Bulk) {
+            true => self.has_burst_budget(now).then_some(IoClass::Bulk),
+            false => {
+                (self.has_urgent_read && !is_queued(IoClass::Write) && self.allows_read_burst(now))
+                    .then_some(IoClass::Read)
+            }
+        };
+        if let Some(burst_class) = burst_class {
             let is_write_due = now >= self.small_write_time + SMALL_WRITE_INTERVAL;
             return Decision::Serve(if is_write_due {
                 IoClass::SmallWrite
             } else {
-                IoClass::Bulk
+                burst_class
             });
         }
         let (write_classes, other_classes) = CLASSES.split_at(WRITE_CLASS_COUNT);
@@ -190,6 +207,9 @@ impl Scheduler {
         match class {
             IoClass::Bulk => self.write_burst_budget.charge_time(start, drive_time),
             IoClass::SmallWrite => self.small_write_time = start + drive_time,
+            IoClass::Read if self.has_urgent_read => {
+                self.read_burst_budget.charge_time(start, drive_time)
+            }
             IoClass::Repair => self.repair_budget.charge_time(start, drive_time),
             _ => {}
         }
@@ -286,6 +306,20 @@ mod tests {
                 turn_count * (SMALL_WRITE_INTERVAL + batch_time)
             );
         }
+    }
+
+    #[test]
+    fn urgent_reads_go_first_for_one_burst() {
+        let start = Instant::now();
+        let (mut now, mut scheduler) = (start, Scheduler::new(0.3, start));
+        scheduler.has_urgent_read = true;
+        let is_queued = |class| matches!(class, IoClass::Read | IoClass::Clean);
+        let batch_time = Duration::from_millis(10);
+        while scheduler.choose_class(is_queued, now) == Decision::Serve(IoClass::Read) {
+            scheduler.charge_class(IoClass::Read, now, batch_time);
+            now += batch_time;
+        }
+        assert!((now - start).abs_diff(MAX_WRITE_BURST_TIME) <= 2 * batch_time);
     }
 
     #[test]

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use shinglefs_protocol::cluster::ClusterParameters;
-use shinglefs_protocol::drive::{ColumnLocation, DriveReport, IoClass};
+use shinglefs_protocol::drive::{ColumnLocation, DriveReport, IoClass, URGENT_READ_SLACK};
 use shinglefs_protocol::{BLOCK_SIZE_BYTES, DriveId, Error, LeaseEpoch, Result, ZoneId};
 use shinglefs_zone::{DeviceGeometry, DriveLabel, ZoneReport};
 use tokio::sync::{Notify, oneshot, watch};
@@ -27,6 +27,9 @@ pub(crate) const MAX_QUEUE_LENGTH: usize = 8192;
 /// Covers a batch of appends and the reads that become due at about the same time.
 const READ_DEADLINE_MARGIN: Duration = Duration::from_millis(300);
 
+/// An urgent read that is this late is part of a backlog, not of a burst.
+const MAX_URGENT_READ_LATENESS: Duration = Duration::from_millis(800);
+
 pub(crate) type Reply<T> = oneshot::Sender<Result<T>>;
 
 pub(crate) struct ReadJob {
@@ -36,6 +39,8 @@ pub(crate) struct ReadJob {
     /// The bytes before `range`, which were read before a burst interrupted the transfer.
     pub prefix: Vec<u8>,
     pub deadline: Instant,
+    /// The time from its arrival to `deadline`.
+    pub slack: Duration,
     /// `Ok(None)` reports a medium error.
     pub reply: Reply<Option<Bytes>>,
 }
@@ -217,6 +222,24 @@ impl DriveState {
             |job: &&Job| matches!(job, Job::Read(other) if other.deadline > read.deadline);
         let later_count = queue.iter().rev().take_while(is_later).count();
         queue.insert(queue.len() - later_count, Job::Read(read));
+    }
+
+    /// Returns whether the next read is urgent. If `is_promoted`, an urgent read moves there first.
+    pub fn find_urgent_read(&mut self, is_promoted: bool, now: Instant) -> bool {
+        let queue = &mut self.queues[IoClass::Read as usize];
+        let is_urgent = |job: &Job| {
+            matches!(job, Job::Read(read)
+                if read.slack < URGENT_READ_SLACK && now < read.deadline + MAX_URGENT_READ_LATENESS)
+        };
+        if is_promoted
+            && let Some(job) = queue
+                .iter()
+                .position(is_urgent)
+                .and_then(|index| queue.remove(index))
+        {
+            queue.push_front(job);
+        }
+        queue.front().is_some_and(is_urgent)
     }
 
     /// While bulk appends are queued, a prefetch is due only shortly before its reader needs it.

@@ -31,6 +31,8 @@ const MAX_BATCH_TIME: Duration = Duration::from_millis(80);
 const READ_SLICE_COUNT: u64 = 8;
 /// A device that reads a slice faster is no hard disk, and joining the slices would only cost a copy.
 const MIN_READ_SLICE_TIME: Duration = Duration::from_millis(4);
+/// The deadlines of an unpaced reader's whole window lie within this time.
+const MAX_READ_REORDERING: Duration = Duration::from_millis(250);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// For an idle drive that was slow. It equals the interval of the reports.
 const SLOW_PROBE_INTERVAL: Duration = Duration::from_millis(250);
@@ -52,6 +54,7 @@ pub(crate) struct Worker {
     shared: Arc<SharedDrive>,
     scheduler: Scheduler,
     health: HealthMonitor,
+    last_read_end: Option<(ZoneId, u64)>,
     /// The zone, generation and range of reads that failed slowly. They are not repeated, since the
     /// drive serves nothing else meanwhile.
     slow_failures: VecDeque<((ZoneId, u32), Range<u64>)>,
@@ -72,6 +75,7 @@ impl Worker {
             shared,
             scheduler: Scheduler::new(config.max_repair_share, Instant::now()),
             health,
+            last_read_end: None,
             slow_failures: VecDeque::new(),
             slow_failure_expiry: Instant::now(),
         })
@@ -89,7 +93,9 @@ impl Worker {
             }
             let start = Instant::now();
             let decision = {
-                let state = self.shared.state.lock();
+                let mut state = self.shared.state.lock();
+                let is_promoted = self.scheduler.allows_read_burst(start);
+                self.scheduler.has_urgent_read = state.find_urgent_read(is_promoted, start);
                 self.scheduler
                     .choose_class(|class| state.has_due_job(class, start), start)
             };
@@ -113,6 +119,7 @@ impl Worker {
                     shared.state.lock().load.start_batch(start);
                     let direction = self.execute_batch(class, start).await;
                     let now = Instant::now();
+                    tracing::trace!(drive = ?shared.label.drive, ?class, elapsed = ?(now - start), "served a batch");
                     self.scheduler.charge_class(class, start, now - start);
                     let load = &mut self.shared.state.lock().load;
                     load.record_batch(class, direction, now - start, now);
@@ -176,11 +183,19 @@ impl Worker {
     }
 
     /// If the oldest job is a read, takes it and the reads near it, and returns their range.
-    fn take_reads(&self, class: IoClass) -> Option<(Range<u64>, Vec<ReadJob>)> {
+    /// A read that needs no seek goes first if its deadline is not much later.
+    fn take_reads(&mut self, class: IoClass) -> Option<(Range<u64>, Vec<ReadJob>)> {
         let queue = &mut self.shared.state.lock().queues[class as usize];
         let Some(Job::Read(first)) = queue.front() else {
             return None;
         };
+        let mut candidates = queue.iter().map_while(|job| match job {
+            Job::Read(read) if read.deadline <= first.deadline + MAX_READ_REORDERING => Some(read),
+            _ => None,
+        });
+        let first = candidates
+            .find(|read| Some((read.zone, read.range.start)) == self.last_read_end)
+            .unwrap_or(first);
         let (zone, mut range) = (first.zone, first.range.clone());
         let max_bytes = self.shared.max_transfer_bytes;
         let max_gap_bytes = self.shared.get_window_bytes();
@@ -203,6 +218,7 @@ impl Worker {
             range = join(&range, &read.range);
             reads.push(read);
         }
+        self.last_read_end = Some((zone, range.end));
         Some((range, reads))
     }
 

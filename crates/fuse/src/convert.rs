@@ -17,7 +17,7 @@ use tokio::time::Instant;
 /// The largest read or write request. Also `st_blksize` of an empty file, by which writers size their buffers.
 pub const MAX_REQUEST_BYTES: u32 = 1 << 20;
 /// `st_blksize` of other files. A buffered reader fetches this much after each seek.
-const READ_BLOCK_BYTES: u32 = 128 << 10;
+pub const READ_BLOCK_BYTES: u32 = 128 << 10;
 
 /// An errno value that `?` can produce from a client error.
 #[derive(Clone, Copy, Debug)]

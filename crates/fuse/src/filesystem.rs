@@ -2,6 +2,7 @@
 
 use std::ffi::OsStr;
 use std::io;
+use std::os::fd::AsFd;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
@@ -24,7 +25,7 @@ use crate::accounting::Call;
 use crate::attributes::AttributeChange;
 use crate::capabilities::{KernelFeatures, request_capabilities};
 use crate::convert::{
-    RequestResult, has_flag, to_bytes, to_entry_error, to_file_kind, to_new_inode,
+    READ_BLOCK_BYTES, RequestResult, has_flag, to_bytes, to_entry_error, to_file_kind, to_new_inode,
 };
 use crate::dispatch::RequestKind::{Mutation, Repeatable};
 use crate::dispatch::poll_or_spawn;
@@ -79,7 +80,9 @@ macro_rules! dispatch {
                     $reply.error(error.0)
                 }
             },
-        )
+        );
+        let services = $self.get_services();
+        (services.busy_poller).wait_for_next_request(services.kernel.device.as_fd(), $request.pid())
     }};
 }
 
@@ -409,6 +412,9 @@ impl Filesystem for FuseFilesystem {
         &self, request: &Request, node: INodeNo, handle: FileHandle, offset: u64,
         length_bytes: u32, _: OpenFlags, owner: Option<LockOwner>, reply: ReplyData,
     ) {
+        if length_bytes > READ_BLOCK_BYTES {
+            self.get_services().busy_poller.end_series();
+        }
         let (open, range) = (
             find_file!(self, handle, reply),
             offset..offset + u64::from(length_bytes),

@@ -7,6 +7,7 @@
 mod accounting;
 mod append_order;
 mod attributes;
+mod busy_poll;
 mod cache_state;
 mod capabilities;
 mod convert;

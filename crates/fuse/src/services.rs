@@ -7,6 +7,7 @@ use tokio::runtime::Handle;
 
 use crate::MountOptions;
 use crate::attributes::InodeAttributes;
+use crate::busy_poll::BusyPoller;
 use crate::directories::DirectoryHandles;
 use crate::dispatch::Dispatcher;
 use crate::entries::Entries;
@@ -22,6 +23,7 @@ use crate::writes::FileWriter;
 pub struct Services {
     pub client: Client,
     pub kernel: Arc<Kernel>,
+    pub busy_poller: BusyPoller,
     pub dispatcher: Arc<Dispatcher>,
     pub nodes: Arc<Nodes>,
     pub lost_stores: Arc<LostStores>,
@@ -60,6 +62,7 @@ impl Services {
             lost_stores: lost_stores.clone(),
         });
         Self {
+            busy_poller: BusyPoller::default(),
             dispatcher: Arc::new(Dispatcher::new(runtime)),
             files: FileHandles {
                 client: client.clone(),

@@ -1,8 +1,7 @@
 //! Decides which names of directories the kernel may cache, and tracks its copies.
 //!
 //! The kernel drops a name only under its parent's lock, which a call that waits for a recall may
-//! hold. The TTL ends such a cycle, so it is short, and a directory in light use or under change
-//! gets none.
+//! hold. The TTL ends such a cycle, so it is short, and a directory in light use gets none.
 
 use std::time::Duration;
 
@@ -15,6 +14,9 @@ use tokio_util::sync::CancellationToken;
 
 /// More than a traversal or a removal of a tree makes of one name.
 pub(super) const MIN_LOOKUP_COUNT: u32 = 16;
+/// Changes of a directory's entries restart its count only before this many lookups: more than the
+/// ranks of a host make of a directory that they fill and then rename.
+const MAX_RESTARTED_LOOKUP_COUNT: u32 = 48;
 const TTL_PER_LOOKUP: Duration = Duration::from_millis(2);
 const MAX_TTL: Duration = Duration::from_millis(150);
 /// After a longer pause the count starts again.
@@ -69,6 +71,8 @@ impl KernelCopy {
 #[derive(Clone, Default)]
 pub(super) struct NameUse {
     lookup_count: u32,
+    /// Includes the lookups before a change.
+    total_lookup_count: u32,
     /// The time of the last lookup, and the directory's change time then.
     last_lookup: Option<(Instant, Option<Timestamp>)>,
     pub copy: Option<KernelCopy>,
@@ -82,8 +86,11 @@ impl NameUse {
         lease_expiry: Instant,
     ) -> Option<Instant> {
         let now = Instant::now();
-        let is_continued = (self.last_lookup.replace((now, change_time)))
-            .is_some_and(|last| now < last.0 + MAX_LOOKUP_INTERVAL && last.1 == change_time);
+        let last = (self.last_lookup.replace((now, change_time)))
+            .filter(|last| now < last.0 + MAX_LOOKUP_INTERVAL);
+        self.total_lookup_count = last.map_or(1, |_| self.total_lookup_count.saturating_add(1));
+        let is_continued = last.is_some_and(|last| last.1 == change_time)
+            || self.total_lookup_count > MAX_RESTARTED_LOOKUP_COUNT;
         self.lookup_count = (self.lookup_count * u32::from(is_continued)).saturating_add(1);
         if self.lookup_count < MIN_LOOKUP_COUNT {
             return None;

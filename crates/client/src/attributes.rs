@@ -65,6 +65,13 @@ impl Client {
             }
         }
         let pending = self.sample_pending_writes(inode).await;
+        // An archiver's `fchown` usually changes only the change time, which the writes' commit sets.
+        if pending.is_some()
+            && let Some(leased) = self.leases().find_attributes(inode)
+            && is_redundant_owner_change(&changes, &leased.attributes)
+        {
+            return Ok(self.observe_attributes(leased.attributes, pending));
+        }
         let attributes = match self
             .find_open_inode(inode)
             .filter(|_| changes.size_bytes.is_some())
@@ -131,6 +138,19 @@ impl Client {
         }
         attributes
     }
+}
+
+fn is_redundant_owner_change(changes: &SetAttributes, attributes: &Attributes) -> bool {
+    const SETUID_AND_SETGID_BITS: u16 = 0o6000;
+    let redundant_change = SetAttributes {
+        inode: attributes.inode,
+        uid: Some(attributes.uid),
+        gid: Some(attributes.gid),
+        is_privilege_cleared: changes.is_privilege_cleared,
+        required_owner: changes.required_owner.and(Some(attributes.uid)),
+        ..SetAttributes::default()
+    };
+    *changes == redundant_change && attributes.mode & SETUID_AND_SETGID_BITS == 0
 }
 
 #[cfg(test)]

@@ -41,6 +41,10 @@ impl Directory {
             Some((start, page)) if can_resume(start, &page, after_cookie) => page,
             _ => {
                 let page = self.fetch_page(after_cookie).await?;
+                let scans = &self.client.state.directory_scans;
+                scans
+                    .lock()
+                    .record_page(self.inode, after_cookie == 0, &page);
                 *self.cached_page.lock() = Some((after_cookie, page.clone()));
                 page
             }

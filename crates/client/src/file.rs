@@ -8,6 +8,7 @@ use futures::FutureExt;
 use shinglefs_protocol::file::{
     Attributes, ChangeRange, ExtentPage, FileKind, MAX_FILE_SIZE_BYTES,
 };
+use shinglefs_protocol::segment::Lifetime;
 use shinglefs_protocol::{FileError, InodeId, Result};
 use shinglefs_session::OpenHandle;
 
@@ -29,11 +30,24 @@ pub struct File {
 }
 
 impl Client {
-    /// Asks the inode's shard unless a lookup has just leased and opened it, so the handle sees every completed close (P3).
+    /// Asks the inode's shard unless the file is leased and already open, so the handle sees every completed close (P3).
     pub async fn open_file(&self, inode: InodeId, access: Access) -> Result<File> {
         let write_clock_time = self.state.open_inodes.lock().write_clock.get_time();
         // Holding the shared state keeps `commit_count` comparable with its buffer's later counts.
         let open_inode = self.find_open_inode(inode);
+        if let Some(open_inode) = &open_inode
+            && let Some(leased) = self.leases().find_attributes(inode)
+            && leased.attributes == open_inode.get_cached_attributes()
+        {
+            // An open inode keeps its lifetime.
+            let (inode, id) = self.register_handle(
+                open_inode.handle.clone(),
+                leased.attributes,
+                Lifetime::default(),
+                access,
+            );
+            return Ok(File::new(inode, id, access));
+        }
         let commit_count = open_inode
             .as_ref()
             .map(|inode| inode.buffer.get_commit_count());
@@ -80,16 +94,20 @@ impl Client {
         let (inode, id) = self.register_handle(handle, page.attributes, page.lifetime, access);
         (inode.quota_credit_bytes)
             .fetch_min(page.allowed_bytes.unwrap_or(u64::MAX), Ordering::Relaxed);
-        File {
+        File::new(inode, id, access)
+    }
+}
+
+impl File {
+    fn new(inode: Arc<OpenInode>, id: u64, access: Access) -> Self {
+        Self {
             inode,
             id,
             is_closed: AtomicBool::new(false),
             access,
         }
     }
-}
 
-impl File {
     /// Unique among the files that this client has opened.
     pub fn id(&self) -> u64 {
         self.id
@@ -101,7 +119,7 @@ impl File {
 
     /// Returns the newest attributes that this mount has received, without buffered writes.
     pub fn get_cached_attributes(&self) -> Attributes {
-        self.inode.extent_cache.lock().attributes()
+        self.inode.get_cached_attributes()
     }
 
     /// Buffers `data`. Stalls while the write budget is used up.
@@ -216,6 +234,10 @@ impl File {
 }
 
 impl OpenInode {
+    fn get_cached_attributes(&self) -> Attributes {
+        self.extent_cache.lock().attributes()
+    }
+
     pub(crate) async fn flush(&self) -> Result<()> {
         self.confirm_locks().await?;
         self.flush_buffer().await

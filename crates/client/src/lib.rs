@@ -7,6 +7,7 @@ mod activity;
 mod attributes;
 mod byte_cache;
 mod directory;
+mod directory_scans;
 mod file;
 mod locks;
 mod mapped_pages;
@@ -38,6 +39,7 @@ pub use space::SpaceStatistics;
 pub use write::WritePosition;
 
 use byte_cache::ByteCache;
+use directory_scans::DirectoryScans;
 use open_inodes::OpenInodeTable;
 use read::PrefetchCache;
 use write::WritePipeline;
@@ -101,6 +103,7 @@ struct ClientState {
     /// Recently filled or written mapped pages, by their hash. Small files have their own cache.
     page_copies: [Mutex<ByteCache<(InodeId, u64)>>; 2],
     open_inodes: Mutex<OpenInodeTable>,
+    directory_scans: Mutex<DirectoryScans>,
 }
 
 impl Client {
@@ -124,6 +127,7 @@ impl Client {
             page_copies: PAGE_COPY_BYTES
                 .map(|budget_bytes| Mutex::new(ByteCache::new(budget_bytes))),
             open_inodes: Mutex::default(),
+            directory_scans: Mutex::new(DirectoryScans::new()),
             sessions,
             cluster,
         };

@@ -60,6 +60,7 @@ impl Client {
         check_name(&name)?;
         for _ in 0..MAX_LOOKUP_ATTEMPT_COUNT {
             if let Some(entry) = self.resolve_entry(parent, &name).await? {
+                self.advance_scan(parent, entry.target.attributes.inode);
                 return Ok(entry);
             }
         }
@@ -67,7 +68,11 @@ impl Client {
     }
 
     /// Returns `None` if the entry named an inode that has been deleted since.
-    async fn resolve_entry(&self, parent: InodeId, name: &Bytes) -> Result<Option<Entry>> {
+    pub(crate) async fn resolve_entry(
+        &self,
+        parent: InodeId,
+        name: &Bytes,
+    ) -> Result<Option<Entry>> {
         let (write_clock_time, is_open_expected) = {
             let table = self.state.open_inodes.lock();
             (table.write_clock.get_time(), table.is_open_expected())

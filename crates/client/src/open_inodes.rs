@@ -41,7 +41,7 @@ pub(crate) struct OpenInode {
     pub quota_credit_bytes: AtomicU64,
     is_writable: AtomicBool,
     /// Keeps the inode alive on its shard after its last link is removed.
-    _handle: OpenHandle,
+    pub handle: OpenHandle,
 }
 
 #[derive(Default)]
@@ -87,7 +87,7 @@ impl Client {
                 has_small_read_cache: AtomicBool::new(false),
                 quota_credit_bytes: AtomicU64::new(u64::MAX),
                 is_writable: AtomicBool::new(false),
-                _handle: handle,
+                handle,
             }),
         };
         table.inodes.insert(id, Arc::downgrade(&inode));

@@ -54,11 +54,12 @@ impl DriveCaller {
             error = self.wait_until_unreadable(drive), if is_available || has_timed_out => Err(error),
             never = self.probe_drive(drive, deadline), if is_available => match never {},
         };
+        tracing::trace!(?request, elapsed = ?start_time.elapsed(), is_ok = result.is_ok(), "read blocks");
         let (node, mut delays) = (self.find_node(drive), self.delays.lock());
         match (&result, node) {
             (Ok(_), Some(node)) => {
                 delays.record_reply(node);
-                delays.record_read(drive, deadline.elapsed());
+                delays.record_read(drive, start_time.elapsed(), request.slack);
             }
             (Err(Error::Unreachable { .. } | Error::Timeout { .. }), Some(node)) => {
                 delays.record_silence(node, start_time, Delay::Unavailable);

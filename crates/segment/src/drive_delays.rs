@@ -7,8 +7,8 @@ use shinglefs_protocol::cluster::{ClusterMap, ClusterUsage};
 use shinglefs_protocol::{DriveId, NodeId};
 use tokio::time::Instant;
 
-/// An avoided drive gives no samples, so its lateness returns to the mean of all drives.
-const LATENESS_HALF_LIFE: Duration = Duration::from_secs(10);
+/// An avoided drive gives no samples, so its average returns to the mean of all drives.
+const AVERAGE_HALF_LIFE: Duration = Duration::from_secs(10);
 const MEAN_SAMPLE_COUNT: f64 = 16.0;
 /// The map leader publishes a fault within this time, so a process's own finding lasts no longer.
 const SUSPICION_DURATION: Duration = Duration::from_secs(2);
@@ -24,10 +24,32 @@ pub(crate) enum Delay {
     Unavailable,
 }
 
+/// A moving average for each drive, of about `SAMPLE_COUNT` samples.
+#[derive(Default)]
+struct DriveAverages<const SAMPLE_COUNT: u8> {
+    /// In seconds, with the time of the last sample.
+    drives: BTreeMap<DriveId, (f64, Instant)>,
+    mean_seconds: f64,
+}
+
+impl<const SAMPLE_COUNT: u8> DriveAverages<SAMPLE_COUNT> {
+    fn get_seconds(&self, drive: DriveId) -> f64 {
+        (self.drives.get(&drive)).map_or(self.mean_seconds, |(seconds, time)| {
+            let weight = 0.5f64.powf(time.elapsed().div_duration_f64(AVERAGE_HALF_LIFE));
+            weight * seconds + (1.0 - weight) * self.mean_seconds
+        })
+    }
+
+    fn add_sample(&mut self, drive: DriveId, sample: Duration) {
+        let (sample, previous) = (sample.as_secs_f64(), self.get_seconds(drive));
+        let seconds = previous + (sample - previous) / f64::from(SAMPLE_COUNT);
+        self.drives.insert(drive, (seconds, Instant::now()));
+        self.mean_seconds += (sample - self.mean_seconds) / MEAN_SAMPLE_COUNT;
+    }
+}
+
 #[derive(Default)]
 struct DriveRecord {
-    /// In seconds, with the time of the last sample.
-    lateness: Option<(f64, Instant)>,
     slow_end_time: Option<Instant>,
     timeout_end_time: Option<Instant>,
 }
@@ -35,7 +57,9 @@ struct DriveRecord {
 #[derive(Default)]
 pub(crate) struct DriveDelays {
     drives: BTreeMap<DriveId, DriveRecord>,
-    mean_lateness_seconds: f64,
+    lateness: DriveAverages<2>,
+    /// A drive serves a prefetch as soon as it is idle, so this shows its load before any read is late.
+    latency: DriveAverages<4>,
     reply_times: BTreeMap<NodeId, Instant>,
     /// The delay of all drives of a node, and when it expires.
     suspected_nodes: BTreeMap<NodeId, (Delay, Instant)>,
@@ -65,24 +89,21 @@ impl DriveDelays {
         node_delay
             .or(is_slow.then_some(Delay::Slow))
             .unwrap_or_else(|| {
-                Delay::Queued(Duration::from_secs_f64(self.get_lateness_seconds(drive)))
+                Delay::Queued(Duration::from_secs_f64(self.lateness.get_seconds(drive)))
             })
     }
 
-    fn get_lateness_seconds(&self, drive: DriveId) -> f64 {
-        let lateness = self.drives.get(&drive).and_then(|record| record.lateness);
-        lateness.map_or(self.mean_lateness_seconds, |(seconds, time)| {
-            let weight = 0.5f64.powf(time.elapsed().div_duration_f64(LATENESS_HALF_LIFE));
-            weight * seconds + (1.0 - weight) * self.mean_lateness_seconds
-        })
+    pub(crate) fn estimate_latency(&self, drive: DriveId) -> Duration {
+        Duration::from_secs_f64(self.latency.get_seconds(drive))
     }
 
-    pub(crate) fn record_read(&mut self, drive: DriveId, lateness: Duration) {
-        let sample = lateness.as_secs_f64();
-        let seconds = self.get_lateness_seconds(drive).midpoint(sample);
-        let record = self.drives.entry(drive).or_default();
-        (record.lateness, record.timeout_end_time) = (Some((seconds, Instant::now())), None);
-        self.mean_lateness_seconds += (sample - self.mean_lateness_seconds) / MEAN_SAMPLE_COUNT;
+    pub(crate) fn record_read(&mut self, drive: DriveId, latency: Duration, slack: Duration) {
+        self.latency.add_sample(drive, latency);
+        self.lateness
+            .add_sample(drive, latency.saturating_sub(slack));
+        if let Some(record) = self.drives.get_mut(&drive) {
+            record.timeout_end_time = None;
+        }
     }
 
     pub(crate) fn record_slow_drive(&mut self, drive: DriveId) {
@@ -128,14 +149,14 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn estimate_returns_to_the_mean_without_samples() {
         let mut delays = DriveDelays::default();
-        delays.record_read(DriveId(1), Duration::from_secs(4));
+        delays.record_read(DriveId(1), Duration::from_secs(5), Duration::from_secs(1));
         delays.record_slow_drive(DriveId(2));
         let (map, usage) = Default::default();
         let estimate_delays =
             || [1, 2].map(|drive| delays.estimate_delay(&map, &usage, DriveId(drive)));
         let create_delay = |lateness_ms| Delay::Queued(Duration::from_millis(lateness_ms));
         assert_eq!(estimate_delays(), [create_delay(2000), Delay::Slow]);
-        sleep(LATENESS_HALF_LIFE).await;
+        sleep(AVERAGE_HALF_LIFE).await;
         assert_eq!(estimate_delays(), [1125, 250].map(create_delay));
     }
 }

@@ -12,12 +12,14 @@ mod drive_delays;
 mod grants;
 mod hedge_budget;
 mod reader;
+mod stripe_read;
 mod waits;
 mod writer;
 mod written;
 
 pub use grants::Reservation;
 pub use reader::SegmentReader;
+pub use stripe_read::StripeRead;
 pub use waits::{WaitGuard, WaitLog};
 pub use writer::SegmentWriter;
 pub use written::WrittenPiece;

@@ -14,7 +14,7 @@ use shinglefs_erasure::{
     BlockAddress, check_block_versions, convert_to_payload, reconstruct_column, verify_block,
 };
 use shinglefs_protocol::cluster::DriveHealth;
-use shinglefs_protocol::drive::{IoClass, MAX_READ_SLACK, ReadBlocks};
+use shinglefs_protocol::drive::{IoClass, MAX_READ_SLACK, ReadBlocks, URGENT_READ_SLACK};
 use shinglefs_protocol::segment::{Extent, GetSegment, SegmentLayout};
 use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, BLOCK_SIZE_BYTES, DriveId, Error, Result};
 use tokio::time::{Instant, sleep};
@@ -22,6 +22,7 @@ use tokio::time::{Instant, sleep};
 use crate::drive_caller::DriveCaller;
 use crate::drive_delays::Delay;
 use crate::hedge_budget::HedgeBudget;
+use crate::stripe_read::{StripeRead, select_omitted_columns};
 
 /// How often a waiting read compares its drive with the alternative. About the time of one cell.
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
@@ -31,9 +32,11 @@ const MIN_HEDGE_DELAY: Duration = Duration::from_millis(1500);
 const HEDGE_DELAY_FACTOR: u32 = 16;
 /// A decode instead of a read relieves a busy drive, so a few reads do that at smaller delays.
 const MIN_BYPASS_DELAY: Duration = Duration::from_millis(800);
+/// The same budget hedges urgent reads. Idle drives have served a whole restore after this time.
+const MIN_URGENT_HEDGE_DELAY: Duration = Duration::from_millis(500);
 const BYPASS_DELAY_FACTOR: u32 = 2;
 const BYPASSES_PER_READ: f64 = 0.02;
-const MAX_BYPASS_BURST: f64 = 2.0;
+const MAX_BYPASS_BURST: f64 = 6.0;
 /// How long a read waits for unreachable nodes to return before it fails. Time in which the shard
 /// is unavailable too, or a node waits for the cluster map, does not count, so a read outlasts a restart of the whole cluster.
 const UNAVAILABLE_TIMEOUT: Duration = Duration::from_secs(15);
@@ -54,9 +57,14 @@ struct ColumnRange {
     /// See [`ReadBlocks::slack`].
     slack: Duration,
     is_direct_read_allowed: bool,
+    stripe: Option<Arc<StripeRead>>,
 }
 
 impl ColumnRange {
+    fn is_omitted(&self, column: u8) -> bool {
+        (self.stripe.as_ref()).is_some_and(|stripe| stripe.omitted_columns.contains(&column))
+    }
+
     /// The hedging rule: whether to ask other columns for a read whose drive has `delay`.
     fn should_hedge(
         &self,
@@ -121,7 +129,32 @@ impl SegmentReader {
         layout: &SegmentLayout,
         class: IoClass,
     ) -> Result<Vec<Bytes>> {
-        self.read_cells(extent, layout, class, Duration::ZERO).await
+        self.read_cells(extent, layout, class, Duration::ZERO, None)
+            .await
+    }
+
+    /// Returns a plan for the cells of `extent` if it is a whole stripe, and parity would arrive sooner
+    /// than some of its data.
+    pub fn plan_stripe_read(
+        &self,
+        extent: &Extent,
+        layout: &SegmentLayout,
+    ) -> Option<Arc<StripeRead>> {
+        let data_column_count = layout.data_column_count();
+        if extent.length_bytes != extent.stripe.cell_payload_bytes() * u32::from(data_column_count)
+        {
+            return None;
+        }
+        let estimate_latency = |drive| match self.drives.estimate_delay(drive) {
+            Delay::Queued(_) => self.drives.delays.lock().estimate_latency(drive),
+            Delay::Slow | Delay::Unavailable => Duration::MAX,
+        };
+        let latencies = Vec::from_iter(layout.list_drives().map(estimate_latency));
+        Some(Arc::new(StripeRead {
+            omitted_columns: select_omitted_columns(&latencies, data_column_count)?,
+            cell_block_count: extent.stripe.cell_block_count,
+            cells: vec![Default::default(); latencies.len()],
+        }))
     }
 
     /// Like [`Self::read_extent`], for bytes that an application needs only after `slack`.
@@ -130,9 +163,16 @@ impl SegmentReader {
         extent: &Extent,
         layout: &SegmentLayout,
         slack: Duration,
+        stripe: Option<&Arc<StripeRead>>,
     ) -> Result<Vec<Bytes>> {
-        self.read_cells(extent, layout, IoClass::Read, slack.min(MAX_READ_SLACK))
-            .await
+        self.read_cells(
+            extent,
+            layout,
+            IoClass::Read,
+            slack.min(MAX_READ_SLACK),
+            stripe,
+        )
+        .await
     }
 
     /// Returns the number of columns that the first cell of `extent` would be decoded from, or 0.
@@ -149,6 +189,7 @@ impl SegmentReader {
         layout: &SegmentLayout,
         class: IoClass,
         slack: Duration,
+        stripe: Option<&Arc<StripeRead>>,
     ) -> Result<Vec<Bytes>> {
         try_join_all(
             split_into_cells(extent).map(|(column, cell_range)| async move {
@@ -173,6 +214,7 @@ impl SegmentReader {
                         class,
                         slack,
                         is_direct_read_allowed: true,
+                        stripe: stripe.cloned(),
                     },
                     extract,
                 )
@@ -216,6 +258,7 @@ impl SegmentReader {
             column,
             blocks,
             is_direct_read_allowed: !is_damaged,
+            stripe: None,
             class,
             slack: Duration::ZERO,
         };
@@ -293,6 +336,12 @@ impl SegmentReader {
                     deadline,
                     estimate_alternative,
                 ) {
+                    if range.slack < URGENT_READ_SLACK
+                        && deadline.elapsed() >= MIN_URGENT_HEDGE_DELAY
+                        && self.try_take_bypass_token(layout, range, deadline.elapsed())
+                    {
+                        return decode(Duration::ZERO).await;
+                    }
                     sleep(CHECK_INTERVAL).await;
                 }
                 let result = decode(deadline - Instant::now()).await;
@@ -338,11 +387,23 @@ impl SegmentReader {
     fn try_bypass_drive(&self, layout: &SegmentLayout, range: &ColumnRange) -> bool {
         let delay = self.estimate_delay(layout, range.column);
         let estimate_alternative = || self.estimate_decode_delay(layout, range.column);
-        range.should_hedge(delay, Instant::now(), estimate_alternative)
-            || matches!(delay, Delay::Queued(lateness) if range.class == IoClass::Read
-                && lateness >= MIN_BYPASS_DELAY
-                && estimate_alternative() < Delay::Queued(lateness / BYPASS_DELAY_FACTOR)
-                && self.bypass_budget.try_take_token())
+        range.is_omitted(range.column)
+            || range.should_hedge(delay, Instant::now(), estimate_alternative)
+            || matches!(delay, Delay::Queued(lateness) if lateness >= MIN_BYPASS_DELAY
+                && self.try_take_bypass_token(layout, range, lateness))
+    }
+
+    fn try_take_bypass_token(
+        &self,
+        layout: &SegmentLayout,
+        range: &ColumnRange,
+        lateness: Duration,
+    ) -> bool {
+        range.class == IoClass::Read
+            && range.stripe.is_none()
+            && self.estimate_decode_delay(layout, range.column)
+                < Delay::Queued(lateness / BYPASS_DELAY_FACTOR)
+            && self.bypass_budget.try_take_token()
     }
 
     /// Bisects `range` after a media error, since a bad block erases only its own codeword.
@@ -359,7 +420,7 @@ impl SegmentReader {
                     layout,
                     &ColumnRange {
                         blocks: blocks.clone(),
-                        ..*range
+                        ..range.clone()
                     },
                 )
                 .await
@@ -397,7 +458,7 @@ impl SegmentReader {
         };
         let fetch =
             |column: u8| async move { (column, self.fetch_blocks(layout, column, range).await) };
-        let ranking = self.rank_sources(layout, range.column);
+        let ranking = self.rank_sources(layout, range);
         let mut sources = ranking.iter().copied();
         // The columns that have answered, or for which another one has been requested.
         let (mut is_settled, deadline) = (vec![false; ranking.len()], Instant::now() + range.slack);
@@ -480,8 +541,9 @@ impl SegmentReader {
     }
 
     /// Orders the columns: available and fast ones first, then by recent latency, then at random.
-    /// `target_column` is last, because its valid blocks help only if the others do not suffice.
-    fn rank_sources(&self, layout: &SegmentLayout, target_column: u8) -> Vec<u8> {
+    /// That of `range` is last, because its valid blocks help only if the others do not suffice.
+    fn rank_sources(&self, layout: &SegmentLayout, range: &ColumnRange) -> Vec<u8> {
+        let target_column = range.column;
         let mut columns: Vec<u8> = (0..layout.columns.len() as u8)
             .filter(|column| *column != target_column)
             .collect();
@@ -489,7 +551,9 @@ impl SegmentReader {
         columns.rotate_left(rotation);
         columns.push(target_column);
         columns.sort_by_cached_key(|&column| match self.estimate_delay(layout, column) {
-            Delay::Queued(_) if column == target_column => Delay::Queued(Duration::MAX),
+            Delay::Queued(_) if column == target_column || range.is_omitted(column) => {
+                Delay::Queued(Duration::MAX)
+            }
             delay => delay,
         });
         columns
@@ -508,11 +572,15 @@ impl SegmentReader {
             class: range.class,
             slack: range.slack,
         };
-        let blocks = self
-            .drives
-            .read_blocks(&request)
-            .await
-            .map_err(FetchError::Erasure)?;
+        let read_blocks = || self.drives.read_blocks(&request);
+        let blocks = match &range.stripe {
+            Some(stripe) if stripe.cell_block_count == request.block_count => {
+                let cell = &stripe.cells[usize::from(column)];
+                cell.get_or_try_init(read_blocks).await.cloned()
+            }
+            _ => read_blocks().await,
+        };
+        let blocks = blocks.map_err(FetchError::Erasure)?;
         let first = BlockAddress {
             segment: layout.id,
             column,

@@ -142,6 +142,15 @@ impl SegmentWriter {
             .await
     }
 
+    /// Waits until each stripe of `stream` that is queued now is being sent.
+    pub async fn wait_for_queued_stripes(&self, shard: ShardId, stream: Stream) {
+        drop(self.get_stream(shard, stream).1.acquire().await);
+    }
+
+    pub fn has_queued_stripes(&self, shard: ShardId, stream: Stream) -> bool {
+        self.get_stream(shard, stream).1.available_permits() == 0
+    }
+
     fn get_stream(&self, shard: ShardId, stream: Stream) -> StreamEntry {
         let create_stream = || {
             let permits = Semaphore::new(

@@ -1,7 +1,8 @@
 //! Estimates how fast an application consumes one inode when no read makes it wait.
 //!
 //! Only the time between a reply and the next read counts. So an application that the drives
-//! limit appears as fast as a copy in memory, and its prefetches get little slack.
+//! limit appears as fast as a copy in memory, and its prefetches get little slack. That slack grows with
+//! the age of its stream, so a restore overtakes a loader that has long been waiting for the drives.
 
 use std::time::Duration;
 
@@ -17,6 +18,8 @@ const MIN_CELL_SECONDS: f64 = 0.004;
 const MIN_WINDOW_CELL_COUNT: u64 = 2;
 /// A longer gap between two reads is a pause, and says nothing about the pace.
 const MAX_IDLE_TIME: Duration = Duration::from_secs(1);
+/// An application opens its next file within this time of a close.
+const MAX_REOPEN_TIME: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub struct ConsumerPace {
@@ -25,6 +28,9 @@ pub struct ConsumerPace {
     idle_seconds: f64,
     read_bytes: f64,
     seconds_per_byte: f64,
+    /// When the first read after the last pause started, and the bytes that were read since.
+    stream: Option<(Instant, u64)>,
+    close_time: Option<Instant>,
 }
 
 impl ConsumerPace {
@@ -33,6 +39,9 @@ impl ConsumerPace {
         let now = Instant::now();
         let idle_time = self.activity_time.replace(now).map(|time| now - time);
         let idle_time = idle_time.filter(|time| *time <= MAX_IDLE_TIME);
+        let stream = self.stream.filter(|_| idle_time.is_some());
+        let (start_time, stream_bytes) = stream.unwrap_or((now, 0));
+        self.stream = Some((start_time, stream_bytes + length_bytes));
         let decay = (-(length_bytes as f64) / (HISTORY_CELL_COUNT * cell_bytes as f64)).exp();
         self.idle_seconds = self.idle_seconds * decay + idle_time.unwrap_or_default().as_secs_f64();
         self.read_bytes = self.read_bytes * decay + length_bytes as f64;
@@ -57,7 +66,29 @@ impl ConsumerPace {
 
     /// Returns the time in which the application consumes `length_bytes`.
     pub fn estimate_time(&self, length_bytes: u64) -> Duration {
-        Duration::from_secs_f64(length_bytes as f64 * self.seconds_per_byte)
+        let achieved_time = self
+            .stream
+            .map_or(Duration::ZERO, |(start_time, stream_bytes)| {
+                start_time
+                    .elapsed()
+                    .mul_f64((length_bytes as f64 / stream_bytes as f64).min(1.0))
+            });
+        // Half, so that a reader can double its rate.
+        Duration::from_secs_f64(length_bytes as f64 * self.seconds_per_byte).max(achieved_time / 2)
+    }
+
+    /// Returns the pace for the application's next file.
+    pub fn finish_file(&mut self) -> Self {
+        Self {
+            close_time: Some(Instant::now()),
+            ..std::mem::take(self)
+        }
+    }
+
+    /// Whether a first read of another file now probably comes from the same application.
+    pub fn is_continued(&self) -> bool {
+        self.close_time
+            .is_some_and(|time| time.elapsed() < MAX_REOPEN_TIME)
     }
 
     pub fn record_completion(&mut self) {
@@ -85,10 +116,10 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn estimate_follows_idle_time_and_ignores_waits_and_pauses() {
+    async fn estimate_follows_idle_time_or_half_the_achieved_pace_and_ignores_pauses() {
         let mut pace = ConsumerPace::default();
         assert_eq!(read_cells(&mut pace, 120, 50).await, 120.0);
-        assert_eq!(read_cells(&mut pace, 0, 500).await, 4.0);
+        assert_eq!(read_cells(&mut pace, 0, 500).await, 166.0);
         assert_eq!(read_cells(&mut pace, 5000, 0).await, 4.0);
     }
 }

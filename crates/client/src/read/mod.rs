@@ -95,14 +95,13 @@ impl File {
     /// Starts fetching the whole file if it fits in one cell.
     pub fn prefetch_small_file(&self) {
         let inode = &self.inode;
-        let Some(page) = inode.find_page(0) else {
-            return;
-        };
-        let mut readahead = inode.readahead.lock();
-        let mut cache = inode.client.state.prefetch_cache.lock();
-        for range in readahead.claim_whole_file(page.size_bytes, cache.cell_bytes(), 0) {
-            inode.prefetch_range(&mut cache, &page, range, page.size_bytes);
-        }
+        inode
+            .client
+            .state
+            .directory_scans
+            .lock()
+            .record_read(inode.id);
+        inode.prefetch_small_file();
     }
 
     /// Returns the first offset of `target` at or after `offset`. The end of the file is a hole.
@@ -139,11 +138,25 @@ impl File {
 }
 
 impl OpenInode {
+    pub(crate) fn prefetch_small_file(&self) {
+        let Some(page) = self.find_page(0) else {
+            return;
+        };
+        let mut readahead = self.readahead.lock();
+        let mut cache = self.client.state.prefetch_cache.lock();
+        for range in readahead.claim_whole_file(page.size_bytes, cache.cell_bytes(), 0) {
+            self.prefetch_range(&mut cache, &page, range, page.size_bytes);
+        }
+    }
+
     /// Call it when the last handle is gone.
     pub(crate) fn finish_reads(&mut self) {
         let size_bytes = self.extent_cache.get_mut().attributes().size_bytes;
         let mut cache = self.client.state.prefetch_cache.lock();
         cache.remove_inode(self.id);
+        if size_bytes > cache.cell_bytes() {
+            cache.last_pace = self.consumer_pace.get_mut().finish_file();
+        }
         if let Some(length_bytes) = self
             .readahead
             .get_mut()
@@ -291,9 +304,13 @@ impl OpenInode {
         };
         let cell_bytes = cache.cell_bytes();
         let length_bytes = range.end - range.start;
-        self.consumer_pace
-            .lock()
-            .record_read(length_bytes, cell_bytes);
+        {
+            let mut pace = self.consumer_pace.lock();
+            if readahead.is_unread() && cache.last_pace.is_continued() {
+                *pace = std::mem::take(&mut cache.last_pace);
+            }
+            pace.record_read(length_bytes, cell_bytes);
+        }
         let share_bytes = cache.get_max_window_bytes(length_bytes);
         for unread in readahead.claim_whole_file(page.size_bytes, cell_bytes, share_bytes) {
             self.prefetch_range(&mut cache, page, unread, page.size_bytes);
@@ -351,7 +368,8 @@ impl OpenInode {
         }
     }
 
-    /// Starts one drive read per cell, up to the end of the cell that holds the end of `range`.
+    /// Starts one drive read per cell, up to the end of the cell that holds the end of `range`,
+    /// or of its stripe if that is decoded.
     /// Returns the offset at which it stopped. The application has requested the bytes before
     /// `requested_end`, and needs later ones at its pace.
     fn prefetch_range(
@@ -366,15 +384,34 @@ impl OpenInode {
             let Ok(layout) = page.get_layout(extent.stripe.segment) else {
                 return position;
             };
+            let reader = &self.client.state.reader;
+            // The sources of a decode double the memory of its stripe.
+            let stripe = (position <= extent.file_offset
+                && u64::from(extent.length_bytes) <= range.end.saturating_sub(requested_end))
+            .then(|| reader.plan_stripe_read(extent, layout))
+            .flatten()
+            .filter(|_| {
+                matches!(
+                    cache.find_pieces(self.id, extent)[..],
+                    [Piece { source: None, .. }]
+                ) && cache.free_space(2 * u64::from(extent.length_bytes))
+            });
             let fetch = |extent: Extent, slack| {
-                let (reader, layout) = (self.client.state.reader.clone(), layout.clone());
-                async move { reader.prefetch_extent(&extent, &layout, slack).await }
+                let (reader, layout, stripe) = (reader.clone(), layout.clone(), stripe.clone());
+                async move {
+                    reader
+                        .prefetch_extent(&extent, &layout, slack, stripe.as_ref())
+                        .await
+                }
             };
-            while position < range.end
+            while (position < range.end || stripe.is_some())
                 && let Some(cell) = clip_to_cell(extent, position)
             {
-                let source_count = self.client.state.reader.count_decode_sources(&cell, layout);
-                let distance_bytes = cell.file_offset.saturating_sub(requested_end);
+                let (source_count, first_use_offset) = match stripe {
+                    Some(_) => (1, extent.file_offset),
+                    None => (reader.count_decode_sources(&cell, layout), cell.file_offset),
+                };
+                let distance_bytes = first_use_offset.saturating_sub(requested_end);
                 let slack = self.consumer_pace.lock().estimate_time(distance_bytes);
                 if !cache.prefetch(self.id, &cell, source_count, |extent| fetch(extent, slack)) {
                     return position;

@@ -24,6 +24,8 @@ use tokio::sync::SetOnce;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::ConsumerPace;
+
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
 /// A chunk is charged at least this fraction of a cell, which bounds the number of fetches.
@@ -87,6 +89,8 @@ pub struct PrefetchCache {
     next_sweep_time: Instant,
     /// The bytes that were read of the last partly read file, and when it was closed.
     pub last_slice: Option<(u64, Instant)>,
+    /// Of the large file that was closed last.
+    pub last_pace: ConsumerPace,
 }
 
 impl PrefetchCache {
@@ -100,6 +104,7 @@ impl PrefetchCache {
             consumed_chunks: VecDeque::new(),
             next_sweep_time: Instant::now(),
             last_slice: None,
+            last_pace: ConsumerPace::default(),
         }
     }
 
@@ -248,7 +253,7 @@ impl PrefetchCache {
     }
 
     /// Returns whether `length_bytes` fit in the budget afterwards.
-    fn free_space(&mut self, length_bytes: u64) -> bool {
+    pub fn free_space(&mut self, length_bytes: u64) -> bool {
         let required_bytes = length_bytes + self.decode_bytes.load(Relaxed);
         self.evict_consumed_chunks(required_bytes);
         if self.used_bytes + required_bytes > self.budget_bytes {

@@ -19,7 +19,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use shinglefs_protocol::cluster::ClusterParameters;
 use shinglefs_protocol::file::Timestamp;
-use shinglefs_protocol::segment::Lifetime;
+use shinglefs_protocol::segment::{Lifetime, Stream};
 use shinglefs_protocol::{Error, InodeId, Result, SessionId, ShardId};
 use shinglefs_segment::SegmentWriter;
 use shinglefs_session::Sessions;
@@ -69,6 +69,12 @@ struct Context {
     stalled_write_count: watch::Sender<usize>,
 }
 
+impl Context {
+    fn count_buffered_bytes(&self) -> usize {
+        self.budget_bytes - self.budget.available_permits()
+    }
+}
+
 type ShardEntry = (Arc<ShardBuffer>, AbortOnDropHandle<()>);
 
 pub struct WritePipeline {
@@ -115,7 +121,7 @@ impl WritePipeline {
     }
 
     pub(crate) fn count_buffered_bytes(&self) -> usize {
-        self.context.budget_bytes - self.context.budget.available_permits()
+        self.context.count_buffered_bytes()
     }
 }
 
@@ -176,6 +182,14 @@ impl FileBuffer {
     /// while a write waits that is large for the budget.
     pub async fn write_owned(&self, position: WritePosition, data: Bytes) -> Result<()> {
         let cell_bytes = self.0.shard.context.parameters.max_cell_payload_bytes();
+        if let Some(stream) = self.find_congested_stream() {
+            let Registration { shard, inode } = &*self.0;
+            shard
+                .context
+                .writer
+                .wait_for_queued_stripes(inode.shard(), stream)
+                .await;
+        }
         for (position, data) in file_state::split_write(position, data, cell_bytes) {
             let permit = self.acquire_budget(&data).await;
             self.push_write(position, &data, None, || data.clone(), permit)?;
@@ -200,6 +214,9 @@ impl FileBuffer {
 
     /// Returns `None`, and does nothing, if the write would have to wait.
     pub fn try_write(&self, position: WritePosition, data: &[u8]) -> Option<Result<()>> {
+        if self.find_congested_stream().is_some() {
+            return None;
+        }
         let permit = self.try_acquire_budget(data)?;
         Some(self.push_write(
             position,
@@ -208,6 +225,23 @@ impl FileBuffer {
             || Bytes::copy_from_slice(data),
             permit,
         ))
+    }
+
+    /// Returns the stream of a large file if a segment's worth of bytes is buffered, and stripes wait to be
+    /// sent. More bytes would leave no sooner, but would take new pages and drop out of the CPU's cache.
+    fn find_congested_stream(&self) -> Option<Stream> {
+        let context = &self.0.shard.context;
+        if (context.count_buffered_bytes() as u64) < context.parameters.max_segment_payload_bytes()
+        {
+            return None;
+        }
+        let (burst_bytes, stream) =
+            self.access_file(|file| (file.burst_bytes, Stream::Bulk(file.lifetime)));
+        (burst_bytes >= context.parameters.max_stripe_payload_bytes()
+            && context
+                .writer
+                .has_queued_stripes(self.0.inode.shard(), stream))
+        .then_some(stream)
     }
 
     async fn acquire_budget(&self, data: &[u8]) -> OwnedSemaphorePermit {

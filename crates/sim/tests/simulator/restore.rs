@@ -4,10 +4,12 @@ use std::ops::Range;
 use std::time::Duration;
 
 use futures::future::join_all;
-use shinglefs_client::{Client, ClientConfig};
+use shinglefs_client::{Access, Client, ClientConfig, WritePosition};
 use shinglefs_protocol::InodeId;
 use shinglefs_protocol::cluster::ClusterStatus;
-use shinglefs_sim::files::{create_path, generate_content, open_path, write_file};
+use shinglefs_sim::files::{
+    create_path, generate_content, list_directory, open_path, read_to_end, write_file,
+};
 use shinglefs_sim::{Cluster, ClusterOptions};
 use shinglefs_zone::{DeviceGeometry, Fault, TimingModel, ZonedDevice};
 use tokio::task::JoinHandle;
@@ -311,4 +313,62 @@ fn slow_link_and_slow_metadata_drive_are_named_until_they_recover() {
             }
         });
     }
+}
+
+#[test]
+fn whole_stripes_avoid_slow_drives_without_extra_reads() {
+    let (mut cluster, size_bytes) = (start_cluster(1), 8 * RANK_BYTES);
+    save_files(&mut cluster, 0..1, size_bytes);
+    for node in choose_followers(&mut cluster) {
+        set_slowdown(&cluster, node, 10);
+    }
+    wait_for_status(&mut cluster, |status| status.usage.slow_drives.len() == 12);
+    cluster.run_for(Duration::from_secs(3));
+    let initial_bytes = count_read_bytes(&cluster);
+    cluster.run_on_client(1, async move |client| {
+        verify_slice(&client, (0, 0..size_bytes)).await
+    });
+    let read_bytes = (count_read_bytes(&cluster) - initial_bytes) as usize;
+    assert!(read_bytes < size_bytes * 5 / 4, "read_bytes={read_bytes}");
+}
+
+#[test]
+fn directory_scan_overlaps_seeks_and_sees_a_later_write() {
+    const FILE_COUNT: usize = 96;
+    const FILE_BYTES: usize = 7 * READ_BYTES;
+    let mut cluster = start_cluster(1);
+    save_files(&mut cluster, 0..FILE_COUNT, FILE_BYTES);
+    let entries = cluster.run_on_client(1, async |client| {
+        list_directory(&client, InodeId::ROOT).await.unwrap()
+    });
+    let read_entries = |cluster: &mut Cluster, indexes: Range<usize>| {
+        let entries = entries[indexes].to_vec();
+        cluster.run_on_client(1, async move |client| {
+            let (start_time, mut content) = (tokio::time::Instant::now(), Vec::new());
+            for entry in entries {
+                let file = open_path(&client, &(InodeId::ROOT, entry.name))
+                    .await
+                    .unwrap()
+                    .unwrap();
+                file.prefetch_small_file();
+                content = read_to_end(&file, FILE_BYTES).await.unwrap();
+            }
+            (start_time.elapsed(), content)
+        })
+    };
+    // In series, each file takes a seek and 40 ms of transfer.
+    let (duration, _) = read_entries(&mut cluster, 0..FILE_COUNT - 1);
+    assert!(
+        duration < Duration::from_millis(15) * FILE_COUNT as u32,
+        "{duration:?}"
+    );
+
+    let inode = entries[FILE_COUNT - 1].target.inode;
+    cluster.run_on_client(2, async move |client| {
+        let file = client.open_file(inode, Access::ReadWrite).await.unwrap();
+        file.write(WritePosition::At(0), b"changed").await.unwrap();
+        file.close().await.unwrap();
+    });
+    let (_, content) = read_entries(&mut cluster, FILE_COUNT - 1..FILE_COUNT);
+    assert!(content.starts_with(b"changed"));
 }

@@ -8,15 +8,16 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use openraft::raft::WriteOption;
 use tokio::sync::{mpsc, oneshot};
-use tokio::task::JoinHandle;
+use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::types::{EncodedCommand, Raft};
 
-/// A batch waits this long at most for the commit of the previous one. It is half a flush of a hard
-/// disk, so that waiting rarely misses the next flush.
-const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(2);
+/// Up to this many batches are appended at once. A delay would make serial callers miss a flush.
+const MAX_UNPACED_BATCH_COUNT: usize = 8;
+/// Further batches follow at this interval, which is half a flush of a hard disk.
+const BATCH_INTERVAL: Duration = Duration::from_millis(2);
 
 type Response = Box<dyn Any + Send>;
 
@@ -56,26 +57,33 @@ impl ProposalQueue {
 }
 
 async fn append_batches(raft: Raft, mut receiver: mpsc::UnboundedReceiver<Proposal>) {
-    let mut batch = Vec::new();
+    let (mut batch, mut commits) = (Vec::new(), JoinSet::new());
     while receiver.recv_many(&mut batch, usize::MAX).await > 0 {
         if let Some(commit) = append_batch(&raft, std::mem::take(&mut batch)).await {
-            let _ = timeout(MAX_BATCH_INTERVAL, commit).await;
+            commits.spawn(commit);
+        }
+        while commits.try_join_next().is_some() {}
+        if commits.len() > MAX_UNPACED_BATCH_COUNT {
+            let _ = timeout(BATCH_INTERVAL, commits.join_next()).await;
         }
     }
 }
 
-/// Returns the task that answers the proposals. It drops the replies of those that fail.
-async fn append_batch(raft: &Raft, mut batch: Vec<Proposal>) -> Option<JoinHandle<Option<()>>> {
+/// Returns the future that answers the proposals. It drops the replies of those that fail.
+async fn append_batch(
+    raft: &Raft,
+    mut batch: Vec<Proposal>,
+) -> Option<impl Future<Output = Option<()>> + use<>> {
     let term = batch.iter().map(|proposal| proposal.term).max()?;
     batch.retain(|proposal| proposal.term == term);
     let commands = Vec::from_iter(batch.iter().map(|proposal| proposal.command.clone()));
     let results = raft.client_write_many(commands, WriteOption::expect_leader(term));
     let mut results = results.await.ok()?;
-    Some(tokio::spawn(async move {
+    Some(async move {
         for proposal in batch {
             let response = results.try_next().await.ok()??.ok()?.response;
             let _ = proposal.reply.send(response.value.into_inner()?);
         }
         Some(())
-    }))
+    })
 }

@@ -18,14 +18,16 @@ function recordSample(status) {
     const getIncrease = (before, after, key) => (before?.[key] ? Math.max(after[key] - before[key], 0) : 0);
     const drives = new Map(previous.status.drives.map((drive) => [drive.drive, drive]));
     const sumDrives = (key) => sumValues(status.drives, (drive) => getIncrease(drives.get(drive.drive), drive, key));
+    const isKnown = previous.status.unknown_shards.length === 0;
+    const sumShards = (key) => (isKnown ? Math.max(status[key] - previous.status[key], 0) : 0);
     samples.push({
       time,
       seconds: time - previous.time,
       read: sumDrives("read_bytes"),
       written: sumDrives("written_bytes"),
-      user: getIncrease(previous.status, status, "user_bytes_written"),
-      cleaner: getIncrease(previous.status, status, "cleaner_bytes_written"),
-      repair: getIncrease(previous.status, status, "repair_bytes_written"),
+      user: sumShards("user_bytes_written"),
+      cleaner: sumShards("cleaner_bytes_written"),
+      repair: sumShards("repair_bytes_written"),
     });
     samples = samples.filter((sample) => time - sample.time <= CHART_SECONDS);
   }

@@ -16,6 +16,8 @@ use tracing_subscriber::prelude::*;
 
 /// Starts the last message of a process that fails.
 pub const ERROR_PREFIX: &str = "error: ";
+/// The memory of a mount besides its buffers.
+const OVERHEAD_BYTES: u64 = 64 << 20;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 #[global_allocator]
@@ -35,10 +37,10 @@ pub fn get_host_memory_bytes() -> u64 {
     total_bytes.min(limit.trim().parse().unwrap_or(u64::MAX))
 }
 
-/// Returns freed memory to the kernel whenever the resident set grows beyond `buffer_bytes`.
-/// Reads and writes allocate different sizes, so one cannot reuse all that the other has freed.
+/// Returns freed memory to the kernel whenever the resident set grows beyond `buffer_bytes`, and
+/// periodically. Reads and writes allocate different sizes, so one cannot reuse all that the other
+/// has freed. The allocator itself returns memory only while it is in use.
 pub async fn limit_free_memory(buffer_bytes: usize) -> procfs::ProcResult<Infallible> {
-    const OVERHEAD_BYTES: u64 = 64 << 20;
     let process = procfs::process::Process::myself()?;
     // It fails while all file descriptors are in use.
     let read_resident_bytes = || Some(process.statm().ok()?.resident * procfs::page_size());
@@ -65,15 +67,21 @@ async fn purge_on_growth(
     const BUSY_CHECK_INTERVAL: Duration = Duration::from_millis(5);
     const MIN_BUSY_BYTES: u64 = 512 << 20;
     const MIN_GROWTH_BYTES: u64 = 32 << 20;
+    /// As long as the allocator keeps free memory in a busy process.
+    const PURGE_INTERVAL: Duration = Duration::from_secs(32);
     let (mut lowest_bytes, mut interval) = (0, CHECK_INTERVAL);
+    let mut purge_time = tokio::time::Instant::now();
     loop {
         tokio::time::sleep(interval).await;
         let Some(resident_bytes) = read_resident_bytes() else {
             continue;
         };
         lowest_bytes = resident_bytes.min(lowest_bytes);
-        if resident_bytes > limit_bytes.max(lowest_bytes + MIN_GROWTH_BYTES) {
+        if resident_bytes > limit_bytes.max(lowest_bytes + MIN_GROWTH_BYTES)
+            || resident_bytes > 2 * OVERHEAD_BYTES && purge_time.elapsed() >= PURGE_INTERVAL
+        {
             purge();
+            purge_time = tokio::time::Instant::now();
             lowest_bytes = read_resident_bytes().unwrap_or(resident_bytes);
         }
         interval = match resident_bytes {
@@ -208,5 +216,22 @@ mod tests {
         let task = purge_on_growth(800 << 20, || Some(get_resident_mib() << 20), purge);
         let Err(_) = tokio::time::timeout(Duration::from_millis(200), task).await;
         assert_eq!(peaks_mib, [850, 835, 835, 835, 835]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn idle_process_below_its_limit_returns_freed_memory_once() {
+        let purge_count = Cell::new(0);
+        let read_resident_bytes = || {
+            Some(if purge_count.get() == 0 {
+                700 << 20
+            } else {
+                70 << 20
+            })
+        };
+        let task = purge_on_growth(800 << 20, read_resident_bytes, || {
+            purge_count.update(|count| count + 1)
+        });
+        let Err(_) = tokio::time::timeout(Duration::from_secs(120), task).await;
+        assert_eq!(purge_count.get(), 1);
     }
 }

@@ -3,6 +3,9 @@
 //! The zones with one index form a ring, in which neighbours are on different nodes. Each run of ten
 //! in a ring is a segment, and segments belong to the shards in turn.
 
+use std::net::Ipv4Addr;
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use shinglefs_protocol::cluster::{
     ClusterMap, ClusterParameters, DriveInfo, NodeInfo, NodeLiveness, NodeMode, ShardInfo,
@@ -29,6 +32,8 @@ pub const PARAMETERS: ClusterParameters = ClusterParameters {
 };
 /// It follows the voters of the map and of the root's shard, and always has drives of the true size.
 pub const MEASURED_NODE: NodeId = NodeId(2 * VOTER_COUNT as u32);
+/// The nodes after the measured one run in this many processes.
+pub const SHARED_PROCESS_COUNT: usize = 8;
 pub const WIDTH: u64 = MAX_COLUMN_COUNT as u64;
 /// Each ring is rotated by this many drives against the previous one.
 const RING_ROTATION: u64 = 7;
@@ -52,14 +57,27 @@ pub struct Layout {
     /// Give every shard and every node its true tables, instead of one of each. 80 nodes need 80 GB
     #[arg(long = "complete")]
     pub is_complete: bool,
-    /// The nodes listen on 127.0.0.1, from this port on
+    /// The port of node 0. The others follow it
     #[arg(long, value_name = "PORT", default_value_t = 12_000)]
     pub first_port: u16,
+    /// The host of the measured processes, and then that of each shared process.
+    #[arg(skip = [Ipv4Addr::LOCALHOST; SHARED_PROCESS_COUNT + 1])]
+    pub hosts: [Ipv4Addr; SHARED_PROCESS_COUNT + 1],
 }
 
 impl Layout {
+    pub fn list_shared_nodes(&self, process_index: usize) -> Range<u32> {
+        let (first_node, process_count) = (MEASURED_NODE.0 + 1, SHARED_PROCESS_COUNT as u32);
+        let get_start =
+            |index| first_node + (self.node_count - first_node) * index as u32 / process_count;
+        get_start(process_index)..get_start(process_index + 1)
+    }
+
     pub fn get_address(&self, node: NodeId) -> Address {
-        format!("127.0.0.1:{}", u32::from(self.first_port) + node.0).into()
+        let index = (0..SHARED_PROCESS_COUNT)
+            .find(|&index| self.list_shared_nodes(index).contains(&node.0));
+        let host = self.hosts[index.map_or(0, |index| index + 1)];
+        format!("{host}:{}", u32::from(self.first_port) + node.0).into()
     }
 
     pub fn has_true_drives(&self, node: NodeId) -> bool {
@@ -189,6 +207,7 @@ mod tests {
             mount_count: 1,
             is_complete: false,
             first_port: 0,
+            hosts: [Ipv4Addr::LOCALHOST; _],
         };
         let drive = layout.list_drives(MEASURED_NODE).last().unwrap();
         let mut column_count = 0;

@@ -1,6 +1,6 @@
 //! `bench control-plane`: the production services at true zone counts, without payload.
 //!
-//! All nodes, shards and sessions exist, and use TLS on the loopback interface. The voters of the map
+//! All nodes, shards and sessions exist, and use TLS. The voters of the map
 //! and of the root's shard, and one further node, each have a process, whose cost is reported.
 
 mod device;
@@ -10,6 +10,7 @@ mod network;
 mod node;
 mod process;
 
+use std::net::Ipv4Addr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -33,10 +34,12 @@ use mounts::{Burst, Writers};
 pub use process::run_control_plane_process;
 use process::{Assignment, CREDENTIALS_NAME, Event, Process, Sample};
 
-const SHARED_PROCESS_COUNT: u32 = 8;
 const MAX_PROCESS_MOUNT_COUNT: u32 = 750;
 /// The time in which all processes learn the start of a burst.
 const BURST_DELAY: Duration = Duration::from_millis(300);
+/// For how long a host without mounts measures a burst.
+const BURST_DURATION: Duration = Duration::from_secs(3);
+const PHASE_MARGIN: Duration = Duration::from_secs(1);
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(300);
 
 #[derive(Debug, clap::Args)]
@@ -49,21 +52,47 @@ pub struct ControlPlaneArguments {
     /// Where to create the temporary directory of the metadata drives
     #[arg(long = "dir", value_name = "DIR", default_value = "/dev/shm")]
     directory: PathBuf,
+    /// Divide the run between these hosts, each of which runs this command and reports its own part.
+    /// The first has the measured processes, the last the mounts, and the others the remaining nodes
+    #[arg(long, value_name = "ADDRESS", num_args = 3..=10, requires_all = ["host_index", "start_seconds", "credentials_path"])]
+    hosts: Vec<Ipv4Addr>,
+    /// A node's credentials from `shinglefs init`, the same on all hosts
+    #[arg(long = "credentials", value_name = "FILE")]
+    credentials_path: Option<PathBuf>,
+    /// This host's index in --hosts
+    #[arg(long, value_name = "INDEX", default_value_t = 0, requires = "hosts")]
+    host_index: usize,
+    /// The Unix time of the first phase, before which all nodes and mounts must have started
+    #[arg(long = "start-time", value_name = "SECONDS")]
+    start_seconds: Option<u32>,
     /// Print the report as JSON
     #[arg(long)]
     json: bool,
 }
 
 struct Run {
-    /// The first is that of node 0, and so on up to the measured node.
+    /// This host's, those of nodes first.
     processes: Vec<Process>,
     cluster: ClusterClient,
     phase_duration: Duration,
     report: Report,
+    /// With several hosts, when the next phase begins on all of them.
+    next_phase_time: Option<SystemTime>,
 }
 
 pub async fn run_control_plane(arguments: &ControlPlaneArguments) -> Result<Report> {
-    let layout = arguments.layout;
+    let (mut layout, hosts) = (arguments.layout, &arguments.hosts);
+    let (host_index, last_host_index) = (arguments.host_index, hosts.len().saturating_sub(1));
+    ensure!(
+        host_index <= last_host_index,
+        "--host-index is {host_index}, expected at most {last_host_index}"
+    );
+    if let [first, others @ .., _] = &hosts[..] {
+        let mut addresses = [first].into_iter().chain(others.iter().cycle());
+        layout
+            .hosts
+            .fill_with(|| *addresses.next().expect("there are at least three hosts"));
+    }
     let Layout {
         node_count,
         shard_count,
@@ -87,13 +116,15 @@ pub async fn run_control_plane(arguments: &ControlPlaneArguments) -> Result<Repo
         )
     })?;
     let environment = Environment::from_system();
-    let authority = Authority::create("control-plane", &environment)?;
-    let credentials = authority.issue_credentials(
-        "node",
-        Role::Node,
-        Credentials::DEFAULT_VALIDITY,
-        &environment,
-    )?;
+    let credentials = match &arguments.credentials_path {
+        Some(path) => Credentials::load(path)?,
+        None => Authority::create("control-plane", &environment)?.issue_credentials(
+            "node",
+            Role::Node,
+            Credentials::DEFAULT_VALIDITY,
+            &environment,
+        )?,
+    };
     credentials.save(&directory.path().join(CREDENTIALS_NAME))?;
 
     let spawn_process = |nodes, mounts| {
@@ -105,15 +136,17 @@ pub async fn run_control_plane(arguments: &ControlPlaneArguments) -> Result<Repo
             mounts,
         })
     };
-    let (mut processes, mut first_node) = (Vec::new(), 0);
-    while first_node < node_count {
-        let count = if first_node <= MEASURED_NODE.0 {
-            1
-        } else {
-            node_count.div_ceil(SHARED_PROCESS_COUNT)
-        };
-        processes.push(spawn_process(first_node..node_count.min(first_node + count), 0..0).await?);
-        first_node += count;
+    let mut processes = Vec::new();
+    for node in (0..=MEASURED_NODE.0).filter(|_| host_index == 0) {
+        processes.push(spawn_process(node..node + 1, 0..0).await?);
+    }
+    for (index, host) in layout.hosts[1..].iter().enumerate() {
+        if hosts
+            .get(host_index)
+            .is_none_or(|own_host| own_host == host)
+        {
+            processes.push(spawn_process(layout.list_shared_nodes(index), 0..0).await?);
+        }
     }
     send_event(&mut processes, Event::Nothing).await?;
     let connector = Connector {
@@ -129,10 +162,14 @@ pub async fn run_control_plane(arguments: &ControlPlaneArguments) -> Result<Repo
         processes,
         cluster: connector.connect_to_cluster().await?,
         phase_duration: arguments.phase_duration,
+        next_phase_time: arguments
+            .start_seconds
+            .map(|seconds| SystemTime::UNIX_EPOCH + Duration::from_secs(seconds.into())),
         report: Report::with_title(title, arguments.json),
     };
     run.report.add_field("layout", layout);
     run.wait_until_healthy().await?;
+    let mount_count = mount_count * u32::from(host_index == last_host_index);
     for first in (0..mount_count).step_by(MAX_PROCESS_MOUNT_COUNT as usize) {
         let mounts = first..mount_count.min(first + MAX_PROCESS_MOUNT_COUNT);
         run.processes.push(spawn_process(0..0, mounts).await?);
@@ -158,6 +195,7 @@ async fn send_event(processes: &mut [Process], event: Event) -> Result<Vec<Sampl
 impl Run {
     async fn run_phases(&mut self) -> Result<()> {
         send_event(&mut self.processes, Event::Nothing).await?;
+        self.begin_phase(self.phase_duration / 2).await;
         sleep(self.phase_duration / 2).await;
         self.measure_phase("idle", Event::Nothing).await?;
         self.measure_phase("readers", Event::StartLookups).await?;
@@ -173,6 +211,17 @@ impl Run {
         self.measure_phase("cleaning", Event::ConsumeSpace).await
     }
 
+    /// Waits for the other hosts, and lets the next phase begin after `duration` and a margin.
+    async fn begin_phase(&mut self, duration: Duration) {
+        if let Some(time) = &mut self.next_phase_time {
+            match time.duration_since(SystemTime::now()) {
+                Ok(delay) => sleep(delay).await,
+                Err(error) => eprintln!("the next phase begins {:.1?} late", error.duration()),
+            }
+            *time += duration + PHASE_MARGIN;
+        }
+    }
+
     async fn wait_until_healthy(&self) -> Result<()> {
         let mut problems = Vec::new();
         let poll_status = async {
@@ -182,6 +231,7 @@ impl Run {
                     return Ok(());
                 }
                 problems = status.problems;
+
                 sleep(Duration::from_secs(1)).await;
             }
         };
@@ -200,6 +250,8 @@ impl Run {
         writers: Writers,
         lifetime: Lifetime,
     ) -> Result<()> {
+        self.begin_phase(self.phase_duration / 8 + BURST_DURATION)
+            .await;
         sleep(self.phase_duration / 8).await;
         let start_time = SystemTime::now() + BURST_DELAY;
         self.measure_phase(
@@ -214,10 +266,16 @@ impl Run {
     }
 
     async fn measure_phase(&mut self, name: &str, event: Event) -> Result<()> {
+        if !matches!(event, Event::Burst(_)) {
+            self.begin_phase(self.phase_duration).await;
+        }
         let before = send_event(&mut self.processes, Event::Nothing).await?;
         let mut start_time = SystemTime::now();
         let replies = send_event(&mut self.processes, event).await?;
         match event {
+            Event::Burst(_) if replies.iter().all(|reply| reply.grant_latencies.is_empty()) => {
+                sleep(BURST_DURATION).await
+            }
             Event::Burst(burst) => start_time = burst.start_time,
             _ => sleep(self.phase_duration).await,
         }
@@ -229,6 +287,7 @@ impl Run {
     }
 
     async fn measure_power_cut(&mut self) -> Result<()> {
+        self.begin_phase(4 * self.phase_duration).await;
         let node_process_count = self
             .processes
             .partition_point(|process| process.assignment.mounts.is_empty());
@@ -270,10 +329,14 @@ impl Run {
         for (role, index) in [
             ("map leader", find_leader(GroupId::ClusterMap)),
             ("shard leader", find_leader(GroupId::Shard(ShardId::ROOT))),
-            ("node", Some(MEASURED_NODE.0 as usize)),
+            (
+                "node",
+                self.processes
+                    .iter()
+                    .position(|process| process.assignment.nodes.contains(&MEASURED_NODE.0)),
+            ),
         ] {
             let Some(index) = index else {
-                self.add_row(name, format!("no {role}"));
                 continue;
             };
             let get_increase = |get_value: fn(&Sample) -> f64| {

@@ -65,10 +65,24 @@ impl ClusterClient {
     }
 
     /// Returns a client with its own connections and routes, which shares this one's map and summary
-    /// while this one exists.
+    /// while this one exists. It uses no relays.
     pub fn with_rpc(&self, rpc: RpcClient) -> Self {
         let (environment, view) = (self.environment().clone(), self.shared.view.clone());
-        Self::new(rpc, Vec::new(), environment, view, None)
+        let router = LeaderRouter::new(
+            rpc.clone(),
+            environment.clone(),
+            Vec::new(),
+            view.map.subscribe(),
+        );
+        Self {
+            shared: Arc::new(Shared {
+                rpc,
+                environment,
+                view,
+                router,
+                _poll_task: None,
+            }),
+        }
     }
 
     pub(crate) fn view(&self) -> &View {

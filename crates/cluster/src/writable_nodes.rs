@@ -21,9 +21,9 @@ impl WritableNodes {
     pub fn new(map: &ClusterMap) -> Self {
         let mut drives = BTreeMap::<NodeId, Vec<DriveId>>::new();
         let mut absent_nodes = BTreeSet::new();
-        for (&id, drive) in &map.drives {
+        for (id, drive, health) in map.list_drives() {
             let mode = map.nodes[&drive.node].mode;
-            match map.get_drive_health(id) {
+            match health {
                 DriveHealth::Healthy if mode == NodeMode::Active => {
                     drives.entry(drive.node).or_default().push(id);
                 }

@@ -142,10 +142,18 @@ impl ClusterMap {
 
     /// A drive that this map lacks is `Down`, not `Lost`, because the map may be older than it.
     pub fn get_drive_health(&self, drive: DriveId) -> DriveHealth {
-        let Some((_, node)) = self.find_drive_node(drive) else {
+        (self.drives.get(&drive)).map_or(DriveHealth::Down, |info| self.compute_health(info))
+    }
+
+    /// Is several times faster than [`Self::get_drive_health`] for each drive.
+    pub fn list_drives(&self) -> impl Iterator<Item = (DriveId, &DriveInfo, DriveHealth)> {
+        (self.drives.iter()).map(|(&drive, info)| (drive, info, self.compute_health(info)))
+    }
+
+    fn compute_health(&self, drive: &DriveInfo) -> DriveHealth {
+        let Some(node) = self.nodes.get(&drive.node) else {
             return DriveHealth::Down;
         };
-        let drive = &self.drives[&drive];
         if drive.is_failed || node.liveness == NodeLiveness::Lost {
             DriveHealth::Lost
         } else if node.liveness == NodeLiveness::Down {

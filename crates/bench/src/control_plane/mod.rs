@@ -168,7 +168,7 @@ pub async fn run_control_plane(arguments: &ControlPlaneArguments) -> Result<Repo
         report: Report::with_title(title, arguments.json),
     };
     run.report.add_field("layout", layout);
-    run.wait_until_healthy().await?;
+    run.wait_until_available().await?;
     let mount_count = mount_count * u32::from(host_index == last_host_index);
     for first in (0..mount_count).step_by(MAX_PROCESS_MOUNT_COUNT as usize) {
         let mounts = first..mount_count.min(first + MAX_PROCESS_MOUNT_COUNT);
@@ -222,23 +222,27 @@ impl Run {
         }
     }
 
-    async fn wait_until_healthy(&self) -> Result<()> {
+    async fn wait_until_available(&self) -> Result<()> {
         let mut problems = Vec::new();
         let poll_status = async {
             loop {
                 let status = self.cluster.call_map_leader(&GetClusterStatus).await?;
-                if status.health == Health::Healthy {
+                // Nodes that share a process delay each other, and may count as slow.
+                if status.health != Health::Unavailable
+                    && status.degraded_segment_count == 0
+                    && status.drives.len() == status.map.drives.len()
+                {
                     return Ok(());
                 }
                 problems = status.problems;
 
-                sleep(Duration::from_secs(1)).await;
+                sleep(Duration::from_secs(2)).await;
             }
         };
         let result = timeout(RECOVERY_TIMEOUT, poll_status).await;
         result.with_context(|| {
             format!(
-                "not healthy after {RECOVERY_TIMEOUT:?}: {:?}",
+                "not available after {RECOVERY_TIMEOUT:?}: {:?}",
                 problems.first()
             )
         })?
@@ -302,9 +306,9 @@ impl Run {
         for process in node_processes {
             *process = Process::spawn(process.assignment.clone()).await?;
         }
-        self.wait_until_healthy().await?;
+        self.wait_until_available().await?;
         let seconds = start_time.elapsed()?.as_secs_f64();
-        self.add_row("power cut", format!("healthy after {seconds:.1} s"));
+        self.add_row("power cut", format!("available after {seconds:.1} s"));
         self.report.add_field("recovery_seconds", seconds);
         sleep(self.phase_duration).await;
         let after = send_event(&mut self.processes, Event::Nothing).await?;

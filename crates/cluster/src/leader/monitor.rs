@@ -11,7 +11,9 @@ use shinglefs_protocol::cluster::{
     ClusterMap, ClusterUsage, DelayCause, DriveInfo, GroupReport, MetadataDriveFault, NodeLiveness,
     NodeMode, ShardReport,
 };
-use shinglefs_protocol::cluster_update::{ClusterUpdate, MapDifference, TableVersion, UsageUpdate};
+use shinglefs_protocol::cluster_update::{
+    ClusterUpdate, MapDifference, MapUpdate, TableVersion, UsageUpdate,
+};
 use shinglefs_protocol::drive::{DriveReport, DriveSlot};
 use shinglefs_protocol::{Address, DriveId, Error, GroupId, NodeId, Result, ShardId};
 use tokio::time::Instant;
@@ -32,6 +34,12 @@ use crate::{ClusterConfig, ColumnPlacer, SpaceTracker};
 
 /// About 20 times what an update of the summary takes.
 const USAGE_AGE_PER_DRIVE: Duration = Duration::from_micros(10);
+/// A row of a drive or a node has about 20 bytes, so whole copies take 40 MB/s and a fifth of a core.
+const TRANSFER_TIME_PER_ROW: Duration = Duration::from_nanos(500);
+/// The size of a shard's report, in such rows.
+const ROWS_PER_SHARD: usize = 5;
+/// Suffices for 80 nodes at once.
+const MAX_TRANSFER_BACKLOG: Duration = Duration::from_millis(100);
 const BALANCE_INTERVAL: Duration = Duration::from_secs(2);
 /// Balancing waits until no node or drive has failed or returned for this long.
 const BALANCE_QUIET_PERIOD: Duration = Duration::from_secs(30);
@@ -73,6 +81,9 @@ pub(crate) struct Monitor {
     node_drives: BTreeMap<NodeId, Vec<DriveId>>,
     map_history: MapHistory,
     publisher: UsagePublisher,
+    term: u64,
+    /// When the whole copies that were admitted have been sent, at their rate.
+    transfer_end_time: Instant,
     start_time: Instant,
     topology_change_time: Instant,
     next_balance_time: Instant,
@@ -110,6 +121,8 @@ impl Monitor {
             node_drives: group_drives(&map),
             map_history: MapHistory::default(),
             publisher: UsagePublisher::new(term, now),
+            term,
+            transfer_end_time: now,
             mounts: MountTable::new(&map.parameters, now),
             rebuilds: RebuildTracker::default(),
             config,
@@ -203,16 +216,43 @@ impl Monitor {
             .leader_transfer
             .take_if(|transfer| transfer.source == node);
         Ok(HeartbeatReply {
-            update: ClusterUpdate {
-                map: (self.map_history)
-                    .create_update(self.map.clone(), heartbeat.known_map_version),
-                usage: self.publisher.create_update(Some(heartbeat.known_tables)),
-            },
+            update: self.create_update(heartbeat.known_map_version, heartbeat.known_tables, now),
             leader_transfer: transfer.map(|transfer| (transfer.group, transfer.destination)),
             evicted_node: (self.eviction)
                 .filter(|eviction| eviction.leader == node)
                 .map(|eviction| eviction.node),
         })
+    }
+
+    /// Withholds whole maps and tables beyond a rate. After a power cut all nodes need them at once, and
+    /// a node whose reply is late would ask again.
+    fn create_update(
+        &mut self,
+        known_map_version: u64,
+        known_tables: TableVersion,
+        now: Instant,
+    ) -> ClusterUpdate {
+        let mut admit_rows = |row_count: usize| {
+            let is_admitted = self.transfer_end_time < now + MAX_TRANSFER_BACKLOG;
+            if is_admitted {
+                self.transfer_end_time =
+                    self.transfer_end_time.max(now) + TRANSFER_TIME_PER_ROW * row_count as u32;
+            }
+            is_admitted
+        };
+        let map = (self
+            .map_history
+            .create_update(self.map.clone(), known_map_version))
+        .filter(|update| {
+            matches!(update, MapUpdate::Differences(_)) || admit_rows(self.map.drives.len())
+        });
+        let has_tables = known_tables.term == self.term
+            || admit_rows(self.map.nodes.len() + ROWS_PER_SHARD * self.map.shards.len());
+        let usage = has_tables.then(|| self.publisher.create_update(Some(known_tables)));
+        ClusterUpdate {
+            map,
+            usage: usage.flatten(),
+        }
     }
 
     fn check_identity(&mut self, identity: &NodeIdentity, now: Instant) -> Result<()> {

@@ -35,12 +35,9 @@ pub(crate) fn count_segments(node_zone_counts: &[u64], width: usize) -> u64 {
     low
 }
 
-fn list_counted_drives(map: &ClusterMap) -> impl Iterator<Item = (&DriveId, &DriveInfo)> {
-    map.drives.iter().filter(|(id, _)| {
-        matches!(
-            map.get_drive_health(**id),
-            DriveHealth::Healthy | DriveHealth::Down
-        )
+fn list_counted_drives(map: &ClusterMap) -> impl Iterator<Item = (DriveId, &DriveInfo)> {
+    map.list_drives().filter_map(|(drive, info, health)| {
+        matches!(health, DriveHealth::Healthy | DriveHealth::Down).then_some((drive, info))
     })
 }
 
@@ -82,7 +79,7 @@ impl Capacity {
         }
         // One more zone per drive covers the partly written segments.
         let reserved_zone_count: u64 = list_counted_drives(map)
-            .map(|(&id, _)| u64::from(get_reserved_zone_count(id)) + 1)
+            .map(|(id, _)| u64::from(get_reserved_zone_count(id)) + 1)
             .sum();
         let reserve_fraction = (reserved_zone_count as f64
             / zone_counts.iter().sum::<u64>() as f64)

@@ -38,8 +38,8 @@ pub struct SpaceTracker {
 }
 
 fn list_readable_drives(map: &ClusterMap) -> Vec<DriveId> {
-    let drives = map.drives.keys().copied();
-    Vec::from_iter(drives.filter(|&drive| map.get_drive_health(drive).is_readable()))
+    let drives = map.list_drives();
+    Vec::from_iter(drives.filter_map(|(drive, _, health)| health.is_readable().then_some(drive)))
 }
 
 impl SpaceTracker {

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use rustc_hash::FxHashMap;
 use shinglefs_cluster::compute_full_width;
 use shinglefs_protocol::cluster::{
-    ClusterMap, ClusterParameters, ClusterUsage, DriveHealth, NodeLiveness, NodeMode,
+    ClusterMap, ClusterParameters, ClusterUsage, DriveHealth, DriveInfo, NodeLiveness, NodeMode,
 };
 use shinglefs_protocol::segment::Segment;
 use shinglefs_protocol::{DriveId, NodeId, PARITY_COLUMN_COUNT};
@@ -43,11 +43,10 @@ impl Topology {
             let first_node = failed_racks.entry(&info.rack).or_insert(Some(node));
             first_node.take_if(|_| info.liveness == NodeLiveness::Up);
         }
-        for &drive in map.drives.keys() {
-            let Some((node, info)) = map.find_drive_node(drive) else {
+        for (drive, &DriveInfo { node, .. }, health) in map.list_drives() {
+            let Some(info) = map.nodes.get(&node) else {
                 continue;
             };
-            let health = map.get_drive_health(drive);
             if health == DriveHealth::Healthy && info.mode == NodeMode::Active {
                 writable_nodes.insert(node);
             }

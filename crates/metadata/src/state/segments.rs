@@ -135,6 +135,7 @@ impl ShardState {
                 SegmentState::Sealed => !self.trash.set_retained(id, true),
                 SegmentState::Pooled => {
                     segment.committed_block_count > self.counters.column_block_count / 2
+                        && !self.trash.has_segment(id)
                 }
                 SegmentState::Leased(_) | SegmentState::Shared => false,
             };

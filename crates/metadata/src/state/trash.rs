@@ -31,7 +31,10 @@ impl ShardState {
                 && record.extent_count <= MAX_TRASHED_EXTENT_COUNT
         });
         if !is_trashed {
-            if self.delete_orphan(inode).is_some() {
+            if let Some((record, _)) = self.delete_orphan(inode) {
+                if record.mode & ANONYMOUS_BIT == 0 {
+                    self.trash.raise_horizon(record.change_time_ns as u64);
+                }
                 self.forget_tree(inode);
             }
         } else if self.removal_budget > 0 {

@@ -190,7 +190,7 @@ impl TrashTables {
     pub(super) fn find_intact_inode(&self, inode: InodeId) -> Option<&Inode> {
         let is_intact = self
             .list_extents(inode)
-            .all(|extent| self.segments.contains_key(&extent.stripe.segment));
+            .all(|extent| self.has_segment(extent.stripe.segment));
         self.inodes.get(&inode).filter(|_| is_intact)
     }
 
@@ -240,6 +240,10 @@ impl TrashTables {
             self.variable_bytes += details.estimate_memory_bytes();
             self.details.insert(inode, details);
         }
+    }
+
+    pub(super) fn has_segment(&self, segment: SegmentId) -> bool {
+        self.segments.contains_key(&segment)
     }
 
     fn insert_segment(&mut self, segment: SegmentId, row: SegmentTrash) {

@@ -14,6 +14,7 @@ use shinglefs_protocol::maintenance::{
 use shinglefs_protocol::segment::{
     Extent, GetSegment, Lifetime, SegmentLease, SegmentState, Stream,
 };
+use shinglefs_protocol::trash::PurgeTrash;
 use shinglefs_protocol::{AllocationId, Error, InodeId, Result, ShardId};
 use tokio::time::Instant;
 
@@ -142,6 +143,7 @@ async fn segment_is_shared_by_mounts_then_sealed_when_idle_then_freed() {
             .unwrap();
     }
     cluster.replace_leader(SHARD).await;
+    (mount.cluster.call_shard(&PurgeTrash { shard: SHARD }).await).unwrap();
     wait_until(async || {
         cluster.sum_drive_reports(|report| report.empty_zone_count) == empty_zone_count
     })

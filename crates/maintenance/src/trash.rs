@@ -37,7 +37,7 @@ pub struct RestoreSummary {
     pub restored_count: u64,
     /// Entries that were removed too early.
     pub skipped_count: u64,
-    /// Relative to `RestoreRequest::directory`.
+    /// Relative to `RestoreRequest::directory`. An empty last name stands for purged entries.
     pub failures: Vec<(Vec<u8>, FileError)>,
 }
 
@@ -189,7 +189,10 @@ pub async fn restore_path(
                 time_ns: entry.time_ns,
                 name: entry.name.clone(),
             };
-            (sessions.mutate(request).await, entry)
+            match entry.name.is_empty() {
+                true => (Err(FileError::NotFound.into()), entry),
+                false => (sessions.mutate(request).await, entry),
+            }
         });
         let mut results = restorations.buffered(CONCURRENCY);
         while let Some((result, entry)) = results.next().await {

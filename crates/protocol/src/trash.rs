@@ -39,7 +39,8 @@ pub struct TrashEntry {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListTrash {
     pub after: (InodeId, u64),
-    /// Whether the listing ends with the directory in `after`.
+    /// Whether the listing ends with the directory in `after`. An entry with an empty name then
+    /// stands for those that have been purged, with the time of the last.
     pub is_one_directory: bool,
 }
 

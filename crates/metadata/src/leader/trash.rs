@@ -95,7 +95,7 @@ impl ShardLeader {
     pub(crate) async fn list_trash(self: Arc<Self>, request: ListTrash) -> Result<Vec<TrashEntry>> {
         self.synchronize_scope(ReadScope::InodeAndEntries(request.after.0))
             .await?;
-        Ok(self.group.read(|state| state.trash().list_entries(request)))
+        Ok(self.group.read(|state| state.list_trash(request)))
     }
 
     pub(crate) async fn describe_trash(

@@ -29,6 +29,9 @@ pub struct Directory {
     pub hash_seed: u64,
     pub entry_count: u64,
     pub history: LifetimeHistory,
+    /// The removal time of its last entry that the trash has purged, or 0.
+    #[serde(default)]
+    pub purged_time_ns: u64,
 }
 
 impl Directory {

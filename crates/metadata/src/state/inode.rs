@@ -161,6 +161,7 @@ impl ShardState {
                 parent: template.parent,
                 hash_seed: template.hash_seed,
                 entry_count: 0,
+                purged_time_ns: 0,
                 history: LifetimeHistory::new(template.lifetime, template.time.seconds),
             };
             self.insert_directory(inode, Arc::new(directory));

@@ -3,7 +3,10 @@
 //! The bytes of the trash are garbage to the cleaner and to the quotas. Their only effect on space is
 //! that an emptied segment is retained until the planner releases it.
 
-use shinglefs_protocol::file::{Attributes, FileKind, Timestamp};
+use std::sync::Arc;
+
+use shinglefs_protocol::file::{Attributes, EntryTarget, FileKind, Timestamp};
+use shinglefs_protocol::trash::{ListTrash, TrashEntry};
 use shinglefs_protocol::{FileError, InodeId, SegmentId};
 
 use super::inode::{ANONYMOUS_BIT, WRITTEN_UNLINKED_BIT};
@@ -59,9 +62,15 @@ impl ShardState {
             let (time_ns, inode) = self.trash.list_items().next().expect("there is an item");
             self.trash.raise_horizon(time_ns);
             self.removal_budget -= 1;
-            if self.trash.remove_entry(inode, time_ns).is_none()
-                && let Some((.., extents)) = self.trash.remove_inode(inode)
-            {
+            if self.trash.remove_entry(inode, time_ns).is_some() {
+                if let Some(parent) = self
+                    .directories
+                    .get_mut(&inode)
+                    .or(self.trash.find_directory_mut(inode))
+                {
+                    Arc::make_mut(parent).purged_time_ns = time_ns;
+                }
+            } else if let Some((.., extents)) = self.trash.remove_inode(inode) {
                 self.removal_budget = self.removal_budget.saturating_sub(extents.len());
                 self.emptied_segments
                     .extend(extents.iter().map(|extent| extent.stripe.segment));
@@ -75,6 +84,28 @@ impl ShardState {
             self.trash.release_segment(segment);
             self.emptied_segments.push(segment);
         }
+    }
+
+    pub fn list_trash(&self, request: ListTrash) -> Vec<TrashEntry> {
+        let (parent, after_ns) = request.after;
+        let marker = (self
+            .directories
+            .get(&parent)
+            .or(self.trash.find_directory(parent)))
+        .filter(|directory| request.is_one_directory && directory.purged_time_ns > after_ns)
+        .map(|directory| TrashEntry {
+            parent,
+            time_ns: directory.purged_time_ns,
+            name: Default::default(),
+            target: EntryTarget {
+                inode: InodeId::default(),
+                kind: FileKind::Regular,
+            },
+        });
+        marker
+            .into_iter()
+            .chain(self.trash.list_entries(request))
+            .collect()
     }
 
     /// Fails unless a removed entry of `inode` can be restored.

@@ -235,6 +235,14 @@ impl TrashTables {
         Some((record, details.unwrap_or_default(), extents))
     }
 
+    pub(super) fn find_directory(&self, inode: InodeId) -> Option<&Arc<Directory>> {
+        self.details.get(&inode)?.directory.as_ref()
+    }
+
+    pub(super) fn find_directory_mut(&mut self, inode: InodeId) -> Option<&mut Arc<Directory>> {
+        self.details.get_mut(&inode)?.directory.as_mut()
+    }
+
     fn insert_details(&mut self, inode: InodeId, details: InodeDetails) {
         if details != InodeDetails::default() {
             self.variable_bytes += details.estimate_memory_bytes();

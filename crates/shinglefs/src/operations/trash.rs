@@ -157,6 +157,10 @@ async fn run_restore(arguments: RestoreArguments) -> Result<()> {
         arguments.admin.connect().await?,
         std::path::absolute(&arguments.path)?,
     );
+    ensure!(
+        arguments.new_name != Some(OsString::new()),
+        "the name after --as is empty"
+    );
     let has_own_entry = arguments.new_name.is_some() || path.is_symlink();
     let mut ancestors = path.ancestors().skip(has_own_entry.into());
     let directory = ancestors
@@ -175,6 +179,9 @@ async fn run_restore(arguments: RestoreArguments) -> Result<()> {
     };
     for (path, error) in &summary.failures {
         let reason = match error {
+            _ if path.is_empty() || path.ends_with(b"/") => {
+                "some of its entries have been purged".to_owned()
+            }
             FileError::StaleInode | FileError::NotFound => {
                 "its space has been reclaimed".to_owned()
             }

@@ -140,6 +140,8 @@ impl Application {
             result => result?,
         };
         let is_complete = summary.restored_count == usage.inode_count;
+        assert_eq!(is_complete, summary.failures.is_empty(), "{summary:?}");
+        tracing::info!(?summary, "restored a tree");
         for (path, content) in &files {
             match read_file(&client, path).await {
                 Err(Error::File(FileError::NotFound | FileError::StaleInode)) if !is_complete => {}

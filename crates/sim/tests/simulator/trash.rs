@@ -142,4 +142,8 @@ fn trash_of_short_lived_files_takes_a_small_part_of_the_memory_cap() {
             .restored_count,
         1
     );
+    assert_eq!(
+        restore_name(&mut cluster, None).unwrap().failures[0],
+        (Vec::new(), FileError::NotFound)
+    );
 }

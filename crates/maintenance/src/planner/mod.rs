@@ -27,7 +27,7 @@ use crate::policy::rebalance::select_move;
 use crate::policy::repair::{ColumnFaults, Repair, select_repair};
 use crate::policy::survey::{Survey, SurveyBuilder, SurveyInput};
 use crate::policy::topology::Topology;
-use crate::policy::trash::count_segments_to_release;
+use crate::policy::trash::{count_segments_to_release, is_deficit_reliable};
 use crate::worker::retry_lost_blocks;
 use survey_schedule::SurveyRecord;
 use task_table::{Subject, TaskKind, TaskTable};
@@ -178,10 +178,14 @@ impl Planner {
 
     async fn release_trash(&mut self) {
         let (shard, report) = (self.leader.shard(), self.leader.get_load_report().trash);
-        let count = count_segments_to_release(&self.usage, shard, report, self.is_stalled());
-        let segments = self
+        let count = match is_deficit_reliable(&self.usage, self.topology.writable_nodes.len()) {
+            true => count_segments_to_release(&self.usage, shard, report, self.is_stalled()),
+            false => 0,
+        };
+        let mut segments = self
             .leader
             .list_retained_segments(SURVEY_BATCH_LENGTH.min(count as usize));
+        segments.append(&mut self.survey.releases);
         if !segments.is_empty()
             && let Err(error) = self.leader.clone().release_segments(segments).await
         {
@@ -496,16 +500,6 @@ impl Planner {
     }
 
     fn start_copy(&mut self, kind: TaskKind, segment: SegmentId, class: IoClass) {
-        if self
-            .find_segment(segment)
-            .is_some_and(|row| row.is_retained())
-        {
-            if kind == TaskKind::Evacuation {
-                let task = self.leader.clone().release_segments(vec![segment]);
-                self.tasks.start_task(kind, Subject::Segment(segment), task);
-            }
-            return;
-        }
         // A writer may have used an open victim since the survey.
         if let Some(row) = self.find_segment(segment)
             && (kind != TaskKind::Cleaning

@@ -57,6 +57,8 @@ pub struct Survey {
     pub rebuilds: VecDeque<(SegmentId, Repair)>,
     /// They follow `rebuilds`.
     trash_rebuilds: VecDeque<(SegmentId, Repair)>,
+    /// Retained segments that cannot be rebuilt.
+    pub releases: Vec<SegmentId>,
     /// Repairs by cleaning, urgent ones first.
     pub evacuations: VecDeque<(SegmentId, Repair)>,
     /// Segments whose placeholders an absent zone may restore.
@@ -131,6 +133,7 @@ impl Survey {
         };
         let entry = (segment.layout.id, repair);
         match (repair.column, erasure_count >= PARITY_COLUMN_COUNT) {
+            (None, _) if segment.is_retained() => self.releases.push(entry.0),
             (Some(_), _) if segment.is_retained() => self.trash_rebuilds.push_back(entry),
             (Some(_), _) if repair.is_urgent => self.urgent_rebuilds.push_back(entry),
             (Some(_), true) => self.rebuilds.push_front(entry),
@@ -140,6 +143,7 @@ impl Survey {
         }
         self.urgent_rebuilds.truncate(MAX_QUEUE_LENGTH);
         self.rebuilds.truncate(MAX_QUEUE_LENGTH);
+        self.releases.truncate(MAX_QUEUE_LENGTH);
         self.trash_rebuilds.truncate(MAX_QUEUE_LENGTH);
         self.evacuations.truncate(MAX_QUEUE_LENGTH);
     }

@@ -1,8 +1,23 @@
 //! When the trash gives its segments back.
 
-use shinglefs_protocol::ShardId;
+use std::time::Duration;
+
 use shinglefs_protocol::cluster::ClusterUsage;
 use shinglefs_protocol::trash::TrashReport;
+use shinglefs_protocol::{MIN_COLUMN_COUNT, ShardId};
+
+/// A running node reports its drives within this time.
+const REPORT_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// No segment seems writable while drives have yet to report, which is no reason to destroy the trash.
+pub fn is_deficit_reliable(usage: &ClusterUsage, writable_node_count: usize) -> bool {
+    usage.nodes.len() >= MIN_COLUMN_COUNT
+        && (usage.nodes.len() >= writable_node_count
+            || usage
+                .shards
+                .iter()
+                .any(|shard| shard.allocation.longest_wait >= REPORT_TIMEOUT))
+}
 
 /// Returns how many retained segments `shard` releases. `own_report` is more recent than `usage`.
 ///

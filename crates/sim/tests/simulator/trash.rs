@@ -147,3 +147,26 @@ fn trash_of_short_lived_files_takes_a_small_part_of_the_memory_cap() {
         (Vec::new(), FileError::NotFound)
     );
 }
+
+#[test]
+fn trash_survives_restarts_and_a_replaced_drive_of_ten() {
+    let mut cluster = Cluster::start(
+        5,
+        ClusterOptions {
+            node_count: 10,
+            ..create_options()
+        },
+    );
+    write_files(&mut cluster, &[3 << 20]);
+    remove_file(&mut cluster, 3 << 20);
+    (0..10).for_each(|node| cluster.cut_power(node));
+    cluster.hosts[4].drives[1] = cluster.create_drive(4, 1);
+    for node in (0..10).chain(0..10) {
+        cluster.start_node(node);
+        cluster.run_for(Duration::from_secs(2));
+    }
+    cluster.run_on_admin(Auditor::wait_until_repaired);
+    assert_eq!(get_report(&mut cluster).trash.released_segment_count, 0);
+    restore_name(&mut cluster, None).unwrap();
+    verify_files(&mut cluster, &[3 << 20]);
+}

@@ -42,8 +42,12 @@ impl Replica {
             .min(self.context.store.capacity_bytes / 64)
     }
 
+    /// A snapshot adds two seeks to each flush of the log. So the thresholds differ by up to a quarter,
+    /// and a majority rarely writes snapshots at the same time.
     fn get_threshold_bytes(&self, log: &ReplicaLog) -> u64 {
-        (self.get_base_threshold_bytes()).max(log.get_snapshot_bytes() / SNAPSHOT_AMPLIFICATION)
+        let min_bytes = (self.get_base_threshold_bytes())
+            .max(log.get_snapshot_bytes() / SNAPSHOT_AMPLIFICATION);
+        min_bytes + self.member.replica % (min_bytes / 4 + 1)
     }
 
     /// A leader refuses commands while its log exceeds this size.

@@ -323,3 +323,26 @@ async fn replicas_return_without_a_restart_when_their_drives_work_again() {
         cluster.verify_voters(GROUP, &[0, 1, 2, 3, 4]).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn no_majority_writes_its_snapshots_after_the_same_entry() {
+    let geometry = DeviceGeometry {
+        zone_size_bytes: 1 << 20,
+        ..SMALL_DRIVE
+    };
+    let mut cluster = Cluster::start_with_geometry(1, 5, geometry).await;
+    let mut snapshot_indexes = Vec::new();
+    for index in 0..10_000 {
+        cluster.write_keys(GROUP, 0..1).await;
+        let has_snapshot =
+            |&node: &usize| cluster.get_status(node, GROUP).unwrap().snapshot_bytes > 0;
+        snapshot_indexes.resize((0..5).filter(has_snapshot).count(), index);
+    }
+    assert_eq!(snapshot_indexes.len(), 5);
+    assert!(
+        snapshot_indexes
+            .windows(3)
+            .all(|indexes| indexes[2] - indexes[0] > 10),
+        "{snapshot_indexes:?}"
+    );
+}

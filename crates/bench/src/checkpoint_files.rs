@@ -178,6 +178,7 @@ impl FilePart {
         start: Instant,
     ) -> io::Result<[f64; 4]> {
         let get_seconds = || start.elapsed().as_secs_f64();
+        let t0 = get_seconds();
         let mut file = (File::options().write(true))
             .create(true)
             .truncate(false)
@@ -193,6 +194,7 @@ impl FilePart {
         if !self.is_shared {
             rename_temporary(&self.spec.path)?;
         }
+        if std::env::var("X_TRACE").is_ok() { let l = format!("XT {} {t0:.4} {create_seconds:.4} {write_seconds:.4} {fsync_seconds:.4} {:.4}\n", self.spec.path.display(), get_seconds()); eprint!("{l}"); }
         Ok([create_seconds, write_seconds, fsync_seconds, get_seconds()])
     }
 

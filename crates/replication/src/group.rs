@@ -17,6 +17,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use crate::config::MIN_REPORTED_STALL_DURATION;
+use crate::proposals::ProposalQueue;
 use crate::replica::{Replica, convert_raft_error};
 use crate::state_machine::{ErasedState, RaftAdapter, StateMachine};
 use crate::types::{EncodedCommand, Member, Raft};
@@ -123,6 +124,7 @@ pub struct Group<S> {
     replica: Arc<Replica>,
     raft: Raft,
     adapter: RaftAdapter,
+    proposals: ProposalQueue,
     state_type: PhantomData<S>,
 }
 
@@ -175,22 +177,18 @@ impl<S: StateMachine> Group<S> {
             });
         }
         let min_charge_bytes = context.store.in_flight_limit_bytes / MAX_PROPOSAL_COUNT;
-        let written = self.run_as_leader(|_| async {
+        let written = self.run_as_leader(|term| async move {
             let _permit = context
                 .proposal_bytes
                 .acquire_many(size_bytes.max(min_charge_bytes) as u32)
                 .await
                 .map_err(convert_raft_error)?;
             self.replica.check_command_space(size_bytes)?;
-            let result = self.raft.client_write(EncodedCommand(command.into())).await;
-            result.map_err(|_| self.replica.create_not_leader_error())
+            let command = EncodedCommand(command.into());
+            let response = self.proposals.commit_command(term, command).await;
+            response.ok_or_else(|| self.replica.create_not_leader_error())
         });
-        let response = written
-            .await?
-            .data
-            .value
-            .into_inner()
-            .and_then(|response| response.downcast().ok());
+        let response = written.await?.downcast();
         Ok(*response.expect("a command yields the response type of its state machine"))
     }
 
@@ -344,6 +342,7 @@ impl<S: StateMachine> GroupRegistry for GroupSet<S> {
 
     fn add_group(&self, replica: Arc<Replica>, raft: Raft, adapter: RaftAdapter) {
         let group = Arc::new(Group {
+            proposals: ProposalQueue::new(raft.clone(), replica.leadership.subscribe()),
             replica,
             raft,
             adapter,

@@ -15,6 +15,7 @@ mod host;
 mod lost_state;
 mod messages;
 mod network;
+mod proposals;
 mod recovery;
 mod replacement;
 mod replica;

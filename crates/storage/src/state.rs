@@ -216,13 +216,14 @@ impl DriveState {
     }
 
     /// While bulk appends are queued, a prefetch is due only shortly before its reader needs it.
-    pub fn has_due_job(&self, class: IoClass, now: Instant) -> bool {
+    pub fn has_due_job(&self, class: IoClass, now: Instant, hold: bool) -> bool {
+        if hold && matches!(class, IoClass::Clean | IoClass::Scrub) { return false; }
         self.queues[class as usize]
             .front()
             .is_some_and(|job| match job {
                 Job::Read(read) => {
                     read.deadline <= now + READ_DEADLINE_MARGIN
-                        || self.queues[IoClass::Bulk as usize].is_empty()
+                        || !hold && self.queues[IoClass::Bulk as usize].is_empty()
                 }
                 Job::Mutation(_) => true,
             })

@@ -66,6 +66,8 @@ impl Worker {
     }
 
     pub async fn run(mut self) {
+        let hold_time = Duration::from_millis(std::env::var("X_HOLD").map_or(0, |v| v.parse().unwrap()));
+        let mut hold_end = Instant::now();
         loop {
             self.health.run_due_checks().await;
             if self.shared.is_failed() {
@@ -79,12 +81,13 @@ impl Worker {
             let decision = {
                 let state = self.shared.state.lock();
                 self.scheduler
-                    .choose_class(|class| state.has_due_job(class, start), start)
+                    .choose_class(|class| state.has_due_job(class, start, start < hold_end), start)
             };
             let shared = self.shared.clone();
             let job_queued = shared.job_queued.notified();
             match decision {
                 Decision::Idle(_) if self.health.is_check_due() => {}
+                Decision::Idle(_) if start < hold_end => drop(timeout_at(hold_end, job_queued).await),
                 Decision::Idle(None) => {
                     let is_slow = shared.state.lock().load.is_slow();
                     let interval = if is_slow {
@@ -101,6 +104,7 @@ impl Worker {
                     shared.state.lock().load.start_batch(start);
                     let direction = self.execute_batch(class, start).await;
                     let now = Instant::now();
+                    if class == IoClass::Bulk { hold_end = now + hold_time; }
                     self.scheduler.charge_class(class, start, now - start);
                     let load = &mut self.shared.state.lock().load;
                     load.record_batch(class, direction, now - start, now);

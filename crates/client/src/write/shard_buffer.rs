@@ -239,7 +239,8 @@ impl ShardBuffer {
         for inode in state.dirty_inodes.iter().copied().collect::<Vec<_>>() {
             let file = state.get_file(inode);
             file.reference_count += 1;
-            if file.begin_commit(inode, &mut updates, &mut leases, &mut extent_allowance) {
+            static D: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("X_DEFER").is_ok());
+            if !(*D && *self.context.stalled_write_count.borrow() == 0 && file.is_flush_incomplete()) && file.begin_commit(inode, &mut updates, &mut leases, &mut extent_allowance) {
                 inodes.push(inode);
             } else {
                 state.release_file(inode);

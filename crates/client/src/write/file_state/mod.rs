@@ -63,6 +63,7 @@ pub(super) struct FileState {
     pub(super) burst_bytes: usize,
     /// A flush waits for every chunk below this sequence number.
     flush_sequence: u64,
+    oldest_flush_sequence: u64,
     /// The number of leading chunks whose commit is in flight.
     committing_count: usize,
     end_offset: u64,
@@ -250,6 +251,7 @@ impl FileState {
     pub(super) fn begin_flush(&mut self) -> u64 {
         self.close_tail();
         self.flush_sequence = self.first_sequence + self.chunks.len() as u64;
+        if self.oldest_flush_sequence <= self.first_sequence { self.oldest_flush_sequence = self.flush_sequence; }
         self.flush_sequence
     }
 
@@ -349,6 +351,10 @@ impl FileState {
         }
         self.committing_count = chunk_count;
         chunk_count > 0
+    }
+
+    pub(super) fn is_flush_incomplete(&self) -> bool {
+        self.oldest_flush_sequence > self.first_sequence + self.list_durable_chunks().count() as u64
     }
 
     fn list_durable_chunks(&self) -> impl Iterator<Item = (&Chunk, &WrittenPiece)> {

@@ -142,6 +142,23 @@ impl Node {
         let drives = Arc::new(drives);
         storage.register_routes(&mut router);
         admin::register_emulator_routes(drives.clone(), &mut router);
+        let (aggregator, client) = (
+            Arc::new(std::sync::OnceLock::new()),
+            cluster.client().clone(),
+        );
+        router.add_with_payload(
+            move |request: shinglefs_protocol::grant::AggregateFlush, data| {
+                let (aggregator, client) = (aggregator.clone(), client.clone());
+                async move {
+                    let aggregator =
+                        aggregator.get_or_init(|| shinglefs_segment::FlushAggregator::new(client));
+                    Ok((
+                        aggregator.write_flush(request.shard, data).await?,
+                        Vec::new(),
+                    ))
+                }
+            },
+        );
         let has_map = Arc::new(AtomicBool::new(false));
         router.add_precondition({
             let has_map = has_map.clone();

@@ -81,6 +81,16 @@ pub struct ReserveSpace {
     pub min_column_count: usize,
 }
 
+/// Asks a node to write the payload together with the flushes of other mounts.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AggregateFlush {
+    pub shard: ShardId,
+}
+
+crate::define_requests! {
+    520: AggregateFlush => Vec<(crate::segment::Extent, crate::segment::SegmentLease)>, Client, Bulk;
+}
+
 define_queries! {
     500: GrantStripe => GrantedStripe, Client, |request| request.shard;
     501: ReportGrants => (), Client, |request| request.shard;

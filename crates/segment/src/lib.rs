@@ -5,6 +5,7 @@
 //! - A granted stripe is appended at once and with one content, or is reported as failed (I6).
 //! - A read returns only bytes that passed their writer's hash (I9).
 
+mod aggregator;
 mod append;
 mod drive_caller;
 mod drive_delays;
@@ -14,6 +15,7 @@ mod reader;
 mod writer;
 mod written;
 
+pub use aggregator::FlushAggregator;
 pub use grants::Reservation;
 pub use reader::SegmentReader;
 pub use writer::SegmentWriter;

@@ -43,6 +43,8 @@ pub struct SegmentWriter(Arc<Inner>);
 
 struct Inner {
     sessions: Sessions,
+    /// Whether staged flushes go to a [`crate::FlushAggregator`].
+    is_aggregated: bool,
     max_stripe_bytes: usize,
     hedge_budget: HedgeBudget,
     /// The moving average of the appends that were not hedged. Busy drives differ by about as much.
@@ -56,6 +58,7 @@ type StreamEntry = (Arc<GrantClient>, Arc<Semaphore>);
 impl SegmentWriter {
     pub fn new(sessions: Sessions) -> Self {
         Self(Arc::new(Inner {
+            is_aggregated: sessions.is_mount() && std::env::var_os("SHINGLEFS_AGGREGATE").is_some(),
             max_stripe_bytes: sessions
                 .cluster()
                 .get_map()
@@ -88,7 +91,14 @@ impl SegmentWriter {
             start_time: Instant::now(),
         };
         let first_copy = NextCopy::First(send_permit.expect("the semaphore is never closed"));
-        let written = write.write_buffers(pieces.clone(), first_copy, 0).await?;
+        let aggregated = match stream == Stream::Staging && self.0.is_aggregated {
+            true => crate::aggregator::send_flush(&self.0.sessions, shard, pieces.clone()).await,
+            false => None,
+        };
+        let written = match aggregated {
+            Some(written) => written,
+            None => write.write_buffers(pieces.clone(), first_copy, 0).await?,
+        };
         let mut offset = 0;
         let slice_next = |piece: &Bytes| {
             let start = offset;

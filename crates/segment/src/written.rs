@@ -12,8 +12,11 @@ use crate::grants::StripeGuard;
 #[derive(Default)]
 pub struct WrittenPiece {
     /// Each extent's `file_offset` is relative to the start of the piece.
-    fragments: Vec<(Extent, Arc<StripeGuard>)>,
+    fragments: Vec<(Extent, Holding)>,
 }
+
+/// An aggregator keeps the guard itself.
+type Holding = (SegmentLease, Option<Arc<StripeGuard>>);
 
 impl WrittenPiece {
     pub(crate) fn from_stripe(stripe: StripeGuard, length_bytes: usize) -> Self {
@@ -24,7 +27,15 @@ impl WrittenPiece {
             stripe_offset: 0,
         };
         Self {
-            fragments: vec![(extent, Arc::new(stripe))],
+            fragments: vec![(extent, (stripe.get_lease(), Some(Arc::new(stripe))))],
+        }
+    }
+
+    pub(crate) fn from_location(location: impl Iterator<Item = (Extent, SegmentLease)>) -> Self {
+        Self {
+            fragments: location
+                .map(|(extent, lease)| (extent, (lease, None)))
+                .collect(),
         }
     }
 
@@ -46,7 +57,7 @@ impl WrittenPiece {
     }
 
     pub(crate) fn slice(&self, range: Range<u64>) -> Self {
-        let clip = |(extent, stripe): &(Extent, Arc<StripeGuard>)| {
+        let clip = |(extent, stripe): &(Extent, Holding)| {
             let extent = extent.clip_to_range(range.clone())?;
             Some((
                 Extent {
@@ -73,13 +84,13 @@ impl WrittenPiece {
     }
 
     pub fn list_leases(&self) -> impl Iterator<Item = SegmentLease> {
-        self.fragments.iter().map(|(_, stripe)| stripe.get_lease())
+        self.fragments.iter().map(|(_, stripe)| stripe.0)
     }
 
     /// Whether all leases belong to `session`, so that only `session` can commit the piece.
     pub fn is_leased_to(&self, session: SessionId) -> bool {
         self.fragments
             .iter()
-            .all(|(_, stripe)| stripe.session == session)
+            .all(|(_, stripe)| stripe.0.session == Some(session))
     }
 }

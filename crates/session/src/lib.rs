@@ -72,6 +72,10 @@ impl Sessions {
         &self.0.cluster
     }
 
+    pub fn is_mount(&self) -> bool {
+        self.0.mount_id != WORKER_MOUNT_ID
+    }
+
     pub fn leases(&self) -> &Leases {
         &self.0.leases
     }

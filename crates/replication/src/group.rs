@@ -342,7 +342,7 @@ impl<S: StateMachine> GroupRegistry for GroupSet<S> {
 
     fn add_group(&self, replica: Arc<Replica>, raft: Raft, adapter: RaftAdapter) {
         let group = Arc::new(Group {
-            proposals: ProposalQueue::new(raft.clone(), replica.leadership.subscribe()),
+            proposals: ProposalQueue::new(raft.clone()),
             replica,
             raft,
             adapter,

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use openraft::raft::WriteOption;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -35,9 +36,9 @@ pub(crate) struct ProposalQueue {
 }
 
 impl ProposalQueue {
-    pub fn new(raft: Raft, leadership: watch::Receiver<Option<u64>>) -> Self {
+    pub fn new(raft: Raft) -> Self {
         let (sender, receiver) = mpsc::unbounded_channel();
-        let task = tokio::spawn(commit_batches(raft, leadership, receiver));
+        let task = tokio::spawn(append_batches(raft, receiver));
         Self {
             sender,
             _task: AbortOnDropHandle::new(task),
@@ -57,26 +58,18 @@ impl ProposalQueue {
     }
 }
 
-async fn commit_batches(
-    raft: Raft,
-    mut leadership: watch::Receiver<Option<u64>>,
-    mut receiver: mpsc::UnboundedReceiver<Proposal>,
-) {
+async fn append_batches(raft: Raft, mut receiver: mpsc::UnboundedReceiver<Proposal>) {
     let gather = std::env::var("X_GATHER").is_ok();
+    let interval = Duration::from_millis(std::env::var("X_INTERVAL").map_or(2, |v| v.parse().unwrap()));
     let mut batch = Vec::new();
     while !batch.is_empty() || receiver.recv_many(&mut batch, usize::MAX).await > 0 {
-        let start_time = Instant::now();
-        let term = *leadership.borrow();
-        batch.retain(|proposal| Some(proposal.term) == term);
-        let batch_size = batch.len();
-        tokio::select! {
-            biased;
-            _ = commit_batch(&raft, std::mem::take(&mut batch)) => {}
-            _ = leadership.wait_for(|current| *current != term) => {}
-        }
-        tracing::trace!(batch_size, elapsed = ?start_time.elapsed(), "committed a batch");
+        let (start_time, batch_size) = (Instant::now(), batch.len());
+        let Some(commit) = append_batch(&raft, std::mem::take(&mut batch)).await else {
+            continue;
+        };
+        let is_committed = timeout(interval, commit).await.is_ok();
         let expected_size = batch_size + receiver.len();
-        if gather && start_time.elapsed() / GATHERING_DIVISOR >= MIN_GATHERING_TIME {
+        if gather && is_committed && start_time.elapsed() / GATHERING_DIVISOR >= MIN_GATHERING_TIME {
             let gather_proposals = async {
                 while batch.len() < expected_size
                     && receiver.recv_many(&mut batch, usize::MAX).await > 0
@@ -87,14 +80,18 @@ async fn commit_batches(
     }
 }
 
-/// Drops the replies of the proposals that fail.
-async fn commit_batch(raft: &Raft, batch: Vec<Proposal>) -> Option<()> {
-    let option = WriteOption::expect_leader(batch.first()?.term);
+/// Returns the task that answers the proposals. It drops the replies of those that fail.
+async fn append_batch(raft: &Raft, mut batch: Vec<Proposal>) -> Option<JoinHandle<Option<()>>> {
+    let term = batch.iter().map(|proposal| proposal.term).max()?;
+    batch.retain(|proposal| proposal.term == term);
     let commands = Vec::from_iter(batch.iter().map(|proposal| proposal.command.clone()));
-    let mut results = raft.client_write_many(commands, option).await.ok()?;
-    for proposal in batch {
-        let response = results.try_next().await.ok()??.ok()?.response;
-        let _ = proposal.reply.send(response.value.into_inner()?);
-    }
-    Some(())
+    let results = raft.client_write_many(commands, WriteOption::expect_leader(term));
+    let mut results = results.await.ok()?;
+    Some(tokio::spawn(async move {
+        for proposal in batch {
+            let response = results.try_next().await.ok()??.ok()?.response;
+            let _ = proposal.reply.send(response.value.into_inner()?);
+        }
+        Some(())
+    }))
 }

@@ -130,6 +130,7 @@ impl RpcClient {
                 relays.start_path_check(address);
             }
         };
+        let t0 = Instant::now();
         let reply = tokio::select! {
             biased;
             reply = exchange => reply,
@@ -138,6 +139,7 @@ impl RpcClient {
         if let (Some(relays), Err(Error::Unreachable { .. })) = (relays, &reply) {
             relays.start_path_check(address);
         }
+        tracing::trace!(target: "xr", "C {} {}", std::any::type_name::<R>().rsplit("::").next().unwrap(), t0.elapsed().as_micros());
         let (body, payload) = reply?;
         Ok((codec::decode(&body)?, payload))
     }

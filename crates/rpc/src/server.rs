@@ -181,8 +181,10 @@ impl Dispatcher<'_> {
         Ok((route.handler)(&body, payload).map(|handler| {
             let responses = self.responses.clone();
             let budget = self.budgets.responses.clone();
+            let (t0, name) = (std::time::Instant::now(), route.request_name);
             let respond = async move {
                 let result = handler.await;
+ tracing::trace!(target: "xr", "S {} {}", name.rsplit("::").next().unwrap(), t0.elapsed().as_micros());
                 let frame =
                     result.unwrap_or_else(|error| Frame::encode_error(header.method, &error));
                 let admitted = budget.admit_response(&frame.header, reservation);

@@ -108,7 +108,7 @@ pub(crate) async fn append_stripe(
             next = appends.next() => match next {
                 None => {
                     tracing::trace!(?address, elapsed = ?start_time.elapsed(), "appended a stripe");
-                    guard.report_durable();
+                    guard.report_durable(start_time.elapsed());
                     return Some(guard);
                 }
                 Some((drive, Ok(_))) => {

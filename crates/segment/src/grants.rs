@@ -12,10 +12,13 @@ use shinglefs_protocol::{DriveId, Error, FileError, Result, SessionId, ShardId};
 use shinglefs_session::Sessions;
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout_at};
 
 /// An event that no other writer waits for is delayed this long, to travel with the next request.
 const REPORT_DELAY: Duration = Duration::from_millis(50);
+/// A stripe that waited for a backlog leaves about half as long a one. Half of that is left for its
+/// report, and half for the next stripe to arrive.
+const DURABLE_DELAY_DIVISOR: u32 = 4;
 /// The pause after a refusal that the leader did not delay itself.
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
@@ -26,16 +29,25 @@ pub(crate) struct GrantClient {
     /// Guards are also dropped on threads outside the runtime.
     runtime: Handle,
     state: Mutex<State>,
-    urgent_event_added: Notify,
+    report_time_changed: Notify,
 }
 
 #[derive(Default)]
 struct State {
     events: Vec<(GrantId, GrantEvent)>,
+    /// When `events` must be sent.
+    report_time: Option<Instant>,
     is_reporting: bool,
     reservation: Option<GrantId>,
     /// When the latest request failed with `NoSpace`.
     no_space_time: Option<Instant>,
+}
+
+impl State {
+    fn take_events(&mut self) -> Vec<(GrantId, GrantEvent)> {
+        self.report_time = None;
+        std::mem::take(&mut self.events)
+    }
 }
 
 /// A granted stripe. Its segment stays open for commits while this exists.
@@ -64,7 +76,7 @@ impl GrantClient {
             stream,
             runtime: Handle::current(),
             state: Mutex::default(),
-            urgent_event_added: Notify::new(),
+            report_time_changed: Notify::new(),
         })
     }
 
@@ -102,7 +114,7 @@ impl GrantClient {
                 wait_duration: start_time.elapsed(),
                 lagging_drives: lagging_drives.clone(),
                 reservation: { self.state.lock().reservation },
-                events: { std::mem::take(&mut self.state.lock().events) },
+                events: { self.state.lock().take_events() },
             };
             let error = match self.sessions.cluster().call_shard(&request).await {
                 Ok(stripe) => {
@@ -160,17 +172,13 @@ impl GrantClient {
         Ok(reservation)
     }
 
-    fn add_event(self: &Arc<Self>, id: GrantId, event: GrantEvent) {
-        let is_urgent = match event {
-            // Staged stripes are too short to fill a drive's queue.
-            GrantEvent::Durable => self.stream != Stream::Staging,
-            GrantEvent::Released => false,
-            GrantEvent::Failed(_) => true,
-        };
-        let mut state = self.state.lock();
+    /// The event travels with the next request for a stripe, or alone after `delay`.
+    fn add_event(self: &Arc<Self>, id: GrantId, event: GrantEvent, delay: Duration) {
+        let (mut state, deadline) = (self.state.lock(), Instant::now() + delay);
         state.events.push((id, event));
-        if is_urgent {
-            self.urgent_event_added.notify_one();
+        if state.report_time.is_none_or(|time| deadline < time) {
+            state.report_time = Some(deadline);
+            self.report_time_changed.notify_one();
         }
         if !std::mem::replace(&mut state.is_reporting, true) {
             drop(state);
@@ -178,17 +186,23 @@ impl GrantClient {
         }
     }
 
-    async fn report_events(self: Arc<Self>) {
+    /// Returns `None` if no event remains.
+    async fn wait_for_due_events(&self) -> Option<Vec<(GrantId, GrantEvent)>> {
         loop {
-            let _ = timeout(REPORT_DELAY, self.urgent_event_added.notified()).await;
-            let events = {
+            let report_time = {
                 let mut state = self.state.lock();
-                state.is_reporting = !state.events.is_empty();
-                std::mem::take(&mut state.events)
+                state.is_reporting = state.report_time.is_some();
+                if state.report_time? <= Instant::now() {
+                    return Some(state.take_events());
+                }
+                state.report_time?
             };
-            if events.is_empty() {
-                return;
-            }
+            let _ = timeout_at(report_time, self.report_time_changed.notified()).await;
+        }
+    }
+
+    async fn report_events(self: Arc<Self>) {
+        while let Some(events) = self.wait_for_due_events().await {
             let request = ReportGrants {
                 shard: self.shard,
                 stream: self.stream,
@@ -210,9 +224,14 @@ impl StripeGuard {
         }
     }
 
-    pub(crate) fn report_durable(&mut self) {
+    pub(crate) fn report_durable(&mut self, append_duration: Duration) {
         self.final_event = GrantEvent::Released;
-        self.client.add_event(self.id, GrantEvent::Durable);
+        let delay = match self.client.stream {
+            // Staged stripes are too short to fill a drive's queue.
+            Stream::Staging => REPORT_DELAY,
+            _ => REPORT_DELAY.min(append_duration / DURABLE_DELAY_DIVISOR),
+        };
+        self.client.add_event(self.id, GrantEvent::Durable, delay);
     }
 
     pub(crate) fn report_failure(mut self, drive: DriveId, error: Error) {
@@ -222,12 +241,13 @@ impl StripeGuard {
 
 impl Drop for StripeGuard {
     fn drop(&mut self) {
-        self.client.add_event(self.id, self.final_event.clone());
+        let delay = REPORT_DELAY * u32::from(self.final_event == GrantEvent::Released);
+        (self.client).add_event(self.id, self.final_event.clone(), delay);
     }
 }
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        self.client.add_event(self.id, GrantEvent::Released);
+        self.client.add_event(self.id, GrantEvent::Released, REPORT_DELAY);
     }
 }

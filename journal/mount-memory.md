@@ -62,3 +62,5 @@ These runs are of a development build, at load averages of 70 to 280. The rows a
 `shinglefs bench checkpoint --profile hdd --checkpoints 3 --interval 3`, alternately before and after
 the first four changes: the medians were 1.06, 0.90 and 0.90 s before, and 0.92, 0.85 and 0.86 s
 after. Both had outliers above 2.5 s on the loaded machine.
+
+The mount also purges every 32 s while it has over 128 MiB. Without that, an idle mount kept 727 MiB after 512 writers and 8 readers; now it keeps 198 MiB. Its peak was 909 to 928 MiB in those two runs.

@@ -30,7 +30,7 @@ below about 0.05 s is noise.
 | | A mount, with a number of leases that follows its demand | Not built. Open zones and tails would still grow with the number of mounts |
 | Who writes a small flush | The mount, to its own staging segment (8881a29) | Three open zones for each mount and shard |
 | | The mount, to a granted stripe of a shared staging segment (ade7e29) | Chosen. Drives batch the stripes of all mounts into one flush |
-| | A node that aggregates flushes into 8+2 stripes | Not built. It could avoid the conversion, and needs a second data path |
+| | A node that aggregates flushes into 8+2 stripes | [No faster](burst-latency.md#an-aggregator-of-small-flushes), with a second data path |
 | Who places | The map leader chooses drives (8881a29) | One more round trip, and no allocation during its election |
 | | The shard's leader chooses nodes, and each node its drive (ade7e29) | Chosen. Only the node has the current load and zone counts |
 

@@ -73,7 +73,10 @@ impl Mount {
             class: IoClass::Read,
             slack: Duration::ZERO,
         };
-        (cluster.call_drive(drive, &read, Vec::new(), DRIVE_TIMEOUT)).await?;
+        while let Err(error) = (cluster.call_drive(drive, &read, Vec::new(), DRIVE_TIMEOUT)).await {
+            ensure!(error.is_transient(), error);
+            sleep(APPEND_DURATION).await;
+        }
         Ok(self)
     }
 

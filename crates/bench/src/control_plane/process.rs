@@ -25,7 +25,7 @@ use super::node::{NodeContext, SyntheticNode, TaskTimes};
 use crate::load::{Connector, ProcessUsage};
 
 pub const CREDENTIALS_NAME: &str = "credentials.pem";
-const CONNECT_CONCURRENCY: usize = 64;
+const CONNECT_CONCURRENCY: usize = 8;
 
 /// The first line of a process's input.
 #[derive(Clone, Debug, Serialize, Deserialize)]

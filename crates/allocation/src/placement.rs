@@ -141,22 +141,26 @@ impl Placer {
         let is_overdue = request.wait_duration
             >= LAST_RESORT_DELAY.min(self.usage.space_timeout.unwrap_or(Duration::MAX));
         let reduced_width = self.nodes.get_min_width(PARITY_COLUMN_COUNT);
+        // Copies avoid nodes at the price of a column only if all live data would fit that way.
+        let narrow_share = unavoided_count.saturating_sub(PARITY_COLUMN_COUNT) as f64
+            / (self.nodes.full_width - PARITY_COLUMN_COUNT) as f64
+            * self.nodes.full_width as f64
+            / (self.nodes.drives.len() + self.nodes.absent_node_count) as f64;
+        let needs_avoided_nodes = matches!(stream, Stream::Survivor(_))
+            && unavoided_count < max_width
+            && self.usage.live_bytes as f64 > narrow_share * self.usage.capacity_bytes as f64;
         let min_width = match (stream, request.purpose) {
             (_, Purpose::Throughput) => unavoided_count.max(reduced_width),
-            // If every copy were narrow, the live data might no longer fit.
-            (Stream::Survivor(_), Purpose::Space) if unavoided_count < max_width => max_width,
+            (Stream::Survivor(_), Purpose::Space) if needs_avoided_nodes => max_width,
             (Stream::Survivor(_), _) => reduced_width.min(request.accepted_column_count),
             _ if is_overdue => reduced_width,
             _ => self.nodes.get_min_width(avoided_count),
         };
-        let required_count = match stream {
-            Stream::Survivor(_) => max_width,
-            _ => min_width.min(max_width),
-        };
+        let min_width = min_width.clamp(MIN_COLUMN_COUNT, max_width);
         (
-            min_width.clamp(MIN_COLUMN_COUNT, max_width),
+            min_width,
             request.purpose == Purpose::LastResort
-                && (is_overdue || unavoided_count < required_count),
+                && (is_overdue || needs_avoided_nodes || unavoided_count < min_width),
         )
     }
 

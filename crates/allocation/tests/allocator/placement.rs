@@ -167,6 +167,12 @@ fn width_narrows_for_down_or_slow_nodes_but_not_for_full_ones() {
     assert!(drives.len() == 9 && !drives.contains(&0));
     assert_eq!(
         model.allocate_segment(Stream::Survivor(0)).unwrap().len(),
+        9
+    );
+    model.shard.live_bytes = model.advance_time(TICK).capacity_bytes / 10 * 9;
+    model.advance_time(TICK);
+    assert_eq!(
+        model.allocate_segment(Stream::Survivor(0)).unwrap().len(),
         10
     );
 

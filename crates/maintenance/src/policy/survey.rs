@@ -191,7 +191,7 @@ impl Candidates {
             if segment.stream == Stream::Staging {
                 self.staging.push_back(id);
             } else if destination_column_count == Some(MAX_COLUMN_COUNT)
-                && !input.is_space_scarce
+                && !(input.is_space_scarce || input.has_faulty_node)
                 && age_seconds >= MIN_WIDENING_AGE.as_secs()
             {
                 self.narrow.push_back(id);
@@ -210,10 +210,8 @@ impl Candidates {
         let written_fraction = f64::from(segment.committed_block_count)
             / f64::from(topology.parameters.column_block_count());
         // Bulk data dies in large pieces, so its garbage says as little about the rest as a tail does.
-        let is_sparse = match segment.stream {
-            Stream::Bulk(_) => utilization <= MAX_TAIL_VICTIM_WRITTEN_FRACTION,
-            _ => written_fraction <= MAX_TAIL_VICTIM_WRITTEN_FRACTION,
-        };
+        let is_sparse = matches!(segment.stream, Stream::Bulk(_))
+            && utilization <= MAX_TAIL_VICTIM_WRITTEN_FRACTION;
         let is_faulty = || {
             segment
                 .layout
@@ -228,7 +226,8 @@ impl Candidates {
             input.shard_written_bytes,
             input.cluster_written_bytes,
         );
-        let is_urgent = input.is_space_scarce && is_closed && (is_sparse || input.has_faulty_node);
+        let is_urgent = is_sealed && written_fraction <= MAX_TAIL_VICTIM_WRITTEN_FRACTION
+            || input.is_space_scarce && is_closed && (is_sparse || input.has_faulty_node);
         let entry = match is_urgent {
             true => (score_urgent_victim(utilization), id),
             false => (score_victim(utilization, age), id),

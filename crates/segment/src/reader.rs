@@ -74,6 +74,10 @@ impl ColumnRange {
     ) -> bool {
         match delay.max(Delay::Queued(deadline.elapsed())) {
             Delay::Unavailable => true,
+            // Of two drives that count as slow, one may have recovered.
+            Delay::Slow if deadline.elapsed() >= MIN_HEDGE_DELAY => {
+                estimate_alternative() <= Delay::Slow
+            }
             Delay::Slow => estimate_alternative() < Delay::Slow,
             Delay::Queued(lateness) => {
                 self.class == IoClass::Read

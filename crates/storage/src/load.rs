@@ -59,6 +59,7 @@ pub(crate) struct LoadMeter {
     /// The average time per cell of whole batches, which shows slow flushes and slow small
     /// commands. Indexed by [`Direction`], so that cached reads cannot hide slow writes.
     cell_seconds: [f64; 2],
+    last_read_time: Instant,
     batch_start_time: Option<Instant>,
     /// The size of the current batch, in which every command counts as at least `SEEK_CELL_COUNT`.
     batch_cell_count: f64,
@@ -74,6 +75,7 @@ impl LoadMeter {
             recent_times: [DecayingTime::new(now); 2],
             seconds_per_byte: 0.0,
             cell_seconds: [INITIAL_CELL_SECONDS; 2],
+            last_read_time: now,
             batch_start_time: None,
             batch_cell_count: 0.0,
             cell_bytes: cell_bytes as f64,
@@ -165,6 +167,16 @@ impl LoadMeter {
             };
             let cost = &mut self.cell_seconds[direction as usize];
             *cost = update_cost(*cost, drive_time, cell_count + flush_cell_count);
+            // An avoided drive gets no reads, and no probes while it receives moved columns.
+            match direction {
+                Direction::Read => self.last_read_time = now,
+                Direction::Write
+                    if (now - self.last_read_time).as_secs_f64() > LOAD_WINDOW_SECONDS =>
+                {
+                    self.cell_seconds[1] = self.cell_seconds[1].min(self.cell_seconds[0]);
+                }
+                Direction::Write => {}
+            }
         }
         if is_repair(class) {
             self.repair_time += drive_time;

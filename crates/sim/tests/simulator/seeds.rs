@@ -39,3 +39,11 @@ fn no_call_stalls_beside_slow_nodes_while_space_is_ample() {
     let outcome = run_liveness_seed(3, None);
     assert!(outcome.event_counts["call of 0 s"] > 5000);
 }
+
+#[test]
+fn no_call_stalls_beside_slow_nodes_while_the_cleaner_runs() {
+    for seed in [5, 33, 45] {
+        let outcome = run_liveness_seed(seed, None);
+        assert!(outcome.event_counts["RelocateExtents"] > 10, "seed {seed}");
+    }
+}

@@ -26,7 +26,9 @@ Times are from the scale model, as in [stripe-grants.md](stripe-grants.md).
 The threshold for generations rose from 12 to 64 free segments for each shard, and sparse bulk segments became tail victims, while the cause of the
 64-zone times was unknown. Neither cured them, and neither has been measured by itself since.
 
-## Open
+## What remained
+
+[stranded-zones.md](stranded-zones.md) has the solutions.
 
 Two nodes that fail again and again exhaust the writable segments of `model-small`: the first two faults gave 1.2 and 1.3 s, the next three 3, 50 and 67 s.
 On 20 nodes a quarter of the segments then need urgent repair, which goes before writers. The model's drives are so small that it fills their empty zones within seconds.

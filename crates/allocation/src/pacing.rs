@@ -7,14 +7,16 @@ use shinglefs_protocol::grant::GrantStripe;
 
 use crate::placement::Placer;
 
-/// A mount waits for four stripes at once, so this delay leaves it about the rate of one drive.
+/// A paced writer keeps at least this share of the rate of one drive.
+const MIN_DRIVE_SHARE: f64 = 0.5;
+/// Bounds what pacing adds to a flush.
 const MAX_STRIPE_DELAY: Duration = Duration::from_secs(1);
 
 /// A burst of n segments leaves the last n writable ones to others, up to the lower watermark. The
 /// delay of its requests rises with the share of them that is missing.
 pub(crate) fn compute_delay(request: &GrantStripe, placer: &Placer) -> Duration {
     let (usage, parameters) = (&placer.usage, placer.map.parameters);
-    let kept_count = (request.burst_bytes / parameters.max_segment_payload_bytes())
+    let kept_count = (request.burst.sent_bytes / parameters.max_segment_payload_bytes())
         .min(usage.target_writable_segment_count.div_ceil(2));
     if usage.writable_segment_count >= kept_count
         || request.stream.allocation_class() != AllocationClass::Foreground
@@ -24,7 +26,7 @@ pub(crate) fn compute_delay(request: &GrantStripe, placer: &Placer) -> Duration 
         return Duration::ZERO;
     }
     let missing_fraction = 1.0 - usage.writable_segment_count as f64 / kept_count as f64;
-    let stripe_fraction =
-        request.length_bytes as f64 / parameters.max_stripe_payload_bytes() as f64;
-    MAX_STRIPE_DELAY.mul_f64(missing_fraction * stripe_fraction.min(1.0))
+    let seconds =
+        request.burst.unsent_bytes as f64 * usage.median_seconds_per_byte / MIN_DRIVE_SHARE;
+    Duration::from_secs_f64(missing_fraction * seconds.min(MAX_STRIPE_DELAY.as_secs_f64()))
 }

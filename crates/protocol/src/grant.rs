@@ -26,8 +26,7 @@ pub struct GrantStripe {
     pub session: SessionId,
     pub id: GrantId,
     pub length_bytes: u64,
-    /// What the writer has sent to this stream, on any shard, since its last pause.
-    pub burst_bytes: u64,
+    pub burst: BurstSize,
     /// How long earlier requests for this stripe have waited.
     pub wait_duration: Duration,
     /// Set for a hedge.
@@ -36,6 +35,14 @@ pub struct GrantStripe {
     pub reservation: Option<GrantId>,
     /// Saves a [`ReportGrants`].
     pub events: Vec<(GrantId, GrantEvent)>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct BurstSize {
+    /// What the writer has sent to the stream, on any shard, since its last pause.
+    pub sent_bytes: u64,
+    /// Its stripes that wait for this shard at the same time, this one included.
+    pub unsent_bytes: u64,
 }
 
 /// The drives that delay the first copy of a stripe.

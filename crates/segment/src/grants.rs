@@ -6,7 +6,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use shinglefs_protocol::activity::WaitCause;
 use shinglefs_protocol::grant::{
-    GrantEvent, GrantId, GrantStripe, GrantedStripe, Lag, ReportGrants, ReserveSpace,
+    BurstSize, GrantEvent, GrantId, GrantStripe, GrantedStripe, Lag, ReportGrants, ReserveSpace,
 };
 use shinglefs_protocol::segment::{SegmentLease, Stream};
 use shinglefs_protocol::{DriveId, Error, FileError, Result, SessionId, ShardId};
@@ -107,7 +107,7 @@ impl GrantClient {
     pub(crate) async fn request_stripe(
         self: &Arc<Self>,
         length_bytes: usize,
-        burst_bytes: u64,
+        burst: BurstSize,
         lag: Option<Lag>,
         start_time: Instant,
         is_abandoned: impl Fn() -> bool,
@@ -123,7 +123,7 @@ impl GrantClient {
                 session,
                 id,
                 length_bytes: length_bytes as u64,
-                burst_bytes,
+                burst,
                 wait_duration: start_time.elapsed(),
                 lag: lag.clone(),
                 reservation: { self.state.lock().reservation },

@@ -12,7 +12,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use shinglefs_protocol::cluster::ClusterParameters;
 use shinglefs_protocol::drive::IoClass;
-use shinglefs_protocol::grant::Lag;
+use shinglefs_protocol::grant::{BurstSize, Lag};
 use shinglefs_protocol::segment::Stream;
 use shinglefs_protocol::{Result, ShardId};
 use shinglefs_session::Sessions;
@@ -98,7 +98,10 @@ impl SegmentWriter {
         let queue_time = Instant::now();
         let (length_bytes, parameters) = (count_bytes(&pieces), self.0.parameters);
         let permit_count = length_bytes.min(parameters.max_stripe_payload_bytes());
-        let send_permit = send_permits.acquire_many_owned(permit_count as u32).await;
+        let send_permit = send_permits
+            .clone()
+            .acquire_many_owned(permit_count as u32)
+            .await;
         grants.check_space_since(queue_time)?;
         let meter = self.0.bursts.lock().entry(stream).or_default().clone();
         let (burst, _burst_guard) =
@@ -112,7 +115,11 @@ impl SegmentWriter {
                 IoClass::Bulk if is_sustained => IoClass::Write,
                 _ => class,
             },
-            burst_bytes: burst.length_bytes,
+            burst: BurstSize {
+                sent_bytes: burst.length_bytes,
+                unsent_bytes: (MAX_UNSENT_STRIPE_COUNT * parameters.max_stripe_payload_bytes()
+                    - send_permits.available_permits()) as u64,
+            },
             start_time: Instant::now(),
         };
         let first_copy = NextCopy::First(send_permit.expect("the semaphore is never closed"));
@@ -175,7 +182,7 @@ struct Write<'a> {
     writer: &'a Inner,
     grants: &'a Arc<GrantClient>,
     class: IoClass,
-    burst_bytes: u64,
+    burst: BurstSize,
     start_time: Instant,
 }
 
@@ -283,7 +290,7 @@ impl<'a> Write<'a> {
     ) -> Result<(Append, usize)> {
         let Self {
             class,
-            burst_bytes,
+            burst,
             start_time,
             ..
         } = self;
@@ -298,13 +305,7 @@ impl<'a> Write<'a> {
         let task = tokio::spawn(async move {
             let is_abandoned = || capacity_sender.is_closed();
             let grant = grants
-                .request_stripe(
-                    count_bytes(&buffers),
-                    burst_bytes,
-                    lag,
-                    start_time,
-                    is_abandoned,
-                )
+                .request_stripe(count_bytes(&buffers), burst, lag, start_time, is_abandoned)
                 .await;
             let capacity_bytes =
                 (grant.as_ref().map(|guard| guard.stripe.capacity_bytes())).map_err(Clone::clone);

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use shinglefs_protocol::SessionId;
-use shinglefs_protocol::grant::{GrantEvent, GrantStripe};
+use shinglefs_protocol::grant::{BurstSize, GrantEvent, GrantStripe, Lag};
 
 use super::*;
 
@@ -75,9 +75,7 @@ fn hedge_avoids_the_lagging_drive_and_the_late_segment_continues_afterwards() {
     let (late_id, late) = model.grant_stripe(BULK, 0);
     let lagging_drive = late.layout.columns[0].drive;
     let request = GrantStripe {
-        lag: Some(shinglefs_protocol::grant::Lag::Unexplained(vec![
-            lagging_drive,
-        ])),
+        lag: Some(Lag::Unexplained(vec![lagging_drive])),
         ..model.build_request(BULK, 0)
     };
     assert!(
@@ -110,9 +108,15 @@ fn unwritten_stripe_of_a_dead_mount_diverts_other_writers_until_its_session_ends
 fn writer_without_a_pause_leaves_the_last_segments_to_a_burst() {
     let mut model = Model::new(20, 2, 1000, 5);
     model.shard.maintenance.reclaimable_zone_count = 1000;
+    for report in &mut model.reports {
+        report.seconds_per_byte = 5e-9;
+    }
     set_available_zones(&mut model, 0..40, 1);
     let request = GrantStripe {
-        burst_bytes: 10 * model.map.parameters.max_segment_payload_bytes(),
+        burst: BurstSize {
+            sent_bytes: 10 * model.map.parameters.max_segment_payload_bytes(),
+            unsent_bytes: 4 * model.map.parameters.max_stripe_payload_bytes() as u64,
+        },
         ..model.build_request(BULK, 0)
     };
     let paced = model.send_request(request);
@@ -193,9 +197,7 @@ fn hedge_gets_a_segment_however_many_have_stalled_on_its_lagging_drive() {
         model.advance_time(SECOND);
     }
     let request = GrantStripe {
-        lag: Some(shinglefs_protocol::grant::Lag::Unexplained(vec![
-            model.reports[0].drive,
-        ])),
+        lag: Some(Lag::Unexplained(vec![model.reports[0].drive])),
         ..model.build_request(BULK, 0)
     };
     assert!(!model.place_request(request).unwrap().contains(&0));

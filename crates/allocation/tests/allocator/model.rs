@@ -233,7 +233,7 @@ impl Model {
             session: SessionId(session),
             id: self.generate_id(),
             length_bytes: self.map.parameters.max_stripe_payload_bytes() as u64,
-            burst_bytes: 0,
+            burst: Default::default(),
             wait_duration: Duration::ZERO,
             lag: None,
             reservation: None,

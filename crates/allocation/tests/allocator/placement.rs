@@ -176,6 +176,7 @@ fn width_narrows_for_down_or_slow_nodes_but_not_for_full_ones() {
         10
     );
 
+    model.shard.live_bytes = 0;
     model.reports[0].empty_zone_count = 0;
     set_slow_drives(&mut model, 0);
     assert!(is_waiting(model.allocate_segment(BULK)));

@@ -108,7 +108,7 @@ impl Mount {
         let id = GrantId(rand::random());
         let stripe = loop {
             let request = GrantStripe {
-                burst_bytes: 0,
+                burst: Default::default(),
                 shard,
                 stream,
                 session: self.sessions.wait_for_session(shard).await,

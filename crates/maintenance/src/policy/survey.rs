@@ -412,7 +412,7 @@ mod tests {
         segments[4].stream = Stream::Bulk(Default::default());
         segments[4].committed_block_count = segments[1].committed_block_count;
         let survey = run_survey(&create_map(12), &segments, |_| {});
-        assert_eq!(list_victims(&survey).last(), Some(&3));
+        assert_eq!(list_victims(&survey), [3, 1, 4, 5, 2]);
         let survey = run_survey(&create_map(12), &segments, |input| {
             input.is_space_scarce = true
         });

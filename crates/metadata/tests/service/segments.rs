@@ -24,7 +24,7 @@ const SHARD: ShardId = ShardId::ROOT;
 
 async fn build_request(mount: &Mount, shard: ShardId, stream: Stream) -> GrantStripe {
     GrantStripe {
-        burst_bytes: 0,
+        burst: Default::default(),
         shard,
         stream,
         session: mount.sessions.wait_for_session(shard).await,

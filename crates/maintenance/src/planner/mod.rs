@@ -22,7 +22,9 @@ use shinglefs_protocol::{InodeId, MAX_COLUMN_COUNT, MAX_DATA_COLUMN_COUNT, NodeI
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::policy::cleaning::{MIN_SCORE_RATIO, compute_max_task_count, compute_task_count};
+use crate::policy::cleaning::{
+    MIN_SCORE_RATIO, MIN_URGENT_SCORE, compute_max_task_count, compute_task_count,
+};
 use crate::policy::rebalance::select_move;
 use crate::policy::repair::{ColumnFaults, Repair, select_repair};
 use crate::policy::survey::{Survey, SurveyBuilder, SurveyInput};
@@ -358,6 +360,10 @@ impl Planner {
             self.cluster.get_map().drives.len(),
             self.topology.writable_nodes.len(),
         );
+        // Beside readers a copy mostly waits for its busiest drive, so more copies free more.
+        let is_urgent = self.usage.is_below_lower_watermark()
+            || self.survey.report.best_victim_score >= MIN_URGENT_SCORE;
+        let max_copy_count = max_copy_count << u32::from(is_urgent);
         // Further destinations would be taken from the writable segments.
         let reserved_zones = self
             .usage

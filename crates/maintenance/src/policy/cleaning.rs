@@ -11,6 +11,8 @@ const MIN_GENERATIONAL_FREE_SEGMENT_COUNT: u64 = 64;
 const DRIVES_PER_TASK: usize = 20;
 /// A shard cleans a victim only if it scores at least this fraction of the cluster's best.
 pub const MIN_SCORE_RATIO: f64 = 0.7;
+/// Above any result of [`score_victim`].
+pub const MIN_URGENT_SCORE: f64 = 1e28;
 
 /// Returns the fraction of a victim's zones that a copy of its live bytes would occupy.
 ///
@@ -47,9 +49,9 @@ pub fn score_victim(utilization: f64, age: f64) -> f64 {
     age * (mean_utilization - utilization) / utilization
 }
 
-/// Returns the space that a victim frees per byte to copy, scaled above any [`score_victim`].
+/// Returns the space that a victim frees per byte to copy, scaled to at least [`MIN_URGENT_SCORE`].
 pub fn score_urgent_victim(utilization: f64) -> f64 {
-    1e30 * (1.0 - utilization) / utilization.max(1e-6)
+    MIN_URGENT_SCORE * (100.0 * (1.0 - utilization) / utilization.max(1e-6)).max(1.0)
 }
 
 /// Returns the survivor generation that receives the live data of a victim of `stream`.

@@ -170,15 +170,14 @@ impl Pool {
         }
         // Each further segment holds an unwritten tail, so only bursts get them from the last space.
         let usage = &context.placer.usage;
-        let min_writable_count = match self.stream {
-            Stream::Bulk(_) => 1,
-            Stream::Packed(_) | Stream::Staging => usage.target_writable_segment_count / 2,
-            Stream::Survivor(_) => u64::MAX,
+        let has_space = match self.stream {
+            Stream::Bulk(_) => !usage.is_reserve_low,
+            Stream::Packed(_) | Stream::Staging => {
+                usage.writable_segment_count > usage.target_writable_segment_count / 2
+            }
+            Stream::Survivor(_) => false,
         };
-        if waiting_row_count > 0
-            && !self.segments.is_saturated
-            && usage.writable_segment_count > min_writable_count
-        {
+        if waiting_row_count > 0 && !self.segments.is_saturated && has_space {
             let supply = self.segments.get_supply(Condition::Healthy, context);
             let needed_count = (waiting_row_count + supply.backlog).div_ceil(busy_backlog);
             self.segments.is_saturated = (supply.segment_count..needed_count).any(|_| {

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use shinglefs_protocol::cluster::{ClusterUsage, MoveDestination, NodeSpace, ShardReport};
+use shinglefs_protocol::drive::AllocationClass;
 use shinglefs_protocol::{DriveId, ShardId};
 
 use super::SpaceTracker;
@@ -34,7 +35,9 @@ pub(super) fn list_move_destinations(
     let turn = elapsed.as_secs() / TURN_DURATION.as_secs();
     let mut destinations = Vec::new();
     for (node, node_space) in &usage.nodes {
-        let is_stranded = has_deficit && u64::from(node_space.empty_zone_count) > max_usable_count;
+        let is_stranded = has_deficit
+            && usage.count_available_zones(*node, AllocationClass::Repair) > 0
+            && u64::from(node_space.empty_zone_count) > max_usable_count;
         let stranded_fraction = max_usable_count as f64 / f64::from(node_space.zone_count);
         for &drive in &space.nodes.drives[node] {
             let report = &space.reports[&drive];

@@ -2,7 +2,7 @@
 //!
 //! `journal/cleaning-policy.md` derives the score and measures the constants.
 
-use shinglefs_protocol::segment::{OLDEST_GENERATION, Stream};
+use shinglefs_protocol::segment::{Lifetime, OLDEST_GENERATION, Stream};
 
 /// Three further generations keep three more segments of each shard open. With fewer free segments per
 /// shard, that would take over 5% of the free space from the writers.
@@ -59,6 +59,8 @@ pub fn score_urgent_victim(utilization: f64) -> f64 {
 /// `free_segment_count` is the capacity beyond the live data, per shard.
 pub fn select_generation(stream: Stream, free_segment_count: u64) -> u8 {
     match stream {
+        // It will die soon. Among old data, its garbage would cost another copy of all that.
+        Stream::Bulk(Lifetime::Short) => 0,
         _ if free_segment_count < MIN_GENERATIONAL_FREE_SEGMENT_COUNT => OLDEST_GENERATION,
         Stream::Survivor(generation) => generation.saturating_add(1).min(OLDEST_GENERATION),
         _ => 0,
@@ -130,6 +132,7 @@ mod tests {
     #[test]
     fn survivors_share_one_generation_in_little_free_space() {
         assert_eq!(select_generation(Stream::Staging, 63), OLDEST_GENERATION);
+        assert_eq!(select_generation(Stream::Bulk(Lifetime::Short), 63), 0);
     }
 
     #[test]

@@ -41,7 +41,7 @@ impl Worker {
             sessions: Sessions::for_worker(cluster.clone()),
             reader: SegmentReader::new(cluster.clone()),
             cluster,
-            window_bytes: config.cleaner_memory_bytes / (2 * copy::MEMORY_FACTOR),
+            window_bytes: config.cleaner_memory_bytes / copy::MEMORY_FACTOR,
             copy_memory: MemoryBudget::new(config.cleaner_memory_bytes),
             repair_memory: MemoryBudget::new(config.repair_memory_bytes / 3 * 2),
             urgent_repair_memory: MemoryBudget::new(config.repair_memory_bytes / 3),

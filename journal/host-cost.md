@@ -48,3 +48,25 @@ The mutex of `Client::balance_buffers` was below 0.015 s/GB in a profile on anot
 
 The targets are missed, and most rows are worse than at 8881a29. The record layer and the backlog limit explain about two thirds of the loss
 in saves. The rest is unexplained. No local change reduced the cost; one fused pass for copy, hash, parity and encryption was not tried.
+
+## Second comparison
+
+| Finding | Evidence | Action |
+|---|---|---|
+| A new cluster's drives reported no speed, so its segments had a backlog of 4 cells | First checkpoint on a loaded host: 2.2 GB/s; 2.5 with 16 cells; 2.8 with 64 | Unmeasured drives count as fast (378fbc6) |
+| Writers ran 608 MiB ahead of the encoder, and page faults took a quarter of the daemons' samples | A buffer of 96 MiB: 6.2 to 5.1 CPU s/GB | Large writers wait for the send queue (01a54ab) |
+| rustls walks all slices for each record | Its source | At most 128 slices per call; not measured alone |
+| A directory under change got no kernel TTL | 18,600 `LOOKUP`s instead of 10,100 | A TTL after 48 lookups (534e82b) |
+| A small write makes a grant request, and commits send 30% more Raft appends | Counts of requests | None |
+| Task chains, restored for a test | No gain in five rounds | Not kept |
+| Kernel readahead of 0.5, 1 and 2 MiB | Stream read 1.08, 1.06 and 1.34 GB/s. With 1 MiB a random page fault costs 1.9 times a `pread` | 0.5 MiB stays |
+
+| Medians of three alternating runs on 32 idle vCPUs | 8881a29 | 01a54ab |
+|---|---|---|
+| Checkpoint, GB/s; CPU s/GB | 4.71; 5.6 | 4.08; 6.2 |
+| Restore | 5.90; 4.9 | 4.88; 6.0 |
+| Stream: write; read, GB/s | 1.38; 1.53 | 1.31; 1.08 |
+| Small writes with `fsync`; small reads, thousand/s | 3.3; 9.6 | 2.6; 8.1 |
+| Create; stat; rename; unlink, thousand/s | 7.2; 28.6; 6.7; 8.1 | 5.6; 21.7; 5.4; 6.0 |
+
+So over half of the checkpoint's loss is regained, and the other losses remain. The record layer of rustls explains 7% to 10% of large transfers.

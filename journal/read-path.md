@@ -173,3 +173,25 @@ The loss in the last two rows came from placement. After a correction, one run g
 
 On 128 zones per drive, aged and 85% full, most of the corpus stayed in the segments that it was written to (123 of about 136). The busiest drive then
 worked 1.18 times the mean, large files gave 204 GB/s, and the worst of 20 restores took 1.67 s.
+
+## Third round: hot drives
+
+All figures are from aged `model-small` clusters at scale 256, on virtual machines of 8 cores. Each row is one run and includes the rows above it.
+The cluster's busiest drive held 2.05 times the mean share of the corpus, and the cleaner had moved 30% of the corpus. The traces come from
+`RUST_LOG=shinglefs_segment::drive_caller=trace,shinglefs_storage::worker=trace`.
+
+| Variant | First two restores | Later ones | Large files, GB/s |
+|---|---|---|---|
+| 37a06e1 | 12.2, 4.6 s | 1.45 to 6.1 s | 171 |
+| A whole stripe is read from the eight drives with the lowest latency | 11.1, 4.6 | 0.96 to 2.3 | 206 |
+| Contiguous reads first (with the previous row); slack grows with a stream's age; a file inherits the previous file's pace; the cleaner yields | 9.1, 4.3 | 0.71 to 1.40 | 203 |
+| Queue order by three times the slack; decoding from 0.5 s of lateness. Removed | 11.2, 5.7 | 0.93 to 2.6 | 187 |
+| Instead, a burst budget for recent urgent reads, and hedges for them (8a42810, 01a54ab) | 8.0, 1.14 | 0.68 to 0.72 | 200 |
+| That, decoding instead of a read only from 1.5 s; never | | | 180; 172 |
+
+- A paced reader that had fallen behind had no idle time, so it looked like a restore and kept its drive's queue seconds long.
+- The slowest drives of a restore spent up to 45% of their time on staged churn. The first restores also meet the backlog of 90 readers that started at once.
+- A typical restore now takes 0.13 s for the shared file, and 0.55 s for the 12 cells of its busiest drive. Four slices in turn wait four times for a slowest drive.
+- With even parity (378fbc6), a newly aged cluster had 1.72 times the mean on its busiest drive. The cleaner had moved 40% of the corpus, which undoes the balance.
+- At scale 256 a small file takes 1.4 blocks of 5.2 ms and a seek, so the model's limit is about 96,000 a second. Runs gave 75,000 to 84,000. Four times the threads did not
+  raise the read latency, so the 8 cores probably limit it. Commit 8881a29 was not run at this scale.

@@ -61,3 +61,20 @@ the round trip. Probably the scheduler wakes the caller on the polling thread's 
 | Release without a round trip | It has none: handles end with the next keep-alive |
 | The kernel's write-back cache for 4 KiB writes | It breaks unaligned writers and appends on several mounts (`fuse-caching.md`) |
 | Prefetch around random page faults | Not tried. fio's `mmap` job takes twice as long as on CephFS |
+
+## One thread in directory order
+
+A cold `tar c` waited for a lookup and a read of each file, and for seeks. Listings are in hash order, so a drive sees few neighbors. The mount now follows the listing.
+
+| Cold `tar c` of 2,000 files on 8 cores | Files/s |
+|---|---|
+| 37a06e1 | 285 |
+| The next 32 files are prefetched (01a54ab); the nodes' caches were warm | 950 to 1,070 |
+| And one FUSE thread polls for 150 µs after a request | 1,130 to 1,740 |
+
+What remains is eight FUSE round trips per file. Polling gained nothing with 16 processes, so it needs 16 requests in a row from one thread (534e82b).
+Four of the eight are `GETATTR`s. A kernel TTL starts when the caller resumes, so it could outlast the lease. `READDIRPLUS` saves no request without one, and was not built.
+
+`tar x` no longer commits an `fchown` that changes nothing, and made 51 files/s. Its three serial flushes take 12 ms of the 19.5 ms, and the emulator's timer is up to 1 ms late for each.
+
+32 ranks on four mounts that import torch at once send 43,000 shard requests in 7 s, and take 2.0 CPU s on the busiest node. 512 ranks were not run.

@@ -12,9 +12,9 @@ import tempfile
 from pathlib import Path
 
 RANK_COUNT = 4
-CHECKPOINT_BYTES_PER_RANK = 1_000_000_000
+CHECKPOINT_BYTES_PER_RANK = 500_000_000
 SETTINGS = {
-    "dataset.num_files_train": 56,
+    "dataset.num_files_train": 32,
     "dataset.record_length_stdev": 0,
     "reader.batch_size": 1,
     "train.epochs": 1,

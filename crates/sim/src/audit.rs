@@ -58,7 +58,7 @@ impl Auditor {
 
     /// Returns the index of the node whose drive holds a written column.
     pub fn get_node_index(&self, location: ColumnLocation) -> usize {
-        self.history.lock()[&location].node_index
+        self.history.lock().columns[&location].node_index
     }
 
     /// Lists the segments of all shards, and checks I2, I3, I6, I7 and I8 on each.
@@ -115,6 +115,7 @@ impl Auditor {
         let mut columns = Vec::new();
         for (index, location) in (0..).zip(&segment.layout.columns) {
             let column = history
+                .columns
                 .get(location)
                 .filter(|column| column.flushed_block_count >= block_count);
             let column = column.unwrap_or_else(|| {
@@ -160,11 +161,11 @@ impl Auditor {
         for segment in self.audit_segments().await {
             let length_bytes = segment.committed_block_count as usize * BLOCK_SIZE_BYTES;
             for location in segment.layout.columns.iter().filter(|_| length_bytes > 0) {
-                let emulator = self.history.lock()[location].emulator.clone();
+                let emulator = self.history.lock().columns[location].emulator.clone();
                 let stored = emulator
                     .read(location.zone, BLOCK_SIZE_BYTES as u64, length_bytes)
                     .await;
-                let column = &self.history.lock()[location];
+                let column = &self.history.lock().columns[location];
                 if column.reset_id.is_none()
                     && !stored.is_ok_and(|stored| stored == column.blocks[..length_bytes])
                 {

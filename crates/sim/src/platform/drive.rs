@@ -137,6 +137,12 @@ impl SimulatedDrive {
 
     /// Flips `bit` of a written block and keeps its outer CRC valid, as a faulty writer would.
     pub fn flip_bit_under_crc(&self, zone: ZoneId, block: u32, bit: u32) {
+        if let Some(&location) = self.contents.lock().columns.get(&zone) {
+            // Block 0 of the zone is its header.
+            self.history
+                .lock()
+                .record_damage_under_crc(location, block - 1);
+        }
         let mut difference = [0; BLOCK_SIZE_BYTES - size_of::<u32>()];
         let zero_crc = crc_fast::crc32_iscsi(&difference);
         difference[bit as usize / 8] = 1 << (bit % 8);
@@ -195,7 +201,7 @@ impl SimulatedDrive {
                 flushed_block_count: 0,
                 reset_id: None,
             };
-            let previous = history.insert(location, column);
+            let previous = history.columns.insert(location, column);
             assert!(
                 previous.is_none(),
                 "I7: {location:?} was bound and written twice"
@@ -206,9 +212,7 @@ impl SimulatedDrive {
         }
         if let Some(&location) = contents.columns.get(&zone) {
             contents.unflushed_columns.insert(location);
-            history
-                .entry(location)
-                .and_modify(|column| column.blocks.extend_from_slice(&data));
+            history.append_blocks(location, &data);
         }
     }
 
@@ -216,7 +220,7 @@ impl SimulatedDrive {
         let (contents, mut history) = (&mut *self.contents.lock(), self.history.lock());
         contents.written_bytes.append(&mut contents.unflushed_bytes);
         for location in std::mem::take(&mut contents.unflushed_columns) {
-            history.entry(location).and_modify(|column| {
+            history.columns.entry(location).and_modify(|column| {
                 column.flushed_block_count = (column.blocks.len() / BLOCK_SIZE_BYTES) as u32;
             });
         }
@@ -227,10 +231,14 @@ impl SimulatedDrive {
         contents.written_bytes.remove(&zone);
         contents.unflushed_bytes.remove(&zone);
         if let Some(&location) = contents.columns.get(&zone) {
-            self.history.lock().entry(location).and_modify(|column| {
-                column.reset_id.get_or_insert(reset_id);
-                column.blocks = Vec::new();
-            });
+            self.history
+                .lock()
+                .columns
+                .entry(location)
+                .and_modify(|column| {
+                    column.reset_id.get_or_insert(reset_id);
+                    column.blocks = Vec::new();
+                });
         }
     }
 }

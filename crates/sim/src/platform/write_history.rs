@@ -5,8 +5,9 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use shinglefs_erasure::{BlockAddress, verify_block};
 use shinglefs_protocol::drive::ColumnLocation;
-use shinglefs_protocol::{BLOCK_SIZE_BYTES, ClusterId, DriveId, ZoneId};
+use shinglefs_protocol::{BLOCK_SIZE_BYTES, ClusterId, DriveId, SegmentId, ZoneId};
 use shinglefs_storage::ZoneHeader;
 use shinglefs_zone::Emulator;
 use shinglefs_zone::record::decode_record;
@@ -22,7 +23,48 @@ pub struct WrittenColumn {
     pub reset_id: Option<u64>,
 }
 
-pub type WriteHistory = BTreeMap<ColumnLocation, WrittenColumn>;
+#[derive(Default)]
+pub struct WriteHistory {
+    pub columns: BTreeMap<ColumnLocation, WrittenColumn>,
+    /// The original of each parity block that a fault changed under a valid CRC, by segment, column
+    /// and block. Only scrub can detect that damage, so a move of the column copies it.
+    original_parity: BTreeMap<(SegmentId, u8, u32), Vec<u8>>,
+}
+
+impl WriteHistory {
+    /// Keeps damage under the CRC of `block` out of the history of later copies, unless the block
+    /// has a hash that a copy must verify.
+    pub(super) fn record_damage_under_crc(&mut self, location: ColumnLocation, block: u32) {
+        let written = &self.columns[&location];
+        let (segment, column) = (written.header.segment, written.header.column);
+        let address = BlockAddress {
+            segment,
+            column,
+            block,
+        };
+        if let Some(bytes) = written.blocks.chunks(BLOCK_SIZE_BYTES).nth(block as usize)
+            && !verify_block(address, u8::MAX, bytes)
+        {
+            self.original_parity
+                .insert((segment, column, block), bytes.to_vec());
+        }
+    }
+
+    pub(super) fn append_blocks(&mut self, location: ColumnLocation, data: &[u8]) {
+        let written = self
+            .columns
+            .get_mut(&location)
+            .expect("the header was written");
+        for bytes in data.chunks(BLOCK_SIZE_BYTES) {
+            let block = (written.blocks.len() / BLOCK_SIZE_BYTES) as u32;
+            let key = (written.header.segment, written.header.column, block);
+            let original = self.original_parity.get(&key);
+            written
+                .blocks
+                .extend_from_slice(original.map_or(bytes, Vec::as_slice));
+        }
+    }
+}
 
 /// Returns `None` unless `data` starts with the header of a data zone.
 pub(super) fn decode_zone_header(data: &Bytes) -> Option<(ColumnLocation, ZoneHeader)> {

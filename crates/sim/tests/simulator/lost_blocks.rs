@@ -59,7 +59,7 @@ fn change_cluster(cluster: &mut Cluster, action: AdminAction) {
         .unwrap();
 }
 
-fn drain_node(cluster: &mut Cluster, location: ColumnLocation) {
+pub fn drain_node(cluster: &mut Cluster, location: ColumnLocation) {
     let node = NodeId(cluster.get_auditor().get_node_index(location) as u32);
     change_cluster(cluster, AdminAction::SetNodeMode(node, NodeMode::Draining));
 }

@@ -8,6 +8,7 @@ use shinglefs_sim::{Cluster, ClusterOptions};
 use shinglefs_zone::Fault;
 
 use crate::fixture::{find_drive, list_live_segments, verify_files, write_files};
+use crate::lost_blocks::drain_node;
 
 #[test]
 fn damage_is_found_within_half_a_period_after_a_downtime_of_any_length() {
@@ -62,6 +63,25 @@ fn wrong_parity_with_valid_crc_is_found_and_repaired() {
     let repaired_columns = list_live_segments(&mut cluster).remove(0).layout.columns;
     let moved_columns = (0..10).filter(|&column| repaired_columns[column] != columns[column]);
     assert_eq!(Vec::from_iter(moved_columns), [8, 9]);
+    for &location in &columns[..2] {
+        find_drive(&cluster, location).inject_fault(Fault::DeadDrive);
+    }
+    verify_files(&mut cluster, &[FILE_BYTES]);
+}
+
+#[test]
+fn wrong_parity_is_repaired_after_its_column_has_moved() {
+    const FILE_BYTES: usize = 2_500_000;
+    let mut cluster = Cluster::start(2, ClusterOptions::default());
+    write_files(&mut cluster, &[FILE_BYTES]);
+    let location = list_live_segments(&mut cluster)[0].layout.columns[9];
+    find_drive(&cluster, location).flip_bit_under_crc(location.zone, 2, 77);
+    drain_node(&mut cluster, location);
+    cluster.run_for(Duration::from_secs(40));
+    let columns = list_live_segments(&mut cluster).remove(0).layout.columns;
+    assert_ne!(columns[9], location);
+    cluster.run_on_admin(async |auditor| auditor.scrub_drives().await);
+    cluster.run_for(Duration::from_secs(5));
     for &location in &columns[..2] {
         find_drive(&cluster, location).inject_fault(Fault::DeadDrive);
     }

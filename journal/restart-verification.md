@@ -18,7 +18,7 @@ An honest drive loses nothing that it acknowledged. The reads are for one that r
 
 A first idea, the drive's newest column alone, fails twice: a column that was written since the restart proves nothing, and a rebuilt column has an old segment's time.
 
-A drive now takes 154 reads with 64 shards and 256 with 640, probes included. The search for copies skips the zones that a shard has listed.
+A drive now takes 154 reads with 64 shards and about 1,200 with 640, probes included. The search for copies skips the zones that a shard has listed.
 
 ## What it gives up
 

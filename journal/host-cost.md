@@ -70,3 +70,13 @@ in saves. The rest is unexplained. No local change reduced the cost; one fused p
 | Create; stat; rename; unlink, thousand/s | 7.2; 28.6; 6.7; 8.1 | 5.6; 21.7; 5.4; 6.0 |
 
 So over half of the checkpoint's loss is regained, and the other losses remain. The record layer of rustls explains 7% to 10% of large transfers.
+
+## DLIO
+
+`scripts/peers/measure_dlio.py` has not yet run on both filesystems on one idle host. CephFS probably timed out because its OSDs were nearly full.
+
+| Host | Files; checkpoint per rank | shinglefs: samples/s; checkpoint, GB/s | CephFS |
+|---|---|---|---|
+| Shared, load average 27 to 47; one run each, in turn | 16; 150 MB | 4.2; 0.90 | 3.2; 0.73 |
+| The same at 11 to 18; two runs | 20; 500 MB | 9.5 to 9.8; 1.9 to 2.0 | Timed out |
+| Another, idle; three runs | 32; 500 MB | | 5.2 to 6.4; 0.69 to 0.94 |

@@ -60,7 +60,19 @@ The first guess for the 35 s was the pacing. But the sealed bulk segments were o
 With 6% available, the cleaner had only that padding to collect. Chunks now end at cell boundaries, and the cleaner stays idle until the cluster is full.
 Before the space ran out, the checkpoint already took 1.85 s instead of 0.75 s, because both writers were in class `Bulk`. A writer now leaves that class after 2 s.
 
+## The cleaner's throughput
+
+On a `model-small` that had taken two hours of fault runs, mixed faults in every second checkpoint gave 5 to 25 s from the tenth on. Each fault leaves tails, and the cleaner copied
+only 3 MB/s. It also mixed the surviving checkpoint data with cold data, so that retention no longer freed whole segments. At one writable segment, a checkpoint ran on ten drives.
+
+| Change | Slowest checkpoint of that run |
+|---|---|
+| Twice the copies while the cleaner is behind (c52908e) | 32 s |
+| Also: short-lived survivors return to generation 0, the copy window doubles, and a burst borrows from the reserve for throughput (48da98f; not measured apart) | See [performance.md](../docs/performance.md#faults) |
+
+The times on that cluster still rise from fault to fault: a double fault every 40 s makes tails faster than its cleaner removes them. Continuing the segments is the next step.
+
 ## Limit
 
-Where the live data exceeds the healthy nodes, writes can go no faster than the faulty nodes accept columns. The seeds that still fail have 12 nodes at 85% or 90%,
-two of which are nearly unusable, and replace 0.4% of the capacity each second.
+Where the live data exceeds the healthy nodes, writes can go no faster than the faulty nodes accept columns. At 48da98f, 45 seeds pass. Seeds 9, 12, 38 and 49 have 12 nodes at 85% or 90%,
+and seed 28 has 16 at 90%. Two of the nodes are nearly unusable, and the clients replace 0.4% of the capacity each second.

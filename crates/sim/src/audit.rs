@@ -19,7 +19,7 @@ use shinglefs_zone::ZonedDevice;
 use tokio::time::{Instant, sleep};
 
 use crate::platform::observer::Observer;
-use crate::platform::write_history::WriteHistory;
+use crate::platform::write_history::{WriteHistory, decode_zone_header};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -156,18 +156,21 @@ impl Auditor {
         *first_block = block_count;
     }
 
-    /// Returns a column whose drive no longer holds the committed blocks that were written to it.
+    /// Returns a column whose drive no longer holds the header and the committed blocks that were written to it.
     async fn find_damaged_column(&self) -> Option<String> {
         for segment in self.audit_segments().await {
             let length_bytes = segment.committed_block_count as usize * BLOCK_SIZE_BYTES;
             for location in segment.layout.columns.iter().filter(|_| length_bytes > 0) {
                 let emulator = self.history.lock().columns[location].emulator.clone();
                 let stored = emulator
-                    .read(location.zone, BLOCK_SIZE_BYTES as u64, length_bytes)
+                    .read(location.zone, 0, BLOCK_SIZE_BYTES + length_bytes)
                     .await;
                 let column = &self.history.lock().columns[location];
                 if column.reset_id.is_none()
-                    && !stored.is_ok_and(|stored| stored == column.blocks[..length_bytes])
+                    && !stored.is_ok_and(|stored| {
+                        decode_zone_header(&stored) == Some((*location, column.header))
+                            && stored[BLOCK_SIZE_BYTES..] == column.blocks[..length_bytes]
+                    })
                 {
                     return Some(format!("{location:?} of {segment:?} is damaged"));
                 }

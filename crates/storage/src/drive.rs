@@ -479,23 +479,32 @@ impl DriveService {
         self.load_header_as(zone, IoClass::Scrub).await
     }
 
+    /// Like [`Self::load_header`], but always reads the medium.
+    pub async fn read_header(&self, zone: ZoneId, class: IoClass) -> Result<Option<ZoneHeader>> {
+        let read = {
+            let mut state = self.lock_state(self.id())?;
+            state.zones.find_entry(zone)?;
+            state.check_queue_length(class, state.queues[class as usize].len())?;
+            self.queue_read(&mut state, zone, 0..BLOCK_BYTES, class, Instant::now())
+        };
+        match read.await {
+            Ok(Some(block)) => ZoneHeader::decode_block(self.shared.label, zone, &block),
+            Ok(None) | Err(Error::ZoneFailed { .. }) => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
     async fn load_header_as(&self, zone: ZoneId, class: IoClass) -> Result<Option<ZoneHeader>> {
         loop {
-            let (generation, read) = {
-                let mut state = self.lock_state(self.id())?;
+            let generation = {
+                let state = self.lock_state(self.id())?;
                 let entry = state.zones.find_entry(zone)?;
                 if entry.is_header_loaded {
                     return Ok(entry.header);
                 }
-                state.check_queue_length(class, state.queues[class as usize].len())?;
-                let read = self.queue_read(&mut state, zone, 0..BLOCK_BYTES, class, Instant::now());
-                (entry.generation, read)
+                entry.generation
             };
-            let header = match read.await {
-                Ok(Some(block)) => ZoneHeader::decode_block(self.shared.label, zone, &block)?,
-                Ok(None) | Err(Error::ZoneFailed { .. }) => None,
-                Err(error) => return Err(error),
-            };
+            let header = self.read_header(zone, class).await?;
             let mut state = self.shared.state.lock();
             let entry = state.zones.get_entry_mut(zone);
             if entry.generation == generation && !entry.is_header_loaded {

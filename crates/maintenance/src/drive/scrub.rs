@@ -1,4 +1,4 @@
-//! Verifies every committed block of one drive, and compares the parity of its segments with their data.
+//! Verifies every header and committed block of one drive, and compares the parity of its segments with their data.
 //!
 //! The first drive whose scrub reaches a segment has all columns verified, each by its own node, and
 //! compares their digests. The other drives skip the segment once. So a period reads each block
@@ -13,7 +13,7 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 use shinglefs_cluster::ClusterClient;
 use shinglefs_erasure::{ColumnDigest, DIGEST_BYTES, find_wrong_parity};
-use shinglefs_protocol::drive::ColumnLocation;
+use shinglefs_protocol::drive::{ColumnLocation, IoClass};
 use shinglefs_protocol::segment::Segment;
 use shinglefs_protocol::worker::{MAX_SCRUB_BLOCK_COUNT, ScrubBlocks, ScrubStatus};
 use shinglefs_protocol::{AllocationId, Error, Result, ZoneId};
@@ -245,7 +245,12 @@ impl Scrubber {
         let mut digest = ColumnDigest::new(seed);
         for first_block in blocks.clone().step_by(cell_block_count as usize) {
             let cell = first_block..blocks.end.min(first_block.saturating_add(cell_block_count));
-            let Some(data) = read_intact_blocks(&self.drive, reference, cell).await? else {
+            let mut data = read_intact_blocks(&self.drive, reference, cell).await?;
+            if data.is_some() && first_block == 0 {
+                let header = self.drive.read_header(zone, IoClass::Scrub).await?;
+                data = data.filter(|_| header == Some(create_header(reference)));
+            }
+            let Some(data) = data else {
                 report_damage(&self.cluster, reference).await?;
                 // The zone of a freed or moved column has lost its header.
                 let header = self.drive.load_header(zone).await?;

@@ -67,7 +67,7 @@ impl WriteHistory {
 }
 
 /// Returns `None` unless `data` starts with the header of a data zone.
-pub(super) fn decode_zone_header(data: &Bytes) -> Option<(ColumnLocation, ZoneHeader)> {
+pub fn decode_zone_header(data: &Bytes) -> Option<(ColumnLocation, ZoneHeader)> {
     let (_, drive, zone, header): (ClusterId, DriveId, ZoneId, ZoneHeader) =
         decode_record(b"SHGLZONE", &data[..BLOCK_SIZE_BYTES]).ok()?;
     let allocation = header.allocation;

@@ -89,6 +89,20 @@ fn wrong_parity_is_repaired_after_its_column_has_moved() {
 }
 
 #[test]
+fn damaged_zone_header_is_repaired_without_a_restart() {
+    let mut cluster = Cluster::start(2, ClusterOptions::default());
+    write_files(&mut cluster, &[2_500_000]);
+    let location = list_live_segments(&mut cluster)[0].layout.columns[3];
+    find_drive(&cluster, location).damage_written_block(location.zone, 0, Some(5));
+    cluster.run_on_admin(async |auditor| auditor.scrub_drives().await);
+    cluster.run_for(Duration::from_secs(5));
+    assert_ne!(
+        list_live_segments(&mut cluster)[0].layout.columns[3],
+        location
+    );
+}
+
+#[test]
 fn period_verifies_each_column_once() {
     const PERIOD: Duration = Duration::from_secs(20);
     let options = ClusterOptions {

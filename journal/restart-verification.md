@@ -24,3 +24,6 @@ A drive now takes 154 reads with 64 shards and about 1,200 with 640, probes incl
 
 Damage to an old column during the downtime is found by a read or by scrub, no longer at the start. If a second restart interrupts a full verification, only a
 sample of 16 columns can resume it.
+
+The restart had also been the only check of the zone headers on the medium. Two of 1,200 simulator seeds ended with a damaged header that only fsck found. Scrub now reads each
+header (cfc4398), and the simulator's audit compares it too.

@@ -34,3 +34,5 @@ The usage is derived from the inodes when a snapshot is loaded, so data of `8881
 
 `quota set` first returned as soon as no shard was scanning. One seed in 40 then created a file over the limit, on a shard that had asked for the sums before another had
 reported. The command now ends with one more exchange.
+
+An empty directory got no scan, although a prepared rename could still add its first entry. About one seed in 1,500 then ended with an uncounted inode.

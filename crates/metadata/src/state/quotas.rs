@@ -194,8 +194,12 @@ impl ShardState {
             self.quota_table
                 .move_usage(record.get_charge(), old_tree, tree);
             self.inode_trees.insert(inode, tree);
-            if self.count_entries(inode) > 0 {
-                let start_sequence = self.counters.last_sequence;
+            let start_sequence = self.counters.last_sequence;
+            // An intent may add the first entry of an empty directory.
+            if self.count_entries(inode) > 0
+                || self.directories.contains_key(&inode)
+                    && self.is_blocked(ReadScope::InodeAndEntries(inode), start_sequence)
+            {
                 self.tree_scans.insert(
                     inode,
                     TreeScan {

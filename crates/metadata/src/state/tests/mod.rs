@@ -5,6 +5,7 @@ mod lifetimes;
 mod limits;
 mod longevity;
 mod namespace_model;
+mod quotas;
 mod transactions;
 
 use std::collections::BTreeMap;

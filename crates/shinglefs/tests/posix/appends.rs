@@ -2,7 +2,6 @@
 
 use std::fs::{self, File};
 use std::io::{IoSlice, Seek, Write};
-use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -115,7 +114,8 @@ pub fn reader_follows_log_that_is_truncated(workspace: &Workspace) -> Result<()>
     let reader = File::open(workspace.get_path(0, "a/log"))?;
     let release = fs::read_to_string("/proc/sys/kernel/osrelease")?;
     // On later kernels the mount itself makes the reader of a new log bypass the cache.
-    if release.split('.').flat_map(str::parse::<u32>).lt([6, 6]) {
+    let is_cached = release.split('.').flat_map(str::parse::<u32>).lt([6, 6]);
+    if is_cached {
         rustix::fs::fcntl_setfl(&reader, rustix::fs::OFlags::DIRECT)?;
     }
     let mut file = open_appending(workspace, 0)?;
@@ -125,7 +125,13 @@ pub fn reader_follows_log_that_is_truncated(workspace: &Workspace) -> Result<()>
     };
     let read_end = || {
         let mut buffer = [1; 200];
-        reader.read_at(&mut buffer, reader.metadata()?.len().saturating_sub(100))?;
+        let offset = reader.metadata()?.len().saturating_sub(100);
+        let mut read_once = || rustix::io::pread(&reader, &mut buffer, offset);
+        // The kernel continues a short direct read of a cached handle through the page cache.
+        match is_cached {
+            true => rustix::io::retry_on_intr(read_once)?,
+            false => read_once()?,
+        };
         assert_eq!(buffer, [1; 200]);
         Ok(())
     };

@@ -77,3 +77,8 @@ rebuilds. That holds 14 steps for the 12 tasks of a node with 23 drives, so the 
 failed drive ends the pass. A report names the allocation id, and the shard ignores it unless the column is still
 there. That one condition covers the races with freeing and replacement, with no lock and no second look. Columns with
 no committed block are skipped, because their header is written with the first append.
+
+## Against 8881a29
+
+The release's 1.23 h was measured at scale 64, and the later 1.40 to 1.71 h at scale 256, so they do not compare. Both ran alternately at scale 64 on one machine of 8 cores, with
+`--zones-per-drive 40 --fill 0.6 --age 0`. The release gave 1.24, 1.32 and 1.43 h, and cfc4398 gave 1.43, 1.16 and 1.35 h.

@@ -43,8 +43,10 @@ fn wait_for_conversion(harness: &Harness, subcommand: &str, arguments: &[&str]) 
     wait_for_value(STEP_TIMEOUT, || {
         sleep(Duration::from_millis(200));
         let text = (harness.cluster.admin()).run_subcommand(subcommand, arguments);
+        // A converted segment stays as trash, without live bytes.
+        let is_unconverted = |row: &str| row.contains("Staging") && !row.contains("trash");
         Ok(text
-            .is_ok_and(|text| !text.contains("Staging"))
+            .is_ok_and(|text| !text.lines().any(is_unconverted))
             .then_some(()))
     })
     .with_context(|| format!("{subcommand} {arguments:?} still shows a staging segment"))

@@ -141,7 +141,7 @@ impl SimulatedDrive {
             // Block 0 of the zone is its header.
             self.history
                 .lock()
-                .record_damage_under_crc(location, block - 1);
+                .record_damage_under_crc(location, block - 1, bit);
         }
         let mut difference = [0; BLOCK_SIZE_BYTES - size_of::<u32>()];
         let zero_crc = crc_fast::crc32_iscsi(&difference);

@@ -23,18 +23,26 @@ pub struct WrittenColumn {
     pub reset_id: Option<u64>,
 }
 
+/// The original bytes, and the indexes of the flipped bits.
+type DamagedBlock = (Vec<u8>, Vec<u32>);
+
 #[derive(Default)]
 pub struct WriteHistory {
     pub columns: BTreeMap<ColumnLocation, WrittenColumn>,
     /// The original of each parity block that a fault changed under a valid CRC, by segment, column
     /// and block. Only scrub can detect that damage, so a move of the column copies it.
-    original_parity: BTreeMap<(SegmentId, u8, u32), Vec<u8>>,
+    original_parity: BTreeMap<(SegmentId, u8, u32), DamagedBlock>,
 }
 
 impl WriteHistory {
     /// Keeps damage under the CRC of `block` out of the history of later copies, unless the block
     /// has a hash that a copy must verify.
-    pub(super) fn record_damage_under_crc(&mut self, location: ColumnLocation, block: u32) {
+    pub(super) fn record_damage_under_crc(
+        &mut self,
+        location: ColumnLocation,
+        block: u32,
+        bit: u32,
+    ) {
         let written = &self.columns[&location];
         let (segment, column) = (written.header.segment, written.header.column);
         let address = BlockAddress {
@@ -45,8 +53,8 @@ impl WriteHistory {
         if let Some(bytes) = written.blocks.chunks(BLOCK_SIZE_BYTES).nth(block as usize)
             && !verify_block(address, u8::MAX, bytes)
         {
-            self.original_parity
-                .insert((segment, column, block), bytes.to_vec());
+            let entry = self.original_parity.entry((segment, column, block));
+            entry.or_insert((bytes.to_vec(), Vec::new())).1.push(bit);
         }
     }
 
@@ -58,10 +66,17 @@ impl WriteHistory {
         for bytes in data.chunks(BLOCK_SIZE_BYTES) {
             let block = (written.blocks.len() / BLOCK_SIZE_BYTES) as u32;
             let key = (written.header.segment, written.header.column, block);
-            let original = self.original_parity.get(&key);
+            let original = self.original_parity.get(&key).filter(|(original, bits)| {
+                let is_flipped = |bit: &u32| {
+                    (original[*bit as usize / 8] ^ bytes[*bit as usize / 8]) >> (bit % 8) & 1 == 1
+                };
+                (0..8 * BLOCK_SIZE_BYTES as u32 - u32::BITS)
+                    .filter(is_flipped)
+                    .all(|bit| bits.contains(&bit))
+            });
             written
                 .blocks
-                .extend_from_slice(original.map_or(bytes, Vec::as_slice));
+                .extend_from_slice(original.map_or(bytes, |(original, _)| original));
         }
     }
 }

@@ -87,6 +87,9 @@ pub enum Error {
     NodeStarting { node: NodeId },
     #[error("the bytes are lost; `shinglefs fsck` lists their ranges")]
     BytesLost,
+    /// Reading the replica, copy or export again fails in the same way.
+    #[error("the metadata is damaged: {reason}")]
+    DamagedMetadata { reason: String },
 }
 
 impl Error {

@@ -15,8 +15,6 @@ use shinglefs_rpc::MAX_PAYLOAD_BYTES;
 use tokio_util::codec::{Decoder, LengthDelimitedCodec};
 use twox_hash::XxHash3_64;
 
-use crate::create_refusal;
-
 pub(crate) type ByteStream = BoxStream<'static, Result<Bytes>>;
 
 /// Of two headers of one group, the greater is the more recent.
@@ -57,7 +55,8 @@ pub(crate) fn encode_archive(
 }
 
 fn create_damage_error(cause: impl std::fmt::Display) -> Error {
-    create_refusal(format!("the metadata archive is damaged: {cause}"))
+    let reason = cause.to_string();
+    Error::DamagedMetadata { reason }
 }
 
 pub(crate) struct ArchiveReader {

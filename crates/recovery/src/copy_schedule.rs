@@ -95,7 +95,7 @@ impl CopyKeeper {
     }
 
     async fn delete_superseded_copies(&self, map: &ClusterMap) -> Result<()> {
-        let (copies, _) = self.store.scan_drives().await;
+        let (copies, _) = self.store.scan_drives().await?;
         let headers = Vec::from_iter(copies.iter().filter_map(StoredCopy::get_header));
         for copy in copies {
             if let Some(header) = copy.get_header()

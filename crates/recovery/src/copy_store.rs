@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{BufMut, Bytes, BytesMut};
-use futures::future::join_all;
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use shinglefs_cluster::ClusterClient;
@@ -152,6 +152,14 @@ impl StoredCopy {
     }
 }
 
+/// A transient error, such as a full queue, does not show that a zone is unreadable.
+fn ignore_permanent_error<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(error) if error.is_transient() => Err(error),
+        result => Ok(result.ok()),
+    }
+}
+
 pub(crate) struct CopyStore {
     pub storage: Arc<StorageService>,
     pub cluster: ClusterClient,
@@ -159,7 +167,7 @@ pub(crate) struct CopyStore {
 
 impl CopyStore {
     /// Returns all copies, and the highest term in any zone's allocation id. Omits what is unreadable.
-    pub async fn scan_drives(&self) -> (Vec<StoredCopy>, u64) {
+    pub async fn scan_drives(&self) -> Result<(Vec<StoredCopy>, u64)> {
         let scans = self
             .storage
             .list_drives()
@@ -170,7 +178,8 @@ impl CopyStore {
                     if let Some(term) = summary.listed_term {
                         max_term = max_term.max(term.get().into());
                     } else if summary.state != ZoneState::Empty
-                        && let Ok(Some(header)) = drive.load_header(summary.zone).await
+                        && let Some(header) =
+                            ignore_permanent_error(drive.load_header(summary.zone).await)?.flatten()
                     {
                         let (segment, allocation) = (header.segment, header.allocation);
                         max_term = max_term.max(allocation.term());
@@ -189,20 +198,20 @@ impl CopyStore {
                     }
                     tokio::task::coop::consume_budget().await;
                 }
-                (zones, max_term)
+                Ok::<_, Error>((zones, max_term))
             });
-        let (zones, max_terms): (Vec<_>, Vec<_>) = join_all(scans).await.into_iter().unzip();
+        let (zones, max_terms): (Vec<_>, Vec<_>) = try_join_all(scans).await?.into_iter().unzip();
         let mut copies = BTreeMap::<SegmentId, StoredCopy>::new();
         for zone in zones.concat() {
-            let descriptor = zone.read_descriptor().await.ok();
+            let descriptor = ignore_permanent_error(zone.read_descriptor().await)?;
             let StoredCopy(parts) = copies.entry(zone.segment).or_default();
             parts.push((zone, descriptor));
             parts.sort_by_key(|(_, part)| part.map(|part| part.index));
         }
-        (
+        Ok((
             copies.into_values().collect(),
             max_terms.into_iter().max().unwrap_or(0),
-        )
+        ))
     }
 
     /// Stores the archive `bytes`, which has `header`. A failure leaves an incomplete copy.

@@ -4,6 +4,7 @@
 //! data drives. The administrator's process exports groups to files, and restores a lost group from
 //! its most recent replica, copy or file. docs/operations/metadata-recovery.md has the procedure.
 
+mod acceptance;
 mod archive;
 mod copy_schedule;
 mod copy_store;
@@ -11,10 +12,12 @@ mod export;
 mod messages;
 mod plan;
 mod restore;
+mod retry;
 mod service;
 mod survey;
 mod transfer_table;
 
+pub use acceptance::{check_accepted_loss, record_displayed_plans};
 pub use archive::ArchiveHeader;
 pub use copy_schedule::DEFAULT_COPY_PERIOD;
 pub use export::export_metadata;

@@ -9,6 +9,7 @@ use shinglefs_protocol::{Address, ClusterId, GroupId, NodeId, define_requests};
 use shinglefs_replication::{Member, ReplicaSummary};
 
 use crate::ArchiveHeader;
+use crate::acceptance::PlanSummary;
 
 /// The timeout of a request that reads one chunk at most.
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -27,7 +28,12 @@ pub(crate) struct ReplicaInspection {
     pub is_metadata_drive_usable: bool,
     pub cached_map: Arc<ClusterMap>,
     pub replicas: Vec<ReplicaSummary>,
+    pub displayed_plan: PlanSummary,
 }
+
+/// Replaces the plan that the node keeps in memory as the last one that an operator has read.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SetDisplayedPlan(pub PlanSummary);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ScanDataDrives;
@@ -90,4 +96,5 @@ define_requests! {
     856: RestoreChunk => Cursor, Admin, Bulk;
     857: StoreRestoredReplica => Cursor, Admin, Control;
     858: StartRestoredReplica => (), Admin, Control;
+    859: SetDisplayedPlan => (), Admin, Control;
 }

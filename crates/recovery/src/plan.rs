@@ -1,17 +1,19 @@
 //! Decides which groups are lost, and from what and where each starts again. It changes nothing.
 
+use std::fmt;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use shinglefs_cluster::{VoterPlanner, decode_map_snapshot, list_groups};
 use shinglefs_protocol::cluster::{ClusterMap, ShardInfo};
-use shinglefs_protocol::{Address, GroupId, NodeId, Result, ShardId};
+use shinglefs_protocol::{Address, Error, GroupId, NodeId, Result, ShardId};
 use shinglefs_replication::LogPosition;
 
 use crate::archive::{ArchiveHeader, ArchiveReader};
 use crate::create_refusal;
 use crate::export::{download_archive, list_files, read_file};
 use crate::messages::{DRIVE_SCAN_TIMEOUT, OpenExport};
+use crate::retry::{is_damage, run_with_retries};
 use crate::survey::{Survey, list_addresses};
 
 /// Added to the highest term of which a trace remains. It covers terms that have left none, at a
@@ -38,8 +40,20 @@ pub enum Source {
     Empty,
 }
 
+impl fmt::Display for Source {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Replica(node, _) => write!(formatter, "the replica on {node}"),
+            Self::Copy(node, _) => write!(formatter, "the copy on {node}"),
+            Self::File(path, _) => path.display().fmt(formatter),
+            Self::CachedMap(node) => write!(formatter, "the memory of {node}"),
+            Self::Empty => formatter.write_str("an empty state"),
+        }
+    }
+}
+
 impl Source {
-    fn get_position(&self) -> LogPosition {
+    pub(crate) fn get_position(&self) -> LogPosition {
         match self {
             Self::Replica(_, position) => *position,
             Self::Copy(_, header) | Self::File(_, header) => header.position,
@@ -64,7 +78,15 @@ impl Source {
             Self::File(path, _) => read_file(path.clone())?,
             Self::CachedMap(_) | Self::Empty => return Ok(None),
         };
-        Ok(Some(ArchiveReader::open(bytes).await?.1))
+        let (header, reader) = ArchiveReader::open(bytes).await?;
+        if header.position < self.get_position() {
+            return Err(create_refusal(format!(
+                "{self} ends at {:?}, expected {:?}",
+                header.position,
+                self.get_position()
+            )));
+        }
+        Ok(Some(reader))
     }
 
     /// Reads the whole source. Returns the map if `group` is the cluster map.
@@ -89,6 +111,8 @@ impl Source {
 pub struct GroupPlan {
     pub group: GroupId,
     pub source: Source,
+    /// The sources that were tried before `source`.
+    pub damaged_sources: Vec<(Source, Error)>,
     pub voters: Vec<NodeId>,
     /// Above every term that the group has had, so that no id recurs (I7).
     pub term: u64,
@@ -107,8 +131,9 @@ pub async fn plan_recovery(
         files: &files,
     }
     .find_map()
-    .await;
-    if let Ok((_, map)) = &map {
+    .await?
+    .map;
+    if let Some(map) = &map {
         survey.visit_nodes(list_addresses(map)).await;
     }
     let silent_nodes = (survey.silent_nodes.iter())
@@ -124,7 +149,10 @@ pub async fn plan_recovery(
         survey,
         files: &files,
     };
-    let (map_source, mut map) = planner.find_map().await?;
+    let map_choice = planner.find_map().await?;
+    let Some(mut map) = map_choice.map.as_deref().cloned() else {
+        return Err(map_choice.create_absence_error(GroupId::ClusterMap, "supply an export"));
+    };
     planner.add_missing_shards(&mut map);
 
     let usable_nodes =
@@ -139,18 +167,18 @@ pub async fn plan_recovery(
     }
     let mut plans = Vec::new();
     for group in lost_groups {
-        let source = match group {
-            GroupId::ClusterMap => map_source.clone(),
-            GroupId::Shard(_) => planner.choose_source(group).await.0,
+        let choice = match group {
+            GroupId::ClusterMap => map_choice.clone(),
+            GroupId::Shard(_) => planner.choose_source(group).await?,
         };
-        if source == Source::Empty && !options.is_empty_shard_allowed {
-            return Err(create_refusal(format!(
-                "the {group} has no readable replica or copy; supply an export, or allow an empty shard"
-            )));
+        if choice.source == Source::Empty && !options.is_empty_shard_allowed {
+            let advice = "supply an export, or allow an empty shard";
+            return Err(choice.create_absence_error(group, advice));
         }
         plans.push(GroupPlan {
             group,
-            source,
+            source: choice.source,
+            damaged_sources: choice.damaged_sources,
             voters: voter_planner.complete_voters(planner.list_former_voters(&map, group))?,
             term: planner.find_max_term(group) + TERM_MARGIN,
             map: (group == GroupId::ClusterMap).then(|| map.clone()),
@@ -185,6 +213,25 @@ async fn read_file_headers(
     Ok(files)
 }
 
+#[derive(Clone)]
+struct SourceChoice {
+    source: Source,
+    /// The result of [`Source::verify_archive`].
+    map: Option<Arc<ClusterMap>>,
+    damaged_sources: Vec<(Source, Error)>,
+}
+
+impl SourceChoice {
+    fn create_absence_error(&self, group: GroupId, advice: &str) -> Error {
+        let causes =
+            (self.damaged_sources.iter()).map(|(source, error)| format!("{source}: {error}; "));
+        let causes = String::from_iter(causes);
+        create_refusal(format!(
+            "the {group} has no readable replica or copy; {causes}{advice}"
+        ))
+    }
+}
+
 struct Planner<'a> {
     survey: &'a Survey,
     files: &'a [(PathBuf, ArchiveHeader)],
@@ -206,34 +253,42 @@ impl Planner<'_> {
         sources
     }
 
-    /// Returns the most recent source that is readable, with the result of [`Source::verify_archive`].
-    async fn choose_source(&self, group: GroupId) -> (Source, Option<Arc<ClusterMap>>) {
+    /// Returns the most recent source that is not damaged. Fails if that one cannot be read now.
+    async fn choose_source(&self, group: GroupId) -> Result<SourceChoice> {
+        let mut choice = SourceChoice {
+            source: Source::Empty,
+            map: None,
+            damaged_sources: Vec::new(),
+        };
         for source in self.list_sources(group) {
-            match source.verify_archive(self.survey, group).await {
-                Ok(map) => return (source, map),
+            match run_with_retries(|| source.verify_archive(self.survey, group)).await {
+                Ok(map) => {
+                    return Ok(SourceChoice {
+                        source,
+                        map,
+                        ..choice
+                    });
+                }
+                Err(error) if is_damage(&error) => choice.damaged_sources.push((source, error)),
                 Err(error) => {
-                    tracing::warn!(%group, ?source, %error, "skipping an unreadable source")
+                    return Err(create_refusal(format!(
+                        "cannot read the {group} from {source}: {error}; run this command again"
+                    )));
                 }
             }
         }
-        (Source::Empty, None)
+        Ok(choice)
     }
 
-    async fn find_map(&self) -> Result<(Source, ClusterMap)> {
-        let (source, map) = self.choose_source(GroupId::ClusterMap).await;
-        let cached_maps = (self.survey.nodes.iter()).map(|(&node, (inspection, _))| {
-            (Source::CachedMap(node), inspection.cached_map.clone())
-        });
-        // The last of equal versions is chosen.
-        (cached_maps.chain(map.map(|map| (source, map))))
-            .filter(|(_, map)| map.version > 0)
-            .max_by_key(|(_, map)| map.version)
-            .map(|(source, map)| (source, Arc::unwrap_or_clone(map)))
-            .ok_or_else(|| {
-                create_refusal(
-                    "the cluster map has no readable replica or copy; supply an export".to_owned(),
-                )
-            })
+    async fn find_map(&self) -> Result<SourceChoice> {
+        let mut choice = self.choose_source(GroupId::ClusterMap).await?;
+        for (&node, (inspection, _)) in &self.survey.nodes {
+            if inspection.cached_map.version > choice.map.as_ref().map_or(0, |map| map.version) {
+                choice.source = Source::CachedMap(node);
+                choice.map = Some(inspection.cached_map.clone());
+            }
+        }
+        Ok(choice)
     }
 
     /// Adds the shards that are newer than `map`, and updates the voters of all.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
+use parking_lot::Mutex;
 use shinglefs_cluster::{ClusterClient, ClusterConfig};
 use shinglefs_environment::Environment;
 use shinglefs_protocol::cluster::MetadataDriveFault;
@@ -13,13 +14,15 @@ use shinglefs_rpc::Router;
 use shinglefs_storage::StorageService;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::acceptance::PlanSummary;
 use crate::archive::{ArchiveHeader, ByteStream, encode_archive};
 use crate::copy_schedule::CopyKeeper;
 use crate::copy_store::{CopyStore, StoredCopy};
 use crate::create_refusal;
 use crate::messages::{
     BeginRestore, DriveScan, InspectReplicas, OpenExport, ReadExport, RefreshCopies,
-    ReplicaInspection, RestoreChunk, ScanDataDrives, StartRestoredReplica, StoreRestoredReplica,
+    ReplicaInspection, RestoreChunk, ScanDataDrives, SetDisplayedPlan, StartRestoredReplica,
+    StoreRestoredReplica,
 };
 use crate::transfer_table::TransferTable;
 
@@ -32,6 +35,7 @@ pub struct RecoveryService {
     exports: TransferTable<ByteStream>,
     restored_states: TransferTable<RestoredState>,
     stored_replicas: TransferTable<StoredReplica>,
+    displayed_plan: Mutex<PlanSummary>,
     _copy_task: AbortOnDropHandle<()>,
 }
 
@@ -54,6 +58,7 @@ impl RecoveryService {
             restored_states: TransferTable::new(&environment),
             stored_replicas: TransferTable::new(&environment),
             environment,
+            displayed_plan: Mutex::default(),
             _copy_task: AbortOnDropHandle::new(tokio::spawn(async move {
                 copies.refresh_periodically(copy_period).await
             })),
@@ -72,6 +77,7 @@ impl RecoveryService {
             ),
             cached_map: self.copies.store.cluster.get_map(),
             replicas: self.host.list_summaries(),
+            displayed_plan: self.displayed_plan.lock().clone(),
         }
     }
 
@@ -80,7 +86,7 @@ impl RecoveryService {
             OpenExport::Leader(group) => (group, false),
             OpenExport::Replica(group) => (group, true),
             OpenExport::Copy(header) => {
-                let (copies, _) = self.copies.store.scan_drives().await;
+                let (copies, _) = self.copies.store.scan_drives().await?;
                 let copy = copies
                     .into_iter()
                     .find(|copy| copy.get_header() == Some(header));
@@ -116,12 +122,16 @@ impl RecoveryService {
             Ok(service.inspect_replicas())
         });
         self.add_route(router, |service, _: ScanDataDrives| async move {
-            let (copies, max_allocation_term) = service.copies.store.scan_drives().await;
+            let (copies, max_allocation_term) = service.copies.store.scan_drives().await?;
             let copies = copies.iter().filter_map(StoredCopy::get_header).collect();
             Ok(DriveScan {
                 copies,
                 max_allocation_term,
             })
+        });
+        self.add_route(router, |service, SetDisplayedPlan(summary)| async move {
+            *service.displayed_plan.lock() = summary;
+            Ok(())
         });
         self.add_route(router, |service, _: RefreshCopies| async move {
             service.copies.refresh_copies().await

@@ -93,6 +93,13 @@ impl Survey {
         groups.collect()
     }
 
+    /// Lists the nodes whose metadata drives have failed or hang, and may hold further replicas.
+    pub fn list_failed_metadata_drives(&self) -> Vec<NodeId> {
+        let inspections = self.nodes.values().map(|(inspection, _)| inspection);
+        let inspections = inspections.filter(|inspection| !inspection.is_metadata_drive_usable);
+        inspections.map(|inspection| inspection.node).collect()
+    }
+
     /// The most recent replica is last.
     pub fn list_replicas(&self, group: GroupId) -> Vec<&ReplicaSummary> {
         let replicas = self

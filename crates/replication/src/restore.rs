@@ -12,7 +12,7 @@ use shinglefs_protocol::{Error, GroupId, Result};
 use crate::host::ReplicaHost;
 use crate::replica::{Replica, convert_raft_error};
 use crate::state_machine::{ErasedState, RaftAdapter};
-use crate::store::SnapshotFile;
+use crate::store::{SnapshotFile, StoreError};
 use crate::types::{
     LogId, Member, ReplicaId, SnapshotMeta, StoredMembership, create_log_id, create_membership,
 };
@@ -44,6 +44,11 @@ pub struct ReplicaSummary {
     pub position: LogPosition,
     /// Two sets during a membership change.
     pub voter_sets: Vec<Vec<Member>>,
+}
+
+fn create_damage_error(cause: impl std::fmt::Display) -> Error {
+    let reason = cause.to_string();
+    Error::DamagedMetadata { reason }
 }
 
 impl Replica {
@@ -88,7 +93,11 @@ impl Replica {
                 return Err(Error::Unavailable { reason });
             }
             for entry in entries {
-                adapter.applied.write().apply_entry(entry)?;
+                adapter
+                    .applied
+                    .write()
+                    .apply_entry(entry)
+                    .map_err(create_damage_error)?;
             }
             tokio::task::yield_now().await;
         }
@@ -125,7 +134,15 @@ impl ReplicaHost {
         });
         if includes_uncommitted {
             if result.is_err() {
-                adapter.load_stored_snapshot().await?;
+                adapter
+                    .load_stored_snapshot()
+                    .await
+                    .map_err(|error| match error {
+                        StoreError::CorruptSnapshot { .. } | StoreError::RejectedChunk(_) => {
+                            create_damage_error(error)
+                        }
+                        error => error.into(),
+                    })?;
             }
             replica.apply_log(&adapter).await?;
         } else {

@@ -10,8 +10,8 @@ use shinglefs_maintenance::repair_namespace;
 use shinglefs_protocol::file::Timestamp;
 use shinglefs_protocol::{Error, GroupId, NodeId};
 use shinglefs_recovery::{
-    DRIVE_SCAN_TIMEOUT, GroupPlan, RecoveryOptions, RefreshCopies, Source, Survey, export_metadata,
-    plan_recovery, restore_groups,
+    DRIVE_SCAN_TIMEOUT, GroupPlan, RecoveryOptions, RefreshCopies, Source, Survey,
+    check_accepted_loss, export_metadata, plan_recovery, record_displayed_plans, restore_groups,
 };
 
 use super::{fetch_status, format_table, list_up_nodes, wait_for_completion};
@@ -152,20 +152,12 @@ async fn export_groups(admin: &AdminArguments, output_directory: PathBuf) -> Res
 
 fn describe_plan(plan: &GroupPlan) -> String {
     let describe_changes = |time| format!("its changes after {}", format_time(time));
-    let (source, loss) = match &plan.source {
-        Source::Replica(node, _) => (
-            format!("the replica on {node}"),
-            "the changes that this replica had not received".to_owned(),
-        ),
-        Source::Copy(node, header) => {
-            (format!("the copy on {node}"), describe_changes(header.time))
-        }
-        Source::File(path, header) => (path.display().to_string(), describe_changes(header.time)),
-        Source::CachedMap(node) => (
-            format!("the memory of {node}"),
-            "the changes that this node had not received".to_owned(),
-        ),
-        Source::Empty => ("an empty state".to_owned(), "all of its files".to_owned()),
+    let source = &plan.source;
+    let loss = match source {
+        Source::Replica(..) => "the changes that this replica had not received".to_owned(),
+        Source::Copy(_, header) | Source::File(_, header) => describe_changes(header.time),
+        Source::CachedMap(_) => "the changes that this node had not received".to_owned(),
+        Source::Empty => "all of its files".to_owned(),
     };
     let nodes = format_nodes(plan.voters.iter().copied());
     format!(
@@ -186,10 +178,19 @@ async fn recover_groups(arguments: RecoverArguments) -> Result<()> {
     let mut survey = collect_survey(&connector).await;
     let plans = plan_recovery(&mut survey, &options).await?;
     for plan in &plans {
+        for (source, error) in &plan.damaged_sources {
+            print_line(format!("The {} cannot use {source}: {error}.", plan.group))?;
+        }
         print_line(describe_plan(plan))?;
     }
+    let failed_nodes = survey.list_failed_metadata_drives();
     if plans.is_empty() {
         print_line("Every group has a quorum, so none is restored.")?;
+    } else if !failed_nodes.is_empty() {
+        print_line(format!(
+            "The metadata drives of nodes {} do not work now, and may hold more recent replicas.",
+            format_nodes(failed_nodes)
+        ))?;
     }
     if plans.iter().any(|plan| plan.group == GroupId::ClusterMap) {
         print_line(
@@ -202,9 +203,12 @@ async fn recover_groups(arguments: RecoverArguments) -> Result<()> {
         )?;
     }
     if !arguments.is_loss_accepted {
+        record_displayed_plans(&survey, &plans).await?;
         return print_line("Nothing was changed. To proceed, add --accept-loss.");
     }
+    check_accepted_loss(&survey, &plans)?;
     restore_groups(&survey, &plans, &Environment::from_system()).await?;
+    record_displayed_plans(&survey, &[]).await?;
     let cluster = connector.connect(DRIVE_SCAN_TIMEOUT).await?;
     wait_for_completion(None, async || {
         let status = fetch_status(&cluster).await?;

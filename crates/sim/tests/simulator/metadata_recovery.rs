@@ -9,13 +9,15 @@ use shinglefs_protocol::{
     AllocationId, Error, FileError, GroupId, InodeId, Result, ShardId, ZoneId,
 };
 use shinglefs_recovery::{
-    GroupPlan, RecoveryOptions, Source, Survey, export_metadata, plan_recovery, restore_groups,
+    GroupPlan, RecoveryOptions, Source, Survey, check_accepted_loss, export_metadata,
+    plan_recovery, record_displayed_plans, restore_groups,
 };
 use shinglefs_sim::files::{
     create_directory_on, create_path, describe_inode, find_inode, list_directory, read_file,
     remove_path, write_file,
 };
 use shinglefs_sim::{Cluster, ClusterOptions};
+use shinglefs_zone::Fault;
 
 use crate::fixture::{get_path, verify_file, verify_files, write_files};
 use crate::metadata_drives::{ROOT_GROUP, fetch_status, list_voters};
@@ -362,4 +364,57 @@ fn shards_agree_again_after_one_has_lost_changes_that_span_both() {
             .any(|entry| entry.target.inode == added);
         assert_eq!(is_adopted, shard == 0);
     }
+}
+
+#[test]
+fn connection_resets_never_discard_a_surviving_replica() {
+    let mut cluster = start_cluster(8);
+    cluster.run_for(COPY_PERIOD * 3 / 2);
+    let voters = list_voters(&mut cluster, ROOT_GROUP);
+    destroy_metadata_drives(&mut cluster, &voters[..3]);
+    for (fault_seconds, is_success_expected) in [(3, true), (120, false)] {
+        let mut survey = collect_survey(&mut cluster);
+        let task = cluster.spawn_task(cluster.get_admin_index(), async move {
+            plan_recovery(&mut survey, &RecoveryOptions::default()).await
+        });
+        let end_ms = cluster.observer.get_time_ms() + fault_seconds * 1000;
+        while cluster.observer.get_time_ms() < end_ms && !task.is_finished() {
+            for &node in &voters[3..] {
+                cluster.network.reset_connections(&cluster.hosts[node].name);
+            }
+            cluster.run_step();
+        }
+        let result = cluster.wait_for_task("the plan", task);
+        assert_eq!(result.is_ok(), is_success_expected, "{result:?}");
+        for plan in result.unwrap_or_default() {
+            assert!(matches!(plan.source, Source::Replica(..)), "{plan:?}");
+        }
+        cluster.run_for(Duration::from_secs(5));
+    }
+}
+
+#[test]
+fn loss_above_the_displayed_plan_is_refused() {
+    let mut cluster = start_cluster(9);
+    cluster.run_for(COPY_PERIOD * 3 / 2);
+    write_files(&mut cluster, &[5000]);
+    let voters = list_voters(&mut cluster, ROOT_GROUP);
+    destroy_metadata_drives(&mut cluster, &voters[..3]);
+    let check_and_display_plan = |cluster: &mut Cluster| {
+        let mut survey = collect_survey(cluster);
+        cluster.run_on_admin(async move |_| {
+            let options = RecoveryOptions::default();
+            let plans = plan_recovery(&mut survey, &options).await.unwrap();
+            record_displayed_plans(&survey, &plans).await.unwrap();
+            check_accepted_loss(&survey, &plans)
+        })
+    };
+    check_and_display_plan(&mut cluster).unwrap();
+    for &node in &voters[3..] {
+        cluster.hosts[node].drives[0].inject_fault(Fault::DeadDrive);
+    }
+    cluster.run_for(Duration::from_secs(15));
+    let error = check_and_display_plan(&mut cluster).unwrap_err();
+    assert!(error.to_string().contains("would lose more"), "{error}");
+    check_and_display_plan(&mut cluster).unwrap();
 }

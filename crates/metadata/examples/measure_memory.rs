@@ -42,6 +42,7 @@ fn apply_action(state: &mut ShardState, action: Action) -> Applied {
         time: Default::default(),
         memory_cap_bytes: u64::MAX,
         max_removed_extent_count: None,
+        rules_version: Some(Default::default()),
         action,
     };
     state.apply(TERM, command).expect("the action is valid")

@@ -53,7 +53,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::MetadataConfig;
 use crate::state::{
-    Action, Applied, Change, Command, Refusal, RequestResult, ShardState, ZoneTask,
+    Action, Applied, Change, Command, Refusal, RequestResult, RulesVersion, ShardState, ZoneTask,
 };
 use crate::transaction::TransactionId;
 use capacity::RequestRate;
@@ -326,6 +326,7 @@ impl ShardLeader {
             memory_cap_bytes: self.get_action_cap_bytes(&action),
             action,
             max_removed_extent_count: Some(MAX_REMOVED_EXTENT_COUNT),
+            rules_version: Some(RulesVersion::default()),
         };
         let response = self.group.propose(command).await;
         if matches!(response, Err(Error::NotLeader { .. })) {

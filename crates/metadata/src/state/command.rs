@@ -14,7 +14,7 @@ use shinglefs_protocol::session::RequestId;
 use shinglefs_protocol::trash::RestoreEntry;
 use shinglefs_protocol::{Error, FileError, InodeId, SegmentId, SessionId, ShardId};
 
-use super::{QuotaAction, ReleaseSegment};
+use super::{QuotaAction, ReleaseSegment, RulesVersion};
 use crate::transaction::{
     FinishTransaction, LeaseKey, PrepareTransaction, Step, TransactionId, Vote,
 };
@@ -30,6 +30,9 @@ pub struct Command {
     /// Deletions, truncations and holes leave further extents to [`Action::CollectGarbage`].
     #[serde(default)]
     pub max_removed_extent_count: Option<u32>,
+    /// Absent before [`RulesVersion::V3`].
+    #[serde(default)]
+    pub rules_version: Option<RulesVersion>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -15,7 +15,7 @@ use shinglefs_protocol::{Error, FileError, InodeId, Result, SessionId};
 
 use super::inode::WRITTEN_UNLINKED_BIT;
 use super::lifetime::parse_lifetime;
-use super::{Context, Refusal, ShardState, check_condition};
+use super::{Context, Refusal, RulesVersion, ShardState, check_condition};
 
 pub const MODE_MASK: u16 = 0o7777;
 /// The estimated memory of one extended attribute, without its name and value.
@@ -215,7 +215,7 @@ impl ShardState {
                 FileError::QuotaExceeded,
             )?;
         }
-        if file.link_count == 0 {
+        if file.link_count == 0 && self.rules_version >= RulesVersion::V2 {
             self.change_charged_fields(update.inode, |file| file.mode |= WRITTEN_UNLINKED_BIT);
         }
         for mut extent in update.extents.iter().copied() {

@@ -8,6 +8,8 @@ use shinglefs_protocol::{FileError, InodeId, SessionId};
 use super::{Context, ShardState, check_condition};
 
 const MAX_LOCK_COUNT_PER_INODE: usize = 8192;
+/// The estimated memory of one lock.
+const LOCK_BYTES: u64 = 40;
 
 pub type HeldLock = (SessionId, FileLock);
 
@@ -54,8 +56,8 @@ impl ShardState {
     }
 
     pub(super) fn store_locks(&mut self, inode: InodeId, locks: Vec<HeldLock>) {
-        self.variable_bytes -= size_of_val(self.list_locks(inode)) as u64;
-        self.variable_bytes += size_of_val(locks.as_slice()) as u64;
+        self.variable_bytes -= self.list_locks(inode).len() as u64 * LOCK_BYTES;
+        self.variable_bytes += locks.len() as u64 * LOCK_BYTES;
         if locks.is_empty() {
             self.locks.remove(&inode);
         } else {

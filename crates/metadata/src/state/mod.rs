@@ -2,6 +2,7 @@
 //!
 //! Invariants:
 //! - A command is validated completely before it changes anything, and no input causes a panic.
+//! - A command's effect, which includes the memory estimate, is fixed by its [`RulesVersion`].
 //! - Fields marked as derived are functions of the others.
 //! - An inode with no link is in `orphans` until the leader finds that no session has it open.
 
@@ -25,6 +26,7 @@ mod queries;
 mod quota_table;
 mod quotas;
 mod restore;
+mod rules;
 mod segments;
 mod sessions;
 mod snapshot;
@@ -63,6 +65,8 @@ use packed_items::PackedItems;
 use paged_map::PagedMap;
 pub use quota_table::QuotaTable;
 pub use quotas::QuotaAction;
+use rules::ProvisionalLog;
+pub use rules::RulesVersion;
 use sessions::Session;
 pub use trash_tables::TrashTables;
 
@@ -74,6 +78,14 @@ const TABLE_ROW_BYTES: u64 = 192;
 const SEGMENT_ROW_BYTES: u64 = 416;
 /// The estimated memory of one packed item of `inode_trees`.
 const TREE_ROW_BYTES: u64 = 4;
+/// The estimated memory of one item of `inodes`, `entries`, `extents` and `segment_index`, with an
+/// eighth for the allocator. Packed pages usually need much less.
+const INODE_ROW_BYTES: u64 = 90;
+const ENTRY_ROW_BYTES: u64 = 63;
+const EXTENT_ROW_BYTES: u64 = 45;
+const SEGMENT_INDEX_ROW_BYTES: u64 = 27;
+/// The estimated memory of one recorded response.
+const RESPONSE_BYTES: u64 = 128;
 /// A shard may exceed its memory cap by this fraction.
 pub(crate) const HEADROOM_DIVISOR: u64 = 8;
 
@@ -131,6 +143,7 @@ pub struct ShardState {
     /// The directories whose entries are being assigned to their tree.
     tree_scans: OrdMap<InodeId, quotas::TreeScan>,
     trash: TrashTables,
+    provisional_log: Option<ProvisionalLog>,
 
     /// Derived: the keys of `extents` by segment.
     segment_index: PagedMap<(SegmentId, InodeId, u64), (), PackedItems<3>>,
@@ -148,12 +161,16 @@ pub struct ShardState {
     empty_directory_count: u64,
     /// Derived: live bytes, indexed by the data column count minus one.
     live_bytes_by_width: [u64; MAX_DATA_COLUMN_COUNT],
-    /// Derived: the memory of long names, symlinks, extended attributes, locks and results.
+    /// Derived: the memory of long names, symlinks, extended attributes and locks.
     variable_bytes: u64,
+    /// Derived: the encoded length of the responses in `results`.
+    response_bytes: u64,
     /// The segments to free, if they qualify, at the end of the current command.
     emptied_segments: Vec<SegmentId>,
     /// What remains of the current command's `max_removed_extent_count`.
     removal_budget: usize,
+    /// That of the current command. Between commands it is the current version.
+    rules_version: RulesVersion,
 }
 
 impl ShardState {
@@ -164,14 +181,44 @@ impl ShardState {
             + self.xattrs.len()
             + self.locks.len()
             + self.results.len();
-        self.inodes.estimate_memory_bytes()
-            + self.entries.estimate_memory_bytes()
-            + self.extents.estimate_memory_bytes()
-            + self.segment_index.estimate_memory_bytes()
+        let response_bytes = if self.rules_version >= RulesVersion::V3 {
+            self.results.len() as u64 * RESPONSE_BYTES
+        } else {
+            self.response_bytes
+        };
+        self.inodes.len() as u64 * INODE_ROW_BYTES
+            + self.entries.len() as u64 * ENTRY_ROW_BYTES
+            + self.extents.len() as u64 * EXTENT_ROW_BYTES
+            + self.segment_index.len() as u64 * SEGMENT_INDEX_ROW_BYTES
             + self.inode_trees.len() as u64 * TREE_ROW_BYTES
             + row_count as u64 * TABLE_ROW_BYTES
             + self.segments.len() as u64 * SEGMENT_ROW_BYTES
             + self.variable_bytes
+            + response_bytes
+    }
+
+    fn apply_command(
+        &mut self,
+        rules_version: RulesVersion,
+        command: Command,
+    ) -> Result<Applied, Refusal> {
+        self.rules_version = rules_version;
+        let memory_bytes = self.estimate_memory_bytes();
+        let cap_bytes = command.memory_cap_bytes;
+        let context = Context {
+            term: command.term,
+            time: command.time,
+            is_at_memory_cap: memory_bytes >= cap_bytes,
+            is_memory_exhausted: memory_bytes
+                >= cap_bytes.saturating_add(cap_bytes / HEADROOM_DIVISOR),
+        };
+        self.removal_budget = command
+            .max_removed_extent_count
+            .map_or(usize::MAX, |count| count as usize);
+        let response = self.apply_action(context, command.action);
+        self.free_emptied_segments();
+        self.rules_version = RulesVersion::default();
+        response
     }
 
     fn apply_action(&mut self, context: Context, action: Action) -> Result<Applied, Refusal> {
@@ -277,21 +324,8 @@ impl StateMachine for ShardState {
             );
             return Err(Error::Unavailable { reason }.into());
         }
-        let memory_bytes = self.estimate_memory_bytes();
-        let cap_bytes = command.memory_cap_bytes;
-        let context = Context {
-            term,
-            time: command.time,
-            is_at_memory_cap: memory_bytes >= cap_bytes,
-            is_memory_exhausted: memory_bytes
-                >= cap_bytes.saturating_add(cap_bytes / HEADROOM_DIVISOR),
-        };
-        self.removal_budget = command
-            .max_removed_extent_count
-            .map_or(usize::MAX, |count| count as usize);
-        let response = self.apply_action(context, command.action);
-        self.free_emptied_segments();
-        response
+        self.update_provisional_log(&command);
+        self.apply_command(command.get_rules_version(), command)
     }
 
     fn encode_snapshot(self) -> impl Iterator<Item = Vec<u8>> + Send {

@@ -17,8 +17,8 @@ use super::entries::{is_directory, validate_name};
 use super::files::MODE_MASK;
 use super::inode::{ANONYMOUS_BIT, Inode};
 use super::{
-    Context, NamespaceChange, Operation, ReadScope, Refusal, RequestResult, ShardState,
-    check_condition,
+    Context, NamespaceChange, Operation, ReadScope, Refusal, RequestResult, RulesVersion,
+    ShardState, check_condition,
 };
 use crate::transaction::{LeaseKey, NewInode, Step};
 
@@ -375,10 +375,10 @@ impl ShardState {
                     .map(|sequence| (sequence, entry.attributes.inode));
                 RequestResult {
                     handle,
-                    ..RequestResult::new(&entry)
+                    ..self.encode_new_entry(&entry)
                 }
             }
-            Operation::Link(request) => RequestResult::new(&self.describe_new_entry(
+            Operation::Link(request) => self.encode_new_entry(&self.describe_new_entry(
                 change,
                 &plan,
                 request.parent,
@@ -402,6 +402,17 @@ impl ShardState {
                 RequestResult::new(&self.get_attributes(request.source_parent)?)
             }
         })
+    }
+
+    fn encode_new_entry(&self, entry: &CreatedEntry) -> RequestResult {
+        if self.rules_version == RulesVersion::V1 {
+            return RequestResult::new(&(
+                entry.attributes,
+                entry.lifetime,
+                entry.parent_attributes,
+            ));
+        }
+        RequestResult::new(entry)
     }
 
     fn describe_new_entry(

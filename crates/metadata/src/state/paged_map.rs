@@ -172,7 +172,7 @@ impl<K: Ord + Copy + Default, V: Clone, P: Items<K, V>> PagedMap<K, V, P> {
     }
 
     /// Estimates the heap memory of the map, allocator overhead included, from its length alone.
-    /// Packed pages usually need much less.
+    /// Packed pages usually need much less. It varies by release, so no command may depend on it.
     pub fn estimate_memory_bytes(&self) -> u64 {
         (self.length * size_of::<(K, V)>() * 9 / 8) as u64
     }

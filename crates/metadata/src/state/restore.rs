@@ -14,6 +14,7 @@ impl ShardState {
     /// Other shards and running mounts know the inode ids, session ids and data versions of the lost
     /// states. All other ids contain the term (I7).
     pub(super) fn prepare_restored_state(&mut self, term: u64) {
+        self.provisional_log = None;
         let sequence = term << RESTORED_SEQUENCE_SHIFT;
         self.counters.last_sequence = sequence;
         self.counters.last_session_sequence = sequence;

@@ -98,13 +98,13 @@ impl ShardState {
         while let Some((&key, result)) = self.results.get_next(&(session, 0))
             && key < (session, end_sequence)
         {
-            self.variable_bytes -= result.estimate_heap_bytes();
+            self.response_bytes -= result.estimate_heap_bytes();
             self.results.remove(&key);
         }
     }
 
     pub(super) fn insert_result(&mut self, key: (SessionId, u64), result: RequestResult) {
-        self.variable_bytes += result.estimate_heap_bytes();
+        self.response_bytes += result.estimate_heap_bytes();
         self.results.insert(key, result);
     }
 

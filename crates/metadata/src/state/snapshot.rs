@@ -16,6 +16,7 @@ use shinglefs_protocol::drive::ColumnLocation;
 use shinglefs_protocol::quota::{Amount, Quota, QuotaKey};
 use shinglefs_protocol::segment::Segment;
 use shinglefs_protocol::{Error, InodeId, Result, SegmentId, SessionId, ShardId, TreeId, codec};
+use shinglefs_replication::StateMachine;
 
 use super::entries::{Directory, Entry};
 use super::extents::ExtentLocation;
@@ -26,7 +27,7 @@ use super::paged_map::Page;
 use super::quotas::TreeScan;
 use super::sessions::Session;
 use super::trash_tables::TrashRecord;
-use super::{Counters, RequestResult, ShardState, ZoneTask};
+use super::{Command, Counters, RequestResult, ShardState, ZoneTask};
 use crate::transaction::TransactionId;
 
 /// A chunk ends with the first record that takes it above this size.
@@ -56,6 +57,8 @@ enum Record {
     InodeTrees(Page<InodeId, TreeId>),
     TreeScan(InodeId, TreeScan),
     Trash(TrashRecord),
+    /// An encoded command, which is applied to the preceding records.
+    ProvisionalCommand(Bytes),
 }
 
 impl ShardState {
@@ -122,8 +125,13 @@ impl ShardState {
             .chain(self.trash.into_records().map(Record::Trash))
     }
 
-    pub(super) fn encode_chunks(self) -> impl Iterator<Item = Vec<u8>> + Send {
-        let mut records = self.into_records();
+    pub(super) fn encode_chunks(mut self) -> impl Iterator<Item = Vec<u8>> + Send {
+        let (state, commands) = match self.provisional_log.take() {
+            Some(log) => (Arc::unwrap_or_clone(log.base_state), log.encoded_commands),
+            None => (self, Default::default()),
+        };
+        let commands = commands.into_iter().map(Record::ProvisionalCommand);
+        let mut records = state.into_records().chain(commands);
         std::iter::from_fn(move || {
             // The header of a MessagePack array, whose length is filled in below.
             let mut chunk = vec![ARRAY_32_MARKER, 0, 0, 0, 0];
@@ -147,7 +155,9 @@ impl ShardState {
         let records: Vec<Record> = codec::decode(chunk).map_err(|error| create_error(&error))?;
         for record in records {
             if !self.restore_record(record) {
-                return Err(create_error(&"the keys of a page are out of order"));
+                return Err(create_error(
+                    &"a command is invalid, or the keys of a page are out of order",
+                ));
             }
         }
         Ok(())
@@ -198,6 +208,10 @@ impl ShardState {
             Record::InodeTrees(page) => return self.inode_trees.append_page(page),
             Record::TreeScan(id, scan) => _ = self.tree_scans.insert(id, scan),
             Record::Trash(record) => return self.trash.restore_record(record),
+            Record::ProvisionalCommand(encoded) => match codec::decode::<Command>(&encoded) {
+                Ok(command) => _ = self.apply(command.term, command),
+                Err(_) => return false,
+            },
         }
         true
     }
@@ -208,7 +222,6 @@ mod tests {
     use shinglefs_protocol::file::*;
     use shinglefs_protocol::maintenance::RelocateExtents;
     use shinglefs_protocol::session::Mutation;
-    use shinglefs_replication::StateMachine;
     use shinglefs_schema::Schema;
 
     use super::*;

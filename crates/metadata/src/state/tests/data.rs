@@ -293,6 +293,7 @@ fn command_has_no_effect_in_another_term() {
         time: shard.time,
         memory_cap_bytes: u64::MAX,
         max_removed_extent_count: None,
+        rules_version: Some(Default::default()),
         action,
     };
     assert!(matches!(

@@ -112,6 +112,7 @@ impl TestShard {
             time: self.time,
             memory_cap_bytes: self.memory_cap_bytes,
             max_removed_extent_count: self.max_removed_extent_count,
+            rules_version: Some(RulesVersion::default()),
             action,
         };
         self.state

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use shinglefs_protocol::{DriveId, Error, Request, Result, define_requests};
 use shinglefs_rpc::Router;
-use shinglefs_storage::ZoneSummary;
+use shinglefs_storage::{ZoneState, ZoneSummary};
 use shinglefs_zone::Fault;
 
 use crate::drives::StartedDrives;
@@ -30,6 +30,10 @@ pub struct GetZoneMap {
 /// Lists the node's data drives, each with one `ZoneState::get_symbol` per zone.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListZoneMaps;
+
+/// Counts the zones of the node's data drives that are written or bound.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CountUsedZones;
 
 /// Switches the timing model of the drives that have one, until a restart. Returns their count.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -58,6 +62,7 @@ define_requests! {
     802: SetDriveTiming => usize, Admin, Control;
     803: SetDriveFault => (), Admin, Control;
     804: ListZoneMaps => Vec<(DriveDescription, String)>, Admin, Bulk;
+    805: CountUsedZones => usize, Admin, Control;
 }
 
 pub(crate) fn register_query_routes(drives: Arc<StartedDrives>, router: &mut Router) {
@@ -72,6 +77,12 @@ pub(crate) fn register_query_routes(drives: Arc<StartedDrives>, router: &mut Rou
         Ok(drives.storage.get_drive(request.drive)?.list_zones())
     });
     add_route(&drives, router, list_zone_maps);
+    add_route(&drives, router, |drives, _: CountUsedZones| {
+        let zones = (drives.storage.list_drives().into_iter()).flat_map(|drive| drive.list_zones());
+        Ok(zones
+            .filter(|zone| matches!(zone.state, ZoneState::Open | ZoneState::Finished))
+            .count())
+    });
 }
 
 pub(crate) fn register_emulator_routes(drives: Arc<StartedDrives>, router: &mut Router) {

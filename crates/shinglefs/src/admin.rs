@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use shinglefs_cluster::ClusterClient;
 use shinglefs_environment::Environment;
+use shinglefs_node::admin::CountUsedZones;
 use shinglefs_protocol::cluster::{ClusterStatus, FindLeader, GetClusterStatus};
 use shinglefs_protocol::{Address, Error, GroupId, NodeId, Request, Role};
 use shinglefs_rpc::{RpcClient, TlsNetwork};
@@ -114,11 +115,33 @@ impl Connector {
             .then(|| format!("{error_count} of {seed_count} nodes are unreachable: {causes}"))
     }
 
+    /// Returns a seed whose data drives are not blank.
+    pub async fn find_seed_with_data(&self, limit: Duration) -> Result<Option<Address>> {
+        let seeds = self.access.list_seeds();
+        let calls = seeds
+            .iter()
+            .map(|seed| self.rpc.call(seed, &CountUsedZones, limit));
+        let zone_counts = futures::future::try_join_all(calls).await?;
+        Ok(
+            std::iter::zip(seeds, zone_counts)
+                .find_map(|(seed, count)| (count > 0).then_some(seed)),
+        )
+    }
+
     pub async fn diagnose_timeout(&self, limit: Duration) -> anyhow::Error {
-        let description = self.describe_unreachable_nodes().await;
-        let cause = description.as_deref().unwrap_or(
-            "all nodes answer, but the cluster map has no leader; a new cluster needs `shinglefs create`",
-        );
+        let cause = match self.describe_unreachable_nodes().await {
+            Some(description) => description,
+            None => {
+                let advice = match self.find_seed_with_data(DIAGNOSIS_TIMEOUT).await {
+                    Ok(None) => "a new cluster needs `shinglefs create`",
+                    Ok(Some(_)) => "if metadata drives were lost, run `shinglefs metadata recover`",
+                    Err(_) => {
+                        "lost metadata needs `shinglefs metadata recover`, and a new cluster needs `shinglefs create`"
+                    }
+                };
+                format!("all nodes answer, but the cluster map has no leader; {advice}")
+            }
+        };
         anyhow!("the cluster did not answer within {limit:?}: {cause}")
     }
 }

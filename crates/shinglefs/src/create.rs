@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use shinglefs_client::{Client, ClientConfig};
 use shinglefs_node::admin::ListDataDrives;
@@ -69,6 +69,13 @@ pub async fn create_cluster(connector: &Connector, creation: &Creation) -> Resul
         seeds.len()
     );
     try_join_all(seeds.iter().map(|seed| wait_for_node(connector, seed))).await?;
+    // New shards would reset those zones as orphans.
+    if let Some(address) = connector.find_seed_with_data(CALL_TIMEOUT).await? {
+        bail!(
+            "cannot create the cluster: the node at {address} already belongs to a cluster, whose \
+             data is on its drives; `shinglefs metadata recover` restores lost metadata"
+        );
+    }
     let nodes: Vec<_> = ids.iter().copied().map(NodeId).zip(seeds).collect();
     let result = shinglefs_cluster::create_cluster(
         &connector.rpc,

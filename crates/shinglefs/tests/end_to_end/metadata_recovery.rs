@@ -32,6 +32,7 @@ fn files_survive_the_loss_of_all_metadata_drives() {
         Server::start(cluster.directory(), &format!("node {flags}"))
     }));
     wait_until(|| cluster.run_admin("metadata list").stderr.is_empty());
+    assert_error(cluster.run_admin("create"), "shinglefs metadata recover");
     let output = assert_success(cluster.run_admin("metadata recover"));
     assert!(
         output.contains("from the copy on node") && output.contains("Nothing was changed"),

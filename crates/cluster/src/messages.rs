@@ -1,8 +1,11 @@
 //! The RPCs that only this crate sends and serves.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use shinglefs_protocol::cluster::{
-    ClusterParameters, DelayCause, GroupReport, LeaderHint, MetadataDriveFault, ShardReport,
+    ClusterMap, ClusterParameters, DelayCause, GroupReport, LeaderHint, MetadataDriveFault,
+    ShardReport,
 };
 use shinglefs_protocol::cluster_update::{ClusterUpdate, TableVersion};
 use shinglefs_protocol::drive::{DriveReport, DriveSlot};
@@ -51,6 +54,10 @@ pub(crate) struct HeartbeatReply {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct AnnounceLeader(pub LeaderHint);
 
+/// Asks the map leader for a map with every change that was committed before the request.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GetCurrentMap;
+
 #[derive(Serialize, Deserialize)]
 pub(crate) struct InspectNode;
 
@@ -77,4 +84,5 @@ define_requests! {
     311: AnnounceLeader => (), Node, Control;
     312: InspectNode => NodeInspection, Admin, Control;
     313: InitializeMap => bool, Admin, Control;
+    318: GetCurrentMap => Arc<ClusterMap>, Admin, Control;
 }

@@ -22,7 +22,8 @@ use tokio::time::{Instant, timeout};
 use crate::client::WATCH_HOLD_TIME;
 use crate::leader::{self, Monitor};
 use crate::messages::{
-    AnnounceLeader, Heartbeat, InitializeMap, InspectNode, NodeIdentity, NodeInspection, NodeReport,
+    AnnounceLeader, GetCurrentMap, Heartbeat, InitializeMap, InspectNode, NodeIdentity,
+    NodeInspection, NodeReport,
 };
 use crate::state::MapState;
 use crate::{ClusterClient, ClusterConfig, heartbeat};
@@ -106,6 +107,12 @@ impl Context {
                 tables: None,
             }),
         })
+    }
+
+    async fn get_current_map(self: Arc<Self>) -> Result<Arc<ClusterMap>> {
+        let group = self.groups.get(GroupId::ClusterMap)?;
+        group.confirm_leadership().await?;
+        Ok(group.read(|state| state.map.clone()))
     }
 
     fn inspect_node(&self) -> NodeInspection {
@@ -216,6 +223,8 @@ impl ClusterService {
         });
         let context = self.context.clone();
         router.add(move |request: WatchCluster| context.clone().watch_cluster(request));
+        let context = self.context.clone();
+        router.add(move |_: GetCurrentMap| context.clone().get_current_map());
         let context = self.context.clone();
         router.add(move |request: InitializeMap| leader::initialize_map(context.clone(), request));
         let context = self.context.clone();

@@ -69,11 +69,27 @@ pub(crate) fn read_file(path: PathBuf) -> Result<ByteStream> {
     Ok(stream::iter(std::iter::from_fn(read_next)).boxed())
 }
 
+/// Only the map leader can confirm that there is no further group. A shard that is added during an
+/// export may hold inodes that the exported shards name.
+async fn find_group(cluster: &ClusterClient, index: usize) -> Result<Option<GroupId>> {
+    let find_cached_group = || list_groups(&cluster.get_map()).nth(index);
+    if find_cached_group().is_none() {
+        let result = tokio::time::timeout(CALL_TIMEOUT, cluster.refresh_map()).await;
+        result.map_err(|_| Error::Unavailable {
+            reason: format!("the cluster map did not list its shards within {CALL_TIMEOUT:?}"),
+        })??;
+    }
+    Ok(find_cached_group())
+}
+
 /// Creates `directory` with one file for each group, and returns their total size in bytes.
 pub async fn export_metadata(cluster: &ClusterClient, directory: &Path) -> Result<u64> {
     (DirBuilder::new().mode(0o700).create(directory)).map_err(convert_file_error(directory))?;
     let mut size_bytes = 0;
-    for group in Vec::from_iter(list_groups(&cluster.get_map())) {
+    for index in 0.. {
+        let Some(group) = find_group(cluster, index).await? else {
+            break;
+        };
         let mut archive = download_from_leader(cluster, group).await?;
         let path = directory.join(group.to_string().replace(' ', "-"));
         let mut file = File::create_new(&path).map_err(convert_file_error(&path))?;

@@ -15,6 +15,8 @@ use shinglefs_rpc::{RpcClient, TlsNetwork};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::config::{AdminConfig, ClusterAccess, ConfigFile, Creation};
+use crate::credential_updates::apply_revocations;
+use crate::operations::LEADER_TIMEOUT;
 
 /// The timeout of an administrative request that needs no drive I/O.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -33,8 +35,15 @@ impl AdminArguments {
         Ok(load_admin_config(&self.config)?.0)
     }
 
-    pub async fn connect(&self) -> Result<ClusterClient> {
+    /// For commands that only call nodes, and so work without a map leader.
+    pub async fn connect_to_any_seed(&self) -> Result<ClusterClient> {
         self.create_connector()?.connect(CALL_TIMEOUT).await
+    }
+
+    pub async fn connect(&self) -> Result<ClusterClient> {
+        self.create_connector()?
+            .connect_to_leader(CALL_TIMEOUT)
+            .await
     }
 }
 
@@ -67,7 +76,7 @@ impl Connector {
         }
     }
 
-    /// Waits for the cluster map.
+    /// Waits for the cluster map of any seed, which may be outdated.
     pub async fn connect(&self, limit: Duration) -> Result<ClusterClient> {
         let connection = ClusterClient::connect(
             self.rpc.clone(),
@@ -82,6 +91,17 @@ impl Connector {
             actual == expected,
             "the seeds belong to {actual}, expected {expected}"
         );
+        Ok(client)
+    }
+
+    /// Waits for the map leader's map, and refuses the peers that it has revoked.
+    pub async fn connect_to_leader(&self, limit: Duration) -> Result<ClusterClient> {
+        let client = self.connect(limit).await?;
+        match timeout(limit.max(LEADER_TIMEOUT), client.refresh_map()).await {
+            Ok(result) => result?,
+            Err(_) => return Err(self.diagnose_timeout(limit.max(LEADER_TIMEOUT)).await),
+        }
+        apply_revocations(&client.get_map().revoked_serials, &self.network);
         Ok(client)
     }
 

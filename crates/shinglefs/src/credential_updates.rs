@@ -1,25 +1,24 @@
 //! Applies revocations and renewed credentials to a running node or mount.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use shinglefs_cluster::ClusterClient;
-use shinglefs_protocol::cluster::ClusterMap;
 use shinglefs_rpc::{CertificateSerial, Credentials, TlsNetwork};
 use tokio::time::sleep;
 
 const RENEWAL_POLL_INTERVAL: Duration = Duration::from_secs(2);
 
-pub fn apply_revocations(map: &ClusterMap, network: &TlsNetwork) {
-    let serials = map.revoked_serials.iter().copied();
-    network.set_revoked_serials(serials.map(CertificateSerial).collect());
+pub fn apply_revocations(serials: &BTreeSet<u64>, network: &TlsNetwork) {
+    network.set_revoked_serials(serials.iter().copied().map(CertificateSerial).collect());
 }
 
 /// Keeps the network's revocation list equal to the cluster map's. Never returns.
 pub async fn follow_revocations(cluster: ClusterClient, network: TlsNetwork) {
     let mut maps = cluster.watch_map();
     loop {
-        apply_revocations(&maps.borrow_and_update(), &network);
+        apply_revocations(&maps.borrow_and_update().revoked_serials, &network);
         maps.changed().await.expect("`cluster` owns the sender");
     }
 }

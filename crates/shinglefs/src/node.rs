@@ -72,7 +72,7 @@ async fn serve_node(config: &NodeConfig) -> Result<()> {
         environment.clone(),
         {
             let network = network.clone();
-            move |map| apply_revocations(map, &network)
+            move |map| apply_revocations(&map.revoked_serials, &network)
         },
     )
     .await?;

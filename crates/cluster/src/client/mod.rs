@@ -10,7 +10,7 @@ use bytes::Bytes;
 use rand::seq::IteratorRandom;
 use shinglefs_environment::Environment;
 use shinglefs_protocol::cluster::{ClusterMap, ClusterUsage, NodeLiveness};
-use shinglefs_protocol::cluster_update::GetClusterUsage;
+use shinglefs_protocol::cluster_update::{ClusterUpdate, GetClusterUsage, MapUpdate};
 use shinglefs_protocol::session::ShardRequest;
 use shinglefs_protocol::{Address, DriveId, Error, GroupId, Request, Result};
 use shinglefs_rpc::RpcClient;
@@ -18,6 +18,7 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::messages::GetCurrentMap;
 use routing::LeaderRouter;
 pub(crate) use view::{View, WATCH_HOLD_TIME};
 
@@ -131,6 +132,17 @@ impl ClusterClient {
 
     pub fn get_map(&self) -> Arc<ClusterMap> {
         self.shared.view.get_map()
+    }
+
+    /// Waits, without a timeout, until the cached map is as recent as the map leader's. The first map
+    /// can be of any age, because it comes from any seed. Needs admin credentials.
+    pub async fn refresh_map(&self) -> Result<()> {
+        let map = self.call_map_leader(&GetCurrentMap).await?;
+        self.view().apply_update(ClusterUpdate {
+            map: Some(MapUpdate::Whole(map)),
+            usage: None,
+        });
+        Ok(())
     }
 
     pub fn watch_map(&self) -> watch::Receiver<Arc<ClusterMap>> {

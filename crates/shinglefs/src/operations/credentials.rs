@@ -147,7 +147,7 @@ async fn revoke_certificate(
     is_forced: bool,
 ) -> Result<()> {
     let connector = admin.create_connector()?;
-    let cluster = connector.connect(CALL_TIMEOUT).await?;
+    let cluster = connector.connect_to_leader(CALL_TIMEOUT).await?;
     if !is_forced {
         ensure!(
             serial.has_valid_checksum(),

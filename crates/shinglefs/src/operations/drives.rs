@@ -36,7 +36,7 @@ pub struct ZoneMapArguments {
 }
 
 pub async fn run_zone_map(arguments: ZoneMapArguments) -> Result<()> {
-    let cluster = arguments.admin.connect().await?;
+    let cluster = arguments.admin.connect_to_any_seed().await?;
     let (node, index) = (NodeId(arguments.node), arguments.drive_index);
     let descriptions = call_node(&cluster, node, &ListDataDrives).await?;
     let description = (descriptions.get(index)).with_context(|| {
@@ -165,6 +165,6 @@ pub async fn run_drive_fault(arguments: DriveFaultArguments) -> Result<()> {
         drive: arguments.drive,
         fault: parse_fault(&arguments.fault)?,
     };
-    let cluster = arguments.admin.connect().await?;
+    let cluster = arguments.admin.connect_to_any_seed().await?;
     call_node(&cluster, NodeId(arguments.node), &request).await
 }

@@ -209,7 +209,7 @@ async fn recover_groups(arguments: RecoverArguments) -> Result<()> {
     check_accepted_loss(&survey, &plans)?;
     restore_groups(&survey, &plans, &Environment::from_system()).await?;
     record_displayed_plans(&survey, &[]).await?;
-    let cluster = connector.connect(DRIVE_SCAN_TIMEOUT).await?;
+    let cluster = connector.connect_to_leader(DRIVE_SCAN_TIMEOUT).await?;
     wait_for_completion(None, async || {
         let status = fetch_status(&cluster).await?;
         let report = status.groups.iter().find(|report| report.leader.is_none());

@@ -33,7 +33,7 @@ use crate::config::Period;
 use crate::process::print_line;
 
 /// Covers an election of the group that is asked.
-const LEADER_TIMEOUT: Duration = Duration::from_secs(30);
+pub const LEADER_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 

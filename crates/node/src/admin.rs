@@ -35,6 +35,10 @@ pub struct ListZoneMaps;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CountUsedZones;
 
+/// Stores the serial of a revoked certificate on the metadata drive, and refuses its holder.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SaveRevocation(pub u64);
+
 /// Switches the timing model of the drives that have one, until a restart. Returns their count.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SetDriveTiming {
@@ -63,6 +67,7 @@ define_requests! {
     803: SetDriveFault => (), Admin, Control;
     804: ListZoneMaps => Vec<(DriveDescription, String)>, Admin, Bulk;
     805: CountUsedZones => usize, Admin, Control;
+    806: SaveRevocation => (), Admin, Control;
 }
 
 pub(crate) fn register_query_routes(drives: Arc<StartedDrives>, router: &mut Router) {

@@ -5,17 +5,19 @@
 //! Invariants:
 //! - Heartbeats start after all drives, because a drive that is not reported counts as failed.
 //! - No file data is served and no fault is injected before the first cluster map, which lists the
-//!   revoked certificates.
+//!   revoked certificates. Those that the node knew before its restart are refused on every route.
 //! - Dropping a [`Node`] is a crash: nothing is flushed, and a restart recovers from the drives.
 
 pub mod admin;
 mod drives;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use shinglefs_cluster::{ClusterClient, ClusterConfig, ClusterService, NodeReport};
 use shinglefs_environment::Environment;
 use shinglefs_maintenance::{MaintenanceConfig, MaintenanceService};
@@ -91,14 +93,14 @@ impl Node {
     /// A data drive that has failed or is unusable is retried later. An unusable metadata drive, a
     /// drive of another cluster, a drive in use and a drive that is listed twice are errors.
     ///
-    /// `apply_revocations` gets the first cluster map, before the data drives accept requests.
+    /// `apply_revocations` gets all revoked serials: before the first connection, and after each change.
     pub async fn start(
         options: NodeOptions,
         network: Arc<dyn Network>,
         metadata_drive: NodeDrive,
         data_drives: Vec<NodeDrive>,
         environment: Environment,
-        apply_revocations: impl FnOnce(&ClusterMap) + Send + 'static,
+        apply_revocations: impl Fn(&BTreeSet<u64>) + Send + Sync + 'static,
     ) -> Result<Self, StartError> {
         let (drives, drive_retries) =
             drives::start_drives(&options, metadata_drive, data_drives, &environment).await?;
@@ -117,6 +119,12 @@ impl Node {
             name: drives.metadata_name.clone(),
             reason: error.to_string(),
         })?;
+        let refresh_revocations = {
+            // The lock keeps an older set from replacing a newer one.
+            let (host, apply) = (host.clone(), Arc::new(Mutex::new(apply_revocations)));
+            move || apply.lock()(&host.get_revoked_serials())
+        };
+        refresh_revocations();
         // Until here, peers get a refused connection at once instead of a timeout.
         let listener = network.listen(&options.listen_address).await;
         let listener = listener.map_err(StartError::Listen)?;
@@ -156,6 +164,17 @@ impl Node {
         maintenance.register_routes(&mut router);
         recovery.register_routes(&mut router);
         admin::register_query_routes(drives.clone(), &mut router);
+        router.add({
+            let context = (host.clone(), refresh_revocations.clone());
+            move |admin::SaveRevocation(serial)| {
+                let (host, refresh_revocations) = context.clone();
+                async move {
+                    host.save_revoked_serial(serial)
+                        .await
+                        .map(|()| refresh_revocations())
+                }
+            }
+        });
         cluster.register_relay(&mut router);
 
         let sources = (drives, maintenance.clone());
@@ -163,14 +182,19 @@ impl Node {
             move || create_report(&sources.0, &sources.1),
             storage.subscribe(),
         );
+        let handle_map = {
+            let host = host.clone();
+            move |map: &ClusterMap| {
+                host.add_revoked_serials(&map.revoked_serials);
+                refresh_revocations();
+                has_map.store(true, Ordering::Release);
+            }
+        };
         let attachment = attach_services(
             cluster.clone(),
             metadata.clone(),
             maintenance.clone(),
-            move |map| {
-                apply_revocations(map);
-                has_map.store(true, Ordering::Release);
-            },
+            handle_map,
         );
         Ok(Self {
             server: RpcServer::start(listener, router),
@@ -216,17 +240,28 @@ impl Drop for Node {
     }
 }
 
+/// Never returns. `handle_map` gets every cluster map, the first one before any service uses it.
 async fn attach_services(
     cluster: Arc<ClusterService>,
     metadata: Arc<MetadataService>,
     maintenance: Arc<MaintenanceService>,
-    handle_first_map: impl FnOnce(&ClusterMap),
+    handle_map: impl Fn(&ClusterMap),
 ) {
-    handle_first_map(&*cluster.wait_for_map().await);
-    let client = cluster.wait_for_client().await;
-    tracing::info!(map_version = client.get_map().version, "joined the cluster");
-    metadata.attach_cluster(client.clone());
-    maintenance.attach_cluster(client);
+    cluster.wait_for_map().await;
+    let follow_maps = async {
+        let mut maps = cluster.client().watch_map();
+        maps.mark_changed();
+        while maps.changed().await.is_ok() {
+            handle_map(&cluster.client().get_map());
+        }
+    };
+    let attach = async {
+        let client = cluster.wait_for_client().await;
+        tracing::info!(map_version = client.get_map().version, "joined the cluster");
+        metadata.attach_cluster(client.clone());
+        maintenance.attach_cluster(client);
+    };
+    tokio::join!(biased; follow_maps, attach);
 }
 
 fn create_report(drives: &drives::StartedDrives, maintenance: &MaintenanceService) -> NodeReport {

@@ -1,5 +1,6 @@
 //! The RPCs of a node's recovery service. None of them but [`RefreshCopies`] needs a cluster map.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,6 +29,7 @@ pub(crate) struct ReplicaInspection {
     pub is_metadata_drive_usable: bool,
     pub cached_map: Arc<ClusterMap>,
     pub replicas: Vec<ReplicaSummary>,
+    pub revoked_serials: BTreeSet<u64>,
     pub displayed_plan: PlanSummary,
 }
 

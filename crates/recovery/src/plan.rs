@@ -154,6 +154,7 @@ pub async fn plan_recovery(
         return Err(map_choice.create_absence_error(GroupId::ClusterMap, "supply an export"));
     };
     planner.add_missing_shards(&mut map);
+    map.revoked_serials.extend(survey.list_revoked_serials());
 
     let usable_nodes =
         (survey.nodes.values()).filter(|(inspection, _)| inspection.is_metadata_drive_usable);

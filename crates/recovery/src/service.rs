@@ -77,6 +77,7 @@ impl RecoveryService {
             ),
             cached_map: self.copies.store.cluster.get_map(),
             replicas: self.host.list_summaries(),
+            revoked_serials: self.host.get_revoked_serials(),
             displayed_plan: self.displayed_plan.lock().clone(),
         }
     }

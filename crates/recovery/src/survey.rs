@@ -100,6 +100,15 @@ impl Survey {
         inspections.map(|inspection| inspection.node).collect()
     }
 
+    /// Lists the revocations that any node knows.
+    pub fn list_revoked_serials(&self) -> BTreeSet<u64> {
+        let serials = self
+            .nodes
+            .values()
+            .flat_map(|(inspection, _)| &inspection.revoked_serials);
+        serials.copied().collect()
+    }
+
     /// The most recent replica is last.
     pub fn list_replicas(&self, group: GroupId) -> Vec<&ReplicaSummary> {
         let replicas = self

@@ -5,7 +5,7 @@
 //! - A message for any other replica id is answered with "no such replica", and so is every message
 //!   while the metadata drive has failed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -166,6 +166,7 @@ impl ReplicaHost {
         {
             let mut current = self.context.write();
             *context.candidates.lock() = current.candidates.lock().clone();
+            (context.store).add_revoked_serials(&current.store.get_revoked_serials());
             *current = context;
         }
         self.start_stored_replicas();
@@ -186,6 +187,21 @@ impl ReplicaHost {
             .into_iter()
             .map(|candidate| (candidate.node, candidate));
         *self.context.read().candidates.lock() = Arc::new(candidates.collect());
+    }
+
+    /// Returns every revoked certificate that the node has learned of, also before its restart.
+    pub fn get_revoked_serials(&self) -> BTreeSet<u64> {
+        self.context.read().store.get_revoked_serials()
+    }
+
+    /// Does not wait for the drive.
+    pub fn add_revoked_serials(&self, serials: &BTreeSet<u64>) {
+        self.context.read().store.add_revoked_serials(serials);
+    }
+
+    /// Waits until the revocation is durable.
+    pub async fn save_revoked_serial(&self, serial: u64) -> Result<()> {
+        Ok(self.get_context().store.save_revoked_serial(serial).await?)
     }
 
     /// Includes the replicas that are still recovering.

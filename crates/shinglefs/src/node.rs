@@ -17,7 +17,7 @@ use tokio::task::spawn_blocking;
 
 use crate::admin::Connector;
 use crate::config::{Budgets, ConfigFile, NodeConfig};
-use crate::credential_updates::{apply_revocations, follow_renewals, follow_revocations};
+use crate::credential_updates::{apply_revocations, follow_renewals};
 use crate::monitoring::serve_http;
 use crate::process::{count_cores, run_on_workers, watch_termination};
 
@@ -72,7 +72,7 @@ async fn serve_node(config: &NodeConfig) -> Result<()> {
         environment.clone(),
         {
             let network = network.clone();
-            move |map| apply_revocations(&map.revoked_serials, &network)
+            move |serials| apply_revocations(serials, &network)
         },
     )
     .await?;
@@ -91,10 +91,8 @@ async fn serve_node(config: &NodeConfig) -> Result<()> {
             tracing::error!("continuing without the status page and metrics: {error:#}");
         }
     };
-    let revocations =
-        async { follow_revocations(node.wait_for_client().await, network.clone()).await };
     let renewals = follow_renewals(config.cluster.credentials.clone(), network.clone());
-    tokio::join!(monitoring, revocations, renewals);
+    tokio::join!(monitoring, renewals);
     Ok(())
 }
 

@@ -13,6 +13,7 @@ mod fuzz_tests;
 mod raft_log;
 mod record;
 mod replay;
+mod revocations;
 mod scrub;
 mod snapshot;
 mod space;
@@ -21,7 +22,7 @@ mod tests;
 mod writer;
 mod zones;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -117,6 +118,7 @@ type Completion = Box<dyn FnOnce(Result<(), StoreError>) + Send>;
 #[derive(Default)]
 struct StoreState {
     logs: ReplicaLogs,
+    revoked_serials: BTreeSet<u64>,
     snapshots: BTreeMap<ReplicaId, Arc<SnapshotFile>>,
     /// Number of the batch that `queue` will become.
     batch: u64,

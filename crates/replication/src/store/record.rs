@@ -3,7 +3,7 @@
 //! Invariant: replaying any suffix of the log that contains the latest copy of each live entry and
 //! each replica's latest [`Record::Replica`] yields the same state. Relocation relies on it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Buf;
 use openraft::{EntryPayload, LogIdOptionExt};
@@ -33,6 +33,8 @@ pub enum Record {
     /// Drops the entries from this index on.
     Truncate(u64),
     Delete,
+    /// Adds to the node's revoked certificates. Its replica id is `NULL_REPLICA`, which has no log.
+    RevokedSerials(BTreeSet<u64>),
 }
 
 /// Appends `record` to `batch`, prefixed with its length.
@@ -141,7 +143,7 @@ pub fn apply_record(logs: &mut ReplicaLogs, replica: ReplicaId, record: Record, 
             }
         }
         Record::Truncate(index) => log.remove_entries(index..u64::MAX),
-        Record::Delete => drop(logs.remove(&replica)),
+        Record::Delete | Record::RevokedSerials(_) => drop(logs.remove(&replica)),
     }
 }
 

@@ -4,7 +4,7 @@
 //! because its number is used again. If the run does not reach back to the frame that its last tag
 //! requires, acknowledged records are missing, and every replica on the drive is dropped.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use shinglefs_protocol::ZoneId;
 use shinglefs_zone::{ZoneCondition, ZoneReport, ZonedDevice, list_unlabelled_zones};
@@ -18,6 +18,8 @@ use super::{Store, StoreError};
 #[derive(Default)]
 struct Replay {
     logs: ReplicaLogs,
+    /// Of every valid batch, also in a corrupt log, because no revocation is ever undone.
+    revoked_serials: BTreeSet<u64>,
     zones: VecDeque<LogZone>,
     /// Sequence of the first frame of the current run.
     first_sequence: u64,
@@ -43,6 +45,7 @@ impl Replay {
             *self = Self {
                 first_sequence: header.sequence,
                 max_sequence: self.max_sequence,
+                revoked_serials: std::mem::take(&mut self.revoked_serials),
                 ..Self::default()
             };
         }
@@ -67,6 +70,9 @@ impl Replay {
             let mut records = batch.as_slice();
             while !records.is_empty() {
                 let (replica, record) = decode_record(&mut records)?;
+                if let Record::RevokedSerials(serials) = &record {
+                    self.revoked_serials.extend(serials);
+                }
                 apply_record(&mut self.logs, replica, record, self.batch);
             }
         }
@@ -128,6 +134,7 @@ pub async fn replay_log(store: &Store) -> Result<LogWriter, StoreError> {
         }
         log_reports.insert(zone, report);
     }
+    store.add_revoked_serials(&replay.revoked_serials);
     let mut next_sequence = replay.max_sequence + 1;
     if let Some(last) = replay.last_header
         && (replay.first_sequence > last.tag || last.sequence != replay.max_sequence)

@@ -186,6 +186,22 @@ async fn replay_preserves_acknowledged_state_after_crash_at_each_command() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn revoked_serials_survive_reclamation_and_crashes() {
+    let drive = create_drive(0);
+    let mut opened = open_store(&drive).await;
+    create_replicas(&opened.0).await;
+    for serial in 1..=3 {
+        opened.0.save_revoked_serial(serial).await.unwrap();
+        // The entries exceed the drive's size.
+        append_entries(&opened.0, 200 * serial, &mut 0)
+            .await
+            .unwrap();
+        opened = crash_and_reopen(&drive, opened).await;
+        assert!(opened.0.get_revoked_serials().into_iter().eq(1..=serial));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn replay_keeps_everything_or_drops_all_replicas_after_damage_to_any_block() {
     let drive = create_drive(0);
     let (store, _writer) = open_store(&drive).await;

@@ -69,6 +69,7 @@ impl LogWriter {
     /// Reclaiming only while half of the log is dead bounds the write amplification to 2.
     fn should_reclaim(&self, store: &Store, state: &StoreState) -> bool {
         const HEADER_ALLOWANCE_BYTES: u64 = 1024;
+        const ENCODED_SERIAL_BYTES: u64 = 9;
         let live_bytes: u64 = state
             .logs
             .values()
@@ -84,7 +85,7 @@ impl LogWriter {
             })
             .sum();
         let older_bytes = self.zones.len().saturating_sub(1) as u64 * store.pool.zone_size_bytes;
-        older_bytes > 2 * live_bytes
+        older_bytes > 2 * (live_bytes + ENCODED_SERIAL_BYTES * state.revoked_serials.len() as u64)
             || older_bytes > 0 && self.zones[0].first_sequence < self.reclaim_sequence
     }
 
@@ -183,7 +184,7 @@ impl LogWriter {
 }
 
 /// Queues copies of some of the entries in batches up to `last_batch`. When none remains, it also
-/// queues every replica header and returns true.
+/// queues every replica header and the revocations, and returns true.
 fn relocate_records(state: &mut StoreState, last_batch: u64) -> bool {
     let mut remaining_bytes = RELOCATION_STEP_BYTES + 2 * state.queue.len() as u64;
     let replicas: Vec<_> = state.logs.keys().copied().collect();
@@ -223,6 +224,7 @@ fn relocate_records(state: &mut StoreState, last_batch: u64) -> bool {
             let header = Box::new(log.get_header().clone());
             state.queue_record(replica, Record::Replica(header));
         }
+        state.queue_revoked_serials();
     }
     is_complete
 }

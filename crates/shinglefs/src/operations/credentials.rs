@@ -5,13 +5,14 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, ensure};
 use futures::future::join_all;
 use shinglefs_environment::Environment;
+use shinglefs_node::admin::SaveRevocation;
 use shinglefs_protocol::Role;
 use shinglefs_protocol::cluster::AdminAction;
 use shinglefs_rpc::{Authority, CertificateSerial, Credentials, Network};
 use tokio::time::timeout;
 
-use super::change_cluster;
-use crate::admin::{AdminArguments, CALL_TIMEOUT};
+use super::{change_cluster, list_up_nodes};
+use crate::admin::{AdminArguments, CALL_TIMEOUT, call_node};
 use crate::config::{Period, parse_hex_id};
 use crate::process::print_line;
 use crate::status::format_variant;
@@ -176,5 +177,13 @@ async fn revoke_certificate(
         }
     }
     change_cluster(&cluster, AdminAction::RevokeCertificate(serial.0), false).await?;
+    // A node would otherwise learn of it only with its next heartbeat, which a power cut can prevent.
+    let (nodes, request) = (list_up_nodes(&cluster), SaveRevocation(serial.0));
+    let calls = nodes
+        .iter()
+        .map(|&node| call_node(&cluster, node, &request));
+    for error in join_all(calls).await.into_iter().filter_map(Result::err) {
+        eprintln!("warning: no confirmation from {error:#}");
+    }
     print_line(format!("Revoked certificate {serial}."))
 }

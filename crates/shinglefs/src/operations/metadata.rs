@@ -1,6 +1,7 @@
 //! `metadata`: copies and exports of the metadata, and the recovery of groups without a quorum.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
 use bytesize::ByteSize;
@@ -13,10 +14,12 @@ use shinglefs_recovery::{
     DRIVE_SCAN_TIMEOUT, GroupPlan, RecoveryOptions, RefreshCopies, Source, Survey,
     check_accepted_loss, export_metadata, plan_recovery, record_displayed_plans, restore_groups,
 };
+use shinglefs_rpc::RpcClient;
 
 use super::{fetch_status, format_table, list_up_nodes, wait_for_completion};
 use crate::admin::{AdminArguments, Connector};
 use crate::config::Endpoint;
+use crate::credential_updates::apply_revocations;
 use crate::process::print_line;
 
 #[derive(clap::Subcommand)]
@@ -71,8 +74,22 @@ pub async fn run_metadata(command: MetadataCommand) -> Result<()> {
     })
 }
 
-async fn collect_survey(Connector { access, rpc, .. }: &Connector) -> Survey {
-    Survey::collect(rpc.clone(), access.id.0, access.list_seeds()).await
+async fn collect_survey(
+    Connector {
+        access,
+        network,
+        rpc,
+    }: &Connector,
+) -> Survey {
+    let collect = |rpc| Survey::collect(rpc, access.id.0, access.list_seeds());
+    let survey = collect(rpc.clone()).await;
+    let serials = survey.list_revoked_serials();
+    if serials.is_empty() {
+        return survey;
+    }
+    // A revoked node must be no source and no voter. New connections verify every certificate again.
+    apply_revocations(&serials, network);
+    collect(RpcClient::new(Arc::new(network.clone()))).await
 }
 
 fn format_time(time: Timestamp) -> String {

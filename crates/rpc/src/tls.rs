@@ -15,8 +15,9 @@ use futures::{FutureExt, future};
 use parking_lot::Mutex;
 use rustls::client::Resumption;
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
-use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::WebPkiClientVerifier;
+use rustls::server::danger::ClientCertVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig, SupportedCipherSuite};
 use shinglefs_protocol::Address;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -66,6 +67,7 @@ struct TlsConfigs {
     authority: CertificateDer<'static>,
     client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
+    verifier: Arc<dyn ClientCertVerifier>,
 }
 
 /// Returns AES-GCM from the library that is faster on this CPU: AWS-LC uses VAES only together with
@@ -111,7 +113,7 @@ impl TlsConfigs {
             .expect("there is one root and no revocation list");
         let mut server = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])?
-            .with_client_cert_verifier(verifier)
+            .with_client_cert_verifier(verifier.clone())
             .with_single_cert(chain, credentials.key.clone_key())?;
         server.send_tls13_tickets = 0;
         server.alpn_protocols = alpn_protocols;
@@ -121,6 +123,7 @@ impl TlsConfigs {
             authority: credentials.authority.clone(),
             client: Arc::new(client),
             server: Arc::new(server),
+            verifier,
         })
     }
 }
@@ -148,7 +151,7 @@ impl TlsNetwork {
     }
 
     /// Uses `credentials` for later handshakes. Established connections continue. Fails for
-    /// another authority or a lower role, either of which would cut this process off.
+    /// another authority, a lower role or a certificate that peers refuse, which would cut this process off.
     pub fn replace_credentials(&self, credentials: &Credentials) -> Result<(), CredentialsError> {
         let next = TlsConfigs::new(credentials, self.encryption)?;
         let mut current = self.configs.lock();
@@ -161,6 +164,17 @@ impl TlsNetwork {
         if role < required_role {
             return Err(CredentialsError::Invalid(format!(
                 "role is {role:?}, expected {required_role:?}"
+            )));
+        }
+        (current.verifier)
+            .verify_client_cert(&credentials.certificate, &[], UnixTime::now())
+            .map_err(|error| {
+                CredentialsError::Invalid(format!("peers would refuse them: {error}"))
+            })?;
+        let serial = next.info.peer.serial;
+        if self.revoked_serials.borrow().contains(&serial) {
+            return Err(CredentialsError::Invalid(format!(
+                "certificate {serial} is revoked"
             )));
         }
         *current = next;

@@ -225,6 +225,12 @@ async fn expired_credentials_are_refused_until_renewed() {
         .authority
         .renew_credentials(&expired, hour, &Environment::from_system());
     network.replace_credentials(&renewed.unwrap()).unwrap();
+    let revoked = issue_credentials(&fixture.authority, Role::Client);
+    network.set_revoked_serials([revoked.get_info().peer.serial].into());
+    for (credentials, expected_reason) in [(&expired, "expired"), (&revoked, "revoked")] {
+        let error = network.replace_credentials(credentials).unwrap_err();
+        assert!(error.to_string().contains(expected_reason), "{error}");
+    }
     assert_eq!(fixture.call_echo(&client).await, Ok(1));
 }
 

@@ -61,11 +61,9 @@ pub fn sum_file_sizes(root: &Path) -> u64 {
 }
 
 fn describe_entry(root: &Path, path: &Path) -> Result<(SourceEntry, Metadata)> {
-    let metadata = if path == root {
-        path.metadata()?
-    } else {
-        path.symlink_metadata()?
-    };
+    // The trailing slash follows a symbolic link to the root, also for its extended attributes.
+    let path = if path == root { &root.join("") } else { path };
+    let metadata = path.symlink_metadata()?;
     let create_node = |kind| Content::Node {
         kind,
         device_number: metadata.rdev() as u32,
@@ -120,6 +118,7 @@ fn read_content(path: PathBuf, metadata: Metadata) -> FileContent {
     });
     FileContent {
         size_bytes,
+        is_compared: false,
         chunks: reads
             .buffered(BUFFERED_CHUNK_COUNT)
             .map(|result| result?)

@@ -33,13 +33,19 @@ pub(crate) enum Content {
         kind: FileKind,
         device_number: u32,
     },
+    /// The source has the name, but cannot describe it.
+    Invalid(anyhow::Error),
 }
 
 pub(crate) struct FileContent {
     pub size_bytes: u64,
+    /// Whether an existing file must also have the same bytes to be skipped. An archive may hold
+    /// several versions of a name with one size and time.
+    pub is_compared: bool,
     pub chunks: BoxStream<'static, io::Result<Bytes>>,
 }
 
+#[derive(Default)]
 pub(crate) struct EntryAttributes {
     pub mode: u16,
     pub uid: u32,

@@ -1,31 +1,36 @@
 //! Copies a directory tree or a tar stream into the filesystem, thousands of entries at once.
 //!
 //! Invariants:
-//! - An entry gets its modification time last, so a repeated import skips only complete entries.
+//! - A file gets its name when it is complete and verified. Any other entry gets its modification
+//!   time last, so a repeated import skips only complete entries.
+//! - The entries that use one path, also as the target of a hard link, take effect in source order.
 //! - An existing entry is replaced only by a complete one, and no name outside the destination changes.
 
 mod directories;
 mod directory_source;
 mod entry;
+mod names;
+mod path_order;
+mod tar_members;
 mod tar_source;
 mod writer;
 
-use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
-use futures::future::{BoxFuture, Shared, join_all};
+use anyhow::{Context, Result, ensure};
+use futures::future::join_all;
 use futures::{FutureExt, Stream, StreamExt};
 use shinglefs_client::Client;
 use shinglefs_protocol::InodeId;
 use shinglefs_protocol::session::MAX_PENDING_MUTATION_COUNT;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
-use directories::{Directories, create_or_find_directory, find_directory};
+use directories::{Directories, create_or_find_directory, find_directory, update_directory};
 pub use directory_source::{read_directory, sum_file_sizes};
 pub use entry::SourceEntry;
-use entry::{BUFFERED_CHUNK_COUNT, CHUNK_BYTES, Content, EntryAttributes};
+use entry::{BUFFERED_CHUNK_COUNT, CHUNK_BYTES, Content};
+use path_order::PathOrder;
 pub use tar_source::read_archive;
 use writer::EntryWriter;
 
@@ -34,7 +39,6 @@ const MAX_TASK_COUNT: usize = MAX_PENDING_MUTATION_COUNT as usize * 3 / 4;
 /// The chunks that were read from the source, and are not in the client's write buffer yet.
 const MAX_BUFFERED_BYTES: u64 = 512 << 20;
 const SOURCE_QUEUE_LENGTH: usize = 64;
-const DEFAULT_DIRECTORY_MODE: u16 = 0o755;
 
 /// What has become of one entry.
 pub enum Outcome {
@@ -65,16 +69,15 @@ fn read_next_chunk(
 pub async fn open_destination(client: &Client, path: &Path) -> Result<InodeId> {
     let path = tar_source::normalize_path(path)?;
     let parent = find_directory(client, InodeId::ROOT, path.parent().unwrap_or(&path)).await?;
-    Ok(create_or_find_directory(client, parent, &path, DEFAULT_DIRECTORY_MODE).await?)
+    Ok(create_or_find_directory(client, parent, &path).await?)
 }
 
 struct Importer<F> {
     writer: EntryWriter,
     directories: Directories,
-    /// Each returns its path, its share of `buffered_bytes` and its outcome.
-    tasks: JoinSet<(PathBuf, u64, Outcome)>,
-    /// The end of the last unfinished task of each path.
-    completions: HashMap<PathBuf, Shared<BoxFuture<'static, ()>>>,
+    /// Each returns the paths that it used, its share of `buffered_bytes` and its outcome.
+    tasks: JoinSet<(Vec<PathBuf>, u64, Outcome)>,
+    order: PathOrder,
     buffered_bytes: u64,
     report_outcome: F,
 }
@@ -89,19 +92,14 @@ pub async fn import_entries(
     report_outcome: impl FnMut(Outcome) -> Result<()>,
 ) -> Result<()> {
     let mut importer = Importer {
-        writer: EntryWriter {
-            client: client.clone(),
-            is_verified,
-            start_time: client.get_time(),
-        },
+        writer: EntryWriter::new(client.clone(), destination, is_verified),
         directories: Directories::new(client.clone(), destination),
         tasks: JoinSet::new(),
-        completions: HashMap::new(),
+        order: PathOrder::default(),
         buffered_bytes: 0,
         report_outcome,
     };
-    // They are applied last, since each new entry changes its directory's times.
-    let mut directory_attributes = HashMap::new();
+    let mut is_source_complete = true;
     let mut entries = std::pin::pin!(entries);
     loop {
         importer.wait_for_capacity().await?;
@@ -113,99 +111,111 @@ pub async fn import_entries(
             }
         };
         match entry {
-            Some(Ok(SourceEntry {
-                path,
-                content: Content::Directory,
-                attributes,
-            })) => {
-                drop(importer.directories.request_parent(&path));
-                drop(
-                    importer
-                        .directories
-                        .request_directory(&path, attributes.mode),
-                );
-                directory_attributes.insert(path, attributes);
+            Some(Ok(entry)) if matches!(entry.content, Content::Directory) => {
+                importer.start_directory(entry)
             }
             Some(Ok(entry)) => importer.start_entry(entry),
-            Some(Err(error)) => (importer.report_outcome)(Outcome::Failed(error))?,
+            Some(Err(error)) => {
+                is_source_complete = false;
+                (importer.report_outcome)(Outcome::Failed(error))?;
+            }
             None => break,
         }
     }
     importer.finish_tasks().await?;
-    for (path, attributes) in directory_attributes {
+    // Each new entry has changed its directory's times.
+    for (path, directory) in importer.directories.take_directories() {
         importer.wait_for_capacity().await?;
-        importer.start_directory(path, attributes);
+        // The directory stays private if its description may have been lost.
+        if directory.attributes.is_none()
+            && !(is_source_complete && importer.order.get_completion(&path).await)
+        {
+            continue;
+        }
+        let client = client.clone();
+        importer.start_task(vec![path], 0, async move {
+            // The entry that requested the directory has reported its error.
+            if let Ok(inode) = directory.inode.await {
+                update_directory(&client, inode, directory.attributes.as_ref()).await?;
+            }
+            Ok(Outcome::Directory)
+        });
     }
     importer.finish_tasks().await
 }
 
 impl<F: FnMut(Outcome) -> Result<()>> Importer<F> {
     fn start_entry(&mut self, entry: SourceEntry) {
-        let (path, size_bytes) = (entry.path.clone(), entry.content.size_bytes());
-        let paths = match &entry.content {
-            Content::HardLink { target } => [&path, target],
-            _ => [&path, &path],
+        let (mut paths, size_bytes) = (vec![entry.path.clone()], entry.content.size_bytes());
+        let parent = self.directories.request_parent(&entry.path, &self.order);
+        let directory_request = self.directories.get_request(&entry.path);
+        let target_task = match &entry.content {
+            Content::HardLink { target } if *target != entry.path => {
+                paths.push(target.clone());
+                Some(self.order.add_task(target))
+            }
+            _ => None,
         };
-        let [parent, link_parent] = paths.map(|path| self.directories.request_parent(path));
-        let predecessors = paths.map(|path| self.completions.get(path).cloned());
-        let ((guard, completion), writer) = (oneshot::channel::<()>(), self.writer.clone());
-        self.completions
-            .insert(path.clone(), completion.map(drop).boxed().shared());
-        self.start_task(
-            path,
-            size_bytes.min(BUFFERED_CHUNK_COUNT as u64 * CHUNK_BYTES),
-            async move {
-                let _guard = guard;
-                join_all(predecessors.into_iter().flatten()).await;
-                Ok(
-                    match writer.write_entry(entry, parent, link_parent).await? {
-                        true => Outcome::Copied { size_bytes },
-                        false => Outcome::Skipped { size_bytes },
-                    },
-                )
-            },
-        );
+        let ((predecessor, sender), writer) =
+            (self.order.add_task(&entry.path), self.writer.clone());
+        let buffered_bytes = size_bytes.min(BUFFERED_CHUNK_COUNT as u64 * CHUNK_BYTES);
+        self.start_task(paths, buffered_bytes, async move {
+            let (target_completion, target_sender) = target_task.unzip();
+            let is_target_imported = target_completion.unwrap_or(predecessor.clone()).await;
+            predecessor.await;
+            join_all(directory_request).await;
+            let write = async {
+                let parent = parent.await?;
+                if let Content::HardLink { target } = &entry.content {
+                    ensure!(is_target_imported, "its link target {target:?} has failed");
+                }
+                writer.write_entry(entry, parent).await
+            };
+            let result = write.await;
+            // A receiver is gone only if the import has stopped.
+            let _ = target_sender.map(|sender| sender.send(is_target_imported));
+            let _ = sender.send(result.is_ok());
+            Ok(match result? {
+                true => Outcome::Copied { size_bytes },
+                false => Outcome::Skipped { size_bytes },
+            })
+        });
     }
 
-    fn start_directory(&mut self, path: PathBuf, attributes: EntryAttributes) {
-        let (writer, inode) = (
-            self.writer.clone(),
-            self.directories.request_directory(&path, attributes.mode),
-        );
-        self.start_task(path, 0, async move {
-            // All users depend on the owner and the mode of the filesystem's root.
-            match inode.await? {
-                InodeId::ROOT => {}
-                inode => writer.set_attributes(inode, &attributes).await?,
-            }
+    fn start_directory(&mut self, entry: SourceEntry) {
+        let request =
+            self.directories
+                .request_directory(&entry.path, entry.attributes, &self.order);
+        self.start_task(vec![entry.path], 0, async move {
+            request.await?;
             Ok(Outcome::Directory)
         });
     }
 
+    /// The first of `paths` is that of the entry.
     fn start_task(
         &mut self,
-        path: PathBuf,
+        paths: Vec<PathBuf>,
         buffered_bytes: u64,
         task: impl Future<Output = Result<Outcome>> + Send + 'static,
     ) {
         self.buffered_bytes += buffered_bytes;
         self.tasks.spawn(task.map(move |result| {
-            let result = result.with_context(|| format!("cannot import {path:?}"));
-            (path, buffered_bytes, result.unwrap_or_else(Outcome::Failed))
+            let result = result.with_context(|| format!("cannot import {:?}", paths[0]));
+            (
+                paths,
+                buffered_bytes,
+                result.unwrap_or_else(Outcome::Failed),
+            )
         }));
     }
 
     async fn finish_task(&mut self) -> Result<()> {
-        let (path, buffered_bytes, outcome) =
+        let (paths, buffered_bytes, outcome) =
             self.tasks.join_next().await.expect("a task is running")?;
         self.buffered_bytes -= buffered_bytes;
-        let has_ended = |completion: &Shared<_>| {
-            tokio::task::unconstrained(completion.clone())
-                .now_or_never()
-                .is_some()
-        };
-        if self.completions.get(&path).is_some_and(has_ended) {
-            self.completions.remove(&path);
+        for path in &paths {
+            self.order.remove_if_succeeded(path);
         }
         (self.report_outcome)(outcome)
     }

@@ -1,20 +1,27 @@
 //! Reads the entries of a tar stream.
 
+use std::collections::BTreeMap;
+use std::ffi::OsStr;
 use std::io::{self, BufReader, Read};
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD_PAD_INDIFFERENT;
 use bytes::Bytes;
 use futures::{Stream, StreamExt};
+use percent_encoding::percent_decode;
 use shinglefs_protocol::file::{FileKind, Timestamp};
-use tar::{Archive, Entry, EntryType};
+use tar::EntryType;
 use tokio::sync::mpsc::Sender;
 use tokio::task::spawn_blocking;
 
 use crate::entry::{
     BUFFERED_CHUNK_COUNT, CHUNK_BYTES, Content, EntryAttributes, FileContent, SourceEntry,
 };
+use crate::tar_members::{Member, MemberReader};
 use crate::{create_channel, read_next_chunk};
 
 /// An invalid entry yields an error and is skipped. An invalid archive also ends the stream.
@@ -33,48 +40,54 @@ pub fn read_archive(reader: impl Read + Send + 'static) -> impl Stream<Item = Re
 }
 
 fn send_entries(reader: impl Read, sender: &Sender<Result<SourceEntry>>) -> Result<()> {
-    let mut archive = Archive::new(BufReader::with_capacity(CHUNK_BYTES as usize / 8, reader));
-    for entry in archive.entries()? {
-        let mut entry = entry?;
-        if entry.header().entry_type().is_pax_global_extensions() {
-            continue;
-        }
+    let mut reader = MemberReader::new(BufReader::with_capacity(CHUNK_BYTES as usize / 8, reader));
+    while let Some(member) = reader.read_member()? {
         let ((chunk_sender, chunks), size_bytes) =
-            (create_channel(BUFFERED_CHUNK_COUNT), entry.size());
-        let path = entry.path()?.into_owned();
-        let result = describe_entry(
-            &mut entry,
-            FileContent {
-                size_bytes,
-                chunks: chunks.boxed(),
-            },
-        );
+            (create_channel(BUFFERED_CHUNK_COUNT), member.size_bytes);
+        let content = FileContent {
+            size_bytes,
+            is_compared: true,
+            chunks: chunks.boxed(),
+        };
         if sender
-            .blocking_send(result.with_context(|| format!("cannot import {path:?}")))
+            .blocking_send(describe_entry(&member, content))
             .is_err()
         {
             return Ok(());
         }
         for offset in (0..size_bytes).step_by(CHUNK_BYTES as usize) {
-            // The receiver is gone if the entry is skipped.
-            let _ =
-                chunk_sender.blocking_send(Ok(read_next_chunk(&mut entry, size_bytes - offset)?));
+            let chunk = read_next_chunk(&mut reader, size_bytes - offset)?;
+            // The receiver is gone if the entry has failed.
+            if chunk_sender.blocking_send(Ok(chunk)).is_err() {
+                break;
+            }
         }
-    }
-    // The iterator has consumed the first of the two blocks of zeros that end an archive.
-    let mut reader = archive.into_inner();
-    ensure!(
-        !io::BufRead::fill_buf(&mut reader)?.is_empty(),
-        "it is truncated"
-    );
-    for byte in reader.bytes() {
-        ensure!(byte? == 0, "data follows its end");
     }
     Ok(())
 }
 
-fn describe_entry(entry: &mut Entry<impl Read>, file_content: FileContent) -> Result<SourceEntry> {
-    let header = entry.header();
+fn describe_entry(member: &Member, file_content: FileContent) -> Result<SourceEntry> {
+    let name = match member
+        .get_record("GNU.sparse.name")
+        .or(member.get_record("path"))
+    {
+        Some(name) => name[..].into(),
+        None => member.header.path_bytes(),
+    };
+    let path =
+        normalize_path(OsStr::from_bytes(&name).as_ref()).context("cannot import a member")?;
+    let (content, attributes) = describe_content(member, &name, file_content)
+        .and_then(|content| Ok((content, describe_attributes(member)?)))
+        .unwrap_or_else(|error| (Content::Invalid(error), EntryAttributes::default()));
+    Ok(SourceEntry {
+        path,
+        content,
+        attributes,
+    })
+}
+
+fn describe_content(member: &Member, name: &[u8], file_content: FileContent) -> Result<Content> {
+    let header = &member.header;
     let create_device = |kind| -> Result<_> {
         let (major, minor) = (
             header.device_major()?.unwrap_or(0),
@@ -85,21 +98,24 @@ fn describe_entry(entry: &mut Entry<impl Read>, file_content: FileContent) -> Re
             device_number: rustix::fs::makedev(major, minor).try_into()?,
         })
     };
-    let content = match header.entry_type() {
+    let get_target = || {
+        (member.get_record("linkpath").cloned())
+            .or_else(|| Some(header.link_name_bytes()?.into_owned().into()))
+            .context("the link has no target")
+    };
+    Ok(match header.entry_type() {
         EntryType::Directory => Content::Directory,
-        EntryType::Regular if entry.path_bytes().ends_with(b"/") => Content::Directory,
+        EntryType::Regular if name.ends_with(b"/") => Content::Directory,
+        // A directory of an incremental archive.
+        other if other.as_byte() == b'D' => Content::Directory,
         EntryType::Regular | EntryType::Continuous | EntryType::GNUSparse => {
             Content::File(file_content)
         }
         EntryType::Symlink => Content::Symlink {
-            target: entry
-                .link_name_bytes()
-                .context("the link has no target")?
-                .into_owned()
-                .into(),
+            target: get_target()?,
         },
         EntryType::Link => Content::HardLink {
-            target: normalize_path(&entry.link_name()?.context("the link has no target")?)?,
+            target: normalize_path(OsStr::from_bytes(&get_target()?).as_ref())?,
         },
         EntryType::Fifo => Content::Node {
             kind: FileKind::Fifo,
@@ -108,46 +124,58 @@ fn describe_entry(entry: &mut Entry<impl Read>, file_content: FileContent) -> Re
         EntryType::Char => create_device(FileKind::CharacterDevice)?,
         EntryType::Block => create_device(FileKind::BlockDevice)?,
         other => bail!("the entry type {other:?} is not supported"),
+    })
+}
+
+fn describe_attributes(member: &Member) -> Result<EntryAttributes> {
+    let header = &member.header;
+    let get_id = |keyword, header_id: io::Result<u64>| {
+        let id = member.get_number(keyword)?.map_or(header_id, Ok)?;
+        // The kernel treats `u32::MAX` as no id, and refuses changes to an inode that has it.
+        ensure!(
+            id < u32::MAX.into(),
+            "{keyword}={id} is not below {}",
+            u32::MAX
+        );
+        Ok(id as u32)
     };
-    let mut attributes = EntryAttributes {
-        mode: header.mode()? as u16 & 0o7777,
-        uid: header
-            .uid()?
-            .try_into()
-            .context("the uid exceeds 32 bits")?,
-        gid: header
-            .gid()?
-            .try_into()
-            .context("the gid exceeds 32 bits")?,
-        access_time: None,
-        modification_time: Timestamp {
-            seconds: header.mtime()? as i64,
-            nanoseconds: 0,
-        },
-        xattrs: Vec::new(),
+    let get_time = |keyword| {
+        let value = member.get_record(keyword);
+        value
+            .map(|value| parse_time(&String::from_utf8_lossy(value)))
+            .transpose()
     };
-    for extension in entry.pax_extensions()?.into_iter().flatten() {
-        let extension = extension?;
-        match extension.key_bytes() {
-            b"mtime" => attributes.modification_time = parse_time(extension.value()?)?,
-            b"atime" => attributes.access_time = Some(parse_time(extension.value()?)?),
-            key if key.starts_with(b"GNU.sparse.") => {
-                bail!("a sparse file needs `tar --format=gnu`")
-            }
-            key => attributes
-                .xattrs
-                .extend(key.strip_prefix(b"SCHILY.xattr.").map(|name| {
-                    (
-                        Bytes::copy_from_slice(name),
-                        Bytes::copy_from_slice(extension.value_bytes()),
-                    )
-                })),
-        }
+    // bsdtar writes each attribute under both prefixes.
+    let mut xattrs = BTreeMap::new();
+    for (keyword, value) in &member.records {
+        let (name, value) = if let Some(name) = keyword.strip_prefix(b"SCHILY.xattr.") {
+            (name, value.clone())
+        } else if let Some(name) = keyword.strip_prefix(b"LIBARCHIVE.xattr.") {
+            let value = STANDARD_PAD_INDIFFERENT.decode(value);
+            (
+                name,
+                value
+                    .context("a LIBARCHIVE.xattr value is not base64")?
+                    .into(),
+            )
+        } else {
+            continue;
+        };
+        xattrs.insert(percent_decode(name).collect::<Bytes>(), value);
     }
-    Ok(SourceEntry {
-        path: normalize_path(&entry.path()?)?,
-        content,
-        attributes,
+    Ok(EntryAttributes {
+        mode: header.mode()? as u16 & 0o7777,
+        uid: get_id("uid", header.uid())?,
+        gid: get_id("gid", header.gid())?,
+        access_time: get_time("atime")?,
+        modification_time: match get_time("mtime")? {
+            Some(time) => time,
+            None => Timestamp {
+                seconds: header.mtime()? as i64,
+                nanoseconds: 0,
+            },
+        },
+        xattrs: xattrs.into_iter().collect(),
     })
 }
 
@@ -166,6 +194,12 @@ pub fn normalize_path(path: &Path) -> Result<PathBuf> {
 
 /// Parses decimal seconds since the epoch.
 fn parse_time(text: &str) -> Result<Timestamp> {
+    // Python's `tarfile` writes small times with an exponent.
+    if text.contains('e')
+        && let Ok(seconds) = text.parse::<f64>()
+    {
+        return parse_time(&format!("{seconds:.9}"));
+    }
     let magnitude = text.strip_prefix('-').unwrap_or(text);
     let (seconds, fraction) = magnitude.split_once('.').unwrap_or((magnitude, ""));
     let parts = seconds
@@ -189,7 +223,7 @@ mod tests {
 
     #[test]
     fn time_keeps_its_sign_and_nine_decimals() {
-        let actual = ["7", "1.05", "-1.25", "0.1234567899", "1.x"].map(|text| {
+        let actual = ["7", "1.05", "-1.25", "0.1234567899", "5e-05", "1.x"].map(|text| {
             parse_time(text)
                 .ok()
                 .map(|time| (time.seconds, time.nanoseconds))
@@ -201,6 +235,7 @@ mod tests {
                 Some((1, 50_000_000)),
                 Some((-2, 750_000_000)),
                 Some((0, 123_456_789)),
+                Some((0, 50_000)),
                 None
             ]
         );

@@ -1,96 +1,110 @@
 //! Writes one entry into the filesystem.
 
 use std::path::Path;
+use std::sync::Arc;
 
-use anyhow::{Result, bail, ensure};
-use futures::TryStreamExt;
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use rangemap::RangeSet;
 use shinglefs_client::{Access, Client, File, NewInode, WritePosition};
+use shinglefs_protocol::InodeId;
 use shinglefs_protocol::file::{
-    Attributes, CreateLink, FileKind, RemoveEntry, RenameEntry, RenameMode, SetAttributes,
-    SetXattr, Timestamp, XattrPrecondition, is_xattr_supported,
+    Attributes, CreateLink, FileKind, RenameMode, SetAttributes, SetXattr, XattrPrecondition,
+    is_xattr_supported,
 };
-use shinglefs_protocol::{Error, FileError, InodeId};
 use twox_hash::XxHash3_64;
 
-use crate::directories::{PendingDirectory, describe_inode};
+use crate::directories::find_directory;
 use crate::entry::{CHUNK_BYTES, Content, EntryAttributes, FileContent, SourceEntry};
+use crate::names::{
+    describe_inode, describe_temporary, find_existing, remove_temporary, rename_temporary,
+};
 
 #[derive(Clone)]
 pub(crate) struct EntryWriter {
-    pub client: Client,
-    pub is_verified: bool,
-    pub start_time: Timestamp,
+    client: Client,
+    destination: InodeId,
+    is_verified: bool,
+    /// The inodes that stand for an entry of this import. Only a hard link may share one.
+    assigned_inodes: Arc<Mutex<RangeSet<u64>>>,
 }
 
 impl EntryWriter {
-    /// Returns `false` if the destination already has `entry`. `link_parent` holds the target of a hard link.
-    pub async fn write_entry(
-        &self,
-        mut entry: SourceEntry,
-        parent: PendingDirectory,
-        link_parent: PendingDirectory,
-    ) -> Result<bool> {
-        let (client, parent, link_parent) = (&self.client, parent.await?, link_parent.await?);
-        let new_inode = describe_inode(parent, &entry.path, 0o600);
-        ensure!(!new_inode.name.is_empty(), "the entry has no name");
-        if self
-            .try_create_entry(&mut entry, new_inode.clone(), link_parent)
-            .await?
-        {
-            return Ok(true);
+    pub fn new(client: Client, destination: InodeId, is_verified: bool) -> Self {
+        Self {
+            client,
+            destination,
+            is_verified,
+            assigned_inodes: Arc::default(),
         }
-        let existing = self.find_attributes(parent, &entry.path).await?;
+    }
+
+    /// Returns `false` if the destination already has `entry`.
+    pub async fn write_entry(&self, mut entry: SourceEntry, parent: InodeId) -> Result<bool> {
+        if let Content::Invalid(error) = entry.content {
+            return Err(error);
+        }
+        let (client, new_inode) = (&self.client, describe_inode(parent, &entry.path, 0o600));
+        ensure!(!new_inode.name.is_empty(), "the entry has no name");
+        let Some(existing) = find_existing(client, &new_inode).await? else {
+            self.create_entry(entry, new_inode).await?;
+            return Ok(true);
+        };
         ensure!(
             existing.kind != FileKind::Directory,
             "the destination has a directory of that name"
         );
-        if self.is_current(&mut entry, &existing, link_parent).await? {
+        if self.is_current(&mut entry, &existing).await? {
             return Ok(false);
         }
-        // The old content stays until the new one is complete. A repeated run finds the same name.
-        let name = bytes::Bytes::from(format!(".shinglefs-import-{:x}", existing.inode.0));
-        let temporary = NewInode {
-            name: name.clone(),
-            ..new_inode.clone()
-        };
-        while !self
-            .try_create_entry(&mut entry, temporary.clone(), link_parent)
-            .await?
-        {
-            client
-                .remove_entry(RemoveEntry {
-                    parent,
-                    name: name.clone(),
-                    is_directory: false,
-                })
+        remove_temporary(client, &new_inode).await?;
+        let replacement = async {
+            self.create_entry(entry, describe_temporary(&new_inode))
                 .await?;
-        }
-        let rename = RenameEntry {
-            source_parent: parent,
-            source_name: name,
-            target_parent: parent,
-            target_name: new_inode.name,
-            mode: RenameMode::Replace,
+            rename_temporary(client, &new_inode, RenameMode::Replace).await?;
+            Ok(true)
         };
-        client.rename_entry(rename).await?;
-        Ok(true)
+        let result = replacement.await;
+        if result.is_err() {
+            // If this fails too, a repeated import removes the name.
+            let _ = remove_temporary(client, &new_inode).await;
+        }
+        result
     }
 
-    async fn find_attributes(&self, parent: InodeId, path: &Path) -> Result<Attributes> {
-        let name = describe_inode(parent, path, 0).name;
-        Ok(self.client.look_up(parent, name).await?.target.attributes)
+    async fn find_link_target(&self, target: &Path) -> Result<InodeId> {
+        let lookup = async {
+            let parent = find_directory(
+                &self.client,
+                self.destination,
+                target.parent().unwrap_or(target),
+            )
+            .await?;
+            self.client
+                .look_up(parent, describe_inode(parent, target, 0).name)
+                .await
+        };
+        let entry = lookup
+            .await
+            .with_context(|| format!("cannot find its link target {target:?}"))?;
+        Ok(entry.target.attributes.inode)
     }
 
-    /// The modification time is set last, so it marks an entry as complete and verified.
-    async fn is_current(
-        &self,
-        entry: &mut SourceEntry,
-        existing: &Attributes,
-        link_parent: InodeId,
-    ) -> Result<bool> {
+    /// Returns `false` if `inode` already stands for another entry.
+    fn assign_inode(&self, InodeId(id): InodeId) -> bool {
+        let mut assigned_inodes = self.assigned_inodes.lock();
+        let is_unassigned = !assigned_inodes.contains(&id);
+        assigned_inodes.insert(id..id + 1);
+        is_unassigned
+    }
+
+    /// If it returns `false`, `entry` still has its whole content.
+    async fn is_current(&self, entry: &mut SourceEntry, existing: &Attributes) -> Result<bool> {
         let has_content = match &mut entry.content {
             Content::HardLink { target } => {
-                return Ok(self.find_attributes(link_parent, target).await?.inode == existing.inode);
+                return Ok(self.find_link_target(target).await? == existing.inode);
             }
             Content::File(content) => {
                 (existing.kind, existing.size_bytes) == (FileKind::Regular, content.size_bytes)
@@ -103,64 +117,122 @@ impl EntryWriter {
                 kind,
                 device_number,
             } => (existing.kind, existing.device_number) == (*kind, *device_number),
-            Content::Directory => false,
+            Content::Directory | Content::Invalid(_) => false,
         };
-        let expected = &entry.attributes;
-        // An archive may hold two versions of a name that differ only in their bytes.
-        Ok(has_content
-            && existing.change_time < self.start_time
-            && existing.modification_time == expected.modification_time
-            && (existing.mode, existing.uid, existing.gid)
-                == (expected.mode, expected.uid, expected.gid))
+        if !(has_content
+            && self.has_attributes(existing, &entry.attributes).await?
+            && self.assign_inode(existing.inode))
+        {
+            return Ok(false);
+        }
+        match &mut entry.content {
+            Content::File(content) if content.is_compared => {
+                self.compare_content(existing.inode, content).await
+            }
+            _ => Ok(true),
+        }
     }
 
-    /// Returns `false`, and consumes no content, if the name exists.
-    async fn try_create_entry(
+    async fn has_attributes(
         &self,
-        entry: &mut SourceEntry,
-        new_inode: NewInode,
-        link_parent: InodeId,
+        existing: &Attributes,
+        expected: &EntryAttributes,
     ) -> Result<bool> {
-        let client = &self.client;
-        let result = match &mut entry.content {
-            Content::File(content) => {
-                match client.create_file(new_inode, Access::ReadWrite).await {
-                    Ok(file) => {
-                        let result = self.copy_content(&file, content).await;
-                        file.close().await?;
-                        result?;
-                        Ok(file.get_cached_attributes())
-                    }
-                    Err(error) => Err(error),
-                }
+        if existing.modification_time != expected.modification_time
+            || (existing.mode, existing.uid, existing.gid)
+                != (expected.mode, expected.uid, expected.gid)
+        {
+            return Ok(false);
+        }
+        if expected.xattrs.is_empty() {
+            return Ok(true);
+        }
+        let xattrs = self.client.get_xattrs(existing.inode).await?;
+        Ok(expected
+            .xattrs
+            .iter()
+            .all(|xattr| !is_xattr_supported(&xattr.0) || xattrs.contains(xattr)))
+    }
+
+    /// Returns whether `inode` has the bytes of `content`. If not, the equal chunks that the
+    /// comparison has consumed are read from `inode` instead.
+    async fn compare_content(&self, inode: InodeId, content: &mut FileContent) -> Result<bool> {
+        let file = Arc::new(self.client.open_file(inode, Access::ReadOnly).await?);
+        let read_chunk = move |offset| {
+            let file = file.clone();
+            async move {
+                let buffers = file.read(offset, CHUNK_BYTES as usize).await;
+                Ok(Bytes::from(
+                    buffers.map_err(std::io::Error::other)?.concat(),
+                ))
             }
-            Content::Symlink { target } => client.create_symlink(new_inode, target.clone()).await,
+        };
+        let mut offset = 0;
+        while let Some(chunk) = content.chunks.try_next().await? {
+            if read_chunk(offset).await? != chunk {
+                let equal_chunks =
+                    stream::iter((0..offset).step_by(CHUNK_BYTES as usize)).then(read_chunk);
+                let later_chunks = std::mem::replace(&mut content.chunks, stream::empty().boxed());
+                content.chunks = equal_chunks
+                    .chain(stream::iter([Ok(chunk)]))
+                    .chain(later_chunks)
+                    .boxed();
+                return Ok(false);
+            }
+            offset += chunk.len() as u64;
+        }
+        check_length(offset, content.size_bytes)?;
+        Ok(true)
+    }
+
+    async fn create_entry(&self, entry: SourceEntry, new_inode: NewInode) -> Result<()> {
+        let client = &self.client;
+        let created = match entry.content {
+            Content::File(mut content) => {
+                let unnamed = NewInode {
+                    name: Bytes::new(),
+                    ..new_inode
+                };
+                let file = client.create_file(unnamed, Access::ReadWrite).await?;
+                let inode = file.get_cached_attributes().inode;
+                self.assign_inode(inode);
+                let copy = async {
+                    self.copy_content(&file, &mut content).await?;
+                    set_attributes(client, inode, &entry.attributes).await?;
+                    self.create_link(new_inode, inode).await
+                };
+                return copy.await.and(file.close().await.map_err(Into::into));
+            }
+            Content::HardLink { target } => {
+                return self
+                    .create_link(new_inode, self.find_link_target(&target).await?)
+                    .await;
+            }
+            Content::Symlink { target } => client.create_symlink(new_inode, target).await?,
             Content::Node {
                 kind,
                 device_number,
-            } => client.create_node(new_inode, *kind, *device_number).await,
-            Content::HardLink { target } => {
-                let inode = self.find_attributes(link_parent, target).await?.inode;
-                client
-                    .create_link(CreateLink {
-                        parent: new_inode.parent,
-                        name: new_inode.name,
-                        inode,
-                    })
-                    .await
-            }
-            Content::Directory => client.create_directory(new_inode).await,
+            } => client.create_node(new_inode, kind, device_number).await?,
+            Content::Directory => client.create_directory(new_inode).await?,
+            Content::Invalid(error) => return Err(error),
         };
-        match result {
-            Err(Error::File(FileError::AlreadyExists)) => return Ok(false),
-            Err(error) => bail!(error),
-            Ok(_) if matches!(entry.content, Content::HardLink { .. }) => {}
-            Ok(created) => {
-                self.set_attributes(created.inode, &entry.attributes)
-                    .await?
-            }
-        }
-        Ok(true)
+        self.assign_inode(created.inode);
+        Ok(set_attributes(client, created.inode, &entry.attributes).await?)
+    }
+
+    async fn create_link(
+        &self,
+        NewInode { parent, name, .. }: NewInode,
+        inode: InodeId,
+    ) -> Result<()> {
+        self.client
+            .create_link(CreateLink {
+                parent,
+                name,
+                inode,
+            })
+            .await?;
+        Ok(())
     }
 
     async fn copy_content(&self, file: &File, content: &mut FileContent) -> Result<()> {
@@ -175,10 +247,7 @@ impl EntryWriter {
             offset = end_offset;
         }
         let size_bytes = content.size_bytes;
-        ensure!(
-            offset == size_bytes,
-            "the source ends after {offset} of {size_bytes} bytes"
-        );
+        check_length(offset, size_bytes)?;
         file.flush().await?;
         for (expected, offset) in hashes.into_iter().zip((0..).step_by(CHUNK_BYTES as usize)) {
             let buffers = file
@@ -195,31 +264,43 @@ impl EntryWriter {
         }
         Ok(())
     }
+}
 
-    pub async fn set_attributes(&self, inode: InodeId, attributes: &EntryAttributes) -> Result<()> {
-        for (name, value) in attributes
-            .xattrs
-            .iter()
-            .filter(|(name, _)| is_xattr_supported(name))
-        {
-            let request = SetXattr {
-                inode,
-                name: name.clone(),
-                value: Some(value.clone()),
-                precondition: XattrPrecondition::None,
-            };
-            self.client.set_xattr(request).await?;
-        }
-        let changes = SetAttributes {
+fn check_length(read_bytes: u64, size_bytes: u64) -> Result<()> {
+    ensure!(
+        read_bytes == size_bytes,
+        "the source ends after {read_bytes} of {size_bytes} bytes"
+    );
+    Ok(())
+}
+
+pub(crate) async fn set_attributes(
+    client: &Client,
+    inode: InodeId,
+    attributes: &EntryAttributes,
+) -> shinglefs_protocol::Result<()> {
+    for (name, value) in attributes
+        .xattrs
+        .iter()
+        .filter(|(name, _)| is_xattr_supported(name))
+    {
+        let request = SetXattr {
             inode,
-            mode: Some(attributes.mode),
-            uid: Some(attributes.uid),
-            gid: Some(attributes.gid),
-            access_time: attributes.access_time,
-            modification_time: Some(attributes.modification_time),
-            ..SetAttributes::default()
+            name: name.clone(),
+            value: Some(value.clone()),
+            precondition: XattrPrecondition::None,
         };
-        self.client.set_attributes(changes).await?;
-        Ok(())
+        client.set_xattr(request).await?;
     }
+    let changes = SetAttributes {
+        inode,
+        mode: Some(attributes.mode),
+        uid: Some(attributes.uid),
+        gid: Some(attributes.gid),
+        access_time: attributes.access_time,
+        modification_time: Some(attributes.modification_time),
+        ..SetAttributes::default()
+    };
+    client.set_attributes(changes).await?;
+    Ok(())
 }

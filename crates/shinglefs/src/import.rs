@@ -108,8 +108,10 @@ async fn import_source(config: &MountConfig, arguments: ImportArguments) -> Resu
         DecimalBytes(copied_bytes),
         bar.elapsed().as_secs_f64()
     ))?;
+    // The end of the session frees the files that were not completed.
+    let close_result = client.close().await;
     result?;
-    client.close().await?;
+    close_result?;
     ensure!(
         failure_count == 0,
         "{failure_count} entries failed; the same command resumes the import"

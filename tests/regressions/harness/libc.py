@@ -1,0 +1,83 @@
+"""System calls that Python does not wrap, and a preloaded clock offset."""
+
+import ctypes
+import errno
+import os
+import platform
+import struct
+import subprocess
+
+MNT_FORCE, MNT_DETACH = 1, 2
+CLONE_NEWNET = 0x40000000
+IOCB_CMD_PWRITE = 1
+AIO_CONTEXT = ctypes.c_ulong()
+
+LIBC = ctypes.CDLL(None, use_errno=True)
+LIBC.mmap.restype = ctypes.c_void_p
+LIBC.mmap.argtypes = [
+    ctypes.c_void_p,
+    ctypes.c_size_t,
+    ctypes.c_int,
+    ctypes.c_int,
+    ctypes.c_int,
+    ctypes.c_long,
+]
+LIBC.munmap.argtypes = [ctypes.c_void_p, ctypes.c_size_t]
+LIBC.msync.argtypes = [ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int]
+
+
+def call_kernel(*arguments):
+    if LIBC.syscall(*map(ctypes.c_long, arguments)) < 0:
+        raise OSError(ctypes.get_errno(), f"system call {arguments[0]} failed")
+
+
+def write_asynchronously(descriptor, address, length_bytes, offset):
+    """Write with io_submit and wait for the result. Return the errno name or the byte count."""
+    io_setup, io_submit, io_getevents = {"x86_64": (206, 209, 208), "aarch64": (0, 2, 4)}[
+        platform.machine()
+    ]
+    if not AIO_CONTEXT.value:
+        call_kernel(io_setup, 1, ctypes.addressof(AIO_CONTEXT))
+    fields = (0, 0, 0, IOCB_CMD_PWRITE, 0, descriptor, address, length_bytes, offset, 0, 0, 0)
+    iocb = ctypes.create_string_buffer(struct.pack("QIIHhIQQqQII", *fields))
+    iocb_pointer, event = ctypes.pointer(iocb), (ctypes.c_long * 4)()
+    call_kernel(io_submit, AIO_CONTEXT.value, 1, ctypes.addressof(iocb_pointer))
+    call_kernel(io_getevents, AIO_CONTEXT.value, 1, 1, ctypes.addressof(event), 0)
+    return errno.errorcode[-event[2]] if event[2] < 0 else event[2]
+
+
+def create_skewed_environment(output_directory, offset_seconds):
+    """Return an environment in which one process reads CLOCK_REALTIME with
+    `offset_seconds` added.
+    """
+    source = """
+        #define _GNU_SOURCE
+        #include <dlfcn.h>
+        #include <time.h>
+        int clock_gettime(clockid_t clock_id, struct timespec *value) {
+            static int (*read_clock)(clockid_t, struct timespec *);
+            if (!read_clock) read_clock = dlsym(RTLD_NEXT, "clock_gettime");
+            int result = read_clock(clock_id, value);
+            if (result == 0 && clock_id == CLOCK_REALTIME) value->tv_sec += OFFSET_SECONDS;
+            return result;
+        }"""
+    path = f"{output_directory}/clock_offset_{offset_seconds}.so"
+    if not os.path.exists(path):
+        subprocess.run(
+            [
+                "cc",
+                "-shared",
+                "-fPIC",
+                f"-DOFFSET_SECONDS={offset_seconds}",
+                "-o",
+                path,
+                "-x",
+                "c",
+                "-",
+                "-ldl",
+            ],
+            input=source,
+            text=True,
+            check=True,
+        )
+    return {**os.environ, "LD_PRELOAD": path}

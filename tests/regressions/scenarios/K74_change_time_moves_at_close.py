@@ -1,0 +1,54 @@
+# Expected: failure in some runs
+"""A repository is cloned into a mount, and `git diff-index HEAD` lists the modified files of the
+new work tree.
+
+With --control, git ignores change times (core.trustctime=false).
+"""
+
+import os
+import time
+
+from harness.cluster import log
+from harness.commands import check_command
+from harness.files import write_file
+from harness.scenario import IS_CONTROL, run_scenario
+
+FILE_COUNT = 3000
+
+
+def count_modified_files(source, directory):
+    check_command(
+        "git",
+        "clone",
+        "-q",
+        "-c",
+        f"core.trustctime={not IS_CONTROL}",
+        f"file://{source}",
+        directory,
+        timeout=200,
+    )
+    return len(check_command("git", "-C", directory, "diff-index", "--name-only", "HEAD").split())
+
+
+def check_clone(cluster):
+    with open(f"{cluster.mounts[0]}/probe", "wb", buffering=0) as file:
+        file.write(b"x")
+        change_time_ns = os.fstat(file.fileno()).st_ctime_ns
+        time.sleep(0.1)
+    log(f"close moved st_ctime by {os.stat(file.name).st_ctime_ns - change_time_ns} ns")
+    source = f"{cluster.scratch_directory}/source"
+    check_command("git", "init", "-q", source)
+    for index in range(FILE_COUNT):
+        write_file(f"{source}/{index}", b"content\n")
+    check_command(
+        "git add . && git -c user.name=test -c user.email=test commit -qm initial", cwd=source
+    )
+    assert count_modified_files(source, f"{cluster.scratch_directory}/clone") == 0, (
+        "the workload fails on tmpfs"
+    )
+    modified_count = count_modified_files(source, f"{cluster.mounts[0]}/clone")
+    if modified_count != 0:
+        return f"git reports {modified_count} of {FILE_COUNT} files of a new clone as modified"
+
+
+run_scenario(check_clone, mounts=1)

@@ -11,7 +11,7 @@ use futures::FutureExt;
 use shinglefs_protocol::file::{
     Attributes, GetXattrs, MAX_FILE_SIZE_BYTES, MAX_XATTR_BYTES, SetAttributes, SetXattr,
 };
-use shinglefs_protocol::{Error, FileError, InodeId, Result};
+use shinglefs_protocol::{FileError, InodeId, Result};
 use shinglefs_session::LeasedAttributes;
 
 use crate::Client;
@@ -59,9 +59,8 @@ impl Client {
                 file.flush().now_or_never().transpose()?;
                 return Ok(self.get_attributes(inode).await?.attributes);
             }
-            match self.flush_inode(inode).await {
-                Err(Error::File(FileError::QuotaExceeded)) if changes.size_bytes.is_some() => {}
-                result => result?,
+            if let Some(file) = self.find_open_inode(inode) {
+                file.wait_for_commits().await?;
             }
         }
         let pending = self.sample_pending_writes(inode).await;
@@ -72,10 +71,8 @@ impl Client {
         {
             return Ok(self.observe_attributes(leased.attributes, pending));
         }
-        let attributes = match self
-            .find_open_inode(inode)
-            .filter(|_| changes.size_bytes.is_some())
-        {
+        let size_bytes = changes.size_bytes;
+        let attributes = match size_bytes.and_then(|_| self.find_open_inode(inode)) {
             Some(inode) => {
                 let attributes = inode.mutate_data(changes).await?;
                 inode.buffer.record_version(attributes.data_version);
@@ -83,6 +80,10 @@ impl Client {
             }
             None => self.state.sessions.mutate(changes).await?,
         };
+        if let Some(size_bytes) = size_bytes {
+            (self.state.pipeline)
+                .access_dropped_writes(inode, |record| record.record_truncation(size_bytes));
+        }
         Ok(self.observe_attributes(attributes, pending))
     }
 

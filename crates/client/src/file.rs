@@ -1,18 +1,19 @@
 //! An open regular file: open, create, write, flush and close.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
-use futures::FutureExt;
 use shinglefs_protocol::file::{
     Attributes, ChangeRange, ExtentPage, FileKind, MAX_FILE_SIZE_BYTES,
 };
 use shinglefs_protocol::segment::Lifetime;
-use shinglefs_protocol::{FileError, InodeId, Result};
+use shinglefs_protocol::{Error, FileError, InodeId, Result};
 use shinglefs_session::OpenHandle;
 
 use crate::open_inodes::OpenInode;
+use crate::write::{DroppedWrites, ErrorReport, FileBuffer};
 use crate::{Client, NewInode, WritePosition};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,6 +28,9 @@ pub struct File {
     pub(crate) id: u64,
     pub(crate) is_closed: AtomicBool,
     access: Access,
+    /// Unlike the inode's, it has this handle's sticky error.
+    buffer: FileBuffer,
+    has_written: AtomicBool,
 }
 
 impl Client {
@@ -101,6 +105,8 @@ impl Client {
 impl File {
     fn new(inode: Arc<OpenInode>, id: u64, access: Access) -> Self {
         Self {
+            buffer: inode.buffer.open_handle(),
+            has_written: AtomicBool::new(false),
             inode,
             id,
             is_closed: AtomicBool::new(false),
@@ -125,13 +131,13 @@ impl File {
     /// Buffers `data`. Stalls while the write budget is used up.
     pub async fn write(&self, position: WritePosition, data: &[u8]) -> Result<()> {
         self.prepare_write(position, data.len() as u64).await?;
-        self.inode.buffer.write(position, data).await
+        self.buffer.write(position, data).await
     }
 
     /// Does what [`File::write`] does, without copying `data`.
     pub async fn write_owned(&self, position: WritePosition, data: Bytes) -> Result<()> {
         self.prepare_write(position, data.len() as u64).await?;
-        self.inode.buffer.write_owned(position, data).await
+        self.buffer.write_owned(position, data).await
     }
 
     /// Does what [`File::write`] does, or returns `None` and does nothing if that would wait.
@@ -146,19 +152,61 @@ impl File {
         {
             return None;
         }
-        self.inode.buffer.try_write(position, data)
+        self.buffer.try_write(position, data)
     }
 
-    /// Makes every earlier write to the inode on this mount durable and visible (P1).
+    /// Makes every earlier write to the inode on this mount durable and visible (P1). Through a writable
+    /// handle, it fails if a write has been dropped since the open.
     pub async fn flush(&self) -> Result<()> {
-        self.inode.flush().await
+        self.inode.confirm_locks().await?;
+        match self.access {
+            Access::ReadWrite => self.buffer.flush().await,
+            Access::ReadOnly => self.inode.buffer.flush().await,
+        }
+    }
+
+    /// Does the same for `fsync`. A handle without a write syncs those of earlier handles, so it also
+    /// fails for a drop that only `close` has reported.
+    pub async fn sync_data(&self) -> Result<()> {
+        (self.flush().await).inspect_err(|_| self.record_error_report(ErrorReport::Explicit))?;
+        if self.has_written.load(Ordering::Relaxed) {
+            return Ok(());
+        }
+        let client = &self.inode.client;
+        client.refresh_dropped_writes(self.inode.id).await?;
+        self.access_dropped_writes(|record| record.report_once(ErrorReport::Explicit))
+    }
+
+    /// Records that the stores to `range` are lost, with `error` as the cause.
+    pub fn record_dropped_range(&self, range: Range<u64>, error: Error) {
+        self.buffer.record_dropped_range(range, error);
+    }
+
+    /// Records that a call through this handle has returned an error to the application.
+    pub fn record_error_report(&self, report: ErrorReport) {
+        if self.check_read(&(0..u64::MAX)).is_err() {
+            self.access_dropped_writes(|record| record.record_report(report));
+        }
+    }
+
+    /// Fails if `range` lacks bytes that have been dropped since the open. Nobody has read a dropped
+    /// append, so only a writer expects it.
+    pub fn check_read(&self, range: &Range<u64>) -> Result<()> {
+        let is_append_expected =
+            self.access == Access::ReadWrite && range.end > self.get_cached_attributes().size_bytes;
+        self.buffer.check_read(range, is_append_expected)
+    }
+
+    fn access_dropped_writes<T>(&self, access: impl FnOnce(&mut DroppedWrites) -> T) -> T {
+        let pipeline = &self.inode.client.state.pipeline;
+        (pipeline.access_dropped_writes(self.inode.id, access)).expect("the file is open")
     }
 
     /// Whether only this mount's writes changed the file between two data versions. It may flush.
     pub async fn is_local_change(&self, old_version: u64, new_version: u64) -> bool {
         let is_covered = || new_version <= self.inode.buffer.advance_version(old_version);
         // `new_version` can include a commit whose reply has not arrived.
-        is_covered() || self.flush().await.is_ok() && is_covered()
+        is_covered() || self.inode.flush().await.is_ok() && is_covered()
     }
 
     /// Punches a hole, extends the size, or both. No space is reserved, but a range that only
@@ -172,7 +220,7 @@ impl File {
     ) -> Result<()> {
         let client = &self.inode.client;
         self.check_write(WritePosition::At(offset), length_bytes)?;
-        self.flush().await?;
+        self.inode.wait_for_commits().await?;
         if !is_hole_punched {
             self.inode
                 .check_quotas(WritePosition::At(offset), length_bytes)
@@ -193,6 +241,9 @@ impl File {
         // A request that changes no data sets only the change time, and returns an earlier version.
         if attributes.modification_time == attributes.change_time {
             self.inode.buffer.record_version(attributes.data_version);
+        }
+        if is_hole_punched {
+            self.access_dropped_writes(|record| record.remove_range(offset..offset + length_bytes));
         }
         client.observe_attributes(attributes, None);
         Ok(())
@@ -229,6 +280,7 @@ impl File {
         {
             return Err(FileError::FileTooLarge.into());
         }
+        self.has_written.store(true, Ordering::Relaxed);
         Ok(())
     }
 }
@@ -238,21 +290,17 @@ impl OpenInode {
         self.extent_cache.lock().attributes()
     }
 
+    /// Fails only for a lost lock, or for a write that is dropped during the call.
     pub(crate) async fn flush(&self) -> Result<()> {
         self.confirm_locks().await?;
-        self.flush_buffer().await
+        self.buffer.flush().await
     }
 
-    async fn flush_buffer(&self) -> Result<()> {
-        self.buffer.flush().await?;
-        match self.has_lost_stores.load(Ordering::Relaxed) {
-            true => Err(FileError::WriteConflict.into()),
-            false => Ok(()),
-        }
-    }
-
-    /// Whether every write has been committed and none has failed.
-    pub(crate) fn is_flushed(&self) -> bool {
-        self.buffer.get_pending().is_none() && self.flush_buffer().now_or_never() == Some(Ok(()))
+    /// Waits until every earlier write is committed or dropped.
+    pub(crate) async fn wait_for_commits(&self) -> Result<()> {
+        self.confirm_locks().await?;
+        // The writer receives the error from its next call.
+        let _ = self.buffer.flush().await;
+        Ok(())
     }
 }

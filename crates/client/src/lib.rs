@@ -13,6 +13,7 @@ mod locks;
 mod mapped_pages;
 mod namespace;
 mod open_inodes;
+mod publication;
 mod quota;
 mod read;
 mod space;
@@ -36,7 +37,7 @@ pub use namespace::{Entry, NewInode};
 pub use read::{Fingerprint, SeekTarget};
 pub use shinglefs_session::{KernelRecall, LeasedAttributes, OpenHandle, RecallListener};
 pub use space::SpaceStatistics;
-pub use write::WritePosition;
+pub use write::{ErrorReport, WritePosition};
 
 use byte_cache::ByteCache;
 use directory_scans::DirectoryScans;
@@ -170,12 +171,27 @@ impl Client {
         self.cluster().environment().get_wall_time().into()
     }
 
-    /// Commits the buffered writes of all files, and returns the first error.
+    /// Commits the buffered writes of all files. Also fails for a dropped write that no call has reported.
     pub async fn flush_all(&self) -> Result<()> {
-        let inodes = self.list_writable_inodes();
+        let (inodes, pipeline) = (self.list_writable_inodes(), &self.state.pipeline);
         let flushes = inodes.iter().map(|inode| inode.buffer.flush());
-        let results = futures::future::join_all(flushes).await;
+        let mut results = futures::future::join_all(flushes).await;
+        for inode in pipeline.list_incomplete_files() {
+            if pipeline.access_dropped_writes(inode, |record| record.is_reported()) == Some(false) {
+                results.push(self.refresh_dropped_writes(inode).await);
+                results.extend(
+                    pipeline.access_dropped_writes(inode, |record| {
+                        record.report_once(ErrorReport::Close)
+                    }),
+                );
+            }
+        }
         results.into_iter().collect()
+    }
+
+    /// Makes every later write fail, so that [`Client::flush_all`] covers each accepted one.
+    pub fn refuse_writes(&self) {
+        self.state.pipeline.refuse_writes();
     }
 
     /// Commits all buffered writes, then ends the sessions, which releases all locks and handles.

@@ -181,7 +181,11 @@ impl File {
     ) -> Result<()> {
         if lock.mode == LockMode::Unlocked {
             let _order = self.inode.locks.request_order.lock().await;
-            return self.inode.unlock(lock).await;
+            let flush_result = match self.is_lock_holder(&lock) {
+                true => self.flush().await,
+                false => Ok(()),
+            };
+            return flush_result.and(self.inode.unlock(lock).await);
         }
         // A failed `flock` conversion must give up its lock before it waits.
         let is_queue_skipped = wait != LockWait::Queued || self.is_lock_holder(&lock);
@@ -266,7 +270,7 @@ impl File {
             !holder.ranges.is_empty()
         };
         if is_holder && lock.mode == LockMode::Shared {
-            inode.flush().await?;
+            self.flush().await?;
         }
         match inode.send_lock(lock).await {
             Err(Error::File(FileError::LockConflict)) => {

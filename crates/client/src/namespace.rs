@@ -153,7 +153,7 @@ impl Client {
     /// Commits the file's buffered writes first, so the new name never shows an incomplete file.
     pub async fn create_link(&self, request: CreateLink) -> Result<Attributes> {
         check_name(&request.name)?;
-        self.flush_inode(request.inode).await?;
+        self.commit_file(request.inode).await?;
         let created = self.state.sessions.mutate(request).await?;
         Ok(self.record_created_entry(&created))
     }
@@ -167,23 +167,13 @@ impl Client {
     /// Commits the buffered writes of the moved file or tree first, so the new name never shows an
     /// incomplete file (P2).
     pub async fn rename_entry(&self, request: RenameEntry) -> Result<()> {
-        self.rename_entry_with(request, |_, _| true).await
-    }
-
-    /// Does the same for a caller that knows paths. A moved tree consists of the files for which
-    /// `may_contain(directory, file)` holds.
-    pub async fn rename_entry_with(
-        &self,
-        request: RenameEntry,
-        may_contain: impl Fn(InodeId, InodeId) -> bool,
-    ) -> Result<()> {
         check_name(&request.source_name)?;
         check_name(&request.target_name)?;
         let source = (request.source_parent, &request.source_name);
         let target = (request.target_parent, &request.target_name);
-        self.flush_entry(source, &may_contain).await?;
+        self.commit_entry(source).await?;
         if request.mode == RenameMode::Exchange {
-            self.flush_entry(target, &may_contain).await?;
+            self.commit_entry(target).await?;
         }
         let (leases, mut keys) = (self.leases(), request.list_changed_keys());
         // The reply has the new times of the source's parent only.
@@ -195,39 +185,6 @@ impl Client {
         }
         leases.refresh_parent(self.state.sessions.mutate(request).await?);
         Ok(())
-    }
-
-    /// Resolves the name only if some file of this mount has buffered writes or has lost some.
-    async fn flush_entry(
-        &self,
-        (parent, name): (InodeId, &Bytes),
-        may_contain: &impl Fn(InodeId, InodeId) -> bool,
-    ) -> Result<()> {
-        let mut inodes = self.list_writable_inodes();
-        inodes.retain(|inode| !inode.is_flushed());
-        if inodes.is_empty() {
-            return Ok(());
-        }
-        let target = match self.leases().find_target(parent, name) {
-            Some(target) => target,
-            None => {
-                self.state
-                    .sessions
-                    .look_up(parent, name, false)
-                    .await?
-                    .target
-            }
-        };
-        if target.kind == FileKind::Directory {
-            inodes.retain(|inode| may_contain(target.inode, inode.id));
-            // An error may belong to an unrelated file, and reaches its writer because it is sticky.
-            futures::future::join_all(inodes.iter().map(|inode| inode.buffer.flush())).await;
-            return Ok(());
-        }
-        match inodes.iter().find(|inode| inode.id == target.inode) {
-            Some(inode) => inode.flush().await,
-            None => Ok(()),
-        }
     }
 
     async fn create_inode(&self, request: CreateInode) -> Result<Attributes> {

@@ -34,8 +34,6 @@ pub(crate) struct OpenInode {
     pub consumer_pace: Mutex<ConsumerPace>,
     pub locks: LockState,
     pub mapped_pages: MappedPages,
-    /// Set if a mapped page could not be merged with another mount's change.
-    pub has_lost_stores: AtomicBool,
     pub has_small_read_cache: AtomicBool,
     /// What may be written before the shard is asked about the quotas again.
     pub quota_credit_bytes: AtomicU64,
@@ -83,7 +81,6 @@ impl Client {
                 consumer_pace: Mutex::default(),
                 locks: LockState::default(),
                 mapped_pages: MappedPages::default(),
-                has_lost_stores: AtomicBool::new(false),
                 has_small_read_cache: AtomicBool::new(false),
                 quota_credit_bytes: AtomicU64::new(u64::MAX),
                 is_writable: AtomicBool::new(false),

@@ -9,7 +9,6 @@ use shinglefs_protocol::file::{Attributes, SetAttributes};
 use shinglefs_protocol::{Error, FileError, InodeId};
 
 use crate::convert::RequestResult;
-use crate::lost_stores::LostStores;
 use crate::nodes::Nodes;
 use crate::page_cache::WHOLE_FILE;
 use crate::privileges::UnprivilegedCaller;
@@ -27,7 +26,6 @@ pub struct AttributeChange {
 pub struct InodeAttributes {
     pub client: Client,
     pub nodes: Arc<Nodes>,
-    pub lost_stores: Arc<LostStores>,
 }
 
 impl InodeAttributes {
@@ -126,9 +124,6 @@ impl InodeAttributes {
         let attributes = self.client.set_attributes(changes).await?;
         if let Some(cache) = &cache {
             cache.record_truncation(&attributes).await;
-        }
-        if size_bytes == Some(0) {
-            self.lost_stores.clear_error(inode);
         }
         Ok(attributes)
     }

@@ -82,10 +82,6 @@ impl CacheState {
         self.cached_end_offset > 0
     }
 
-    pub fn has_had_pages(&self) -> bool {
-        self.fill_count > 0
-    }
-
     pub fn is_mappable(&self) -> bool {
         self.mappable_handle_count > 0
     }

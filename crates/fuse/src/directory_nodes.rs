@@ -157,20 +157,6 @@ impl DirectoryNodes {
         Some(&self.nodes.get(&id)?.location)
     }
 
-    /// Whether `directory` is `ancestor` or below it, if the kernel has exactly one path to it.
-    pub fn is_within(&self, mut directory: InodeId, ancestor: InodeId) -> Option<bool> {
-        for _ in 0..=self.nodes.len() {
-            if directory == ancestor || directory == self.root.inode {
-                return Some(directory == ancestor);
-            }
-            let [id] = self.ids_by_inode.get(&directory)?[..] else {
-                return None;
-            };
-            directory = self.get_inode(self.nodes[&id].location.0);
-        }
-        None
-    }
-
     /// Returns the path at which the kernel last found `directory`. An unknown part is `...`.
     pub fn format_path(&self, directory: InodeId) -> String {
         let ids = self.ids_by_inode.get(&directory);

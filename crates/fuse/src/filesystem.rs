@@ -207,12 +207,21 @@ impl Filesystem for FuseFilesystem {
         self.get_services().nodes.forget_lookups(node, lookup_count);
     }
 
-    fn getattr(&self, request: &Request, node: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+    fn getattr(
+        &self, request: &Request, node: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr,
+    ) {
+        let open = handle.and_then(|handle| self.get_services().files.find_file(handle));
         self.get_services().entries.record_node_use(node);
         dispatch!(
             (self, request, Repeatable, node, reply),
             Call::start(request, Operation::Stat),
-            |services| services.attributes.get_attributes(node).await?,
+            |services| {
+                let record = services.attributes.get_attributes(node).await?;
+                if let Some(open) = open {
+                    open.check_size(record.attributes.size_bytes)?;
+                }
+                record
+            },
             send_attributes
         );
     }
@@ -446,6 +455,7 @@ impl Filesystem for FuseFilesystem {
         let call = Call::start(request, Operation::Write);
         open.unflushed_writes.add_write(&call, length_bytes.into());
         let _context = dispatcher.runtime.enter();
+        let range = offset..offset + u64::from(length_bytes);
         if write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
             let (write_back, data) = (
                 open.file.begin_write_back(),
@@ -456,7 +466,7 @@ impl Filesystem for FuseFilesystem {
                 call,
                 |services| services
                     .writer
-                    .write_back_pages(&open, write_back, offset, data)
+                    .write_back_pages(&open, write_back, range, data)
                     .await?,
                 respond,
                 |_| length_bytes.into()
@@ -464,7 +474,7 @@ impl Filesystem for FuseFilesystem {
         }
         let is_unprivileged = write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID);
         let write = WriteRequest {
-            range: offset..offset + u64::from(length_bytes),
+            range,
             is_append: has_flag(flags, OFlags::APPEND),
             // The bits of `O_SYNC` include that of `O_DSYNC`.
             is_synchronous: has_flag(flags, OFlags::SYNC),
@@ -510,11 +520,8 @@ impl Filesystem for FuseFilesystem {
         let open = services.files.remove_file(handle);
         reply.ok();
         if let Some(open) = open {
-            let (_context, lost_stores) = (
-                services.dispatcher.runtime.enter(),
-                services.lost_stores.clone(),
-            );
-            poll_or_spawn(async move { open.close_file(&lost_stores).await });
+            let _context = services.dispatcher.runtime.enter();
+            poll_or_spawn(async move { open.close_file().await });
         }
     }
 
@@ -527,7 +534,7 @@ impl Filesystem for FuseFilesystem {
             (self, request, Repeatable, node, reply),
             call,
             |services| call
-                .record_flush(&services, &open, open.sync_file(&services.lost_stores))
+                .record_flush(&services, &open, open.file.sync_data())
                 .await?,
             send_empty
         );

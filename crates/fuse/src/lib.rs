@@ -19,7 +19,6 @@ mod files;
 mod filesystem;
 mod kernel;
 mod locks;
-mod lost_stores;
 mod mount_root;
 mod nodes;
 mod open_file;
@@ -41,7 +40,7 @@ use std::fs::File;
 use std::io;
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use fuser::{Config, MountOption, Session, SessionACL, SessionUnmounter};
 use parking_lot::Mutex;
@@ -104,6 +103,7 @@ impl Default for MountOptions {
 
 /// A mounted filesystem. Dropping it unmounts the filesystem, unless it is busy.
 pub struct Mount {
+    services: Weak<Services>,
     unmounter: Mutex<SessionUnmounter>,
     session_result: Arc<SetOnce<io::Result<()>>>,
 }
@@ -156,10 +156,11 @@ pub fn mount(
         notifier: session.notifier(),
         device: session.as_fd().try_clone_to_owned()?,
     });
-    filesystem
+    let services = filesystem
         .services
         .get_or_init(|| Arc::new(Services::new(client, kernel, &options, runtime)));
     let mount = Mount {
+        services: Arc::downgrade(services),
         unmounter: Mutex::new(session.unmount_callable()),
         session_result: Arc::new(SetOnce::new()),
     };
@@ -204,6 +205,18 @@ impl Mount {
             Ok(()) => Ok(()),
             Err(error) => Err(io::Error::new(error.kind(), error.to_string())),
         }
+    }
+
+    /// Moves the stores to all shared mappings into the client's write buffer.
+    pub async fn collect_stores(&self) -> io::Result<()> {
+        let Some(services) = self.services.upgrade() else {
+            return Ok(());
+        };
+        let publisher = &services.publisher;
+        let result = publisher
+            .collect_stores(publisher.list_mapped_files())
+            .await;
+        result.map_err(|error| io::Error::from_raw_os_error(error.0.code()))
     }
 
     /// Fails with `EBUSY` while the filesystem is in use. Does not need the cluster.

@@ -7,14 +7,13 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use fuser::{Errno, LockOwner};
-use shinglefs_client::{Access, Client, File, SeekTarget};
+use shinglefs_client::{Access, Client, ErrorReport, File, SeekTarget};
 
 use crate::accounting::UnflushedWrites;
 use crate::append_order::AppendOrder;
 use crate::cache_state::{HandleMode, REPLY_DELAY};
 use crate::capabilities::KernelFeatures;
 use crate::convert::RequestResult;
-use crate::lost_stores::LostStores;
 use crate::page_cache::{PageCache, WHOLE_FILE};
 
 pub struct OpenFile {
@@ -154,18 +153,22 @@ impl OpenFile {
             Access::ReadWrite => self.file.flush().await,
             Access::ReadOnly => Ok(()),
         };
+        if flush_result.is_err() {
+            self.file.record_error_report(ErrorReport::Close);
+        }
         Ok(flush_result.and(self.file.release_owner_locks(owner.0).await)?)
     }
 
-    /// The kernel sends `FSYNC` only after it has reported the failed write-backs.
-    pub async fn sync_file(&self, lost_stores: &LostStores) -> RequestResult<()> {
-        self.file.flush().await?;
-        lost_stores.clear_error(self.cache.inode);
-        Ok(())
+    /// Fails if a writer would take `size_bytes` for the end of bytes that have been dropped.
+    pub fn check_size(&self, size_bytes: u64) -> RequestResult<()> {
+        match self.file.access() {
+            Access::ReadWrite => Ok(self.file.check_read(&(size_bytes..u64::MAX))?),
+            Access::ReadOnly => Ok(()),
+        }
     }
 
-    pub async fn close_file(&self, lost_stores: &LostStores) {
-        let (inode, had_pages) = (self.cache.inode, self.cache.state.lock().has_had_pages());
+    pub async fn close_file(&self) {
+        let inode = self.cache.inode;
         if self.file.has_locks() {
             // The locks must end also after a failure, which has been logged.
             let _ = self.cache.collect_stores(WHOLE_FILE).await;
@@ -174,9 +177,6 @@ impl OpenFile {
             tracing::warn!(%error, "the last close of {inode} failed");
             // The cached pages may hold bytes that were never committed.
             self.cache.state.lock().fingerprint = None;
-            if self.mode.is_mappable && had_pages {
-                lost_stores.record_error(inode, error.into());
-            }
         }
     }
 }

@@ -1,8 +1,9 @@
 //! `RENAME` and `LINK`, which publish files under a new name.
 //!
 //! Invariant: a name is published only after this mount's writes and stores to the file, or to the
-//! files that it has opened below the directory, are committed. If any were lost, the request fails.
+//! files below the directory, are committed. If any were dropped, the request fails.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -14,7 +15,6 @@ use shinglefs_protocol::file::{CreateLink, RenameEntry, RenameMode};
 use crate::convert::{RequestResult, to_entry_error};
 use crate::directory_nodes::{Location, hash_location};
 use crate::entries::{Entries, NodeEntry};
-use crate::lost_stores::LostStores;
 use crate::nodes::Nodes;
 use crate::page_cache::WHOLE_FILE;
 
@@ -22,7 +22,6 @@ pub struct Publisher {
     pub client: Client,
     pub nodes: Arc<Nodes>,
     pub entries: Arc<Entries>,
-    pub lost_stores: Arc<LostStores>,
 }
 
 impl Publisher {
@@ -33,7 +32,7 @@ impl Publisher {
             name: location.1.clone(),
             inode,
         };
-        self.commit_file(inode).await?;
+        self.collect_stores([inode]).await?;
         let mut attributes = self.client.create_link(link).await?;
         self.nodes
             .prepare_report(&mut attributes, request_time)
@@ -47,13 +46,16 @@ impl Publisher {
         &self, source: Location, target: Location, mode: RenameMode,
     ) -> RequestResult<()> {
         let is_exchange = mode == RenameMode::Exchange;
-        let moves = [(&source, &target), (&target, &source)];
-        for (origin, destination) in moves.into_iter().take(1 + usize::from(is_exchange)) {
-            let directory = self.nodes.directories.read().find_inode(origin);
-            match directory {
-                Some(directory) => self.commit_tree(directory).await?,
-                None => self.prepare_file_move(origin, destination.0).await?,
-            }
+        for (parent, name) in [&source, &target]
+            .into_iter()
+            .take(1 + usize::from(is_exchange))
+        {
+            let entry = (self.nodes.get_inode(*parent), name);
+            let files = self
+                .client
+                .select_moved_files(entry, self.list_mapped_files());
+            self.collect_stores(files.await.map_err(to_entry_error)?)
+                .await?;
         }
         let rename = RenameEntry {
             source_parent: self.nodes.get_inode(source.0),
@@ -62,9 +64,8 @@ impl Publisher {
             target_name: target.1.clone(),
             mode,
         };
-        let may_contain = |directory, file| self.is_below(file, directory) != Some(false);
         self.client
-            .rename_entry_with(rename, may_contain)
+            .rename_entry(rename)
             .await
             .map_err(to_entry_error)?;
         for location in [&source, &target] {
@@ -79,66 +80,26 @@ impl Publisher {
         Ok(())
     }
 
-    /// Makes the kernel write back the stores to shared mappings, and commits all writes.
-    async fn commit_file(&self, inode: InodeId) -> RequestResult<()> {
-        if let Some(cache) = self.nodes.find_cache(inode) {
-            cache.collect_stores(WHOLE_FILE).await?;
-        }
-        self.client.flush_inode(inode).await?;
-        self.lost_stores.check_file(inode)
+    /// Lists the files whose mappings may have stores.
+    pub fn list_mapped_files(&self) -> BTreeSet<InodeId> {
+        let inodes = self.client.list_writable_inode_ids().into_iter();
+        let caches = inodes.filter_map(|inode| self.nodes.find_cache(inode));
+        (caches.filter_map(|cache| cache.may_have_stores().then_some(cache.inode))).collect()
     }
 
-    fn list_written_files(&self) -> Vec<InodeId> {
-        let mut inodes = self.client.list_writable_inode_ids();
-        inodes.extend(self.lost_stores.list_files());
-        inodes
-    }
-
-    /// The client commits the buffered writes. So the name is resolved here only if the file may
-    /// have stores, or may be written under its new parent.
-    async fn prepare_file_move(
-        &self, (parent, name): &Location, new_parent: INodeNo,
+    /// Makes the kernel write back the stores to shared mappings, which the client then commits.
+    pub async fn collect_stores(
+        &self, files: impl IntoIterator<Item = InodeId>,
     ) -> RequestResult<()> {
-        let is_affected = |inode| {
-            *parent != new_parent
-                || self
-                    .nodes
-                    .find_cache(inode)
-                    .is_some_and(|cache| cache.may_have_stores())
-                || self.lost_stores.check_file(inode).is_err()
-        };
-        if !self.list_written_files().into_iter().any(is_affected) {
-            return Ok(());
-        }
-        let entry = self
-            .client
-            .look_up(self.nodes.get_inode(*parent), name.clone());
-        let (inode, new_parent) = (
-            entry.await.map_err(to_entry_error)?.target.attributes.inode,
-            self.nodes.get_inode(new_parent),
+        let caches = Vec::from_iter(
+            files
+                .into_iter()
+                .filter_map(|inode| self.nodes.find_cache(inode)),
         );
-        self.nodes
-            .access_node(inode, |node| node.add_parent(new_parent));
-        self.commit_file(inode).await
-    }
-
-    /// The error of a file that may be elsewhere does not fail the rename.
-    async fn commit_tree(&self, directory: InodeId) -> RequestResult<()> {
-        let commit_if_below = async |inode| match self.is_below(inode, directory) {
-            Some(true) => self.commit_file(inode).await,
-            Some(false) => Ok(()),
-            None => self.commit_file(inode).await.or(Ok(())),
-        };
-        let commits = self.list_written_files().into_iter().map(commit_if_below);
-        futures::future::join_all(commits)
+        let collections = caches.iter().map(|cache| cache.collect_stores(WHOLE_FILE));
+        futures::future::join_all(collections)
             .await
             .into_iter()
             .collect()
-    }
-
-    /// Returns `None` if the kernel has held `file`, or a directory above it, under several parents.
-    fn is_below(&self, file: InodeId, directory: InodeId) -> Option<bool> {
-        let parent = self.nodes.access_node(file, |node| node.parent)??;
-        self.nodes.directories.read().is_within(parent, directory)
     }
 }

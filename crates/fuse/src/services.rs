@@ -13,7 +13,6 @@ use crate::dispatch::Dispatcher;
 use crate::entries::Entries;
 use crate::files::FileHandles;
 use crate::kernel::Kernel;
-use crate::lost_stores::LostStores;
 use crate::nodes::Nodes;
 use crate::recalls::create_recall_listener;
 use crate::renames::Publisher;
@@ -26,7 +25,6 @@ pub struct Services {
     pub busy_poller: BusyPoller,
     pub dispatcher: Arc<Dispatcher>,
     pub nodes: Arc<Nodes>,
-    pub lost_stores: Arc<LostStores>,
     pub entries: Arc<Entries>,
     pub attributes: Arc<InodeAttributes>,
     pub files: FileHandles,
@@ -49,7 +47,6 @@ impl Services {
             kernel.clone(),
             options.root.clone(),
         ));
-        let lost_stores = Arc::<LostStores>::default();
         let entries = Arc::new(Entries {
             client: client.clone(),
             nodes: nodes.clone(),
@@ -59,7 +56,6 @@ impl Services {
         let attributes = Arc::new(InodeAttributes {
             client: client.clone(),
             nodes: nodes.clone(),
-            lost_stores: lost_stores.clone(),
         });
         Self {
             busy_poller: BusyPoller::default(),
@@ -80,18 +76,15 @@ impl Services {
                     options.stalled_write_bytes,
                     options.spill_directory.clone(),
                 ),
-                lost_stores: lost_stores.clone(),
             },
             publisher: Publisher {
                 client: client.clone(),
                 nodes: nodes.clone(),
                 entries: entries.clone(),
-                lost_stores: lost_stores.clone(),
             },
             client,
             kernel,
             nodes,
-            lost_stores,
             entries,
             attributes,
         }

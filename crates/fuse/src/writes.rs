@@ -7,10 +7,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use fuser::FallocateFlags;
-use shinglefs_client::{Client, RangeChange, WriteBack, WritePosition};
+use shinglefs_client::{Client, ErrorReport, RangeChange, WriteBack, WritePosition};
+use shinglefs_protocol::Error;
 
 use crate::convert::RequestResult;
-use crate::lost_stores::LostStores;
 use crate::open_file::OpenFile;
 use crate::privileges::UnprivilegedCaller;
 use crate::stalled_writes::{StalledData, StalledWrites};
@@ -36,7 +36,6 @@ pub struct UnfinishedWrite {
 pub struct FileWriter {
     pub client: Client,
     pub stalled_writes: StalledWrites,
-    pub lost_stores: Arc<LostStores>,
 }
 
 impl WriteRequest {
@@ -121,7 +120,8 @@ impl FileWriter {
         } = write;
         let (range, cache) = (&request.range, &open.cache);
         let failure_guard = scopeguard::guard((), |()| {
-            open.has_failed_write.store(true, Ordering::Relaxed)
+            open.has_failed_write.store(true, Ordering::Relaxed);
+            open.file.record_error_report(ErrorReport::Explicit);
         });
         if let Some(data) = data? {
             let _append_guard = match request.is_append {
@@ -158,18 +158,19 @@ impl FileWriter {
 
     /// Buffers mapped pages. The request has no caller, and no effect on the kernel's size.
     pub async fn write_back_pages(
-        &self, open: &OpenFile, write_back: WriteBack, offset: u64,
+        &self, open: &OpenFile, write_back: WriteBack, range: Range<u64>,
         data: RequestResult<StalledData>,
     ) -> RequestResult<()> {
-        let result: RequestResult<()> = async {
-            let (pages, _permit) = data?.load_data().await?;
-            Ok(open.file.write_pages(&write_back, offset, pages).await?)
-        }
-        .await;
-        result.inspect_err(|error| {
+        let result = match async { data?.load_data().await }.await {
+            Ok((pages, _permit)) => open.file.write_pages(&write_back, range.start, pages).await,
+            Err(error) => Err(Error::Unavailable {
+                reason: format!("cannot hold the mapped pages {range:?}: {error:?}"),
+            }),
+        };
+        Ok(result.inspect_err(|error| {
             open.cache.state.lock().fingerprint = None;
-            self.lost_stores.record_error(open.cache.inode, *error);
-        })
+            open.file.record_dropped_range(range, error.clone());
+        })?)
     }
 
     pub async fn allocate_range(

@@ -13,7 +13,7 @@ use shinglefs_fuse::{MountOptions, MountRoot};
 use shinglefs_protocol::Role;
 use shinglefs_protocol::activity::MountIdentity;
 use tokio::runtime::Handle;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::admin::Connector;
 use crate::config::{Budgets, ConfigFile, MountConfig, Period, format_hex_id};
@@ -190,9 +190,13 @@ async fn serve_mount(
     tracing::info!(mount_point = %mount_point.display(), id = format_hex_id(identity.mount_id), "mounted");
     sd_notify::notify(&[sd_notify::NotifyState::Ready]).context("cannot notify systemd")?;
     let mut maps = client.cluster().watch_map();
-    let unmount_result = tokio::select! {
+    let mut is_busy = false;
+    let mut unmount_result = tokio::select! {
         result = mount.wait() => result.context("the FUSE session failed"),
-        () = termination => mount.unmount().or_else(|_| detach_mount(mount_point)),
+        () = termination => {
+            is_busy = mount.unmount().is_err();
+            Ok(())
+        }
         never = client.activity().send_reports(&identity) => match never {},
         true = maps.wait_for(|map| map.evicted_mounts.contains(&identity.mount_id)).map(|result| result.is_ok()) => {
             // Without an unmount, programs get errors instead of the directory below the mount point.
@@ -201,7 +205,15 @@ async fn serve_mount(
         }
     };
 
-    let flush_result = timeout(FLUSH_TIMEOUT, client.flush_all()).await;
+    let deadline = Instant::now() + FLUSH_TIMEOUT;
+    // Before Linux 6.16, this needs the mount point.
+    let collection_result = timeout_at(deadline, mount.collect_stores()).await;
+    if is_busy {
+        unmount_result = detach_mount(mount_point);
+    }
+    // A detached mount still serves its open descriptors.
+    client.refuse_writes();
+    let flush_result = timeout_at(deadline, client.flush_all()).await;
     let (close_result, _) = tokio::join!(
         timeout(CLOSE_TIMEOUT, client.close()),
         timeout(
@@ -216,6 +228,9 @@ async fn serve_mount(
         .with_context(|| format!("buffered writes were not committed within {FLUSH_TIMEOUT:?}"))?
         .and(close_result.unwrap_or(Ok(())))
         .context("cannot commit buffered writes")?;
+    collection_result
+        .unwrap_or_else(|error| Err(error.into()))
+        .context("cannot write back the shared mappings")?;
     tracing::info!("unmounted");
     unmount_result
 }

@@ -5,13 +5,12 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use shinglefs_protocol::Result;
 use shinglefs_protocol::file::Precondition;
 use shinglefs_protocol::segment::hash_extents;
+use shinglefs_protocol::{FileError, Result};
 use tokio::task::yield_now;
 
 use super::merge::{PAGE_BYTES, list_changed_ranges, pad_page, recover_base};
@@ -48,6 +47,7 @@ impl OpenInode {
         }));
         let snapshots = stream::iter(reads).buffered(MAX_CONCURRENT_READ_COUNT);
         let snapshots: Vec<_> = snapshots.try_collect().await?;
+        let mut first_dropped_range = None;
         for (chunk, snapshot) in chunks.iter_mut().zip(snapshots) {
             let may_split = chunk.stores.parts.len() < MAX_CHUNK_PART_COUNT;
             for mut part in std::mem::take(&mut chunk.stores.parts) {
@@ -62,8 +62,9 @@ impl OpenInode {
                     || base.is_some_and(|base| {
                         merge_range(chunk, &part.range, &base, &page, may_split)
                     });
-                if !is_merged && !self.has_lost_stores.swap(true, Ordering::Relaxed) {
-                    tracing::error!(inode = %self.id, range = ?part.range, "dropping stores to a mapped page that another mount has overwritten");
+                if !is_merged {
+                    first_dropped_range.get_or_insert(part.range.clone());
+                    (self.buffer).record_dropped_range(part.range, FileError::WriteConflict.into());
                 }
                 // Recovering a base can take a millisecond.
                 yield_now().await;
@@ -73,6 +74,9 @@ impl OpenInode {
                 Precondition::Extents { range, hash }
             });
             chunk.stores.preconditions = Some(preconditions.collect());
+        }
+        if let Some(range) = first_dropped_range {
+            tracing::error!(inode = %self.id, ?range, "dropping stores to a mapped page that another mount has overwritten");
         }
         Ok(chunks)
     }

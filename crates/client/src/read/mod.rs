@@ -47,6 +47,8 @@ const MAX_SMALL_READ_BYTES: u64 = 16 * 1024;
 const WINDOW_UPDATE_INTERVAL: Duration = Duration::from_millis(50);
 /// A resharded load reads slices of one length from several files, each right after the other.
 const MAX_SLICE_INTERVAL: Duration = Duration::from_millis(100);
+/// Archivers assume that each range of data but the last consists of whole blocks.
+const SEEK_BLOCK_BYTES: u64 = 4096;
 
 static ZEROS: [u8; 64 * 1024] = [0; 64 * 1024];
 
@@ -74,8 +76,9 @@ impl File {
         let data_version = self.get_cached_attributes().data_version;
         let pending_writes = match inode.buffer.read_pending(range.clone(), data_version) {
             Some(writes) => writes,
-            None => inode.buffer.flush().await.map(|()| Vec::new())?,
+            None => inode.wait_for_commits().await.map(|()| Vec::new())?,
         };
+        self.check_read(&range)?;
         let read_range = || inode.read_committed(range.clone(), pending_end);
         let buffers = inode.follow_relocations(read_range).await?;
         Ok(overlay_writes(buffers, range, &pending_writes))
@@ -104,12 +107,15 @@ impl File {
         inode.prefetch_small_file();
     }
 
-    /// Returns the first offset of `target` at or after `offset`. The end of the file is a hole.
+    /// Returns the first offset of `target` at or after `offset`. The end of the file is a hole, and
+    /// any other consists of whole blocks.
     pub async fn seek(&self, offset: u64, target: SeekTarget) -> Result<u64> {
-        self.flush().await?;
-        let mut position = offset;
+        self.inode.wait_for_commits().await?;
+        self.check_read(&(offset..u64::MAX))?;
+        let round_down = |offset| offset - offset % SEEK_BLOCK_BYTES;
+        let mut position = round_down(offset);
         let mut page = self.inode.get_page(position).await?;
-        if target == SeekTarget::Data && page.find_extents(offset..u64::MAX).is_empty()
+        if target == SeekTarget::Data && page.find_extents(position..u64::MAX).is_empty()
             || offset >= page.size_bytes
         {
             page = self.inode.fetch_page(position).await?;
@@ -119,14 +125,19 @@ impl File {
         }
         loop {
             for extent in page.find_extents(position..u64::MAX) {
+                let data_offset = round_down(extent.file_offset);
                 match target {
-                    SeekTarget::Data => return Ok(position.max(extent.file_offset)),
-                    SeekTarget::Hole if extent.file_offset > position => return Ok(position),
-                    SeekTarget::Hole => position = extent.end_offset(),
+                    SeekTarget::Data => return Ok(offset.max(data_offset)),
+                    SeekTarget::Hole if data_offset > position => break,
+                    SeekTarget::Hole => {
+                        position = extent.end_offset().next_multiple_of(SEEK_BLOCK_BYTES)
+                    }
                 }
             }
             match target {
-                SeekTarget::Hole if position < page.range.end => return Ok(position),
+                SeekTarget::Hole if position < round_down(page.range.end) => {
+                    return Ok(position.min(page.size_bytes).max(offset));
+                }
                 SeekTarget::Data if page.range.end >= page.size_bytes => {
                     return Err(FileError::OffsetBeyondEnd.into());
                 }

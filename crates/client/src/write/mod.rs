@@ -3,17 +3,19 @@
 //! Invariants (I4):
 //! - Bytes stay buffered until their commit is acknowledged, and are written again if it is refused.
 //! - A file's writes commit in issue order, so a size never precedes its bytes.
-//! - Dropping buffered bytes sets a sticky error that fails the file's later writes and flushes.
+//! - Each accepted byte that is dropped enters the file's [`DroppedWrites`].
 
 mod dispatch;
+mod dropped_writes;
 mod file_state;
 mod local_versions;
 mod packing;
 mod shard_buffer;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -26,6 +28,8 @@ use shinglefs_session::Sessions;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio_util::task::AbortOnDropHandle;
 
+pub(crate) use dropped_writes::DroppedWrites;
+pub use dropped_writes::ErrorReport;
 use file_state::FileState;
 pub(crate) use file_state::stores::{ConflictingChunk, PagePart, PartBase, Stores};
 use shard_buffer::ShardBuffer;
@@ -67,6 +71,7 @@ struct Context {
     budget_bytes: usize,
     /// The number of writes that wait for `budget`.
     stalled_write_count: watch::Sender<usize>,
+    is_closed: AtomicBool,
 }
 
 impl Context {
@@ -92,6 +97,7 @@ impl WritePipeline {
             budget: Arc::new(Semaphore::new(buffer_bytes)),
             budget_bytes: buffer_bytes,
             stalled_write_count: watch::Sender::new(0),
+            is_closed: AtomicBool::new(false),
         };
         Self {
             context: Arc::new(context),
@@ -117,7 +123,31 @@ impl WritePipeline {
             .0
             .clone();
         shard.open_file(inode, lifetime);
-        FileBuffer(Arc::new(Registration { shard, inode }))
+        FileBuffer::new(shard, inode, u64::MAX)
+    }
+
+    /// Makes every later write fail.
+    pub(crate) fn refuse_writes(&self) {
+        self.context.is_closed.store(true, Ordering::SeqCst);
+    }
+
+    /// Returns `None` if `inode` is neither open nor incomplete.
+    pub(crate) fn access_dropped_writes<T>(
+        &self,
+        inode: InodeId,
+        access: impl FnOnce(&mut DroppedWrites) -> T,
+    ) -> Option<T> {
+        let shard = self.shards.lock().get(&inode.shard())?.0.clone();
+        shard.change_file(inode, |file| access(&mut file.dropped_writes))
+    }
+
+    /// Lists the files that lack bytes which this mount has accepted and dropped.
+    pub(crate) fn list_incomplete_files(&self) -> BTreeSet<InodeId> {
+        let shards = self.shards.lock();
+        (shards
+            .values()
+            .flat_map(|(shard, _)| shard.list_incomplete_files()))
+        .collect()
     }
 
     pub(crate) fn count_buffered_bytes(&self) -> usize {
@@ -132,6 +162,10 @@ pub struct FileBuffer(Arc<Registration>);
 struct Registration {
     shard: Arc<ShardBuffer>,
     inode: InodeId,
+    /// Writes and flushes fail once the file has had more drops than this.
+    drop_count: u64,
+    /// The sequence number of the first chunk that is being merged.
+    merge_sequence: AtomicU64,
 }
 
 impl Drop for Registration {
@@ -145,7 +179,7 @@ struct Stall<'a>(&'a Registration);
 
 impl<'a> Stall<'a> {
     fn new(registration: &'a Registration) -> Self {
-        let Registration { shard, inode } = registration;
+        let Registration { shard, inode, .. } = registration;
         shard.access_file(*inode, FileState::begin_stall);
         shard
             .context
@@ -157,7 +191,7 @@ impl<'a> Stall<'a> {
 
 impl Drop for Stall<'_> {
     fn drop(&mut self) {
-        let Registration { shard, inode } = self.0;
+        let Registration { shard, inode, .. } = self.0;
         shard.access_file(*inode, FileState::end_stall);
         shard
             .context
@@ -167,6 +201,25 @@ impl Drop for Stall<'_> {
 }
 
 impl FileBuffer {
+    /// The caller has added a reference to the file.
+    fn new(shard: Arc<ShardBuffer>, inode: InodeId, drop_count: u64) -> Self {
+        Self(Arc::new(Registration {
+            shard,
+            inode,
+            drop_count,
+            merge_sequence: AtomicU64::new(0),
+        }))
+    }
+
+    /// Returns the buffer of a new handle, for which each later drop is a sticky error.
+    pub(crate) fn open_handle(&self) -> Self {
+        let drop_count = self.access_file(|file| {
+            file.reference_count += 1;
+            file.dropped_writes.drop_count()
+        });
+        Self::new(self.0.shard.clone(), self.0.inode, drop_count)
+    }
+
     /// Buffers `data`. It waits while the mount's budget is used up.
     pub async fn write(&self, position: WritePosition, data: &[u8]) -> Result<()> {
         if let Some(result) = self.try_write(position, data) {
@@ -183,7 +236,7 @@ impl FileBuffer {
     pub async fn write_owned(&self, position: WritePosition, data: Bytes) -> Result<()> {
         let cell_bytes = self.0.shard.context.parameters.max_cell_payload_bytes();
         if let Some(stream) = self.find_congested_stream() {
-            let Registration { shard, inode } = &*self.0;
+            let Registration { shard, inode, .. } = &*self.0;
             shard
                 .context
                 .writer
@@ -264,19 +317,26 @@ impl FileBuffer {
 
     /// Returns the chunks to pass to [`Self::finish_merge`], or `None` once no mapped page is buffered.
     pub(crate) async fn wait_for_conflict(&self) -> Option<Vec<ConflictingChunk>> {
-        let Registration { shard, inode } = &*self.0;
-        let chunks = shard.wait_for_file(*inode, FileState::poll_conflict).await;
+        let Registration { shard, inode, .. } = &*self.0;
+        let poll = |file: &mut FileState| Some((file.poll_conflict()?, file.first_sequence()));
+        let (chunks, sequence) = shard.wait_for_file(*inode, poll).await;
+        self.0.merge_sequence.store(sequence, Ordering::Relaxed);
         (!chunks.is_empty()).then_some(chunks)
     }
 
     pub(crate) fn finish_merge(&self, chunks: Vec<ConflictingChunk>) {
-        self.access_file(|file| file.finish_merge(chunks));
+        let sequence = self.0.merge_sequence.load(Ordering::Relaxed);
+        self.access_file(|file| file.has_chunk(sequence).then(|| file.finish_merge(chunks)));
         self.0.shard.changed.notify_one();
     }
 
-    /// Waits until every earlier write is durable and committed.
+    /// Waits until every earlier write is durable and committed. Fails if one is dropped meanwhile, or
+    /// with the handle's sticky error.
     pub async fn flush(&self) -> Result<()> {
-        self.0.shard.flush_file(self.0.inode).await
+        self.0
+            .shard
+            .flush_file(self.0.inode, self.0.drop_count)
+            .await
     }
 
     /// Makes the buffered writes set the modification time to `time`, or returns `false`.
@@ -319,9 +379,21 @@ impl FileBuffer {
         self.access_file(|file| file.required_session = session);
     }
 
-    /// Drops every uncommitted write, and makes `error` the file's sticky error.
+    /// Drops every uncommitted write, with `error` as the cause.
     pub fn discard_writes(&self, error: Error) {
-        self.access_file(|file| file.fail_writes(error));
+        (self.0.shard).change_file(self.0.inode, |file| file.fail_writes(error));
+    }
+
+    /// Records that the stores to `range` are lost, with `error` as the cause.
+    pub fn record_dropped_range(&self, range: Range<u64>, error: Error) {
+        (self.0.shard).change_file(self.0.inode, |file| file.record_drop(vec![range], error));
+    }
+
+    /// See [`DroppedWrites::check_read`].
+    pub(crate) fn check_read(&self, range: &Range<u64>, is_append_expected: bool) -> Result<()> {
+        self.access_file(|file| {
+            (file.dropped_writes).check_read(self.0.drop_count, range, is_append_expected)
+        })
     }
 
     fn access_file<T>(&self, access: impl FnOnce(&mut FileState) -> T) -> T {
@@ -341,7 +413,7 @@ impl FileBuffer {
         to_bytes: impl FnOnce() -> Bytes,
         permit: OwnedSemaphorePermit,
     ) -> Result<()> {
-        let Registration { shard, inode } = &*self.0;
+        let Registration { shard, inode, .. } = &*self.0;
         let time = shard
             .context
             .sessions
@@ -353,12 +425,12 @@ impl FileBuffer {
         if data.is_empty() {
             Ok(())
         } else if stores.is_some() || data.len() < file_state::get_coalescing_limit(chunk_bytes) {
-            shard.write_file(*inode, |file| {
+            shard.write_file(*inode, self.0.drop_count, |file| {
                 file.push_small_write(position, data, stores, time, permit, chunk_bytes)
             })
         } else {
             let data = to_bytes();
-            shard.write_file(*inode, |file| {
+            shard.write_file(*inode, self.0.drop_count, |file| {
                 file.push_large_write(position, data, time, permit, chunk_bytes)
             })
         }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use parking_lot::Mutex;
 use shinglefs_protocol::activity::WaitCause;
@@ -31,9 +32,11 @@ pub(super) struct ShardBuffer {
 
 #[derive(Default)]
 struct State {
-    /// A file stays here while it is open, dirty, or part of a batch or commit in flight.
+    /// A file stays here while it is open, dirty, incomplete, or part of a batch or commit in flight.
     files: BTreeMap<InodeId, FileState>,
     dirty_inodes: BTreeSet<InodeId>,
+    /// The files that lack dropped bytes.
+    incomplete_inodes: BTreeSet<InodeId>,
     batch_counts: BatchCounts,
     delay: BatchDelay,
     commit_count: usize,
@@ -50,12 +53,21 @@ impl State {
 
     /// Drops one reference: a buffer's, a batched chunk's or a commit's.
     fn release_file(&mut self, inode: InodeId) {
-        let file = self.get_file(inode);
-        file.reference_count -= 1;
-        let is_unreferenced = file.reference_count == 0;
+        self.get_file(inode).reference_count -= 1;
+        self.update_indexes(inode);
+    }
+
+    /// Call it after a file may have become clean, complete, incomplete or unreferenced.
+    fn update_indexes(&mut self, inode: InodeId) {
+        let file = &self.files[&inode];
+        let is_incomplete = file.dropped_writes.is_incomplete();
+        match is_incomplete {
+            true => self.incomplete_inodes.insert(inode),
+            false => self.incomplete_inodes.remove(&inode),
+        };
         if file.is_clean() {
             self.dirty_inodes.remove(&inode);
-            if is_unreferenced {
+            if file.reference_count == 0 && !is_incomplete {
                 self.files.remove(&inode);
             }
         }
@@ -91,18 +103,38 @@ impl ShardBuffer {
         access(self.state.lock().get_file(inode))
     }
 
-    /// Runs `push` unless the file has a sticky error. Wakes the task only if it may have work.
+    /// Runs a `change` that may drop writes or replace dropped ones. Returns `None` for an unknown file.
+    pub(super) fn change_file<T>(
+        &self,
+        inode: InodeId,
+        change: impl FnOnce(&mut FileState) -> T,
+    ) -> Option<T> {
+        let mut state = self.state.lock();
+        let result = change(state.files.get_mut(&inode)?);
+        state.update_indexes(inode);
+        Some(result)
+    }
+
+    pub(super) fn list_incomplete_files(&self) -> BTreeSet<InodeId> {
+        self.state.lock().incomplete_inodes.clone()
+    }
+
+    /// Runs `push` unless the file has had more than `drop_count` drops. Wakes the task only if it may
+    /// have work.
     pub(super) fn write_file(
         &self,
         inode: InodeId,
+        drop_count: u64,
         push: impl FnOnce(&mut FileState),
     ) -> Result<()> {
         let parameters = &self.context.parameters;
         let mut state = self.state.lock();
-        let file = state.get_file(inode);
-        if let Some(error) = &file.error {
-            return Err(error.clone());
+        if self.context.is_closed.load(Ordering::SeqCst) {
+            let reason = "the mount is ending and accepts no more writes".into();
+            return Err(Error::Unavailable { reason });
         }
+        let file = state.get_file(inode);
+        file.dropped_writes.check_handle(drop_count)?;
         let previous_bytes = count_bulk_bytes(file, parameters);
         push(file);
         state.bulk_bytes += count_bulk_bytes(file, parameters).saturating_sub(previous_bytes);
@@ -117,10 +149,17 @@ impl ShardBuffer {
         Ok(())
     }
 
-    pub(super) async fn flush_file(&self, inode: InodeId) -> Result<()> {
-        let sequence = self.access_file(inode, FileState::begin_flush);
-        self.wait_for_file(inode, |file| file.poll_flush(sequence))
-            .await
+    /// Fails if the file has a drop during the call, or has had more than `drop_count`.
+    pub(super) async fn flush_file(&self, inode: InodeId, drop_count: u64) -> Result<()> {
+        let (sequence, drop_count) = self.access_file(inode, |file| {
+            let drop_count = drop_count.min(file.dropped_writes.drop_count());
+            (file.begin_flush(), drop_count)
+        });
+        let poll = |file: &mut FileState| {
+            file.poll_flush(sequence)?;
+            Some(file.dropped_writes.check_handle(drop_count))
+        };
+        self.wait_for_file(inode, poll).await
     }
 
     /// Calls `poll` now and after each commit or failure, until it returns a value.
@@ -218,7 +257,7 @@ impl ShardBuffer {
                 .as_mut()
                 .map(|pieces| pieces.next().expect("each chunk has a piece"))
             {
-                Ok(_) if file.error.is_some() => {}
+                _ if !file.has_chunk(sequence) => {}
                 Ok(written) => file.mark_written(sequence, written),
                 Err(error) => file.fail_writes(error.clone()),
             }
@@ -264,18 +303,26 @@ impl ShardBuffer {
         drop(wait);
         let mut state = self.state.lock();
         state.commit_count -= 1;
+        let mut sizes_bytes = BTreeMap::new();
         for (inode, update_result) in updated_inodes.into_iter().zip(result.iter().flatten()) {
             let file = state.get_file(inode);
             match update_result {
-                Ok(attributes) => file.local_versions.add_version(attributes.data_version),
+                Ok(attributes) => {
+                    file.local_versions.add_version(attributes.data_version);
+                    sizes_bytes.insert(inode, attributes.size_bytes);
+                }
+                Err(_) if !file.has_committing_chunks() => {}
                 Err(FileError::WriteConflict) if file.begin_merge() => {}
                 Err(error) => file.fail_writes((*error).into()),
             }
         }
         for inode in inodes {
             let file = state.get_file(inode);
+            file.is_commit_in_flight = false;
             match &result {
-                Ok(_) => file.finish_commit(),
+                // Dropped chunks may have been committed, so readers must fetch the extents again.
+                _ if !file.has_committing_chunks() => file.commit_count += 1,
+                Ok(_) => file.finish_commit(sizes_bytes.get(&inode).copied().unwrap_or(0)),
                 Err(Error::LeaseLost { segments }) => file.retry_commit(segments),
                 Err(error) => {
                     tracing::error!(%inode, %error, "dropping buffered writes after a failed commit");

@@ -256,28 +256,33 @@ pub fn shared_mapping_is_written_back_and_private_mapping_is_not(
 pub fn holes_are_punched_and_found_on_other_mount(workspace: &Workspace) -> Result<()> {
     const DATA_OFFSET: u64 = 1 << 40;
     let writer = workspace.open_writable(0, "a/sparse")?;
-    writer.write_all_at(&[1; 9000], DATA_OFFSET)?;
+    writer.write_all_at(&[1; 13_000], DATA_OFFSET)?;
     let punch_hole = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-    fallocate(&writer, punch_hole, DATA_OFFSET + 100, 5000)?;
-    fallocate(&writer, FallocateFlags::empty(), DATA_OFFSET, 10_000)?;
-    fallocate(&writer, FallocateFlags::KEEP_SIZE, DATA_OFFSET, 20_000)?;
+    fallocate(&writer, punch_hole, DATA_OFFSET + 100, 9000)?;
+    fallocate(&writer, FallocateFlags::empty(), DATA_OFFSET, 20_000)?;
+    fallocate(&writer, FallocateFlags::KEEP_SIZE, DATA_OFFSET, 30_000)?;
 
     let reader = File::open(workspace.get_path(1, "a/sparse"))?;
     let metadata = reader.metadata()?;
     assert_eq!(
         (metadata.len(), metadata.blocks()),
-        (DATA_OFFSET + 10_000, 8)
+        (DATA_OFFSET + 20_000, 8)
     );
     let actual = [
         SeekFrom::Hole(0),
         SeekFrom::Data(0),
         SeekFrom::Hole(DATA_OFFSET),
         SeekFrom::Data(DATA_OFFSET + 100),
-        SeekFrom::Data(DATA_OFFSET + 9000),
+        SeekFrom::Data(DATA_OFFSET + 4096),
+        SeekFrom::Hole(DATA_OFFSET + 9000),
+        SeekFrom::Data(DATA_OFFSET + 16_384),
     ]
     .map(|position| seek(&reader, position));
-    let expected = [0, DATA_OFFSET, DATA_OFFSET + 100, DATA_OFFSET + 5100].map(Ok);
-    assert_eq!((&actual[..4], actual[4]), (&expected[..], Err(Errno::NXIO)));
+    let expected = [0, 4096, 100, 8192, 16_384].map(|offset| Ok(DATA_OFFSET + offset));
+    assert_eq!(
+        (actual[0], &actual[1..6], actual[6]),
+        (Ok(0), &expected[..], Err(Errno::NXIO))
+    );
     let mut buffer = [9; 4];
     reader.read_exact_at(&mut buffer, DATA_OFFSET + 98)?;
     assert_eq!(buffer, [1, 1, 0, 0]);

@@ -3,6 +3,7 @@ mod cleaner;
 mod cleaner_reserve;
 mod creation_lease;
 mod deletion;
+mod dropped_writes;
 mod failover;
 mod fence_model;
 mod fixture;

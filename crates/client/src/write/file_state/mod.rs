@@ -10,11 +10,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use shinglefs_protocol::file::{FileUpdate, Timestamp};
 use shinglefs_protocol::segment::{Extent, Lifetime, SegmentLease};
-use shinglefs_protocol::{Error, InodeId, Result, SegmentId, SessionId};
+use shinglefs_protocol::{Error, InodeId, SegmentId, SessionId};
 use shinglefs_segment::WrittenPiece;
 use tokio::sync::{Notify, OwnedSemaphorePermit};
 use tokio::time::Instant;
 
+use super::dropped_writes::DroppedWrites;
 use super::local_versions::LocalVersions;
 use super::{PendingWrites, WritePosition};
 use stores::{MergeState, Stores};
@@ -43,11 +44,13 @@ pub(super) struct FileState {
     pub(super) required_session: Option<SessionId>,
     pub(super) commit_count: u64,
     pub(super) local_versions: LocalVersions,
-    pub(super) error: Option<Error>,
+    pub(super) dropped_writes: DroppedWrites,
+    /// The sequence number of the first chunk after the latest drop.
+    rewrite_sequence: u64,
     /// Notified after each commit or failure.
     pub(super) progressed: Arc<Notify>,
     chunks: VecDeque<Chunk>,
-    /// The sequence number of `chunks[0]`. All lower ones are committed.
+    /// The sequence number of `chunks[0]`. All lower ones are committed or dropped.
     first_sequence: u64,
     /// The newest chunk, while small writes can still extend it.
     tail: Option<Chunk<Vec<u8>>>,
@@ -65,6 +68,8 @@ pub(super) struct FileState {
     flush_sequence: u64,
     /// The number of leading chunks whose commit is in flight.
     committing_count: usize,
+    /// It stays set if those chunks are dropped, so that no later commit overtakes theirs.
+    pub(super) is_commit_in_flight: bool,
     end_offset: u64,
     appended_bytes: u64,
     merge: MergeState,
@@ -275,14 +280,21 @@ impl FileState {
         self.flush_sequence
     }
 
-    pub(super) fn poll_flush(&mut self, sequence: u64) -> Option<Result<()>> {
-        if let Some(error) = &self.error {
-            return Some(Err(error.clone()));
-        }
-        (self.first_sequence >= sequence).then(|| {
-            self.burst_bytes = self.queued_bytes;
-            Ok(())
-        })
+    pub(super) fn poll_flush(&mut self, sequence: u64) -> Option<()> {
+        (self.first_sequence >= sequence).then(|| self.burst_bytes = self.queued_bytes)
+    }
+
+    /// Whether the chunk `sequence` is neither committed nor dropped.
+    pub(super) fn has_chunk(&self, sequence: u64) -> bool {
+        sequence >= self.first_sequence
+    }
+
+    pub(super) fn first_sequence(&self) -> u64 {
+        self.first_sequence
+    }
+
+    pub(super) fn has_committing_chunks(&self) -> bool {
+        self.committing_count > 0
     }
 
     /// Whether a flush waits for a chunk that is still queued.
@@ -320,7 +332,7 @@ impl FileState {
         leases: &mut BTreeSet<SegmentLease>,
         extent_allowance: &mut usize,
     ) -> bool {
-        if self.committing_count > 0 {
+        if self.is_commit_in_flight || self.has_committing_chunks() {
             return false;
         }
         if let Some(session) = self.required_session
@@ -370,7 +382,8 @@ impl FileState {
             chunk_count += 1;
         }
         self.committing_count = chunk_count;
-        chunk_count > 0
+        self.is_commit_in_flight = chunk_count > 0;
+        self.is_commit_in_flight
     }
 
     fn list_durable_chunks(&self) -> impl Iterator<Item = (&Chunk, &WrittenPiece)> {
@@ -379,14 +392,23 @@ impl FileState {
             .map_while(|chunk| Some((chunk, chunk.written.as_ref()?)))
     }
 
-    pub(super) fn finish_commit(&mut self) {
+    /// `size_bytes` is the file's size after the commit.
+    pub(super) fn finish_commit(&mut self, size_bytes: u64) {
         self.progressed.notify_waiters();
         if self.merge.is_conflicting {
             return;
         }
-        for chunk in self.chunks.drain(..self.committing_count) {
-            if chunk.position == WritePosition::Append {
-                self.appended_bytes -= chunk.data.len() as u64;
+        let mut append_offset = size_bytes;
+        let chunks = self.chunks.drain(..self.committing_count);
+        for (sequence, chunk) in (self.first_sequence..).zip(chunks) {
+            let length_bytes = chunk.data.len() as u64;
+            let offset = chunk.position.get_offset().unwrap_or_else(|| {
+                self.appended_bytes -= length_bytes;
+                append_offset = append_offset.saturating_sub(length_bytes);
+                append_offset
+            });
+            if self.dropped_writes.is_incomplete() && sequence >= self.rewrite_sequence {
+                (self.dropped_writes).record_write(offset..offset + length_bytes);
             }
         }
         self.first_sequence += std::mem::take(&mut self.committing_count) as u64;
@@ -419,16 +441,29 @@ impl FileState {
         self.flush_sequence = self.flush_sequence.max(sequence + 1);
     }
 
-    /// Drops every buffered byte and sets the sticky error.
+    /// Drops every buffered byte, and records that.
     pub(super) fn fail_writes(&mut self, error: Error) {
-        self.progressed.notify_waiters();
-        *self = Self {
-            reference_count: self.reference_count,
-            stalled_write_count: self.stalled_write_count,
-            commit_count: self.commit_count + 1,
-            error: self.error.take().or(Some(error)),
-            ..Self::default()
+        self.close_tail();
+        let get_range = |chunk: Chunk| match chunk.position {
+            WritePosition::At(offset) => offset..offset + chunk.data.len() as u64,
+            WritePosition::Append => 0..0,
         };
+        let ranges = Vec::from_iter(std::mem::take(&mut self.chunks).into_iter().map(get_range));
+        self.first_sequence += ranges.len() as u64;
+        self.commit_count += 1;
+        self.queued_sequences.clear();
+        (self.queued_bytes, self.queued_since, self.burst_bytes) = (0, None, 0);
+        (self.committing_count, self.merge.is_conflicting) = (0, false);
+        (self.end_offset, self.appended_bytes) = (0, 0);
+        self.record_drop(ranges, error);
+        self.progressed.notify_waiters();
+    }
+
+    /// Takes the arguments of [`DroppedWrites::add_ranges`].
+    pub(super) fn record_drop(&mut self, ranges: Vec<Range<u64>>, error: Error) {
+        self.close_tail();
+        self.rewrite_sequence = self.first_sequence + self.chunks.len() as u64;
+        self.dropped_writes.add_ranges(ranges, error);
     }
 }
 
@@ -581,15 +616,14 @@ mod tests {
     }
 
     #[test]
-    fn failure_releases_budget_and_fails_later_flushes() {
+    fn failure_releases_budget_and_fails_earlier_handles() {
         let (mut file, budget) = (FileState::default(), Arc::new(Semaphore::new(100)));
         write_bytes(&mut file, &budget, WritePosition::At(0), b"abcdefghi");
         file.fail_writes(FileError::NoSpace.into());
         assert_eq!(budget.available_permits(), 100);
         let sequence = file.begin_flush();
-        assert_eq!(
-            file.poll_flush(sequence),
-            Some(Err(FileError::NoSpace.into()))
-        );
+        assert_eq!(file.poll_flush(sequence), Some(()));
+        let result = file.dropped_writes.check_handle(0);
+        assert_eq!(result, Err(FileError::NoSpace.into()));
     }
 }

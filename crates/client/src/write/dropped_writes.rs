@@ -1,0 +1,173 @@
+//! The record of the accepted writes and stores that a mount has dropped from one file. It does no I/O.
+//!
+//! Invariants:
+//! - A handle that was open at a drop has its error until this mount empties the file. A later handle
+//!   has none.
+//! - The file is incomplete, also without a handle, until the dropped bytes are replaced or removed.
+
+use std::ops::Range;
+
+use rangemap::RangeSet;
+use shinglefs_protocol::{Error, FileError, Result};
+
+/// How an application has learned of a drop.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum ErrorReport {
+    #[default]
+    None,
+    /// By a result that shells and the exit of a process discard.
+    Close,
+    /// By the result of a write or an `fsync`.
+    Explicit,
+}
+
+#[derive(Default)]
+pub(crate) struct DroppedWrites {
+    drop_count: u64,
+    /// The cause of the latest drop.
+    error: Option<Error>,
+    ranges: RangeSet<u64>,
+    /// Appends have no range.
+    has_appends: bool,
+    report: ErrorReport,
+}
+
+impl DroppedWrites {
+    pub(super) fn drop_count(&self) -> u64 {
+        self.drop_count
+    }
+
+    /// An empty range stands for an append.
+    pub(super) fn add_ranges(&mut self, ranges: Vec<Range<u64>>, error: Error) {
+        if ranges.is_empty() {
+            return;
+        }
+        // No name can publish a deleted file.
+        if error != FileError::StaleInode.into() {
+            self.has_appends |= ranges.iter().any(Range::is_empty);
+            (self.ranges).extend(ranges.into_iter().filter(|range| !range.is_empty()));
+        }
+        self.drop_count += 1;
+        (self.error, self.report) = (Some(error), ErrorReport::None);
+    }
+
+    /// Records that a later change has replaced or removed the bytes of `range`.
+    pub fn remove_range(&mut self, range: Range<u64>) {
+        self.has_appends &= range.end < u64::MAX;
+        if !range.is_empty() {
+            self.ranges.remove(range);
+        }
+    }
+
+    /// Records the commit of a later write. A writer that knows of a dropped append continues without it.
+    pub(super) fn record_write(&mut self, range: Range<u64>) {
+        self.has_appends &= self.report != ErrorReport::Explicit;
+        self.remove_range(range);
+    }
+
+    /// Records a truncation by this mount.
+    pub fn record_truncation(&mut self, size_bytes: u64) {
+        self.remove_range(size_bytes..u64::MAX);
+        self.error.take_if(|_| size_bytes == 0);
+    }
+
+    pub fn record_report(&mut self, report: ErrorReport) {
+        self.report = self.report.max(report);
+    }
+
+    pub fn is_reported(&self) -> bool {
+        self.report != ErrorReport::None
+    }
+
+    pub fn is_incomplete(&self) -> bool {
+        self.has_appends || !self.ranges.is_empty()
+    }
+
+    /// Fails if the file is incomplete.
+    pub fn check_file(&self) -> Result<()> {
+        self.fail_if(self.is_incomplete())
+    }
+
+    /// Does the same unless the drop has had `report`, which it then has.
+    pub fn report_once(&mut self, report: ErrorReport) -> Result<()> {
+        let is_due = self.is_incomplete() && self.report < report;
+        (self.fail_if(is_due)).inspect_err(|_| self.report = report)
+    }
+
+    /// Fails if a drop has followed the open of a handle, at which the count was `drop_count`.
+    pub(super) fn check_handle(&self, drop_count: u64) -> Result<()> {
+        self.fail_if(self.drop_count > drop_count)
+    }
+
+    /// Does the same if `range` has dropped bytes, or if `is_append_expected` and an append was dropped.
+    pub(super) fn check_read(
+        &self,
+        drop_count: u64,
+        range: &Range<u64>,
+        is_append_expected: bool,
+    ) -> Result<()> {
+        let is_affected = self.ranges.overlaps(range) || self.has_appends && is_append_expected;
+        self.fail_if(is_affected && self.drop_count > drop_count)
+    }
+
+    fn fail_if(&self, condition: bool) -> Result<()> {
+        let error = self.error.as_ref().filter(|_| condition);
+        error.cloned().map_or(Ok(()), Err)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FAILURE: Result<()> = Err(Error::File(FileError::NoSpace));
+
+    fn create_record(range: Range<u64>) -> DroppedWrites {
+        let mut record = DroppedWrites::default();
+        record.add_ranges(vec![range], FileError::NoSpace.into());
+        record
+    }
+
+    #[test]
+    fn only_earlier_handles_have_the_error_until_the_file_is_emptied() {
+        let mut record = create_record(10..20);
+        assert_eq!(
+            [0, 1].map(|count| record.check_handle(count)),
+            [FAILURE, Ok(())]
+        );
+        let actual = [0..10, 0..11].map(|range| record.check_read(0, &range, true));
+        assert_eq!(actual, [Ok(()), FAILURE]);
+        record.record_truncation(5);
+        assert_eq!(
+            (record.check_handle(0), record.check_file()),
+            (FAILURE, Ok(()))
+        );
+        record.record_truncation(0);
+        assert_eq!(record.check_handle(0), Ok(()));
+    }
+
+    #[test]
+    fn file_is_incomplete_until_each_dropped_byte_is_replaced() {
+        let mut record = create_record(10..20);
+        record.record_write(0..19);
+        assert_eq!(record.check_file(), FAILURE);
+        record.record_write(19..20);
+        assert_eq!(record.check_file(), Ok(()));
+    }
+
+    #[test]
+    fn later_write_replaces_only_an_explicitly_reported_append() {
+        let mut record = create_record(0..0);
+        for (report, expected) in [
+            (ErrorReport::Close, FAILURE),
+            (ErrorReport::Explicit, Ok(())),
+        ] {
+            assert_eq!(
+                [(); 2].map(|()| record.report_once(report)),
+                [FAILURE, Ok(())]
+            );
+            record.record_write(0..100);
+            assert_eq!(record.check_file(), expected);
+        }
+    }
+}

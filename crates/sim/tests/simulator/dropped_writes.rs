@@ -1,0 +1,107 @@
+//! What a mount does after it has dropped accepted writes.
+
+use shinglefs_client::{Access, Client, File, WritePosition};
+use shinglefs_protocol::file::{CreateLink, RenameEntry, RenameMode};
+use shinglefs_protocol::{Error, FileError, InodeId, Result};
+use shinglefs_sim::Cluster;
+use shinglefs_sim::files::{create_path, describe_inode, remove_path};
+
+use crate::quotas::{limit_bytes, start_cluster};
+
+const EXCEEDED: Result<()> = Err(Error::File(FileError::QuotaExceeded));
+
+/// Returns a handle of client 0 whose write of the bytes 100 to 200 will be dropped, and the nested
+/// directories above its file.
+fn start_refused_write() -> (Cluster, File, [InodeId; 3]) {
+    let (mut cluster, directories @ [outer, _, inner]) = start_cluster(1);
+    let file = cluster.run_on_client(0, async move |client| {
+        let new_inode = describe_inode(&create_path(inner, "file"));
+        let file = client.create_file(new_inode, Access::ReadWrite).await?;
+        file.write(WritePosition::At(0), &[1; 100]).await?;
+        file.flush().await.map(|()| file)
+    });
+    limit_bytes(&mut cluster, outer, 100);
+    let file = cluster.run_on_client(0, async move |_| {
+        let file = file?;
+        let result = file.write(WritePosition::At(100), &[2; 100]).await;
+        result.map(|()| file)
+    });
+    (cluster, file.unwrap(), directories)
+}
+
+/// Renames an entry onto itself, which has the same conditions as any other rename.
+pub async fn publish_entry(client: &Client, parent: InodeId, name: &'static str) -> Result<()> {
+    let request = RenameEntry {
+        source_parent: parent,
+        source_name: name.into(),
+        target_parent: parent,
+        target_name: name.into(),
+        mode: RenameMode::Replace,
+    };
+    client.rename_entry(request).await
+}
+
+#[test]
+fn incomplete_file_is_not_published_until_it_is_rewritten() {
+    let (mut cluster, file, [outer, _, inner]) = start_refused_write();
+    let inode = file.get_cached_attributes().inode;
+    cluster.run_on_client(0, async move |client| {
+        assert_eq!(file.flush().await, EXCEEDED);
+        assert_eq!(file.read(0, 100).await.unwrap().concat(), [1; 100]);
+        assert_eq!(file.read(0, 101).await.map(drop), EXCEEDED);
+        assert_eq!(file.write(WritePosition::At(0), &[3]).await, EXCEEDED);
+        assert_eq!(file.close().await, EXCEEDED);
+        drop(file);
+        assert_eq!(publish_entry(&client, inner, "file").await, EXCEEDED);
+        assert_eq!(publish_entry(&client, outer, "directory").await, EXCEEDED);
+        let (parent, name) = create_path(inner, "link");
+        let link = client.create_link(CreateLink {
+            parent,
+            name,
+            inode,
+        });
+        assert_eq!(link.await.map(drop), EXCEEDED);
+        let reader = client.open_file(inode, Access::ReadOnly).await.unwrap();
+        assert_eq!(reader.read(0, 200).await.unwrap().concat(), [1; 100]);
+        assert_eq!(reader.sync_data().await, EXCEEDED);
+    });
+    limit_bytes(&mut cluster, outer, 1000);
+    cluster.run_on_client(0, async move |client| {
+        let file = client.open_file(inode, Access::ReadWrite).await.unwrap();
+        for (offset, expected) in [(100, EXCEEDED), (150, Ok(()))] {
+            assert_eq!(
+                file.write(WritePosition::At(offset), &[2; 50]).await,
+                Ok(())
+            );
+            assert_eq!(publish_entry(&client, outer, "directory").await, expected);
+        }
+    });
+}
+
+#[test]
+fn rename_of_large_tree_fails_only_for_its_own_incomplete_file() {
+    let (mut cluster, file, [outer, middle, inner]) = start_refused_write();
+    cluster.run_on_client(0, async move |client| {
+        let create_directory = async |parent, name: &str| {
+            let creation = client.create_directory(describe_inode(&create_path(parent, name)));
+            creation.await.unwrap().inode
+        };
+        let other = create_directory(outer, "other").await;
+        for index in 0..20 {
+            create_directory(other, &index.to_string()).await;
+            create_directory(middle, &index.to_string()).await;
+        }
+        assert_eq!(publish_entry(&client, outer, "other").await, Ok(()));
+        assert_eq!(publish_entry(&client, outer, "directory").await, EXCEEDED);
+        assert_eq!(
+            [client.flush_all().await, client.flush_all().await],
+            [EXCEEDED, Ok(())]
+        );
+        assert_eq!(
+            remove_path(&client, &create_path(inner, "file"), false).await,
+            Ok(())
+        );
+        assert_eq!(publish_entry(&client, outer, "directory").await, Ok(()));
+        assert_eq!(file.close().await, EXCEEDED);
+    });
+}

@@ -15,6 +15,7 @@ mod planner;
 pub mod policy;
 mod query;
 mod quotas;
+mod removals;
 mod service;
 mod trash;
 mod worker;
@@ -22,8 +23,11 @@ mod worker;
 pub use fsck::{FsckReport, check_filesystem, repair_namespace};
 pub use query::list_segments;
 pub use quotas::{change_quota, fetch_quota_report};
+pub use removals::Omission;
 pub use service::{MaintenanceConfig, MaintenanceService};
-pub use trash::{RestoreRequest, RestoreSummary, list_trash, purge_trash, restore_path};
+pub use trash::{
+    RestoreRequest, RestoreSummary, describe_trash, list_trash, purge_trash, restore_path,
+};
 
 /// The steps of cleaning a sealed victim, in order, at which fault tests interrupt a node.
 ///

@@ -10,14 +10,16 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use shinglefs_cluster::ClusterClient;
-use shinglefs_protocol::file::{FileKind, Timestamp};
-use shinglefs_protocol::trash::{ListTrash, PurgeTrash, RestoreEntry, TrashEntry};
+use shinglefs_protocol::file::{Attributes, FileKind, Timestamp};
+use shinglefs_protocol::trash::{DescribeTrash, ListTrash, PurgeTrash, RestoreEntry, TrashEntry};
 use shinglefs_protocol::{Error, FileError, InodeId, Result};
 use shinglefs_session::Sessions;
 
 use crate::query::{collect_pages, query_shard, read_directory};
+use crate::removals::{Omission, classify_removals};
 
 const CONCURRENCY: usize = 256;
+const DESCRIPTION_BATCH_LENGTH: usize = 1024;
 /// A longer pause separates two deletions. One `rm` pauses at most for a failover or a session's timeout.
 const MAX_DELETION_PAUSE: Duration = Duration::from_secs(60);
 
@@ -30,6 +32,8 @@ pub struct RestoreRequest {
     pub new_name: Option<Bytes>,
     /// Of the removals inside a tree that are undone. `None` selects the last deletion.
     pub max_age: Option<Duration>,
+    /// Whether to restore the files that a program may have removed in its normal work.
+    pub includes_ambiguous_removals: bool,
 }
 
 #[derive(Debug, Default, PartialEq)]
@@ -39,6 +43,8 @@ pub struct RestoreSummary {
     pub skipped_count: u64,
     /// Relative to `RestoreRequest::directory`. An empty last name stands for purged entries.
     pub failures: Vec<(Vec<u8>, FileError)>,
+    /// With the same kind of path.
+    pub omissions: Vec<(Vec<u8>, Omission)>,
 }
 
 /// Lists the entries of `parent`, and with `is_one_directory` unset those of its shard's later directories.
@@ -60,31 +66,59 @@ pub async fn purge_trash(cluster: &ClusterClient) -> Result<()> {
     try_join_all(calls).await.map(drop)
 }
 
-/// Returns the last removed entry of each name that `directory` lacks, and the subdirectories of both kinds.
-async fn list_missing_entries(
+/// Returns the attributes of live or deleted `inodes`, or `None` for one that cannot be restored.
+pub async fn describe_trash(
+    cluster: &ClusterClient,
+    mut inodes: Vec<InodeId>,
+) -> Result<BTreeMap<InodeId, Option<Attributes>>> {
+    inodes.sort_unstable();
+    let mut attributes = BTreeMap::new();
+    let groups = inodes.chunk_by(|first, second| first.shard() == second.shard());
+    for batch in groups.flat_map(|group| group.chunks(DESCRIPTION_BATCH_LENGTH)) {
+        let request = DescribeTrash {
+            shard: batch[0].shard(),
+            inodes: batch.to_vec(),
+        };
+        attributes.extend(
+            batch
+                .iter()
+                .copied()
+                .zip(query_shard(cluster, request).await?),
+        );
+    }
+    Ok(attributes)
+}
+
+/// Returns the last removal of each name in `directory`, and its live and restorable subdirectories.
+async fn list_removals(
     cluster: &ClusterClient,
     directory: InodeId,
-) -> Result<(Vec<TrashEntry>, Vec<Subdirectory>)> {
-    let removed = list_trash(cluster, directory, true).await?.into_iter();
-    let mut missing = BTreeMap::from_iter(removed.map(|entry| (entry.name.clone(), entry)));
-    let mut children = Vec::new();
-    for entry in read_directory(cluster, directory)
+) -> Result<(Vec<(TrashEntry, Option<Omission>)>, Vec<Subdirectory>)> {
+    let removed_entries = list_trash(cluster, directory, true).await?;
+    let live_entries = read_directory(cluster, directory)
         .await?
-        .into_iter()
-        .flat_map(|found| found.1.entries)
-    {
-        missing.remove(&entry.name);
-        children.push((entry.target, entry.name));
+        .map_or(Vec::new(), |found| found.1.entries);
+    let mut inodes = Vec::from_iter(removed_entries.iter().map(|entry| entry.target.inode));
+    if !inodes.is_empty() {
+        inodes.extend(live_entries.iter().map(|entry| entry.target.inode));
     }
-    children.extend(
-        missing
-            .values()
-            .map(|entry| (entry.target, entry.name.clone())),
+    let removals = classify_removals(
+        &removed_entries,
+        &live_entries,
+        &describe_trash(cluster, inodes).await?,
     );
-    let subdirectories = (children.into_iter())
+    let subdirectories = (removals.iter())
+        .filter(|(_, omission)| omission.is_none())
+        .map(|(entry, _)| (entry.target, entry.name.clone()))
+        .chain(
+            live_entries
+                .into_iter()
+                .map(|entry| (entry.target, entry.name)),
+        )
         .filter(|(target, _)| target.kind == FileKind::Directory)
-        .map(|(target, name)| (target.inode, (directory, name)));
-    Ok((missing.into_values().collect(), subdirectories.collect()))
+        .map(|(target, name)| (target.inode, (directory, name)))
+        .collect();
+    Ok((removals, subdirectories))
 }
 
 /// A directory, with its parent and name.
@@ -104,6 +138,7 @@ struct RestorePlan {
     levels: Vec<Vec<TrashEntry>>,
     locations: BTreeMap<InodeId, (InodeId, Bytes)>,
     skipped_count: u64,
+    omissions: Vec<(TrashEntry, Omission)>,
 }
 
 impl RestorePlan {
@@ -124,9 +159,11 @@ impl RestorePlan {
                 .extend((entry.target.kind == FileKind::Directory).then_some(entry.target.inode));
             plan.levels.push(vec![entry]);
         }
+        let mut deletion_times_ns =
+            Vec::from_iter(plan.levels.last().map(|level| level[0].time_ns));
         while !directories.is_empty() {
             let listings = stream::iter(std::mem::take(&mut directories))
-                .map(|directory| list_missing_entries(cluster, directory));
+                .map(|directory| list_removals(cluster, directory));
             let (entries, subdirectories): (Vec<_>, Vec<_>) =
                 listings.buffered(CONCURRENCY).try_collect().await?;
             for (directory, location) in subdirectories.into_iter().flatten() {
@@ -136,27 +173,43 @@ impl RestorePlan {
                     directories.push(directory);
                 }
             }
-            plan.levels.push(entries.concat());
+            let mut level = Vec::new();
+            for (entry, omission) in entries.concat() {
+                // A running job goes on replacing files and removing its temporary ones.
+                if entry.target.kind == FileKind::Directory
+                    || matches!(omission, None | Some(Omission::ActiveDirectory))
+                {
+                    deletion_times_ns.push(entry.time_ns);
+                }
+                match omission {
+                    Some(omission)
+                        if omission == Omission::NameExists
+                            || !request.includes_ambiguous_removals =>
+                    {
+                        plan.omissions.push((entry, omission))
+                    }
+                    _ => level.push(entry),
+                }
+            }
+            plan.levels.push(level);
         }
         let now = Timestamp::from(cluster.environment().get_wall_time());
         let start_ns = match request.max_age {
             Some(age) => Duration::from_nanos(now.to_nanoseconds() as u64)
                 .saturating_sub(age)
                 .as_nanos() as u64,
-            None => find_deletion_start(
-                plan.levels
-                    .iter()
-                    .skip(request.names.len().saturating_sub(1))
-                    .flatten()
-                    .map(|entry| entry.time_ns)
-                    .collect(),
-            ),
+            None => find_deletion_start(deletion_times_ns)
+                .saturating_sub(MAX_DELETION_PAUSE.as_nanos() as u64),
         };
         for level in &mut plan.levels[request.names.len()..] {
             plan.skipped_count += level
                 .extract_if(.., |entry| entry.time_ns < start_ns)
                 .count() as u64;
         }
+        let earlier_omissions = plan
+            .omissions
+            .extract_if(.., |(entry, _)| entry.time_ns < start_ns);
+        plan.skipped_count += earlier_omissions.count() as u64;
         Ok(plan)
     }
 
@@ -180,6 +233,11 @@ pub async fn restore_path(
     let sessions = &Sessions::for_worker(cluster.clone());
     let mut summary = RestoreSummary {
         skipped_count: plan.skipped_count,
+        omissions: Vec::from_iter(
+            plan.omissions
+                .iter()
+                .map(|(entry, omission)| (plan.get_path(entry), *omission)),
+        ),
         ..RestoreSummary::default()
     };
     for (depth, level) in std::mem::take(&mut plan.levels).into_iter().enumerate() {

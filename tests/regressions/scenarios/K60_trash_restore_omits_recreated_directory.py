@@ -1,4 +1,3 @@
-# Expected: failure
 """`trash restore DIR` exits with 0 although it omits every file below a subdirectory name that
 exists again.
 

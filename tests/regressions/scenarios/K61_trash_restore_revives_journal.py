@@ -1,4 +1,3 @@
-# Expected: failure
 """A user removes checkpoints from a directory that also has a SQLite database. The operator
 restores the directory.
 

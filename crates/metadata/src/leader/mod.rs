@@ -11,6 +11,7 @@ mod background;
 mod capacity;
 mod columns;
 mod coordinator;
+mod expiry_clock;
 mod handles;
 mod inode_placement;
 mod keyed_mutex;

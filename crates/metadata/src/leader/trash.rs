@@ -3,12 +3,15 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use shinglefs_protocol::file::{Attributes, Timestamp};
+use parking_lot::Mutex;
+use shinglefs_protocol::file::Attributes;
 use shinglefs_protocol::trash::{DescribeTrash, ListTrash, PurgeTrash, TrashEntry};
 use shinglefs_protocol::{Result, SegmentId};
+use tokio::time::Instant;
 
 use super::ShardLeader;
 use super::background::GARBAGE_INTERVAL;
+use super::expiry_clock::ExpiryClock;
 use crate::state::{Action, HEADROOM_DIVISOR, ReadScope, ShardState};
 
 /// Beyond the memory that deletions have freed, the trash may use this fraction of the shard's cap.
@@ -25,6 +28,7 @@ pub struct TrashLimits {
     purge_time_ns: AtomicU64,
     /// For the live state and the trash together. It follows the peak of the live state in this term.
     memory_bytes: AtomicU64,
+    expiry_clock: Mutex<ExpiryClock>,
 }
 
 impl TrashLimits {
@@ -40,15 +44,11 @@ impl TrashLimits {
 impl ShardLeader {
     /// Returns the time up to which items are to be purged.
     pub(super) fn compute_trash_horizon(&self) -> u64 {
-        let now = Timestamp::from(self.environment.get_wall_time());
-        // Rounded up to whole seconds, so that expiry takes at most one log entry a second.
-        let seconds = now.seconds + 1 - self.config.trash_retention.as_secs() as i64;
-        let expiry_ns = Timestamp {
-            seconds,
-            nanoseconds: 0,
-        }
-        .to_nanoseconds()
-        .max(0) as u64;
+        let expiry_ns = (self.trash_limits.expiry_clock.lock()).compute_expiry_ns(
+            Instant::now(),
+            self.environment.get_wall_time(),
+            self.config.trash_retention,
+        );
         let (cap_bytes, limits) = (self.config.shard_memory_cap_bytes, &self.trash_limits);
         let max_bytes = match self.group.get_fill_ratio() < MAX_FILL_RATIO {
             true => cap_bytes - cap_bytes / HEADROOM_DIVISOR,

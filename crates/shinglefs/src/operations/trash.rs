@@ -6,21 +6,23 @@ use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::PathBuf;
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use shinglefs_cluster::ClusterClient;
-use shinglefs_maintenance::{RestoreRequest, list_trash, purge_trash, restore_path};
+use shinglefs_maintenance::{
+    Omission, RestoreRequest, describe_trash, list_trash, purge_trash, restore_path,
+};
 use shinglefs_protocol::file::Attributes;
-use shinglefs_protocol::trash::{DescribeTrash, TrashEntry};
+use shinglefs_protocol::trash::TrashEntry;
 use shinglefs_protocol::{Error, FileError, InodeId};
 
+use super::format_table;
 use super::paths::{find_directory_path, format_path, resolve_directory};
-use super::{format_table, query_shard};
 use crate::admin::AdminArguments;
 use crate::config::Period;
 use crate::process::print_line;
 
-const DESCRIPTION_BATCH_LENGTH: usize = 1024;
+const NAME_EXISTS_REASON: &str = "the name exists; choose another with --as";
 
 #[derive(clap::Subcommand)]
 pub enum TrashCommand {
@@ -49,6 +51,9 @@ pub struct RestoreArguments {
     /// Undo all removals in the tree up to this age, and not only the last deletion
     #[arg(long, value_name = "DURATION", value_parser = Period::parse_with_unit)]
     since: Option<Period>,
+    /// Also restore the files that a program may have removed in its normal work
+    #[arg(long = "all")]
+    includes_ambiguous_removals: bool,
 }
 
 pub async fn run_trash(command: TrashCommand) -> Result<()> {
@@ -81,18 +86,7 @@ impl Listing {
                 listing.entries.entry(entry.parent).or_default().push(entry);
             }
         }
-        inodes.sort_unstable();
-        let groups = inodes.chunk_by(|first, second| first.shard() == second.shard());
-        for batch in groups.flat_map(|group| group.chunks(DESCRIPTION_BATCH_LENGTH)) {
-            let request = DescribeTrash {
-                shard: batch[0].shard(),
-                inodes: batch.to_vec(),
-            };
-            let descriptions = query_shard(cluster, &request).await?;
-            listing
-                .targets
-                .extend(request.inodes.into_iter().zip(descriptions));
-        }
+        listing.targets = describe_trash(cluster, inodes).await?;
         Ok(listing)
     }
 
@@ -162,20 +156,35 @@ async fn run_restore(arguments: RestoreArguments) -> Result<()> {
         "the name after --as is empty"
     );
     let has_own_entry = arguments.new_name.is_some() || path.is_symlink();
-    let mut ancestors = path.ancestors().skip(has_own_entry.into());
-    let directory = ancestors
-        .find(|ancestor| ancestor.is_dir())
-        .unwrap_or(&path);
-    let names = path.strip_prefix(directory)?.iter();
-    let request = RestoreRequest {
-        directory: resolve_directory(&cluster, directory).await?,
-        names: names.map(|name| name.as_bytes().to_vec().into()).collect(),
-        new_name: arguments.new_name.map(|name| name.into_vec().into()),
-        max_age: arguments.since.map(|period| period.0),
-    };
-    let summary = match restore_path(&cluster, request).await {
-        Err(Error::File(FileError::NotFound)) => bail!("{} is not in the trash", path.display()),
-        result => result?,
+    let mut directories = path
+        .ancestors()
+        .skip(has_own_entry.into())
+        .filter(|ancestor| ancestor.is_dir());
+    let mut directory = directories.next().unwrap_or(&path);
+    let mut inode = resolve_directory(&cluster, directory).await?;
+    let summary = loop {
+        let names = path.strip_prefix(directory)?.iter();
+        let request = RestoreRequest {
+            directory: inode,
+            names: names.map(|name| name.as_bytes().to_vec().into()).collect(),
+            new_name: arguments
+                .new_name
+                .clone()
+                .map(|name| name.into_vec().into()),
+            max_age: arguments.since.map(|period| period.0),
+            includes_ambiguous_removals: arguments.includes_ambiguous_removals,
+        };
+        match restore_path(&cluster, request).await {
+            Err(Error::File(FileError::NotFound)) => {}
+            result => break result?,
+        }
+        // `directory` may have taken the name of a removed directory.
+        let describe_error = || format!("{} is not in the trash", path.display());
+        directory = directories.next().with_context(describe_error)?;
+        inode = resolve_directory(&cluster, directory)
+            .await
+            .ok()
+            .with_context(describe_error)?;
     };
     for (path, error) in &summary.failures {
         let reason = match error {
@@ -185,7 +194,7 @@ async fn run_restore(arguments: RestoreArguments) -> Result<()> {
             FileError::StaleInode | FileError::NotFound => {
                 "its space has been reclaimed".to_owned()
             }
-            FileError::AlreadyExists => "the name exists; choose another with --as".to_owned(),
+            FileError::AlreadyExists => NAME_EXISTS_REASON.to_owned(),
             error => error.to_string(),
         };
         eprintln!(
@@ -194,7 +203,35 @@ async fn run_restore(arguments: RestoreArguments) -> Result<()> {
             format_path(path)
         );
     }
-    let (restored_count, failure_count) = (summary.restored_count, summary.failures.len());
+    for (path, omission) in &summary.omissions {
+        let reason = match omission {
+            Omission::NameExists => NAME_EXISTS_REASON,
+            Omission::TemporaryFile => {
+                "it may be a journal or a lock file, whose return can damage other files"
+            }
+            Omission::ActiveDirectory => {
+                "a program that was writing to its directory may have removed it"
+            }
+        };
+        eprintln!(
+            "left out {}/{}: {reason}",
+            directory.display(),
+            format_path(path)
+        );
+    }
+    if summary
+        .omissions
+        .iter()
+        .any(|(_, omission)| *omission != Omission::NameExists)
+    {
+        eprintln!(
+            "To undo an ambiguous removal, restore that file by its path. --all undoes all of them."
+        );
+    }
+    let (restored_count, failure_count) = (
+        summary.restored_count,
+        summary.failures.len() + summary.omissions.len(),
+    );
     print_line(format!("Restored {restored_count} entries"))?;
     if summary.skipped_count > 0 {
         print_line(format!(

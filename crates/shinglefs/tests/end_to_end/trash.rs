@@ -85,3 +85,48 @@ fn trash_restores_removed_trees_and_replaced_files() {
     );
     cluster.assert_consistent();
 }
+
+#[test]
+fn restore_names_ambiguous_removals_and_undoes_them_on_request() {
+    let cluster = TestCluster::start(5, 1);
+    let root = cluster.mount_path(0);
+    for (directory, script, omitted_name, expected_names) in [
+        (
+            "companion",
+            "touch db db-journal; rm db-journal; rm -r $PWD",
+            "db-journal",
+            "db\n",
+        ),
+        (
+            "recurring",
+            "touch a lock; rm lock; touch lock; rm lock a",
+            "lock",
+            "a\n",
+        ),
+        (
+            "active",
+            "touch incomplete model; rm incomplete",
+            "incomplete",
+            "model\n",
+        ),
+    ] {
+        run_script(
+            &root,
+            &format!("set -e; mkdir {directory}; cd {directory}; {script}"),
+        );
+        let command = format!("trash restore mnt/0/{directory}");
+        let output = cluster.run_admin(&command);
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        assert!(
+            output.status.code() == Some(1)
+                && stderr.contains(&format!("{directory}/{omitted_name}:")),
+            "{directory}: {stderr}"
+        );
+        assert_eq!(run_script(&root.join(directory), "ls"), expected_names);
+        assert_success(cluster.run_admin(&format!("{command} --all")));
+        assert!(root.join(directory).join(omitted_name).exists());
+    }
+    run_script(&root, "mkdir -p run/old && rm -r run && mkdir run");
+    let stderr = cluster.run_admin("trash restore mnt/0/run/old").stderr;
+    assert!(String::from_utf8_lossy(&stderr).contains("run: the name exists"));
+}

@@ -133,6 +133,7 @@ impl Application {
             names: vec![top.1.clone()],
             new_name: None,
             max_age: Some(Duration::MAX),
+            includes_ambiguous_removals: true,
         };
         // The trash may have yielded to space, or have expired by a clock step.
         let summary = match restore_path(client.cluster(), request).await {

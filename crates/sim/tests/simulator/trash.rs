@@ -20,6 +20,7 @@ pub fn restore_name(cluster: &mut Cluster, name: Option<String>) -> Result<Resto
         names: Vec::from_iter(name.map(Into::into)),
         new_name: None,
         max_age: None,
+        includes_ambiguous_removals: true,
     };
     cluster.run_on_admin(async |auditor| restore_path(&auditor.cluster, request).await)
 }

@@ -24,4 +24,4 @@ While a mount has buffered writes, a directory's rename takes up to 16 more read
 
 ## Tests
 
-`dropped_writes` in the simulator and the unit tests of `DroppedWrites`. Regression scripts: mount/14, mount/04, mount/19, history/04 and applications/11.
+`dropped_writes` in the simulator and the unit tests of `DroppedWrites`. The regression scenarios of K40.

@@ -22,4 +22,4 @@ None.
 
 ## Tests
 
-`dropped_writes` in the simulator. Regression scripts: mount/10, history/06, applications/04 and tenants/12.
+`dropped_writes` in the simulator. The regression scenarios of K41.

@@ -22,4 +22,4 @@ A reader that was open at the drop gets the error too.
 
 ## Tests
 
-`dropped_writes` in the simulator, and the regression script applications/13.
+`dropped_writes` in the simulator, and the regression scenario of K42.

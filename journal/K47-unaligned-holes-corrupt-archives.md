@@ -22,4 +22,4 @@ A sparse copy has up to 8 KiB of zeros for each hole.
 
 ## Tests
 
-`holes_are_punched_and_found_on_other_mount`, and the regression script applications/05.
+`holes_are_punched_and_found_on_other_mount`, and the regression scenario of K47.

@@ -22,4 +22,4 @@ None.
 
 ## Tests
 
-The regression script mount/21.
+The regression scenario of K50.

@@ -81,8 +81,10 @@ impl Client {
             None => self.state.sessions.mutate(changes).await?,
         };
         if let Some(size_bytes) = size_bytes {
-            (self.state.pipeline)
-                .access_dropped_writes(inode, |record| record.record_truncation(size_bytes));
+            (self.state.pipeline).access_dropped_writes(inode, |record| {
+                record.record_truncation(size_bytes);
+                record.record_local_version(attributes.data_version);
+            });
         }
         Ok(self.observe_attributes(attributes, pending))
     }

@@ -281,6 +281,7 @@ impl File {
             return Err(FileError::FileTooLarge.into());
         }
         self.has_written.store(true, Ordering::Relaxed);
+        (self.buffer).observe_version(self.get_cached_attributes().data_version);
         Ok(())
     }
 }

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use futures::future::join_all;
+use shinglefs_protocol::data_changes::ListDataChanges;
 use shinglefs_protocol::file::{EntryTarget, FileKind, ReadDirectory};
 use shinglefs_protocol::{Error, FileError, InodeId, Result};
 
@@ -68,19 +69,32 @@ impl Client {
         results.into_iter().collect()
     }
 
-    /// Removes what has been deleted since from the record of an incomplete file.
+    /// Removes what has been deleted, or replaced by other mounts, from the record of an incomplete file.
     pub(crate) async fn refresh_dropped_writes(&self, inode: InodeId) -> Result<()> {
         let pipeline = &self.state.pipeline;
-        if pipeline.access_dropped_writes(inode, |record| record.is_incomplete()) != Some(true) {
+        let latest_drop = pipeline.access_dropped_writes(inode, |record| record.get_latest_drop());
+        let Some((data_version, drop_time)) = latest_drop.flatten() else {
             return Ok(());
-        }
-        match self.leases().fetch_attributes(inode).await {
-            Err(Error::File(FileError::StaleInode)) => {
-                pipeline.access_dropped_writes(inode, |record| record.remove_range(0..u64::MAX));
-                Ok(())
-            }
-            result => result.map(drop),
-        }
+        };
+        let request = ListDataChanges {
+            inode,
+            data_version,
+            mount_id: self.mount_id(),
+        };
+        let reply = match self.cluster().call_shard(&request).await {
+            Err(Error::File(FileError::StaleInode)) => None,
+            result => Some(result?),
+        };
+        let wall_time = self.cluster().environment().get_wall_time();
+        pipeline.access_dropped_writes(inode, |record| match reply {
+            None => record.remove_range(0..u64::MAX),
+            Some(_)
+                if record
+                    .get_latest_drop()
+                    .is_none_or(|(_, time)| time != drop_time) => {}
+            Some(reply) => record.record_remote_changes(&reply, drop_time.elapsed(), wall_time),
+        });
+        Ok(())
     }
 
     /// Refreshes some records on the shard of `directory`, so that those of deleted files end.

@@ -146,6 +146,7 @@ impl MetadataService {
         self.add_route(router, ShardLeader::read_symlink);
         self.add_route(router, ShardLeader::open_file);
         self.add_route(router, ShardLeader::get_extents);
+        self.add_route(router, ShardLeader::list_data_changes);
         self.add_route(router, ShardLeader::get_xattrs);
         self.add_route(router, ShardLeader::find_lock_conflict);
         self.add_operation::<CreateInode>(router, Operation::Create);

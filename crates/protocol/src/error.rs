@@ -143,9 +143,7 @@ pub enum FileError {
     LockConflict,
     #[error("the offset is at or beyond the end of the file")]
     OffsetBeyondEnd,
-    #[error(
-        "a mapped page, or a write that may be an append, would replace bytes of another mount; use a lock"
-    )]
+    #[error("a mapped page or a late write would replace bytes of another mount; use a lock")]
     WriteConflict,
     #[error("a quota is exceeded")]
     QuotaExceeded,

@@ -331,6 +331,9 @@ pub enum Precondition {
         range: std::ops::Range<u64>,
         hash: u64,
     },
+    /// No other mount has changed the update's ranges after this data version, or truncated the file if
+    /// the update appends. It must be the only one. The leader checks it, so in a log entry it holds.
+    RangesUnchanged(u64),
 }
 
 /// Applies updates in order. Returns each update's resulting attributes, or why it was dropped.

@@ -1,4 +1,3 @@
-# Expected: failure
 """A host is cut off during a checkpoint, and its rank is killed and reaped. After its session has
 expired, the rank is restarted on another host, and writes, fsyncs and renames the same temporary
 name. When the first host returns, its mount commits the dead process's bytes into the published

@@ -1,4 +1,3 @@
-# Expected: failure
 """A directory's rename succeeds although the commit that it starts for a file below it fails."""
 
 import os

@@ -1,4 +1,3 @@
-# Expected: failure
 """A mount drops buffered writes, and rename then still publishes the incomplete file. Here the
 writes are dropped because another mount used up the quota before their commit. The control leaves
 that other writer out.

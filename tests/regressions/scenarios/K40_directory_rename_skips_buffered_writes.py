@@ -1,4 +1,3 @@
-# Expected: failure
 """A directory's rename does not commit the writes below a subdirectory that another mount has moved
 into it.
 """

@@ -1,4 +1,3 @@
-# Expected: failure
 """`echo ... > tmp && mv tmp final` replaces a good file with an empty one if the commit at the
 close has failed.
 """

@@ -1,4 +1,3 @@
-# Expected: failure
 """A shell runs `program > file.tmp && mv file.tmp file`. Another writer uses up the quota while the
 program runs.
 

@@ -1,4 +1,3 @@
-# Expected: failure
 """A log fills the cluster, and its writer gets ENOSPC and closes it. While a reader such as `tail
 -f` has the log open, that mount cannot truncate it, and new descriptors get ENOSPC even on an empty
 cluster. The control has no reader.

@@ -1,4 +1,3 @@
-# Expected: failure
 """After a deferred EDQUOT, reopening does not clear the error while any descriptor of the file is
 open on the mount.
 

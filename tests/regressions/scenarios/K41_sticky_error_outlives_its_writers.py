@@ -1,4 +1,3 @@
-# Expected: failure
 """After one reported EDQUOT, a read-only descriptor makes every later writer on its mount fail,
 with the quota unused.
 """

@@ -1,4 +1,3 @@
-# Expected: failure
 """A log file's fsync fails at a quota. The writer closes it, the quota is removed, and the file is
 opened again.
 

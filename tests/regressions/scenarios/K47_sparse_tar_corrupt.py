@@ -1,4 +1,3 @@
-# Expected: failure
 """GNU `tar --sparse` archives a file whose writer skipped some ranges with lseek, as linkers and
 HDF5 do.
 

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """After SIGTERM, a busy mount accepts writes beyond its last commit, drops them and
 exits with 0.
 """

@@ -6,9 +6,12 @@
 //! - The file is incomplete, also without a handle, until the dropped bytes are replaced or removed.
 
 use std::ops::Range;
+use std::time::{Duration, SystemTime};
 
 use rangemap::RangeSet;
+use shinglefs_protocol::data_changes::{DataChange, DataChangeKind, DataChanges};
 use shinglefs_protocol::{Error, FileError, Result};
+use tokio::time::Instant;
 
 /// How an application has learned of a drop.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -30,6 +33,8 @@ pub(crate) struct DroppedWrites {
     /// Appends have no range.
     has_appends: bool,
     report: ErrorReport,
+    /// The file's known data version at the latest drop, and the time of that drop.
+    latest_drop: Option<(u64, Instant)>,
 }
 
 impl DroppedWrites {
@@ -38,7 +43,7 @@ impl DroppedWrites {
     }
 
     /// An empty range stands for an append.
-    pub(super) fn add_ranges(&mut self, ranges: Vec<Range<u64>>, error: Error) {
+    pub(super) fn add_ranges(&mut self, ranges: Vec<Range<u64>>, error: Error, data_version: u64) {
         if ranges.is_empty() {
             return;
         }
@@ -48,6 +53,7 @@ impl DroppedWrites {
             (self.ranges).extend(ranges.into_iter().filter(|range| !range.is_empty()));
         }
         self.drop_count += 1;
+        self.latest_drop = Some((data_version, Instant::now()));
         (self.error, self.report) = (Some(error), ErrorReport::None);
     }
 
@@ -63,6 +69,47 @@ impl DroppedWrites {
     pub(super) fn record_write(&mut self, range: Range<u64>) {
         self.has_appends &= self.report != ErrorReport::Explicit;
         self.remove_range(range);
+    }
+
+    /// Returns the data version and the time of the latest drop, if the file is incomplete.
+    pub fn get_latest_drop(&self) -> Option<(u64, Instant)> {
+        self.latest_drop.filter(|_| self.is_incomplete())
+    }
+
+    /// Records those of other mounts' `changes` that are younger than `max_age`.
+    pub(super) fn remove_changed_ranges(&mut self, changes: &[DataChange], max_age: Duration) {
+        for change in changes.iter().filter(|change| change.age < max_age) {
+            if let DataChangeKind::Write(_) | DataChangeKind::Truncation = change.kind {
+                self.remove_range(change.range.clone());
+            }
+        }
+    }
+
+    /// Records other mounts' changes since the latest drop, whose age is `drop_age` at `wall_time`. If the
+    /// shard no longer knows them, a file that was modified later and has no hole counts as rewritten.
+    pub fn record_remote_changes(
+        &mut self,
+        reply: &DataChanges,
+        drop_age: Duration,
+        wall_time: SystemTime,
+    ) {
+        self.remove_changed_ranges(&reply.changes, drop_age);
+        let attributes = &reply.attributes;
+        if (reply.changes.iter()).any(|change| change.kind == DataChangeKind::Unknown)
+            && attributes.allocated_bytes == attributes.size_bytes
+            && attributes.modification_time > (wall_time - drop_age).into()
+        {
+            self.remove_range(0..u64::MAX);
+        }
+    }
+
+    /// Records that this mount's change has led to `data_version`.
+    pub fn record_local_version(&mut self, data_version: u64) {
+        if let Some((version, _)) = &mut self.latest_drop
+            && *version + 1 == data_version
+        {
+            *version = data_version;
+        }
     }
 
     /// Records a truncation by this mount.
@@ -124,7 +171,7 @@ mod tests {
 
     fn create_record(range: Range<u64>) -> DroppedWrites {
         let mut record = DroppedWrites::default();
-        record.add_ranges(vec![range], FileError::NoSpace.into());
+        record.add_ranges(vec![range], FileError::NoSpace.into(), 0);
         record
     }
 

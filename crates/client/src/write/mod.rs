@@ -72,6 +72,7 @@ struct Context {
     /// The number of writes that wait for `budget`.
     stalled_write_count: watch::Sender<usize>,
     is_closed: AtomicBool,
+    replacement_count: AtomicU64,
 }
 
 impl Context {
@@ -98,6 +99,7 @@ impl WritePipeline {
             budget_bytes: buffer_bytes,
             stalled_write_count: watch::Sender::new(0),
             is_closed: AtomicBool::new(false),
+            replacement_count: AtomicU64::new(0),
         };
         Self {
             context: Arc::new(context),
@@ -166,6 +168,8 @@ struct Registration {
     drop_count: u64,
     /// The sequence number of the first chunk that is being merged.
     merge_sequence: AtomicU64,
+    /// Later writes follow each change up to this data version.
+    known_version: AtomicU64,
 }
 
 impl Drop for Registration {
@@ -208,6 +212,7 @@ impl FileBuffer {
             inode,
             drop_count,
             merge_sequence: AtomicU64::new(0),
+            known_version: AtomicU64::new(0),
         }))
     }
 
@@ -363,6 +368,20 @@ impl FileBuffer {
         self.access_file(|file| file.commit_count)
     }
 
+    /// Records that this handle's later writes follow each change up to `version`.
+    pub(crate) fn observe_version(&self, version: u64) {
+        self.0.known_version.fetch_max(version, Ordering::Relaxed);
+    }
+
+    /// Rises whenever another mount's change has replaced buffered bytes of any file.
+    pub(crate) fn get_replacement_count(&self) -> u64 {
+        self.0
+            .shard
+            .context
+            .replacement_count
+            .load(Ordering::Relaxed)
+    }
+
     /// Records the data version after a truncation or an `fallocate` by this mount.
     pub fn record_version(&self, version: u64) {
         self.access_file(|file| file.local_versions.add_version(version));
@@ -413,7 +432,7 @@ impl FileBuffer {
         to_bytes: impl FnOnce() -> Bytes,
         permit: OwnedSemaphorePermit,
     ) -> Result<()> {
-        let Registration { shard, inode, .. } = &*self.0;
+        let shard = &self.0.shard;
         let time = shard
             .context
             .sessions
@@ -425,12 +444,12 @@ impl FileBuffer {
         if data.is_empty() {
             Ok(())
         } else if stores.is_some() || data.len() < file_state::get_coalescing_limit(chunk_bytes) {
-            shard.write_file(*inode, self.0.drop_count, |file| {
+            shard.write_file(&self.0, |file| {
                 file.push_small_write(position, data, stores, time, permit, chunk_bytes)
             })
         } else {
             let data = to_bytes();
-            shard.write_file(*inode, self.0.drop_count, |file| {
+            shard.write_file(&self.0, |file| {
                 file.push_large_write(position, data, time, permit, chunk_bytes)
             })
         }

@@ -4,18 +4,20 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use futures::future::join_all;
 use parking_lot::Mutex;
 use shinglefs_protocol::activity::WaitCause;
-use shinglefs_protocol::file::{CommitWrites, MAX_EXTENT_COUNT};
+use shinglefs_protocol::data_changes::ListDataChanges;
+use shinglefs_protocol::file::{Attributes, CommitWrites, MAX_EXTENT_COUNT};
 use shinglefs_protocol::segment::Lifetime;
 use shinglefs_protocol::{Error, FileError, InodeId, Result, ShardId};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
-use super::Context;
 use super::dispatch::{self, Batch, BatchCounts, BatchDelay, MAX_QUEUE_TIME, count_bulk_bytes};
 use super::file_state::FileState;
+use super::{Context, Registration};
 
 /// Commits of different files that may be in flight at once.
 const MAX_COMMIT_COUNT: usize = 4;
@@ -119,22 +121,21 @@ impl ShardBuffer {
         self.state.lock().incomplete_inodes.clone()
     }
 
-    /// Runs `push` unless the file has had more than `drop_count` drops. Wakes the task only if it may
-    /// have work.
+    /// Runs `push` unless the handle has a sticky error. Wakes the task only if it may have work.
     pub(super) fn write_file(
         &self,
-        inode: InodeId,
-        drop_count: u64,
+        handle: &Registration,
         push: impl FnOnce(&mut FileState),
     ) -> Result<()> {
-        let parameters = &self.context.parameters;
+        let (inode, parameters) = (handle.inode, &self.context.parameters);
         let mut state = self.state.lock();
         if self.context.is_closed.load(Ordering::SeqCst) {
             let reason = "the mount is ending and accepts no more writes".into();
             return Err(Error::Unavailable { reason });
         }
         let file = state.get_file(inode);
-        file.dropped_writes.check_handle(drop_count)?;
+        file.dropped_writes.check_handle(handle.drop_count)?;
+        file.known_version = (file.known_version).max(handle.known_version.load(Ordering::Relaxed));
         let previous_bytes = count_bulk_bytes(file, parameters);
         push(file);
         state.bulk_bytes += count_bulk_bytes(file, parameters).saturating_sub(previous_bytes);
@@ -301,22 +302,50 @@ impl ShardBuffer {
             (self.context.writer.waits()).begin_wait(self.shard, WaitCause::Shard(self.shard));
         let result = self.context.sessions.mutate(request).await;
         drop(wait);
-        let mut state = self.state.lock();
+        let conflicts = self.apply_commit_result(inodes, updated_inodes, result);
+        join_all(
+            conflicts
+                .into_iter()
+                .map(|inode| self.resolve_conflict(inode)),
+        )
+        .await;
+    }
+
+    /// Returns the files whose commit [`Self::resolve_conflict`] must end.
+    fn apply_commit_result(
+        &self,
+        inodes: Vec<InodeId>,
+        updated_inodes: Vec<InodeId>,
+        result: Result<Vec<Result<Attributes, FileError>>>,
+    ) -> BTreeSet<InodeId> {
+        let (mut state, mut conflicts) = (self.state.lock(), BTreeSet::new());
+        let environment = self.context.sessions.cluster().environment();
         state.commit_count -= 1;
         let mut sizes_bytes = BTreeMap::new();
         for (inode, update_result) in updated_inodes.into_iter().zip(result.iter().flatten()) {
             let file = state.get_file(inode);
             match update_result {
                 Ok(attributes) => {
-                    file.local_versions.add_version(attributes.data_version);
+                    if file.has_replaced_ranges() {
+                        (self.context.replacement_count).fetch_add(1, Ordering::Relaxed);
+                    } else {
+                        file.local_versions.add_version(attributes.data_version);
+                    }
+                    file.known_version = file.known_version.max(attributes.data_version);
+                    (file.dropped_writes).record_local_version(attributes.data_version);
                     sizes_bytes.insert(inode, attributes.size_bytes);
                 }
                 Err(_) if !file.has_committing_chunks() => {}
-                Err(FileError::WriteConflict) if file.begin_merge() => {}
+                Err(FileError::WriteConflict)
+                    if !file.is_late(environment) && file.begin_merge() => {}
+                Err(FileError::WriteConflict) => _ = conflicts.insert(inode),
                 Err(error) => file.fail_writes((*error).into()),
             }
         }
-        for inode in inodes {
+        for inode in inodes
+            .into_iter()
+            .filter(|inode| !conflicts.contains(inode))
+        {
             let file = state.get_file(inode);
             file.is_commit_in_flight = false;
             match &result {
@@ -324,6 +353,9 @@ impl ShardBuffer {
                 _ if !file.has_committing_chunks() => file.commit_count += 1,
                 Ok(_) => file.finish_commit(sizes_bytes.get(&inode).copied().unwrap_or(0)),
                 Err(Error::LeaseLost { segments }) => file.retry_commit(segments),
+                Err(Error::SessionExpired { .. }) if file.is_commit_idempotent() => {
+                    file.retry_commit(&[])
+                }
                 Err(error) => {
                     tracing::error!(%inode, %error, "dropping buffered writes after a failed commit");
                     file.fail_writes(error.clone());
@@ -331,5 +363,25 @@ impl ShardBuffer {
             }
             state.release_file(inode);
         }
+        conflicts
+    }
+
+    async fn resolve_conflict(&self, inode: InodeId) {
+        let (sessions, request_time) = (&self.context.sessions, Instant::now());
+        let request = ListDataChanges {
+            inode,
+            data_version: self.access_file(inode, |file| file.get_base_version()),
+            mount_id: sessions.mount_id(),
+        };
+        let result = sessions.cluster().call_shard(&request).await;
+        let mut state = self.state.lock();
+        let file = state.get_file(inode);
+        file.is_commit_in_flight = false;
+        match result {
+            _ if !file.has_committing_chunks() => {}
+            Ok(reply) => file.order_writes(&reply, request_time, sessions.cluster().environment()),
+            Err(error) => file.fail_writes(error),
+        }
+        state.release_file(inode);
     }
 }

@@ -97,6 +97,7 @@ pub struct ShardLeader {
     cluster: ClusterClient,
     environment: Environment,
     config: MetadataConfig,
+    start_time: Instant,
     term_end: CancellationToken,
     soft_state: Mutex<SoftState>,
     leases: Leases,
@@ -195,6 +196,7 @@ impl ShardLeader {
             request_rate: RequestRate::default(),
             quota_state: Default::default(),
             config,
+            start_time: Instant::now(),
             term_end: CancellationToken::new(),
             soft_state: Mutex::new(soft_state),
             leases: Leases::new(term),
@@ -310,9 +312,12 @@ impl ShardLeader {
     }
 
     /// Commits and applies `action`. Only a `NotLeader` error leaves it in doubt.
-    async fn propose(&self, action: Action) -> Result<Result<Applied, Refusal>> {
+    async fn propose(&self, mut action: Action) -> Result<Result<Applied, Refusal>> {
         let (keys, sender_id) = self.group.read(|state| list_changed_keys(&action, state));
         let _lease_block = self.leases.recall_keys(keys, sender_id).await;
+        if let Action::Mutate(id, Change::CommitWrites(request)) = &mut action {
+            (self.group).read(|state| state.check_changed_ranges(id.session, request));
+        }
         // A guard, because a recovery task is aborted as soon as its intent is gone.
         let _notification = match &action {
             Action::Finish(_) => Some(NotifyOnDrop(&self.intent_finished)),

@@ -7,6 +7,7 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use shinglefs_protocol::data_changes::{DataChanges, ListDataChanges};
 use shinglefs_protocol::file::{
     Attributes, DirectoryPage, ExtentPage, GetExtents, GetXattrs, OpenFile, ReadDirectory,
     ReadSymlink,
@@ -102,6 +103,20 @@ impl ShardLeader {
         let GetExtents { inode, offset } = request;
         self.read_scope(ReadScope::Inode(inode), |state| {
             state.read_extent_page(inode, offset)
+        })
+        .await
+    }
+
+    pub(crate) async fn list_data_changes(
+        self: Arc<Self>,
+        request: ListDataChanges,
+    ) -> Result<DataChanges> {
+        self.read_scope(ReadScope::Inode(request.inode), |state| {
+            Ok(DataChanges {
+                leader_age: self.start_time.elapsed(),
+                attributes: state.get_attributes(request.inode)?,
+                changes: state.list_data_changes(&request),
+            })
         })
         .await
     }

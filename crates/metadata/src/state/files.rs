@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use shinglefs_protocol::data_changes::DataChangeKind;
 use shinglefs_protocol::file::{
     Attributes, ChangeRange, CommitWrites, FileKind, FileUpdate, LIFETIME_XATTR, MAX_EXTENT_COUNT,
     MAX_FILE_SIZE_BYTES, MAX_NAME_BYTES, MAX_XATTR_BYTES, Precondition, SetAttributes, SetXattr,
@@ -76,6 +77,7 @@ impl ShardState {
             self.change_charged_fields(request.inode, |inode| inode.uid = uid);
         }
         let inode = self.touch_inode(request.inode, context.time);
+        let old_size_bytes = inode.size_bytes;
         if let Some(size_bytes) = request.size_bytes {
             inode.size_bytes = size_bytes;
             inode.data_version += 1;
@@ -92,7 +94,12 @@ impl ShardState {
         if let Some(time) = request.modification_time {
             inode.modification_time_ns = time.to_nanoseconds();
         }
-        Ok(inode.to_attributes(request.inode))
+        let attributes = inode.to_attributes(request.inode);
+        if let Some(size_bytes) = request.size_bytes {
+            let range = (size_bytes <= old_size_bytes).then_some(size_bytes..u64::MAX);
+            self.record_data_change(request.inode, DataChangeKind::Truncation, range);
+        }
+        Ok(attributes)
     }
 
     pub(super) fn change_range(
@@ -121,8 +128,10 @@ impl ShardState {
         if is_extended || request.is_hole_punched {
             file.data_version += 1;
             file.modification_time_ns = file.change_time_ns;
+            let range = request.is_hole_punched.then_some(request.offset..end);
+            self.record_data_change(request.inode, DataChangeKind::Other, range);
         }
-        Ok(file.to_attributes(request.inode))
+        self.get_attributes(request.inode)
     }
 
     pub(super) fn commit_writes(
@@ -167,6 +176,7 @@ impl ShardState {
     fn is_precondition_met(&self, inode: InodeId, precondition: &Precondition) -> bool {
         (self.get_regular_file(inode).ok()).is_none_or(|file| match precondition {
             Precondition::DataVersion(version) => file.data_version == *version,
+            Precondition::RangesUnchanged(_) => true,
             Precondition::Extents { range, hash } => {
                 range.start < range.end
                     && range.end <= file.size_bytes
@@ -227,7 +237,9 @@ impl ShardState {
         file.size_bytes = size_bytes;
         file.data_version += 1;
         file.modification_time_ns = update.modification_time.to_nanoseconds();
-        Ok(file.to_attributes(update.inode))
+        let attributes = file.to_attributes(update.inode);
+        self.record_update(update, base_offset);
+        Ok(attributes)
     }
 
     pub(super) fn relocate_extents(

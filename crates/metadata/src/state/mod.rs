@@ -1,4 +1,4 @@
-//! The replicated state of one shard. It does no I/O and reads no clock.
+//! The replicated state of one shard. It does no I/O and depends on no clock.
 //!
 //! Invariants:
 //! - A command is validated completely before it changes anything, and no input causes a panic.
@@ -25,6 +25,7 @@ mod paged_map;
 mod queries;
 mod quota_table;
 mod quotas;
+mod recent_changes;
 mod restore;
 mod rules;
 mod segments;
@@ -165,6 +166,7 @@ pub struct ShardState {
     variable_bytes: u64,
     /// Derived: the encoded length of the responses in `results`.
     response_bytes: u64,
+    recent_changes: recent_changes::RecentChanges,
     /// The segments to free, if they qualify, at the end of the current command.
     emptied_segments: Vec<SegmentId>,
     /// What remains of the current command's `max_removed_extent_count`.

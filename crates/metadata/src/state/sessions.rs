@@ -134,6 +134,7 @@ impl ShardState {
         if let Some(result) = self.find_result(id)? {
             return Ok(result);
         }
+        self.recent_changes.mount_id = self.get_mount_id(id.session)?;
         let result = match self.apply_change(context, id.session, change) {
             Err(Refusal::Failed(error)) => RequestResult {
                 response: Err(Box::new(error)),

@@ -7,6 +7,7 @@ mod dropped_writes;
 mod failover;
 mod fence_model;
 mod fixture;
+mod late_writes;
 mod lost_blocks;
 mod metadata_drives;
 mod metadata_recovery;

@@ -1,5 +1,6 @@
 //! One file's uncommitted writes, as a queue of chunks in issue order. It does no I/O.
 
+mod late_writes;
 pub(super) mod stores;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -8,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use shinglefs_protocol::file::{FileUpdate, Timestamp};
+use shinglefs_protocol::file::{FileUpdate, Precondition, Timestamp};
 use shinglefs_protocol::segment::{Extent, Lifetime, SegmentLease};
 use shinglefs_protocol::{Error, InodeId, SegmentId, SessionId};
 use shinglefs_segment::WrittenPiece;
@@ -18,6 +19,7 @@ use tokio::time::Instant;
 use super::dropped_writes::DroppedWrites;
 use super::local_versions::LocalVersions;
 use super::{PendingWrites, WritePosition};
+use late_writes::WriteOrder;
 use stores::{MergeState, Stores};
 
 /// Returns the size up to which consecutive writes are copied into one chunk.
@@ -34,6 +36,7 @@ struct Chunk<Data = Bytes> {
     written: Option<WrittenPiece>,
     /// Set if the bytes are mapped pages.
     stores: Option<Box<Stores>>,
+    order: WriteOrder,
 }
 
 #[derive(Default)]
@@ -44,6 +47,8 @@ pub(super) struct FileState {
     pub(super) required_session: Option<SessionId>,
     pub(super) commit_count: u64,
     pub(super) local_versions: LocalVersions,
+    /// The latest data version that this mount has received.
+    pub(super) known_version: u64,
     pub(super) dropped_writes: DroppedWrites,
     /// The sequence number of the first chunk after the latest drop.
     rewrite_sequence: u64,
@@ -112,6 +117,7 @@ impl FileState {
             {
                 tail.data.extend_from_slice(data);
                 tail.time = time;
+                tail.order.last_write_time = Instant::now();
                 tail.permit.merge(permit);
                 if let Some((earlier, later)) = tail.stores.as_mut().zip(stores) {
                     earlier.parts.extend(later.parts);
@@ -126,6 +132,7 @@ impl FileState {
                     permit,
                     written: None,
                     stores: stores.map(Box::new),
+                    order: WriteOrder::new(self.known_version),
                 });
             }
         }
@@ -166,6 +173,7 @@ impl FileState {
                 permit: permit.split(charge_bytes).expect("the count is bounded"),
                 written: None,
                 stores: None,
+                order: WriteOrder::new(self.known_version),
             });
         }
     }
@@ -188,6 +196,7 @@ impl FileState {
             permit,
             written,
             stores,
+            order,
         }) = self.tail.take()
         {
             self.push_chunk(Chunk {
@@ -197,6 +206,7 @@ impl FileState {
                 permit,
                 written,
                 stores,
+                order,
             });
         }
     }
@@ -344,14 +354,14 @@ impl FileState {
         }
         let mut chunk_count = 0;
         for (chunk, written) in (self.list_durable_chunks()).take(self.count_compatible_chunks()) {
-            if *extent_allowance == 0 {
+            let is_append = chunk.position == WritePosition::Append;
+            // With one update for each file, a conflict leaves none of its chunks committed.
+            let is_other_kind =
+                |last: &FileUpdate| last.inode == inode && last.is_append != is_append;
+            if *extent_allowance == 0 || updates.last().is_some_and(is_other_kind) {
                 break;
             }
-            let is_append = chunk.position == WritePosition::Append;
-            if updates
-                .last()
-                .is_none_or(|last| (last.inode, last.is_append) != (inode, is_append))
-            {
+            if chunk_count == 0 {
                 updates.push(FileUpdate {
                     inode,
                     extents: Vec::new(),
@@ -365,10 +375,12 @@ impl FileState {
             update.modification_time = chunk.time;
             if let Some(stores) = &chunk.stores {
                 update.preconditions.extend(self.list_preconditions(stores));
+            } else if update.preconditions.is_empty() {
+                update.preconditions = vec![Precondition::RangesUnchanged(self.get_base_version())];
             }
             let append_offset = update.extents.last().map_or(0, Extent::end_offset);
             let offset = chunk.position.get_offset().unwrap_or(append_offset);
-            for extent in chunk.clip_extents(written.to_extents(offset)) {
+            for extent in chunk.clip_extents(chunk.order.clip_extents(written.to_extents(offset))) {
                 if let Some(last) = update.extents.last_mut()
                     && let Some(merged) = last.merge_adjacent(&extent)
                 {
@@ -459,11 +471,12 @@ impl FileState {
         self.progressed.notify_waiters();
     }
 
-    /// Takes the arguments of [`DroppedWrites::add_ranges`].
+    /// An empty range stands for an append.
     pub(super) fn record_drop(&mut self, ranges: Vec<Range<u64>>, error: Error) {
         self.close_tail();
         self.rewrite_sequence = self.first_sequence + self.chunks.len() as u64;
-        self.dropped_writes.add_ranges(ranges, error);
+        let data_version = self.local_versions.advance_version(self.known_version);
+        self.dropped_writes.add_ranges(ranges, error, data_version);
     }
 }
 

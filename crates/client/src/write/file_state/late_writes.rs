@@ -1,0 +1,141 @@
+//! Orders buffered writes among the changes that other mounts have committed to their ranges.
+//!
+//! A chunk commits only if no other mount has changed its range since the version at its issue.
+//! Otherwise the age of each such change decides:
+//!
+//! | The change | Within [`MAX_COMMIT_DELAY`] of the write | Later |
+//! |---|---|---|
+//! | Precedes the write | The write replaces it | The same |
+//! | Follows the write | It replaces the write | The file's writes are dropped |
+//! | May do either | The write replaces it | The file's writes are dropped |
+//!
+//! Mapped pages are merged instead, unless they are late and a truncation may follow them.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use rangemap::RangeSet;
+use shinglefs_environment::Environment;
+use shinglefs_protocol::FileError;
+use shinglefs_protocol::data_changes::{APPEND_RANGE, DataChangeKind, DataChanges};
+use shinglefs_protocol::segment::Extent;
+use tokio::time::Instant;
+
+use super::FileState;
+
+/// Exceeds the time in the queue, and an ordinary commit after it.
+const MAX_COMMIT_DELAY: Duration = Duration::from_secs(5);
+
+/// The position of a chunk among the changes of its file.
+pub(super) struct WriteOrder {
+    /// The chunk is ordered with respect to each change up to this version.
+    pub(super) data_version: u64,
+    first_write_time: Instant,
+    pub(super) last_write_time: Instant,
+    /// Later changes have replaced these bytes.
+    replaced_ranges: RangeSet<u64>,
+}
+
+impl WriteOrder {
+    pub(super) fn new(data_version: u64) -> Self {
+        let now = Instant::now();
+        Self {
+            data_version,
+            first_write_time: now,
+            last_write_time: now,
+            replaced_ranges: RangeSet::new(),
+        }
+    }
+
+    /// Returns the parts of the chunk's `extents` that no later change has replaced.
+    pub(super) fn clip_extents(&self, extents: Vec<Extent>) -> Vec<Extent> {
+        if self.replaced_ranges.is_empty() {
+            return extents;
+        }
+        let gaps = self.replaced_ranges.gaps(&(0..u64::MAX));
+        let clip_to_gap = |gap: Range<u64>| {
+            (extents.iter()).filter_map(move |extent| extent.clip_to_range(gap.clone()))
+        };
+        gaps.flat_map(clip_to_gap).collect()
+    }
+}
+
+impl FileState {
+    /// Returns the version after which another mount's change may conflict with the oldest chunk.
+    pub(crate) fn get_base_version(&self) -> u64 {
+        let version =
+            (self.chunks.front()).map_or(self.known_version, |chunk| chunk.order.data_version);
+        self.local_versions.advance_version(version)
+    }
+
+    /// Whether the oldest chunk is older than [`MAX_COMMIT_DELAY`].
+    pub(crate) fn is_late(&self, environment: &Environment) -> bool {
+        (self.chunks.front()).is_some_and(|chunk| {
+            !environment.is_lease_valid(chunk.order.first_write_time, MAX_COMMIT_DELAY)
+        })
+    }
+
+    /// Whether the commit in flight may take effect twice. Its precondition protects later changes.
+    pub(crate) fn is_commit_idempotent(&self) -> bool {
+        (self.chunks.front()).is_some_and(|chunk| chunk.position.get_offset().is_some())
+    }
+
+    /// Whether the commit in flight omits bytes that this mount's readers may have seen.
+    pub(crate) fn has_replaced_ranges(&self) -> bool {
+        let mut chunks = self.chunks.range(..self.committing_count);
+        chunks.any(|chunk| !chunk.order.replaced_ranges.is_empty())
+    }
+
+    /// Prepares the next commit after a conflict. `reply` lists the changes after the base version, and
+    /// was requested at `request_time`.
+    pub(crate) fn order_writes(
+        &mut self,
+        reply: &DataChanges,
+        request_time: Instant,
+        environment: &Environment,
+    ) {
+        let mut is_conflicting = false;
+        for chunk in self.chunks.range_mut(..self.committing_count) {
+            let (order, offset) = (&mut chunk.order, chunk.position.get_offset());
+            let range = offset.map_or(APPEND_RANGE, |start| start..start + chunk.data.len() as u64);
+            let is_younger_than = |age| environment.is_lease_valid(order.first_write_time, age);
+            for change in &reply.changes {
+                if change.range.end <= range.start
+                    || change.range.start >= range.end
+                    || change.data_version <= order.data_version
+                    || chunk.stores.is_some() && change.kind != DataChangeKind::Truncation
+                    || is_younger_than(change.age)
+                {
+                    continue;
+                }
+                is_conflicting |= !is_younger_than(MAX_COMMIT_DELAY);
+                let is_replacement = match change.kind {
+                    // Both writes were buffered at once. So either order is valid, whatever the clocks say.
+                    DataChangeKind::Write(time) => time > chunk.time,
+                    DataChangeKind::Truncation => offset.is_some(),
+                    DataChangeKind::Other | DataChangeKind::Unknown => false,
+                };
+                if is_replacement
+                    && change.age < reply.leader_age.min(request_time - order.last_write_time)
+                {
+                    order.replaced_ranges.insert(change.range.clone());
+                }
+            }
+            order.data_version = order.data_version.max(reply.attributes.data_version);
+            if !order.replaced_ranges.is_empty() {
+                chunk.time = chunk.time.max(reply.attributes.modification_time);
+            }
+        }
+        if is_conflicting {
+            tracing::error!(inode = %reply.attributes.inode, "dropping late writes to a range that another mount has changed");
+            let max_age = self.chunks[0].order.first_write_time.elapsed();
+            self.fail_writes(FileError::WriteConflict.into());
+            self.dropped_writes
+                .remove_changed_ranges(&reply.changes, max_age);
+        } else if self.begin_merge() {
+            self.progressed.notify_waiters();
+        } else {
+            self.committing_count = 0;
+        }
+    }
+}

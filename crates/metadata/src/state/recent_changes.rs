@@ -1,0 +1,158 @@
+//! The byte ranges of the latest changes of file data.
+//!
+//! Invariant: no command's effect depends on them. Each replica has its own, with its own clock's times,
+//! and none from before its snapshot.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use imbl::{OrdMap, Vector};
+use rangemap::RangeSet;
+use shinglefs_protocol::data_changes::{APPEND_RANGE, DataChange, DataChangeKind, ListDataChanges};
+use shinglefs_protocol::file::{CommitWrites, FileUpdate, MAX_FILE_SIZE_BYTES, Precondition};
+use shinglefs_protocol::{InodeId, SessionId};
+use tokio::time::Instant;
+
+use super::ShardState;
+
+/// The limit on the changes and their ranges together. They take about 5 MiB.
+const MAX_ITEM_COUNT: usize = 64 * 1024;
+
+struct RecentChange {
+    mount_id: u64,
+    kind: DataChangeKind,
+    ranges: Box<[Range<u64>]>,
+    time: Instant,
+}
+
+#[derive(Clone)]
+pub(super) struct RecentChanges {
+    /// The sender of the command that is being applied.
+    pub(super) mount_id: u64,
+    /// By inode and the resulting data version.
+    changes: OrdMap<(InodeId, u64), Arc<RecentChange>>,
+    /// The keys of `changes`, oldest first.
+    keys: Vector<(InodeId, u64)>,
+    item_count: usize,
+    /// No later change is missing.
+    start_time: Instant,
+}
+
+impl Default for RecentChanges {
+    fn default() -> Self {
+        Self {
+            mount_id: 0,
+            changes: OrdMap::new(),
+            keys: Vector::new(),
+            item_count: 0,
+            start_time: Instant::now(),
+        }
+    }
+}
+
+fn collect_ranges(update: &FileUpdate, base_offset: u64) -> RangeSet<u64> {
+    let ranges = update.extents.iter().map(|extent| {
+        let offset = extent.file_offset.saturating_add(base_offset);
+        offset..offset.saturating_add(extent.length_bytes.into())
+    });
+    ranges.filter(|range| !range.is_empty()).collect()
+}
+
+impl ShardState {
+    /// Records the change that has led to the present data version of `inode`.
+    pub(super) fn record_data_change(
+        &mut self,
+        inode: InodeId,
+        kind: DataChangeKind,
+        ranges: impl IntoIterator<Item = Range<u64>>,
+    ) {
+        let Ok(file) = self.get_inode(inode) else {
+            return;
+        };
+        let (key, recent) = ((inode, file.data_version), &mut self.recent_changes);
+        let change = RecentChange {
+            mount_id: recent.mount_id,
+            kind,
+            ranges: ranges.into_iter().collect(),
+            time: Instant::now(),
+        };
+        recent.item_count += 1 + change.ranges.len();
+        recent.changes.insert(key, Arc::new(change));
+        recent.keys.push_back(key);
+        while recent.item_count > MAX_ITEM_COUNT
+            && let Some(oldest_key) = recent.keys.pop_front()
+        {
+            if let Some(oldest) = recent.changes.remove(&oldest_key) {
+                recent.item_count -= 1 + oldest.ranges.len();
+                recent.start_time = recent.start_time.max(oldest.time);
+            }
+        }
+    }
+
+    /// Does the same for an `update` whose offsets are relative to `base_offset`.
+    pub(super) fn record_update(&mut self, update: &FileUpdate, base_offset: u64) {
+        let kind = match update.preconditions[..] {
+            [] | [Precondition::RangesUnchanged(_)] => {
+                DataChangeKind::Write(update.modification_time)
+            }
+            _ => DataChangeKind::Other,
+        };
+        self.record_data_change(update.inode, kind, collect_ranges(update, base_offset));
+    }
+
+    pub fn list_data_changes(&self, request: &ListDataChanges) -> Vec<DataChange> {
+        let (inode, recent) = (request.inode, &self.recent_changes);
+        let data_version = self.get_inode(inode).map_or(0, |file| file.data_version);
+        if data_version <= request.data_version {
+            return Vec::new();
+        }
+        let (mut changes, mut missing_version, now) = (Vec::new(), data_version, Instant::now());
+        let keys = (inode, request.data_version + 1)..=(inode, data_version);
+        for (&(_, data_version), change) in recent.changes.range(keys).rev() {
+            if data_version != missing_version {
+                break;
+            }
+            missing_version -= 1;
+            if change.mount_id != request.mount_id {
+                changes.extend(change.ranges.iter().map(|range| DataChange {
+                    data_version,
+                    range: range.clone(),
+                    kind: change.kind,
+                    age: now - change.time,
+                }));
+            }
+        }
+        changes.extend(
+            (missing_version > request.data_version).then(|| DataChange {
+                data_version: missing_version,
+                range: 0..MAX_FILE_SIZE_BYTES,
+                kind: DataChangeKind::Unknown,
+                age: now - recent.start_time,
+            }),
+        );
+        changes
+    }
+
+    /// Replaces each [`Precondition::RangesUnchanged`] that may not hold by one that fails on every replica.
+    pub fn check_changed_ranges(&self, session: SessionId, request: &mut CommitWrites) {
+        let mount_id = self.get_mount_id(session).unwrap_or_default();
+        for update in &mut request.updates {
+            let [Precondition::RangesUnchanged(data_version)] = update.preconditions[..] else {
+                continue;
+            };
+            let changes = self.list_data_changes(&ListDataChanges {
+                inode: update.inode,
+                data_version,
+                mount_id,
+            });
+            let ranges = match update.is_append {
+                _ if changes.is_empty() => continue,
+                true => RangeSet::from([APPEND_RANGE]),
+                false => collect_ranges(update, 0),
+            };
+            if changes.iter().any(|change| ranges.overlaps(&change.range)) {
+                update.preconditions = vec![Precondition::DataVersion(data_version)];
+            }
+        }
+    }
+}

@@ -1,0 +1,52 @@
+//! The recent changes of a file's data, by which a mount orders its buffered writes among those of others.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::file::{Attributes, Timestamp};
+use crate::{InodeId, define_queries};
+
+/// Stands for the range of an append, which only a truncation overlaps.
+pub const APPEND_RANGE: Range<u64> = u64::MAX - 1..u64::MAX;
+
+/// Lists the changes after `data_version` that other mounts than `mount_id` may have made.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListDataChanges {
+    pub inode: InodeId,
+    pub data_version: u64,
+    pub mount_id: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DataChanges {
+    pub attributes: Attributes,
+    pub changes: Vec<DataChange>,
+    /// An age below this is exact. Any other is a lower bound.
+    pub leader_age: Duration,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DataChange {
+    pub data_version: u64,
+    pub range: Range<u64>,
+    pub kind: DataChangeKind,
+    pub age: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum DataChangeKind {
+    /// It has replaced each byte of its range, and has set this modification time.
+    Write(Timestamp),
+    /// Its range ends at `u64::MAX`.
+    Truncation,
+    /// Mapped pages, which may repeat old bytes, or a hole.
+    Other,
+    /// The shard no longer knows the changes up to this version.
+    Unknown,
+}
+
+define_queries! {
+    428: ListDataChanges => DataChanges, Client, |request| request.inode.shard();
+}

@@ -1,0 +1,33 @@
+# K39: late writes overwrote the checkpoint of a successor
+
+## Found by
+
+A model-run test with network partitions.
+
+## Symptom
+
+A host was cut off, and its rank was restarted elsewhere, where it rewrote, synced and renamed the same temporary file. When the first host returned, its buffered bytes replaced a part of the published checkpoint.
+
+## Cause
+
+Buffered writes committed without a condition, however late and under any session.
+
+## Fix
+
+Each commit names the data version at its writes' issue. Each replica keeps the ranges and times of recent changes, and the leader refuses an update whose range another mount has changed since. The log has only that decision.
+
+The mount then asks for the ages of those changes. A change that precedes the write is overwritten. One that follows it stays: silently within 5 s, and otherwise with `ESTALE` for the writer, which stops a rank that is still alive. Only durations of monotonic clocks are compared.
+
+With that precondition, a commit at explicit offsets can also be repeated when its session has expired with the outcome unknown.
+
+## Failed attempts
+
+Rejected in design: a condition only under a later session misses partitions below 30 s. One on the whole file's version fails ranks that write disjoint slices. One on extents cannot see a truncation, and fails after cleaning.
+
+## Cost
+
+About 5 MiB for each replica of a shard. A write onto another mount's bytes that its mount has not heard of takes one more commit and one read. Appends and other writes of one file no longer share a commit. Disjoint writers get a false `ESTALE` if a commit is over 5 s late and the shard has forgotten the other's change.
+
+## Tests
+
+`late_writes` in the simulator, with partitions of 0, 8 and 40 s, a failover and a restart. The regression scenario of K39.

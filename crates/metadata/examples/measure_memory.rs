@@ -72,6 +72,7 @@ impl Loader {
             expired_leases: Vec::new(),
             transaction: Default::default(),
             participants: Vec::new(),
+            is_placed_below_cap: false,
             has_trash: false,
         })))
     }

@@ -22,7 +22,7 @@ use shinglefs_protocol::file::{CreateInode, CreateLeasedFile, CreatedEntry, Exte
 use shinglefs_protocol::session::{
     CloseSession, Mutation, SESSION_TIMEOUT, SessionRequest, WORKER_MOUNT_ID,
 };
-use shinglefs_protocol::{Error, InodeId, Result, SessionId, ShardId};
+use shinglefs_protocol::{Error, FileError, InodeId, Result, SessionId, ShardId};
 use tokio::task::JoinSet;
 
 pub use change_clock::ChangeClock;
@@ -166,10 +166,25 @@ impl Sessions {
         }
     }
 
-    pub async fn create_file(
+    pub async fn create_file(&self, request: CreateInode) -> Result<(OpenHandle, CreatedEntry)> {
+        loop {
+            let (pending, entry) = self.create_inode(request.clone()).await?;
+            let inode = entry.attributes.inode;
+            if inode.shard() == request.parent.shard() {
+                return Ok((pending.into_open_handle(inode), entry));
+            }
+            match self.open_file(inode).await {
+                // The shard has deleted the file before this open. Nothing has seen it without a name.
+                Err(Error::File(FileError::StaleInode)) if request.name.is_empty() => {}
+                result => return Ok((result?.0, entry)),
+            }
+        }
+    }
+
+    async fn create_inode(
         &self,
         mut request: CreateInode,
-    ) -> Result<(OpenHandle, CreatedEntry)> {
+    ) -> Result<(handles::PendingHandle, CreatedEntry)> {
         let pending = self
             .get_link(request.parent.shard())
             .handles
@@ -177,14 +192,8 @@ impl Sessions {
         request.handle_sequence = Some(pending.sequence());
         let location = (request.parent, request.name.clone());
         let send_request = |holder| self.send_in_any_session(CreateLeasedFile { holder, request });
-        let shard = location.0.shard();
         let entry = self.leases().create_file(location, send_request).await?;
-        let inode = entry.attributes.inode;
-        let handle = match inode.shard() == shard {
-            true => pending.into_open_handle(inode),
-            false => self.open_file(inode).await?.0,
-        };
-        Ok((handle, entry))
+        Ok((pending, entry))
     }
 
     /// Ends every session, which releases its locks and seals the segments that it still leases.

@@ -93,6 +93,11 @@ impl ShardLeader {
         let horizon_ns = self.compute_trash_horizon();
         let (garbage, indeterminate_count, is_in_doubt) = {
             let soft = &mut *self.soft_state.lock();
+            if !orphans.is_empty() {
+                // The request that created an orphan may have been cancelled before it added its handle.
+                let recorded_handles = self.group.read(ShardState::list_recorded_handles);
+                soft.handles.add_recorded_handles(recorded_handles);
+            }
             let garbage = Garbage {
                 trash_horizon_ns: Some(horizon_ns),
                 orphans: soft.handles.choose_orphans(&orphans, MAX_GARBAGE_COUNT),
@@ -135,7 +140,7 @@ impl ShardLeader {
         soft.finished_zone_tasks.drain(..counts[2]);
         let (deferred_count, has_removals) = self.group.read(|state| {
             (
-                soft.handles.retain_chosen(state.orphans()),
+                soft.handles.release_chosen(state.orphans()),
                 has_removals(state),
             )
         });

@@ -60,16 +60,20 @@ impl ShardLeader {
         cap_bytes.min((memory_bytes as f64 / fill_ratio) as u64)
     }
 
-    /// Returns the cap under which `action` is applied. A link to another shard's inode is like its creation.
+    /// Returns the cap under which `action` is applied. A link adds only an entry, so it may use the headroom.
     pub(super) fn get_action_cap_bytes(&self, action: &Action) -> u64 {
+        let cap_bytes = self.get_memory_cap_bytes();
         if let Action::Mutate(_, Change::Namespace(change)) = action
             && let Operation::Link(request) = &change.operation
-            && request.inode.shard() != self.shard
             && self.has_headroom(request.parent)
         {
-            return u64::MAX;
+            return cap_bytes.saturating_add(cap_bytes / HEADROOM_DIVISOR);
         }
-        self.get_memory_cap_bytes()
+        cap_bytes
+    }
+
+    pub(super) fn is_below_cap(&self) -> bool {
+        self.group.read(ShardState::estimate_memory_bytes) < self.get_memory_cap_bytes()
     }
 
     /// In the second half of the headroom, a directory grows only while it is smaller than what remains.
@@ -89,12 +93,12 @@ impl ShardLeader {
         &self,
         request: &CreateInode,
         refusing_shards: &[ShardId],
+        is_below_cap: bool,
     ) -> Option<ShardId> {
         let is_directory = request.kind == FileKind::Directory;
-        let memory_bytes = self.group.read(ShardState::estimate_memory_bytes);
-        let may_leave = match memory_bytes >= self.get_memory_cap_bytes() {
-            true => self.has_headroom(request.parent),
-            false => is_directory && refusing_shards.is_empty(),
+        let may_leave = match is_below_cap {
+            false => self.has_headroom(request.parent),
+            true => is_directory && refusing_shards.is_empty(),
         };
         if !may_leave {
             return None;

@@ -87,19 +87,33 @@ impl ShardLeader {
         id: RequestId,
         mut operation: Operation,
     ) -> Result<RequestResult> {
+        let mut is_placed_below_cap = false;
         if let Operation::Create(request) = &mut operation {
+            is_placed_below_cap = self.is_below_cap();
             let shard_count = || self.cluster.get_map().shards.len();
             request.inode_shard = (request.inode_shard)
                 .filter(|shard| usize::from(shard.0) < shard_count())
-                .or_else(|| self.choose_inode_shard(request, &[]));
+                .or_else(|| self.choose_inode_shard(request, &[], is_placed_below_cap));
         }
         let mut refusing_shards = Vec::new();
+        let mut transient_error = None;
         let mut retry_delay = MIN_RETRY_DELAY;
         // Held during the backoff too, so that other requests for the name do not overtake this one.
         let mut name_guard = None;
         loop {
             let start_time = Instant::now();
-            match self.try_operation(id, &operation, &mut name_guard).await {
+            let change = Box::new(NamespaceChange {
+                operation: operation.clone(),
+                creation_time: self.environment.get_wall_time().into(),
+                hash_seed: self.environment.generate_u64(),
+                observed_entries: None,
+                expired_leases: Vec::new(),
+                transaction: TransactionId::default(),
+                participants: Vec::new(),
+                has_trash: true,
+                is_placed_below_cap,
+            });
+            match self.try_operation(id, change, &mut name_guard).await {
                 Ok(Some(result)) => return Ok(result),
                 Ok(None) => {
                     let mut delay = retry_delay;
@@ -108,18 +122,33 @@ impl ShardLeader {
                     }
                     tokio::time::sleep(self.environment.add_jitter(delay)).await;
                     retry_delay = MAX_RETRY_DELAY.min(retry_delay * 2);
+                    if !is_placed_below_cap || self.is_below_cap() {
+                        continue;
+                    }
                 }
                 Err(error) => {
                     // An inode whose shard is full or unreachable is created on another one.
-                    if let Operation::Create(request) = &mut operation
+                    if let Operation::Create(request) = &operation
                         && let Some(shard) = request.inode_shard
                         && error != FileError::QuotaExceeded.into()
                     {
                         refusing_shards.push(shard);
-                        request.inode_shard = self.choose_inode_shard(request, &refusing_shards);
-                        continue;
+                        transient_error = transient_error.or(error.is_transient().then_some(error));
+                    } else {
+                        return self.clone().record_failure(id, error).await;
                     }
-                    return self.clone().record_failure(id, error).await;
+                }
+            }
+            if let Operation::Create(request) = &mut operation {
+                is_placed_below_cap = self.is_below_cap();
+                request.inode_shard =
+                    self.choose_inode_shard(request, &refusing_shards, is_placed_below_cap);
+                // `NoSpace` would be wrong, because the unreachable shard may have space.
+                if request.inode_shard.is_none()
+                    && !is_placed_below_cap
+                    && let Some(error) = transient_error
+                {
+                    return Err(error);
                 }
             }
         }
@@ -129,19 +158,9 @@ impl ShardLeader {
     async fn try_operation<'a>(
         self: &'a Arc<Self>,
         id: RequestId,
-        operation: &Operation,
+        mut change: Box<NamespaceChange>,
         name_guard: &mut Option<KeyedGuard<'a, (InodeId, Bytes)>>,
     ) -> Result<Option<RequestResult>> {
-        let mut change = Box::new(NamespaceChange {
-            operation: operation.clone(),
-            creation_time: self.environment.get_wall_time().into(),
-            hash_seed: self.environment.generate_u64(),
-            observed_entries: None,
-            expired_leases: Vec::new(),
-            transaction: TransactionId::default(),
-            participants: Vec::new(),
-            has_trash: true,
-        });
         let (plan, mount_id) = loop {
             let planned = self.wait_until(&self.intent_finished, |state| {
                 plan_request(state, id, &change)
@@ -162,7 +181,8 @@ impl ShardLeader {
                     return self.try_change(id, Change::Namespace(change)).await;
                 }
                 _ if name_guard.is_none() => {
-                    *name_guard = Some(self.name_mutex.lock(get_entry_key(operation)).await);
+                    *name_guard =
+                        Some(self.name_mutex.lock(get_entry_key(&change.operation)).await);
                 }
                 _ if change.observed_entries.is_none()
                     && self.observe_entries(&mut change).await? => {}
@@ -187,7 +207,7 @@ impl ShardLeader {
             }
             // The intents, which include the topology lock, still hold the loop in place.
             Err(error @ Error::File(FileError::InvalidArgument))
-                if matches!(operation, Operation::Rename(_)) =>
+                if matches!(change.operation, Operation::Rename(_)) =>
             {
                 self.fail_if_plan_is_current(&change, &Ok(plan), error)
                     .await

@@ -1,7 +1,8 @@
 //! The liveness of sessions, their open handles, and the choice of orphans to delete.
 //!
 //! Invariant: an orphan is deleted only if no session can have it open. Choosing an orphan and
-//! registering a handle exclude each other, and a chosen orphan can no longer be opened.
+//! registering a handle exclude each other, and a chosen inode cannot be opened. A choice holds for
+//! one command only, because an orphan that survives it may be linked, opened and unlinked again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -14,6 +15,8 @@ use tokio::time::Instant;
 
 /// How long an orphan can be opened by a kernel that looked its name up before the unlink.
 const ORPHAN_GRACE_PERIOD: Duration = Duration::from_millis(500);
+/// How long a file that was created for another shard's directory awaits its creator's first open.
+const FIRST_OPEN_TIMEOUT: Duration = SESSION_TIMEOUT;
 /// A running mount sends a keep-alive every 3 s, so a session that is idle for longer is likely to expire.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
 
@@ -24,6 +27,8 @@ struct SessionHandles {
     /// Whether the session may have handles that only a previous leader knew.
     is_unasserted: bool,
     keep_alive_sequence: u64,
+    /// The handle sequence up to which that keep-alive is complete.
+    handle_sequence: u64,
     /// The open inodes of that keep-alive.
     listed_inodes: FxHashSet<InodeId>,
     /// The latest handle sequence of each inode whose open that keep-alive does not cover.
@@ -46,9 +51,11 @@ pub struct HandleTable {
     sessions: BTreeMap<SessionId, SessionHandles>,
     /// How often each inode is in a session's `listed_inodes` or `handles`.
     holder_counts: FxHashMap<InodeId, u32>,
-    /// When each orphan that is not chosen yet was first seen.
+    /// When each orphan was first seen.
     orphan_times: FxHashMap<InodeId, Instant>,
     chosen_orphans: BTreeSet<InodeId>,
+    /// The inodes that [`Self::expect_first_open`] protects.
+    first_open_deadlines: FxHashMap<InodeId, Instant>,
     /// Inodes from this one on were created in this term, so all of their handles are known.
     first_new_inode: InodeId,
 }
@@ -76,10 +83,23 @@ impl HandleTable {
         for session in sessions {
             table.sessions.entry(session).or_default().is_unasserted = true;
         }
-        for (session, (sequence, inode)) in recorded_handles {
-            table.add_handle(session, sequence, inode);
-        }
+        table.add_recorded_handles(recorded_handles);
         table
+    }
+
+    /// Adds those handles of recorded creations that no keep-alive covers yet.
+    pub fn add_recorded_handles(&mut self, handles: Vec<(SessionId, (u64, InodeId))>) {
+        for (session, (sequence, inode)) in handles {
+            if sequence > self.sessions.entry(session).or_default().handle_sequence {
+                self.add_handle(session, sequence, inode);
+            }
+        }
+    }
+
+    /// Keeps `inode` until its creator registers its handle, which takes a request of its own.
+    pub fn expect_first_open(&mut self, inode: InodeId) {
+        let deadline = Instant::now() + FIRST_OPEN_TIMEOUT;
+        self.first_open_deadlines.insert(inode, deadline);
     }
 
     pub fn list_handles(&self) -> impl Iterator<Item = (InodeId, SessionId)> {
@@ -99,6 +119,7 @@ impl HandleTable {
     }
 
     pub fn add_handle(&mut self, session: SessionId, sequence: u64, inode: InodeId) {
+        self.first_open_deadlines.remove(&inode);
         let handles = &mut self.sessions.entry(session).or_default().handles;
         let latest_sequence = handles.entry(inode).or_insert_with(|| {
             *self.holder_counts.entry(inode).or_default() += 1;
@@ -140,6 +161,7 @@ impl HandleTable {
             *self.holder_counts.entry(*inode).or_default() += 1;
         }
         session.keep_alive_sequence = request.sequence;
+        session.handle_sequence = request.handle_sequence;
         session.is_unasserted &= request.asserted_term != term;
         session.handles.retain(|inode, sequence| {
             let is_newer = *sequence > request.handle_sequence;
@@ -188,15 +210,18 @@ impl HandleTable {
         })
     }
 
-    /// Forgets the deleted inodes, which the trash may restore. Returns the number of the others.
-    pub fn retain_chosen(&mut self, orphans: &OrdSet<InodeId>) -> usize {
-        self.chosen_orphans.retain(|inode| orphans.contains(inode));
-        self.chosen_orphans.len()
+    /// Ends the choice once its command is applied. Returns how many of its inodes are still `orphans`.
+    pub fn release_chosen(&mut self, orphans: &OrdSet<InodeId>) -> usize {
+        let chosen = std::mem::take(&mut self.chosen_orphans).into_iter();
+        chosen.filter(|inode| orphans.contains(inode)).count()
     }
 
     /// Returns up to `max_count` of `orphans` to delete, and refuses new handles on them.
     pub fn choose_orphans(&mut self, orphans: &OrdSet<InodeId>, max_count: usize) -> Vec<InodeId> {
-        self.retain_chosen(orphans);
+        let now = Instant::now();
+        self.chosen_orphans.clear();
+        self.first_open_deadlines
+            .retain(|_, deadline| *deadline > now);
         // A file that was created without a name leaves `orphans` when it is linked.
         self.orphan_times.retain(|inode, _| orphans.contains(inode));
         if orphans.is_empty() {
@@ -207,16 +232,14 @@ impl HandleTable {
         } else {
             InodeId::default()
         };
-        let now = Instant::now();
         for inode in orphans.range(first_inode..) {
             if self.chosen_orphans.len() >= max_count {
                 break;
             }
-            if !self.is_deleting(*inode)
-                && now - *self.orphan_times.entry(*inode).or_insert(now) >= ORPHAN_GRACE_PERIOD
+            if now - *self.orphan_times.entry(*inode).or_insert(now) >= ORPHAN_GRACE_PERIOD
                 && !self.holder_counts.contains_key(inode)
+                && !self.first_open_deadlines.contains_key(inode)
             {
-                self.orphan_times.remove(inode);
                 self.chosen_orphans.insert(*inode);
             }
         }
@@ -319,6 +342,17 @@ mod tests {
             };
             table.renew_session(&request, TERM).unwrap();
             assert_eq!(is_deleted_after_grace_period(&mut table).await, is_applied);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn recorded_handle_holds_until_a_keep_alive_covers_it() {
+        let mut table = HandleTable::default();
+        for (sequence, is_deleted) in [(4, false), (5, true)] {
+            let request = create_keep_alive((sequence, sequence), &[], TERM);
+            table.renew_session(&request, TERM).unwrap();
+            table.add_recorded_handles(vec![(SESSION, (5, INODE))]);
+            assert_eq!(is_deleted_after_grace_period(&mut table).await, is_deleted);
         }
     }
 

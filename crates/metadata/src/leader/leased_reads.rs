@@ -80,6 +80,7 @@ impl ShardLeader {
                 && file.kind == FileKind::Regular
                 && file.size_bytes <= MAX_OPENED_FILE_BYTES
                 && file.is_leased_with_entry()
+                && !soft.handles.is_deleting(file.inode)
                 && state.get_mount_id(session).is_ok()
             {
                 soft.handles.add_handle(session, sequence, file.inode);

@@ -56,13 +56,17 @@ impl ShardLeader {
         request: FinishTransaction,
     ) -> Result<()> {
         // An abort needs no log entry here: an intent that appears later asks for its decision.
-        let has_intent = self
-            .group
-            .read(|state| state.find_vote(request.transaction).is_some());
+        let (has_intent, new_file) = self.group.read(|state| {
+            let has_intent = state.find_vote(request.transaction).is_some();
+            (has_intent, state.find_prepared_file(request.transaction))
+        });
         if !has_intent && request.committed_sequence.is_none() {
             return Ok(());
         }
         let transaction = request.transaction;
+        if let Some(inode) = new_file {
+            self.soft_state.lock().handles.expect_first_open(inode);
+        }
         self.commit_action(Action::Finish(request)).await?;
         tracing::trace!(?transaction, "intent finished");
         Ok(())

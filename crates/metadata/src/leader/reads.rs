@@ -16,7 +16,7 @@ use shinglefs_protocol::maintenance::{
     FindName, ListColumns, ListInodes, ListLiveExtents, ListSegments, ListedColumn, LiveExtent,
 };
 use shinglefs_protocol::segment::{GetSegment, Segment};
-use shinglefs_protocol::{FileError, Result};
+use shinglefs_protocol::{Error, FileError, Result};
 
 use super::ShardLeader;
 use crate::state::{ReadScope, ShardState};
@@ -89,10 +89,14 @@ impl ShardLeader {
         self.synchronize_scope(ReadScope::Inode(inode)).await?;
         self.read_settled(|soft, state| {
             state.get_mount_id(session)?;
-            if soft.handles.is_deleting(inode) && state.orphans().contains(&inode) {
-                return Err(FileError::StaleInode.into());
+            let link_count = state.get_attributes(inode)?.link_count;
+            if soft.handles.is_deleting(inode) {
+                if link_count == 0 {
+                    return Err(FileError::StaleInode.into());
+                }
+                let reason = format!("{inode} was linked during its garbage collection");
+                return Err(Error::Unavailable { reason });
             }
-            state.get_attributes(inode)?;
             soft.handles.add_handle(session, handle_sequence, inode);
             Ok(())
         })?;

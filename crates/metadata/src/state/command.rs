@@ -145,6 +145,9 @@ pub struct NamespaceChange {
     /// Whether a removed entry goes to the trash. Unset in the commands of 8881a29.
     #[serde(default)]
     pub has_trash: bool,
+    /// Whether the leader chose the shard of a new inode while this one was below its memory cap.
+    #[serde(default)]
+    pub is_placed_below_cap: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

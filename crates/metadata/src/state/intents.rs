@@ -333,6 +333,14 @@ impl ShardState {
         Some(self.intents.get(&transaction)?.vote.clone())
     }
 
+    /// Returns the regular file that the intent of `transaction` creates.
+    pub fn find_prepared_file(&self, transaction: TransactionId) -> Option<InodeId> {
+        let intent = self.intents.get(&transaction)?;
+        let is_new_file =
+            |step: &&Step| matches!(step, Step::CreateInode(new) if new.kind == FileKind::Regular);
+        Some(intent.get_index_key(intent.steps.iter().find(is_new_file)?))
+    }
+
     pub(super) fn prepare_intent(
         &mut self,
         context: Context,

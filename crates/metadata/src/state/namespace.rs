@@ -336,6 +336,9 @@ impl ShardState {
             }
             Operation::Remove(_) | Operation::Rename(_) => false,
         };
+        if is_full && change.is_placed_below_cap {
+            return Err(Refusal::Outdated);
+        }
         check_condition(!is_full, FileError::NoSpace)?;
         let prepared = change
             .participants

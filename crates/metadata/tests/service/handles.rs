@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
+use shinglefs_metadata::transaction::{FinishTransaction, PrepareTransaction, Step, TransactionId};
 use shinglefs_protocol::file::{FileLock, FindLockConflict, LockMode, LockWait, SetLock};
 use shinglefs_protocol::session::SESSION_TIMEOUT;
 use shinglefs_protocol::{FileError, InodeId, ShardId};
 use shinglefs_session::Sessions;
 use tokio::time::sleep;
 
-use crate::fixture::{TestCluster, build_create, wait_until};
+use crate::fixture::{Mount, TestCluster, build_create, wait_until};
 
 const ROOT: InodeId = InodeId::ROOT;
 
@@ -43,6 +44,69 @@ async fn unlinked_files_live_across_a_failover_until_their_handles_close() {
         drop(handle);
         wait_until(async || mount.get_attributes(inode).await == Err(FileError::StaleInode.into()))
             .await;
+    }
+}
+
+/// Prepares `step` in a transaction that no coordinator decides, and returns its commit.
+async fn prepare_step(mount: &Mount, step: Step) -> FinishTransaction {
+    let shard = step.shard();
+    let transaction = TransactionId {
+        term: u64::MAX,
+        ..TransactionId::default()
+    };
+    let request = PrepareTransaction {
+        shard,
+        transaction,
+        mount_id: 0,
+        steps: vec![step],
+    };
+    let vote = mount.cluster.call_shard(&request).await.unwrap().unwrap();
+    FinishTransaction {
+        shard,
+        transaction,
+        committed_sequence: Some(vote.intent_sequence),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn file_that_is_opened_between_a_late_link_and_an_unlink_survives() {
+    let cluster = TestCluster::start(1).await;
+    let mount = cluster.create_mount("mount").await;
+    let creation = mount.sessions.create_file(build_create(ROOT, "", None));
+    let (handle, created) = creation.await.unwrap();
+    let (inode, parent) = (created.attributes.inode, ROOT);
+    let link = prepare_step(&mount, Step::AddLink(inode)).await;
+    drop(handle);
+    sleep(Duration::from_secs(10)).await;
+    mount.cluster.call_shard(&link).await.unwrap();
+    let _handle = mount.sessions.open_file(inode).await.unwrap();
+    let unlink = prepare_step(&mount, Step::DropLink { inode, parent }).await;
+    mount.cluster.call_shard(&unlink).await.unwrap();
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(mount.get_attributes(inode).await.unwrap().link_count, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn unnamed_file_on_another_shard_is_created_by_a_delayed_mount() {
+    for delay in [Duration::from_secs(2), SESSION_TIMEOUT * 2] {
+        let cluster = TestCluster::start(1).await;
+        let mount = cluster.create_mount("mount").await;
+        let mut request = build_create(ROOT, "", None);
+        request.inode_shard = Some(ShardId(1));
+        let mut creation = std::pin::pin!(mount.sessions.create_file(request));
+        while cluster.count_inodes().await == 1 {
+            assert!(futures::poll!(&mut creation).is_pending());
+            sleep(Duration::from_millis(50)).await;
+        }
+        sleep(delay).await;
+        let is_kept = cluster.count_inodes().await == 2;
+        assert_eq!(is_kept, delay < SESSION_TIMEOUT);
+        let (_handle, created) = creation.await.unwrap();
+        sleep(SESSION_TIMEOUT * 2).await;
+        mount
+            .get_attributes(created.attributes.inode)
+            .await
+            .unwrap();
     }
 }
 

@@ -97,3 +97,25 @@ fn directory_that_fills_its_shard_fails_no_create_in_others() {
     let report = cluster.run_on_admin(async |auditor| auditor.check_filesystem().await);
     assert!(report.errors.is_empty(), "{:?}", report.errors);
 }
+
+#[test]
+fn concurrent_creations_and_links_succeed_while_a_shard_reaches_its_cap() {
+    let mut cluster = start_cluster(|options| options.metadata.shard_memory_cap_bytes = 256 << 10);
+    cluster.run_on_client(0, async |client| {
+        let mut inodes = Vec::new();
+        while (inodes.last()).is_none_or(|inode: &InodeId| inode.shard() == ShardId::ROOT) {
+            let creations = (inodes.len()..inodes.len() + 50).map(|index| {
+                let new_inode = describe_inode(&create_path(InodeId::ROOT, index));
+                client.create_node(new_inode, FileKind::Regular, 0)
+            });
+            let files = futures::future::try_join_all(creations).await.unwrap();
+            inodes.extend(files.iter().map(|file| file.inode));
+        }
+        let request = CreateLink {
+            inode: inodes[0],
+            parent: InodeId::ROOT,
+            name: "link".into(),
+        };
+        client.create_link(request).await.unwrap();
+    });
+}

@@ -152,6 +152,7 @@ impl TestShard {
             transaction: TransactionId::default(),
             participants: Vec::new(),
             has_trash: true,
+            is_placed_below_cap: false,
         })
     }
 

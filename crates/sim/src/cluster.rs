@@ -1,7 +1,7 @@
 //! A cluster of production nodes and clients in one thread, with the controls to break it.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::{Duration, UNIX_EPOCH};
 
 use futures::FutureExt;
@@ -12,6 +12,7 @@ use shinglefs_environment::Environment;
 use shinglefs_node::{Node, NodeDrive, NodeOptions};
 use shinglefs_protocol::cluster::ClusterParameters;
 use shinglefs_protocol::{Address, ClusterId, NodeId, Role};
+use shinglefs_replication::ReplicaHost;
 use shinglefs_rpc::{MemoryNetwork, RpcClient};
 use shinglefs_zone::{DeviceGeometry, Emulator, TimingModel};
 use tokio::task::JoinHandle;
@@ -97,6 +98,7 @@ pub struct Host {
     pub wall_clock_offset_ms: Arc<AtomicI64>,
     role: Role,
     client: Option<Client>,
+    pub(crate) replica_host: Arc<Mutex<Weak<ReplicaHost>>>,
 }
 
 /// Hosts are named by index: first the nodes, then the clients, then the administrator.
@@ -180,6 +182,7 @@ impl Cluster {
             drives: Vec::new(),
             process: None,
             client: None,
+            replica_host: Arc::default(),
         });
     }
 
@@ -321,6 +324,7 @@ impl Cluster {
             .enumerate()
             .map(attach_drive)
             .collect();
+        let replica_host = self.hosts[index].replica_host.clone();
         self.spawn_task(index, async move {
             match Node::start(
                 options,
@@ -332,7 +336,10 @@ impl Cluster {
             )
             .await
             {
-                Ok(_node) => std::future::pending().await,
+                Ok(node) => {
+                    *replica_host.lock() = Arc::downgrade(node.replica_host());
+                    std::future::pending().await
+                }
                 Err(error) => tracing::warn!(%error, "the node cannot start"),
             }
             process.halt_after(0);

@@ -11,6 +11,7 @@ mod injector;
 mod liveness;
 mod platform;
 mod profile;
+mod replica_digests;
 mod run;
 pub mod stored;
 mod workload;

@@ -94,6 +94,7 @@ pub fn run_seed(seed: u64, log_level: Option<Level>) -> Outcome {
         .expect("the final verification");
     let report = cluster.run_on_admin(Auditor::check_filesystem);
     assert!(report.is_clean(), "fsck: {report:?}");
+    cluster.compare_replicas();
     let task = cluster.spawn_task(host_index, async move {
         remove_tree(&client, InodeId::ROOT)
             .await

@@ -11,7 +11,7 @@ use shinglefs_protocol::{Error, FileError, InodeId};
 
 use super::entries::{Entry, is_directory};
 use super::inode::{ANONYMOUS_BIT, WRITTEN_UNLINKED_BIT};
-use super::{Context, Refusal, ShardState, check_condition};
+use super::{Context, Refusal, RulesVersion, ShardState, check_condition};
 use crate::transaction::{
     FinishTransaction, LeaseKey, PrepareTransaction, Step, TransactionId, Vote,
 };
@@ -362,8 +362,11 @@ impl ShardState {
             intent_sequence: self.counters.last_sequence + 1,
             linked_attributes: None,
             is_young_directory_removed: false,
-            trees: self.list_step_trees(&request.steps).collect(),
+            trees: Vec::new(),
         };
+        if self.rules_version >= RulesVersion::V2 {
+            vote.trees.extend(self.list_step_trees(&request.steps));
+        }
         for step in &request.steps {
             match step {
                 Step::CreateInode(_) => {

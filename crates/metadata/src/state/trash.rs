@@ -10,7 +10,7 @@ use shinglefs_protocol::trash::{ListTrash, TrashEntry};
 use shinglefs_protocol::{FileError, InodeId, SegmentId};
 
 use super::inode::{ANONYMOUS_BIT, WRITTEN_UNLINKED_BIT};
-use super::{ShardState, TrashTables};
+use super::{RulesVersion, ShardState, TrashTables};
 
 /// One command moves all extents of a file, so a file with more bypasses the trash.
 const MAX_TRASHED_EXTENT_COUNT: u32 = 32_768;
@@ -35,7 +35,7 @@ impl ShardState {
         });
         if !is_trashed {
             if let Some((record, _)) = self.delete_orphan(inode) {
-                if record.mode & ANONYMOUS_BIT == 0 {
+                if record.mode & ANONYMOUS_BIT == 0 && self.rules_version >= RulesVersion::V2 {
                     self.trash.raise_horizon(record.change_time_ns as u64);
                 }
                 self.forget_tree(inode);

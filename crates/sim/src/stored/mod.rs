@@ -35,6 +35,19 @@ pub fn create_options() -> ClusterOptions {
     }
 }
 
+/// One shard that about 150 files fill. Its log stays below the snapshot threshold.
+pub fn create_full_shard_options() -> ClusterOptions {
+    let mut options = ClusterOptions {
+        node_count: 5,
+        client_count: 16,
+        shard_count: 1,
+        adjust_node_options: |options| options.metadata.shard_memory_cap_bytes = 64 << 10,
+        ..ClusterOptions::default()
+    };
+    options.metadata_geometry.zone_size_bytes = 1 << 20;
+    options
+}
+
 fn get_drive_path(directory: &Path, node_index: usize, drive_index: usize) -> PathBuf {
     directory.join(format!("node-{node_index}-drive-{drive_index}"))
 }
@@ -99,10 +112,10 @@ pub fn store_cluster(cluster: &mut Cluster, archive: &Path) {
 }
 
 /// Starts a cluster on the drives in `archive`.
-pub fn load_cluster(seed: u64, archive: &Path) -> Cluster {
+pub fn load_cluster(seed: u64, options: ClusterOptions, archive: &Path) -> Cluster {
     let directory = tempfile::tempdir().expect("a temporary directory");
     run_tar(&["--extract", "--no-same-owner"], archive, directory.path());
-    Cluster::start_on_drives(seed, create_options(), |node_index, drive_index, drive| {
+    Cluster::start_on_drives(seed, options, |node_index, drive_index, drive| {
         let path = get_drive_path(directory.path(), node_index, drive_index);
         copy_zones(&open_drive_file(&path), drive);
     })

@@ -1,14 +1,18 @@
-//! The current code reads a cluster that format 1 wrote. Never regenerate that cluster.
+//! The current code reads the clusters that earlier releases wrote. Never regenerate them.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
+use shinglefs_node::NodeOptions;
 use shinglefs_protocol::InodeId;
 use shinglefs_protocol::quota::Amount;
 use shinglefs_protocol::session::SESSION_TIMEOUT;
 use shinglefs_sim::audit::Auditor;
-use shinglefs_sim::stored::{ARCHIVE_NAME, MANIFEST_NAME, create_manifest, load_cluster};
-use shinglefs_sim::{Cluster, remove_tree};
+use shinglefs_sim::stored::{
+    ARCHIVE_NAME, MANIFEST_NAME, create_full_shard_options, create_manifest, create_options,
+    load_cluster,
+};
+use shinglefs_sim::{Cluster, ClusterOptions, remove_tree};
 use shinglefs_zone::Fault;
 
 use crate::fixture::{verify_files, write_files};
@@ -29,7 +33,7 @@ fn verify_manifest(cluster: &mut Cluster) {
 
 #[test]
 fn stored_cluster_matches_its_manifest_and_accepts_writes() {
-    let mut cluster = load_cluster(1, &get_stored_path(ARCHIVE_NAME));
+    let mut cluster = load_cluster(1, create_options(), &get_stored_path(ARCHIVE_NAME));
     verify_manifest(&mut cluster);
     // The interrupted rename was finished, and no replica was dropped and replaced.
     assert!(cluster.observer.get_event_count("intent finished") > 0);
@@ -54,7 +58,7 @@ fn stored_cluster_matches_its_manifest_and_accepts_writes() {
 #[test]
 fn stored_parity_replaces_any_two_adjacent_drives() {
     for first_node in (0..10).step_by(2) {
-        let mut cluster = load_cluster(2, &get_stored_path(ARCHIVE_NAME));
+        let mut cluster = load_cluster(2, create_options(), &get_stored_path(ARCHIVE_NAME));
         for host in &cluster.hosts[first_node..first_node + 2] {
             host.drives[1].inject_fault(Fault::DeadDrive);
         }
@@ -64,7 +68,7 @@ fn stored_parity_replaces_any_two_adjacent_drives() {
 
 #[test]
 fn quota_counts_the_stored_files_exactly() {
-    let mut cluster = load_cluster(3, &get_stored_path(ARCHIVE_NAME));
+    let mut cluster = load_cluster(3, create_options(), &get_stored_path(ARCHIVE_NAME));
     let manifest = std::fs::read_to_string(get_stored_path(MANIFEST_NAME)).unwrap();
     let sizes = BTreeMap::from_iter(manifest.lines().filter_map(|line| {
         let find_field = |name| line.split(' ').find_map(|field| field.strip_prefix(name));
@@ -88,7 +92,7 @@ fn quota_counts_the_stored_files_exactly() {
 
 #[test]
 fn trash_restores_all_stored_files() {
-    let mut cluster = load_cluster(4, &get_stored_path(ARCHIVE_NAME));
+    let mut cluster = load_cluster(4, create_options(), &get_stored_path(ARCHIVE_NAME));
     cluster.run_on_client(0, async |client| {
         remove_tree(&client, InodeId::ROOT).await.unwrap()
     });
@@ -103,4 +107,48 @@ fn trash_restores_all_stored_files() {
         cluster.run_on_admin(Auditor::check_filesystem).errors,
         [""; 0]
     );
+}
+
+/// The cluster in `directory` lost power with a log that crosses the memory cap 100 times.
+fn verify_full_shard(directory: &str) {
+    let directory = get_stored_path(directory);
+    let expected = std::fs::read_to_string(directory.join(MANIFEST_NAME)).unwrap();
+    let adjustments: [fn(&mut NodeOptions); 2] = [
+        |_| {},
+        // Each replica then writes snapshots during its replay.
+        |options| options.replication.snapshot_log_bytes = 8 << 10,
+    ];
+    for adjust_node_options in adjustments {
+        let options = ClusterOptions {
+            adjust_node_options,
+            ..create_full_shard_options()
+        };
+        let mut cluster = load_cluster(1, options, &directory.join(ARCHIVE_NAME));
+        for _ in 0..2 {
+            let actual = cluster.run_on_client(0, create_manifest).unwrap();
+            assert_eq!(actual, Vec::from_iter(expected.lines()));
+            let report = cluster.run_on_admin(Auditor::check_filesystem);
+            assert_eq!(report.errors, [""; 0]);
+            cluster.compare_replicas();
+            for node in 0..cluster.options.node_count {
+                cluster.cut_power(node);
+                cluster.start_node(node);
+            }
+        }
+    }
+}
+
+#[test]
+fn full_shard_of_8881a29_keeps_its_files() {
+    verify_full_shard("full-8881a29");
+}
+
+#[test]
+fn full_shard_of_2004859_keeps_its_files() {
+    verify_full_shard("full-2004859");
+}
+
+#[test]
+fn full_shard_of_8881a29_that_2004859_continued_keeps_the_files_of_the_latter() {
+    verify_full_shard("full-8881a29-2004859");
 }

@@ -6,6 +6,7 @@ mod limits;
 mod longevity;
 mod namespace_model;
 mod quotas;
+mod stored_logs;
 mod transactions;
 
 use std::collections::BTreeMap;

@@ -1,0 +1,41 @@
+# K27: a log had other results after the upgrade
+
+## Found by
+
+Model-run tests of the upgrade, and a model's review of the code.
+
+## Symptom
+
+After the upgrade from 8881a29 to 2004859, up to 1,075 of 3,637 fsynced files of a once-full shard had another file's bytes. `fsck` was clean.
+
+## Cause
+
+`apply` refuses a creation by the memory estimate, which counted the encoded length of recorded responses. 2004859 made the response of a creation one byte longer.
+Its replay refused creations that had been acknowledged just below the cap, so later files got other inode ids, and logged writes went to other files.
+
+## Fix
+
+Each command has a rules version, which is inferred for the two releases (docs/format.md). The current estimate uses only constants: no encoded length and no `size_of`.
+
+A log of 8881a29 that 2004859 has continued must keep the results of 2004859. A replica cannot look ahead, since it may lag or have an uncommitted tail. So it keeps the
+state before the old commands, and applies them again if a command of 2004859 follows.
+
+The other inputs of `apply` were checked by reading the whole difference between the releases, and by the stored logs. Two more effects differed, both without harm:
+the quota mark of a file that is written without a link, and the trash's horizon. Both now depend on the version. The cluster map's commands did not differ.
+
+Replicas that 2004859 had already made differ, because it replayed from different snapshots, each keep their own state. Nothing detects that on a running cluster.
+
+## Failed attempts
+
+Logging the leader's decision was rejected on paper: the leader does not know the effect of its thousands of proposals in flight, so it would overshoot a small shard's headroom.
+
+## Cost
+
+Until the first new command, a replica holds the old log twice. The first start of a continued log applies its older part twice, the second time in one step.
+
+## Tests
+
+- `stored_logs`. The logs are the first 800 commands of each shard in simulator seeds and scenarios of each release, and all those of `store_full_shard`.
+  A build of the release printed each entry that it applied, and ran the test's `apply_and_hash` on them.
+- `stored_cluster::full_shard_*` start clusters of both releases, with and without snapshots during the replay, and cut the power.
+- Those and every simulator seed compare the digests of all replicas.

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """An open, unlinked file is deleted if it was published with O_TMPFILE and a link on another shard.
 
 A producer writes an unnamed file, syncs it, links it into a queue directory and closes it. A

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Creations that are in flight when a shard reaches `shard_memory` fail with ENOSPC, although other
 shards are empty.
 

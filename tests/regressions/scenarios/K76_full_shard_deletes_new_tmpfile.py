@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """On a full shard, open(O_TMPFILE) fails with ENOENT if the mount is paused for 0.8 s.
 
 With --control, the mount is paused but the shard is not filled.

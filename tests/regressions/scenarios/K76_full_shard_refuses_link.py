@@ -1,4 +1,3 @@
-# Expected: failure
 """A shard that has just reached shard_memory refuses hard links to its files, although it accepts
 new files.
 

@@ -20,11 +20,12 @@ use shinglefs_protocol::drive::{
     ResetZone,
 };
 use shinglefs_protocol::{
-    AllocationId, BLOCK_PAYLOAD_BYTES, Error, LeaseEpoch, Result, SegmentId, ShardId, codec,
+    AllocationId, BLOCK_PAYLOAD_BYTES, Error, LeaseEpoch, Result, SegmentId, ShardId, ZoneId, codec,
 };
-use shinglefs_storage::{DriveService, StorageService, ZoneState};
+use shinglefs_storage::{DriveService, StorageService, ZoneHeader, ZoneState, ZoneSummary};
 
 use crate::archive::{ArchiveHeader, ByteStream};
+use crate::messages::DriveScan;
 
 /// Blocks in one read or append: 1 MiB.
 const TRANSFER_BLOCK_COUNT: usize = 256;
@@ -152,12 +153,30 @@ impl StoredCopy {
     }
 }
 
-/// A transient error, such as a full queue, does not show that a zone is unreadable.
+/// A full queue, or a drive that fails during a scan and may return, does not show that a zone is unreadable.
 fn ignore_permanent_error<T>(result: Result<T>) -> Result<Option<T>> {
     match result {
-        Err(error) if error.is_transient() => Err(error),
+        Err(error) if error.is_transient() || matches!(error, Error::DriveFailed { .. }) => {
+            Err(error)
+        }
         result => Ok(result.ok()),
     }
+}
+
+/// Returns the readable headers of `zones`. Each costs a seek, once after a restart.
+pub(crate) async fn load_headers(
+    drive: &DriveService,
+    zones: Vec<ZoneSummary>,
+) -> Result<Vec<(ZoneId, ZoneHeader)>> {
+    let mut headers = Vec::new();
+    for ZoneSummary { zone, state, .. } in zones {
+        if state != ZoneState::Empty {
+            let header = ignore_permanent_error(drive.load_header(zone).await)?;
+            headers.extend(header.flatten().map(|header| (zone, header)));
+        }
+        tokio::task::coop::consume_budget().await;
+    }
+    Ok(headers)
 }
 
 pub(crate) struct CopyStore {
@@ -166,52 +185,59 @@ pub(crate) struct CopyStore {
 }
 
 impl CopyStore {
-    /// Returns all copies, and the highest term in any zone's allocation id. Omits what is unreadable.
-    pub async fn scan_drives(&self) -> Result<(Vec<StoredCopy>, u64)> {
-        let scans = self
-            .storage
-            .list_drives()
-            .into_iter()
-            .map(|drive| async move {
-                let (mut zones, mut max_term) = (Vec::new(), 0);
-                for summary in drive.list_zones() {
-                    if let Some(term) = summary.listed_term {
-                        max_term = max_term.max(term.get().into());
-                    } else if summary.state != ZoneState::Empty
-                        && let Some(header) =
-                            ignore_permanent_error(drive.load_header(summary.zone).await)?.flatten()
-                    {
-                        let (segment, allocation) = (header.segment, header.allocation);
-                        max_term = max_term.max(allocation.term());
-                        if allocation.term() == 0 {
-                            let location = ColumnLocation {
-                                drive: drive.id(),
-                                zone: summary.zone,
-                                allocation,
-                            };
-                            zones.push(CopyZone {
-                                drive: drive.clone(),
-                                segment,
-                                location,
-                            });
-                        }
-                    }
-                    tokio::task::coop::consume_budget().await;
-                }
-                Ok::<_, Error>((zones, max_term))
-            });
-        let (zones, max_terms): (Vec<_>, Vec<_>) = try_join_all(scans).await?.into_iter().unzip();
-        let mut copies = BTreeMap::<SegmentId, StoredCopy>::new();
-        for zone in zones.concat() {
-            let descriptor = ignore_permanent_error(zone.read_descriptor().await)?;
-            let StoredCopy(parts) = copies.entry(zone.segment).or_default();
-            parts.push((zone, descriptor));
-            parts.sort_by_key(|(_, part)| part.map(|part| part.index));
+    /// Returns all copies, and a summary of all zones. Omits what is unreadable.
+    pub async fn scan_drives(&self) -> Result<(Vec<StoredCopy>, DriveScan)> {
+        let mut drives = self.storage.list_drives();
+        drives.retain(|drive| drive.get_failure_reason().is_none());
+        let is_unlisted = |summary: &ZoneSummary| summary.listed_term.is_none();
+        let mut scan = DriveScan::default();
+        let mut loads = Vec::new();
+        for drive in &drives {
+            let (unlisted_zones, listed_zones): (Vec<_>, Vec<_>) =
+                drive.list_zones().into_iter().partition(is_unlisted);
+            let terms = listed_zones
+                .iter()
+                .filter_map(|summary| summary.listed_term);
+            scan.max_allocation_term = terms
+                .map(|term| term.get().into())
+                .fold(scan.max_allocation_term, u64::max);
+            scan.drives.push(drive.id());
+            loads.push(load_headers(drive, unlisted_zones));
         }
-        Ok((
-            copies.into_values().collect(),
-            max_terms.into_iter().max().unwrap_or(0),
-        ))
+        let mut copies = BTreeMap::<SegmentId, StoredCopy>::new();
+        for (drive, headers) in drives.iter().zip(try_join_all(loads).await?) {
+            for (
+                zone,
+                ZoneHeader {
+                    segment,
+                    allocation,
+                    ..
+                },
+            ) in headers
+            {
+                scan.max_allocation_term = scan.max_allocation_term.max(allocation.term());
+                scan.max_shard = scan.max_shard.max(Some(allocation.shard()));
+                if allocation.term() > 0 {
+                    continue;
+                }
+                let location = ColumnLocation {
+                    drive: drive.id(),
+                    zone,
+                    allocation,
+                };
+                let zone = CopyZone {
+                    drive: drive.clone(),
+                    segment,
+                    location,
+                };
+                let descriptor = ignore_permanent_error(zone.read_descriptor().await)?;
+                let StoredCopy(parts) = copies.entry(segment).or_default();
+                parts.push((zone, descriptor));
+                parts.sort_by_key(|(_, part)| part.map(|part| part.index));
+            }
+        }
+        scan.copies = copies.values().filter_map(StoredCopy::get_header).collect();
+        Ok((copies.into_values().collect(), scan))
     }
 
     /// Stores the archive `bytes`, which has `header`. A failure leaves an incomplete copy.

@@ -6,6 +6,7 @@
 
 mod acceptance;
 mod archive;
+mod column_locator;
 mod copy_schedule;
 mod copy_store;
 mod export;

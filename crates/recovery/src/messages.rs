@@ -6,8 +6,11 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shinglefs_protocol::cluster::ClusterMap;
-use shinglefs_protocol::{Address, ClusterId, GroupId, NodeId, define_requests};
+use shinglefs_protocol::{
+    Address, ClusterId, DriveId, GroupId, NodeId, ShardId, ZoneId, define_requests,
+};
 use shinglefs_replication::{Member, ReplicaSummary};
+use shinglefs_storage::ZoneHeader;
 
 use crate::ArchiveHeader;
 use crate::acceptance::PlanSummary;
@@ -46,6 +49,17 @@ pub(crate) struct DriveScan {
     pub copies: Vec<ArchiveHeader>,
     /// The highest term in which any shard has allocated one of the node's zones.
     pub max_allocation_term: u64,
+    /// The last shard that a zone header names. It omits the zones that a shard has listed.
+    pub max_shard: Option<ShardId>,
+    /// Without the failed ones.
+    pub drives: Vec<DriveId>,
+}
+
+/// Lists the zones of `drive` whose headers are readable and name `shard`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ListShardZones {
+    pub shard: ShardId,
+    pub drive: DriveId,
 }
 
 /// Replaces the copies that the node should hold now, instead of at the end of the period.
@@ -99,4 +113,5 @@ define_requests! {
     857: StoreRestoredReplica => Cursor, Admin, Control;
     858: StartRestoredReplica => (), Admin, Control;
     859: SetDisplayedPlan => (), Admin, Control;
+    860: ListShardZones => Vec<(ZoneId, ZoneHeader)>, Admin, Bulk;
 }

@@ -294,7 +294,17 @@ impl Planner<'_> {
 
     /// Adds the shards that are newer than `map`, and updates the voters of all.
     fn add_missing_shards(&self, map: &mut ClusterMap) {
-        for group in self.survey.list_groups() {
+        let mut groups = self.survey.list_groups();
+        if !self.survey.has_quorum(GroupId::ClusterMap) {
+            let zone_shards = self
+                .survey
+                .nodes
+                .values()
+                .filter_map(|(_, scan)| scan.max_shard);
+            groups.extend(zone_shards.map(GroupId::Shard));
+            groups.extend(self.files.iter().map(|(_, header)| header.group));
+        }
+        for group in groups {
             if let GroupId::Shard(ShardId(index)) = group {
                 let (index, voters) = (usize::from(index), self.list_former_voters(map, group));
                 let shard_count = map.shards.len().max(index + 1);

@@ -6,15 +6,16 @@
 use futures::future::try_join_all;
 use shinglefs_cluster::encode_map_snapshot;
 use shinglefs_environment::Environment;
-use shinglefs_protocol::{Request, Result};
+use shinglefs_protocol::{GroupId, Request, Result};
 use shinglefs_replication::Member;
 use shinglefs_rpc::RpcClient;
 
+use crate::column_locator::ColumnLocator;
 use crate::messages::{
     BeginRestore, Cursor, DRIVE_SCAN_TIMEOUT, RestoreChunk, StartRestoredReplica,
     StoreRestoredReplica,
 };
-use crate::{GroupPlan, Survey};
+use crate::{GroupPlan, Source, Survey};
 
 /// Sends each member its request, and returns the responses in the same order.
 async fn call_members<R: Request>(
@@ -55,13 +56,22 @@ async fn restore_group(survey: &Survey, plan: &GroupPlan, environment: &Environm
             vec![chunk],
         )
     };
+    // It can take longer than a transfer may be idle.
+    let locator = match group {
+        GroupId::Shard(shard) if plan.source != Source::Empty => {
+            Some(ColumnLocator::scan_drives(survey, shard).await?)
+        }
+        _ => None,
+    };
     let requests = members.iter().map(|_| BeginRestore(group)).collect();
     let mut cursors = call_members(rpc, &members, requests, Vec::new()).await?;
     if let Some(map) = plan.map.clone() {
         cursors = send_chunk(cursors, encode_map_snapshot(map).into()).await?;
-    } else if let Some(mut reader) = plan.source.open_archive(survey, group).await? {
+    } else if let Some(locator) = locator
+        && let Some(mut reader) = plan.source.open_archive(survey, group).await?
+    {
         while let Some(chunk) = reader.read_chunk().await? {
-            cursors = send_chunk(cursors, chunk).await?;
+            cursors = send_chunk(cursors, locator.correct_chunk(&chunk).await?.into()).await?;
         }
     }
     let requests = (cursors.into_iter())

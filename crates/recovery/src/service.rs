@@ -17,10 +17,10 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::acceptance::PlanSummary;
 use crate::archive::{ArchiveHeader, ByteStream, encode_archive};
 use crate::copy_schedule::CopyKeeper;
-use crate::copy_store::{CopyStore, StoredCopy};
+use crate::copy_store::{CopyStore, StoredCopy, load_headers};
 use crate::create_refusal;
 use crate::messages::{
-    BeginRestore, DriveScan, InspectReplicas, OpenExport, ReadExport, RefreshCopies,
+    BeginRestore, InspectReplicas, ListShardZones, OpenExport, ReadExport, RefreshCopies,
     ReplicaInspection, RestoreChunk, ScanDataDrives, SetDisplayedPlan, StartRestoredReplica,
     StoreRestoredReplica,
 };
@@ -123,12 +123,13 @@ impl RecoveryService {
             Ok(service.inspect_replicas())
         });
         self.add_route(router, |service, _: ScanDataDrives| async move {
-            let (copies, max_allocation_term) = service.copies.store.scan_drives().await?;
-            let copies = copies.iter().filter_map(StoredCopy::get_header).collect();
-            Ok(DriveScan {
-                copies,
-                max_allocation_term,
-            })
+            Ok(service.copies.store.scan_drives().await?.1)
+        });
+        self.add_route(router, |service, request: ListShardZones| async move {
+            let drive = service.copies.store.storage.get_drive(request.drive)?;
+            let mut headers = load_headers(&drive, drive.list_zones()).await?;
+            headers.retain(|(_, header)| header.segment.shard() == request.shard);
+            Ok(headers)
         });
         self.add_route(router, |service, SetDisplayedPlan(summary)| async move {
             *service.displayed_plan.lock() = summary;

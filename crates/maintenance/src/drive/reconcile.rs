@@ -266,6 +266,9 @@ impl Reconciler {
                 headerless_zones.insert(zone);
             }
         }
+        // A recovered map lacks a lost shard whose zones were all on absent drives.
+        let shard_count = self.cluster.get_map().shards.len();
+        candidates.retain(|shard, _| usize::from(shard.0) < shard_count);
         for (shard, zones) in candidates {
             for batch in zones.chunks(MAX_ORPHAN_BATCH_LENGTH) {
                 let request = FindOrphanZones {

@@ -83,10 +83,12 @@ impl Topology {
         self.slow_drives.contains(&drive) || !self.get_health(drive).is_readable()
     }
 
+    /// A drive that the map lacks is lost: a recovered shard can refer to a removed one, and a recovered
+    /// map can lack a failed one. If the map is only outdated, that costs a needless rebuild.
     pub fn get_health(&self, drive: DriveId) -> DriveHealth {
         self.drives
             .get(&drive)
-            .map_or(DriveHealth::Down, |condition| condition.health)
+            .map_or(DriveHealth::Lost, |condition| condition.health)
     }
 
     /// Whether the drive's node has been down for a while, and is not in maintenance.

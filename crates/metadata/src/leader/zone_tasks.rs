@@ -1,6 +1,6 @@
 //! Finishes the zones of sealed segments and resets those of freed ones.
 //!
-//! The tasks are replicated, so a failover loses none. A task on a lost drive is dropped:
+//! The tasks are replicated, so a failover loses none. A task on a lost or removed drive is dropped:
 //! a restart finishes all zones, and reconciliation resets orphans.
 //! A reset waits until every live voter holds the entry that freed the zone.
 
@@ -88,7 +88,8 @@ impl ShardLeader {
                 let health = map.get_drive_health(location.drive);
                 let running_count = running_counts.entry(location.drive).or_default();
                 // A drive that is only partitioned keeps its zone and open-zone slot until it is told.
-                let is_postponed = health == DriveHealth::Down;
+                let is_postponed =
+                    health == DriveHealth::Down && map.drives.contains_key(&location.drive);
                 if !is_postponed
                     && !is_unreplicated(&location, &task)
                     && *running_count < MAX_RUNNING_TASK_COUNT_PER_DRIVE

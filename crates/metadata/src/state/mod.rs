@@ -69,6 +69,7 @@ pub use quotas::QuotaAction;
 use rules::ProvisionalLog;
 pub use rules::RulesVersion;
 use sessions::Session;
+pub use snapshot::SnapshotChunk;
 pub use trash_tables::TrashTables;
 
 use crate::transaction::TransactionId;

@@ -61,6 +61,26 @@ enum Record {
     ProvisionalCommand(Bytes),
 }
 
+/// One chunk of a snapshot, whose segments a recovery can correct without the whole state.
+pub struct SnapshotChunk(Vec<Record>);
+
+impl SnapshotChunk {
+    pub fn decode(chunk: &[u8]) -> Result<Self> {
+        codec::decode(chunk).map(Self)
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        codec::encode(&self.0)
+    }
+
+    pub fn list_segments_mut(&mut self) -> impl Iterator<Item = &mut Segment> {
+        self.0.iter_mut().filter_map(|record| match record {
+            Record::Segment(segment) => Some(Arc::make_mut(segment)),
+            _ => None,
+        })
+    }
+}
+
 impl ShardState {
     fn into_records(self) -> impl Iterator<Item = Record> + Send {
         let directories = self.directories.into_iter();

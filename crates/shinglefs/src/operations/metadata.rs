@@ -216,7 +216,7 @@ async fn recover_groups(arguments: RecoverArguments) -> Result<()> {
     }
     if plans.iter().any(|plan| plan.group != GroupId::ClusterMap) {
         print_line(
-            "The data of lost changes is erased. Files whose data was freed or moved since then fail with EIO.",
+            "The data of lost changes is erased. Files whose data was freed or cleaned since then fail with EIO.",
         )?;
     }
     if !arguments.is_loss_accepted {

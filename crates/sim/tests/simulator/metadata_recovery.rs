@@ -6,7 +6,7 @@ use shinglefs_maintenance::{FsckReport, list_segments, purge_trash, repair_names
 use shinglefs_protocol::cluster::{AdminAction, ChangeCluster};
 use shinglefs_protocol::file::{CreateLink, RenameEntry, RenameMode};
 use shinglefs_protocol::{
-    AllocationId, Error, FileError, GroupId, InodeId, Result, ShardId, ZoneId,
+    AllocationId, DriveId, Error, FileError, GroupId, InodeId, Result, ShardId, ZoneId,
 };
 use shinglefs_recovery::{
     GroupPlan, RecoveryOptions, Source, Survey, check_accepted_loss, export_metadata,
@@ -19,11 +19,12 @@ use shinglefs_sim::files::{
 use shinglefs_sim::{Cluster, ClusterOptions};
 use shinglefs_zone::Fault;
 
-use crate::fixture::{get_path, verify_file, verify_files, write_files};
+use crate::fixture::{get_path, list_live_segments, verify_file, verify_files, write_files};
 use crate::metadata_drives::{ROOT_GROUP, fetch_status, list_voters};
 
 const COPY_PERIOD: Duration = Duration::from_secs(100);
 const LENGTHS: [usize; 2] = [1000, 300_000];
+const BULK_LENGTH: usize = 12 << 20;
 
 fn start_cluster(seed: u64) -> Cluster {
     let options = ClusterOptions {
@@ -82,6 +83,16 @@ fn export_groups(cluster: &mut Cluster, parent: &tempfile::TempDir) -> RecoveryO
         export_directory,
         ..RecoveryOptions::default()
     }
+}
+
+fn change_cluster(cluster: &mut Cluster, action: AdminAction) {
+    let request = ChangeCluster {
+        action,
+        is_dry_run: false,
+    };
+    cluster.run_on_admin(async move |auditor| {
+        auditor.cluster.call_map_leader(&request).await.unwrap()
+    });
 }
 
 fn check_filesystem(cluster: &mut Cluster) -> FsckReport {
@@ -269,13 +280,7 @@ fn map_of_an_export_gains_the_shards_that_were_added_later() {
     let mut cluster = start_cluster(6);
     let parent = tempfile::tempdir().unwrap();
     let options = export_groups(&mut cluster, &parent);
-    let request = ChangeCluster {
-        action: AdminAction::SetShardCount(3),
-        is_dry_run: false,
-    };
-    cluster.run_on_admin(async move |auditor| {
-        auditor.cluster.call_map_leader(&request).await.unwrap()
-    });
+    change_cluster(&mut cluster, AdminAction::SetShardCount(3));
     let path = cluster.run_on_client(0, async |client| {
         let directory = create_directory_on(&client, &create_path(InodeId::ROOT, "new"), 2).await;
         let path = create_path(directory, "file");
@@ -417,4 +422,84 @@ fn loss_above_the_displayed_plan_is_refused() {
     let error = check_and_display_plan(&mut cluster).unwrap_err();
     assert!(error.to_string().contains("would lose more"), "{error}");
     check_and_display_plan(&mut cluster).unwrap();
+}
+
+/// Returns the cluster, an export that the cleaner does not outdate, and the drives of a live segment.
+fn start_exported_cluster(
+    seed: u64,
+    parent: &tempfile::TempDir,
+) -> (Cluster, RecoveryOptions, Vec<DriveId>) {
+    let options = ClusterOptions {
+        data_drives_per_node: 2,
+        ..ClusterOptions::default()
+    };
+    let mut cluster = Cluster::start(seed, options);
+    write_files(&mut cluster, &[BULK_LENGTH]);
+    // A restart seals the segments.
+    destroy_metadata_drives(&mut cluster, &[]);
+    cluster.run_for(Duration::from_secs(90));
+    let options = export_groups(&mut cluster, parent);
+    let segments = list_live_segments(&mut cluster);
+    (cluster, options, segments[0].layout.list_drives().collect())
+}
+
+fn recover_root_shard_without_loss(cluster: &mut Cluster, options: RecoveryOptions) {
+    let voters = list_voters(cluster, ROOT_GROUP);
+    for &node in &voters {
+        cluster.cut_power(node);
+    }
+    for &node in &voters {
+        cluster.hosts[node].drives[0] = cluster.create_drive(node, 0);
+        cluster.start_node(node);
+    }
+    cluster.run_for(Duration::from_secs(5));
+    recover_group(cluster, ROOT_GROUP, options);
+    cluster.run_for(Duration::from_secs(60));
+    verify_files(cluster, &[BULK_LENGTH]);
+    let report = check_filesystem(cluster);
+    assert!(
+        report.is_clean() && report.degraded_segment_count == 0,
+        "{report:?}"
+    );
+}
+
+#[test]
+fn columns_that_moved_after_an_export_are_found() {
+    let parent = tempfile::tempdir().unwrap();
+    let (mut cluster, options, drives) = start_exported_cluster(10, &parent);
+    for &drive in &drives[..4] {
+        change_cluster(&mut cluster, AdminAction::SetDriveDraining(drive, true));
+    }
+    cluster.run_for(Duration::from_secs(60));
+    for segment in list_live_segments(&mut cluster) {
+        assert!(
+            segment
+                .layout
+                .list_drives()
+                .all(|drive| !drives[..4].contains(&drive))
+        );
+    }
+    recover_root_shard_without_loss(&mut cluster, options);
+}
+
+#[test]
+fn columns_of_a_removed_drive_are_rebuilt() {
+    let parent = tempfile::tempdir().unwrap();
+    let (mut cluster, options, _) = start_exported_cluster(11, &parent);
+    let replace_first_drive = |cluster: &mut Cluster| {
+        let location = list_live_segments(cluster)[0].layout.columns[0];
+        let node = cluster.get_auditor().get_node_index(location);
+        cluster.cut_power(node);
+        for index in [1, 2] {
+            cluster.hosts[node].drives[index] = cluster.create_drive(node, index);
+        }
+        cluster.start_node(node);
+        location.drive
+    };
+    let drive = replace_first_drive(&mut cluster);
+    cluster.run_for(Duration::from_secs(60));
+    change_cluster(&mut cluster, AdminAction::RemoveDrive(drive));
+    // The rebuilt column is lost too, so the recovery cannot find it.
+    replace_first_drive(&mut cluster);
+    recover_root_shard_without_loss(&mut cluster, options);
 }

@@ -51,6 +51,7 @@ pub(crate) struct HeartbeatReply {
 }
 
 /// Sent by the map leader to the nodes that it does not hear, whose seeds may all be down.
+/// Returns the node's own leader if a recovery has superseded the sender.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct AnnounceLeader(pub LeaderHint);
 
@@ -81,7 +82,7 @@ pub(crate) struct InitializeMap {
 
 define_requests! {
     310: Heartbeat => HeartbeatReply, Node, Control, IS_POINT_READ;
-    311: AnnounceLeader => (), Node, Control;
+    311: AnnounceLeader => Option<LeaderHint>, Node, Control;
     312: InspectNode => NodeInspection, Admin, Control;
     313: InitializeMap => bool, Admin, Control;
     318: GetCurrentMap => Arc<ClusterMap>, Admin, Control;

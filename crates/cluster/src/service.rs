@@ -193,11 +193,12 @@ impl ClusterService {
         });
         self.add_route(router, |context, _: InspectNode| Ok(context.inspect_node()));
         self.add_route(router, |context, AnnounceLeader(hint)| {
-            context
-                .client
-                .router()
-                .apply_hint(GroupId::ClusterMap, hint);
-            Ok(())
+            let (router, group) = (context.client.router(), GroupId::ClusterMap);
+            if hint.term < context.client.get_map().get_min_term(group) {
+                return Ok(router.get_hint(group));
+            }
+            router.apply_hint(group, hint);
+            Ok(None)
         });
         self.add_route(router, |context, request: Heartbeat| {
             context.with_monitor(|monitor, now| monitor.handle_heartbeat(request, now))

@@ -33,6 +33,7 @@ pub(crate) enum MapChange {
     /// Adds the first planned shard to the map, if it has this id.
     PublishShard(ShardId),
     Administer(AdminAction),
+    SetMinTerm(GroupId, u64),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -80,6 +81,7 @@ impl MapState {
                     shard.voters = voters;
                 }
             }
+            MapChange::SetMinTerm(group, term) => _ = map.min_terms.insert(group, term),
             MapChange::PlanShards(plans) => self.planned_shards = Arc::new(plans),
             MapChange::PublishShard(shard) => {
                 if usize::from(shard.0) == map.shards.len() && !self.planned_shards.is_empty() {

@@ -45,5 +45,5 @@ pub const CLEANING_STEPS: &[&str] = &[
     "RelocateExtents",
     "copy committed",
     "ReportGrants",
-    "ResetZone",
+    "ResetFreedZone",
 ];

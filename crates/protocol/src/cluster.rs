@@ -123,6 +123,9 @@ pub struct ClusterMap {
     /// The ids of the latest evicted mounts, which get no session.
     #[serde(default)]
     pub evicted_mounts: Vec<u64>,
+    /// A term of each group that was restored. It fences the replicas from before that recovery.
+    #[serde(default)]
+    pub min_terms: BTreeMap<GroupId, u64>,
 }
 
 /// A decode costs k reads, so at most one in this many parts of a large cluster is avoided.
@@ -174,6 +177,11 @@ impl ClusterMap {
                 .get(usize::from(shard.0))
                 .map_or(&[], |shard| &shard.voters),
         }
+    }
+
+    /// A leader of `group` with a lower term is deposed.
+    pub fn get_min_term(&self, group: GroupId) -> u64 {
+        self.min_terms.get(&group).copied().unwrap_or(0)
     }
 
     pub fn list_shards(&self) -> impl Iterator<Item = ShardId> + use<> {

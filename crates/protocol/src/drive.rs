@@ -113,6 +113,14 @@ pub struct ResetZone {
     pub location: ColumnLocation,
 }
 
+/// Like [`ResetZone`], for a zone that a shard has freed. It is refused if a recovery has superseded
+/// the leader of `term`, because the recovered shard may refer to the zone again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ResetFreedZone {
+    pub location: ColumnLocation,
+    pub term: u64,
+}
+
 /// Returns the blocks as the payload, unverified. The drive compares the allocation id only if
 /// it has the zone's header in memory, since every block's hash covers its identity.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -147,6 +155,7 @@ define_requests! {
     220: BindNodeZone => ColumnLocation, Node, Control;
     203: FinishZone => (), Node, Control;
     204: ResetZone => (), Node, Control;
+    224: ResetFreedZone => (), Node, Control;
     205: ReadBlocks => (), Client, Bulk;
     206: GetDriveSpeed => f64, Client, Control;
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use shinglefs_cluster::{VoterPlanner, decode_map_snapshot, list_groups};
 use shinglefs_protocol::cluster::{ClusterMap, ShardInfo};
 use shinglefs_protocol::{Address, Error, GroupId, NodeId, Result, ShardId};
-use shinglefs_replication::LogPosition;
+use shinglefs_replication::{LogPosition, RESTORE_TERM_MARGIN};
 
 use crate::archive::{ArchiveHeader, ArchiveReader};
 use crate::create_refusal;
@@ -15,10 +15,6 @@ use crate::export::{download_archive, list_files, read_file};
 use crate::messages::{DRIVE_SCAN_TIMEOUT, OpenExport};
 use crate::retry::{is_damage, run_with_retries};
 use crate::survey::{Survey, list_addresses};
-
-/// Added to the highest term of which a trace remains. It covers terms that have left none, at a
-/// cost of 0.1% of all terms.
-const TERM_MARGIN: u64 = 4096;
 
 #[derive(Clone, Debug, Default)]
 pub struct RecoveryOptions {
@@ -181,7 +177,7 @@ pub async fn plan_recovery(
             source: choice.source,
             damaged_sources: choice.damaged_sources,
             voters: voter_planner.complete_voters(planner.list_former_voters(&map, group))?,
-            term: planner.find_max_term(group) + TERM_MARGIN,
+            term: planner.find_max_term(group).max(map.get_min_term(group)) + RESTORE_TERM_MARGIN,
             map: (group == GroupId::ClusterMap).then(|| map.clone()),
         });
     }

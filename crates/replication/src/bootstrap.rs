@@ -21,9 +21,18 @@ pub(crate) async fn create_replica(
     group: GroupId,
     node: NodeId,
     address: &Address,
+    leader_term: u64,
 ) -> Result<Member> {
     let replica = rpc
-        .call(address, &CreateReplica { group, node }, CALL_TIMEOUT)
+        .call(
+            address,
+            &CreateReplica {
+                group,
+                node,
+                leader_term,
+            },
+            CALL_TIMEOUT,
+        )
         .await?;
     Ok(Member {
         replica,
@@ -53,7 +62,7 @@ pub async fn create_replicas(
     try_join_all(
         nodes
             .iter()
-            .map(|(node, address)| create_replica(rpc, group, *node, address)),
+            .map(|(node, address)| create_replica(rpc, group, *node, address, 0)),
     )
     .await
 }

@@ -108,6 +108,8 @@ pub struct ReplicaHost {
     context: RwLock<Arc<HostContext>>,
     replicas: RwLock<BTreeMap<GroupId, SupervisedReplica>>,
     services: watch::Sender<Vec<Service>>,
+    /// The highest term in which each group is known to have had a leader.
+    leader_terms: watch::Sender<BTreeMap<GroupId, u64>>,
     /// Serializes the creation and deletion of replicas.
     life_cycle_lock: tokio::sync::Mutex<()>,
     drive_task: AbortOnDropHandle<()>,
@@ -133,6 +135,7 @@ impl ReplicaHost {
             context: RwLock::new(context.clone()),
             replicas: RwLock::default(),
             services: watch::Sender::default(),
+            leader_terms: watch::Sender::default(),
             life_cycle_lock: tokio::sync::Mutex::default(),
             drive_task: AbortOnDropHandle::new(tokio::spawn(supervise_drive(
                 host.clone(),
@@ -187,6 +190,14 @@ impl ReplicaHost {
             .into_iter()
             .map(|candidate| (candidate.node, candidate));
         *self.context.read().candidates.lock() = Arc::new(candidates.collect());
+    }
+
+    /// Deletes the replica of `group`, now or when its drive works again, if a restore has superseded it.
+    pub fn record_leader_term(&self, group: GroupId, term: u64) {
+        self.leader_terms.send_if_modified(|terms| {
+            let known_term = terms.entry(group).or_default();
+            std::mem::replace(known_term, term.max(*known_term)) < term
+        });
     }
 
     /// Returns every revoked certificate that the node has learned of, also before its restart.
@@ -284,6 +295,7 @@ impl ReplicaHost {
             Arc::downgrade(self),
             replica.clone(),
             self.services.subscribe(),
+            self.leader_terms.subscribe(),
         ));
         self.replicas
             .write()
@@ -319,7 +331,11 @@ impl ReplicaHost {
 
     async fn create_replica(
         self: Arc<Self>,
-        CreateReplica { group, node }: CreateReplica,
+        CreateReplica {
+            group,
+            node,
+            leader_term,
+        }: CreateReplica,
     ) -> Result<ReplicaId> {
         let context = &self.get_context();
         if node != context.node {
@@ -329,6 +345,12 @@ impl ReplicaHost {
         }
         let _guard = self.life_cycle_lock.lock().await;
         if let Some(replica) = self.find_replica(group) {
+            // As a learner, it would pass the leader's term on to the other superseded replicas.
+            if replica.is_superseded(leader_term) {
+                self.record_leader_term(group, leader_term);
+                let reason = format!("{node} is deleting a superseded replica of the {group}");
+                return Err(Error::Unavailable { reason });
+            }
             // A leader is about to add this replica, so it must not delete itself now.
             replica.record_leader_contact();
             return Ok(replica.member.replica);
@@ -469,6 +491,7 @@ async fn supervise_replica(
     host: Weak<ReplicaHost>,
     replica: Arc<Replica>,
     mut services: watch::Receiver<Vec<Service>>,
+    mut leader_terms: watch::Receiver<BTreeMap<GroupId, u64>>,
 ) {
     let registry = loop {
         if let Some(registry) = find_registry(&services.borrow_and_update(), replica.group) {
@@ -478,9 +501,21 @@ async fn supervise_replica(
             return;
         }
     };
-    if run_replica(&replica, &*registry).await
-        && let Some(host) = host.upgrade()
-    {
+    let group = replica.group;
+    let is_superseded = |terms: &BTreeMap<_, _>| {
+        terms
+            .get(&group)
+            .is_some_and(|&term| replica.is_superseded(term))
+    };
+    let is_deleted = tokio::select! {
+        biased;
+        true = async { leader_terms.wait_for(is_superseded).await.is_ok() } => {
+            tracing::warn!(%group, "deleting a replica from before a recovery");
+            true
+        }
+        is_deleted = run_replica(&replica, &*registry) => is_deleted,
+    };
+    if is_deleted && let Some(host) = host.upgrade() {
         host.delete_replica(&replica).await;
     }
 }

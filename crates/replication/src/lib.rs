@@ -33,6 +33,9 @@ pub use config::ReplicationConfig;
 pub use group::{Group, GroupSet, GroupStatus};
 pub use host::ReplicaHost;
 pub use replacement::Candidate;
-pub use restore::{LogPosition, ReplicaSummary, RestoredState, StoredReplica};
+pub use restore::{
+    LogPosition, RESTORE_TERM_MARGIN, ReplicaSummary, RestoredState, StoredReplica,
+    is_term_superseded,
+};
 pub use state_machine::StateMachine;
 pub use types::{Member, ReplicaId, VOTER_COUNT};

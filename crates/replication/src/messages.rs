@@ -135,6 +135,8 @@ pub(crate) struct ReplicaReport {
 pub(crate) struct CreateReplica {
     pub group: GroupId,
     pub node: shinglefs_protocol::NodeId,
+    /// 0 for a new group.
+    pub leader_term: u64,
 }
 
 #[derive(Serialize, Deserialize)]

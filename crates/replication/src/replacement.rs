@@ -225,12 +225,14 @@ impl Replacer<'_> {
     ) -> Option<Member> {
         let mut nodes = Vec::from_iter(nodes);
         nodes.sort_by_key(|(node, _)| self.failure_counts.get(node));
+        let leader_term = (*self.replica.leadership.borrow())?;
         for (node, address) in nodes {
             match create_replica(
                 &self.replica.context.rpc,
                 self.replica.group,
                 *node,
                 address,
+                leader_term,
             )
             .await
             {

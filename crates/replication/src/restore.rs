@@ -1,7 +1,7 @@
 //! Exports a replica's state, and starts a group again from such a state.
 //!
 //! A restored group has new replica ids, and a term and log index above all of its predecessor's.
-//! So a surviving replica of the predecessor finds itself removed, or receives a snapshot.
+//! A surviving replica of the predecessor deletes itself once its node learns of that term.
 
 use std::sync::Arc;
 
@@ -19,6 +19,16 @@ use crate::types::{
 
 /// A restored log starts at the index `term << RESTORED_INDEX_SHIFT`.
 const RESTORED_INDEX_SHIFT: u32 = 32;
+
+/// Added to the highest term of which a trace remains, at a cost of 0.1% of all terms. One half covers
+/// terms that have left no trace, and the other distinguishes a restore from elections.
+pub const RESTORE_TERM_MARGIN: u64 = 4096;
+
+/// Whether a restore lies between `term` and `leader_term`. If that many elections do instead, a replica
+/// of `term` is still safe to delete, because the leader was elected without it.
+pub fn is_term_superseded(term: u64, leader_term: u64) -> bool {
+    term + RESTORE_TERM_MARGIN / 2 < leader_term
+}
 
 /// The last entry of a log or a state. The greater of two is the more recent.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -52,6 +62,17 @@ fn create_damage_error(cause: impl std::fmt::Display) -> Error {
 }
 
 impl Replica {
+    /// A replica without a log has no term yet, and belongs to whichever leader adds it.
+    pub(crate) fn is_superseded(&self, leader_term: u64) -> bool {
+        let last_log_id = self.log.get_last_log_id().ok().flatten();
+        last_log_id.is_some_and(|log_id| {
+            is_term_superseded(
+                self.get_stored_term().max(log_id.leader_id.term),
+                leader_term,
+            )
+        })
+    }
+
     fn create_summary(&self) -> Option<ReplicaSummary> {
         let stored = (self.context.store).read_log(self.member.replica, |log| log.get_membership());
         let membership = stored.ok()?.membership().clone();

@@ -6,10 +6,10 @@ use std::sync::Arc;
 use parking_lot::{Mutex, RwLock};
 use shinglefs_protocol::drive::{
     AllocationClass, AppendBlocks, BindNodeZone, BindZone, ColumnLocation, DriveReport, FenceZone,
-    FinishZone, GetDriveSpeed, ReadBlocks, ResetZone,
+    FinishZone, GetDriveSpeed, ReadBlocks, ResetFreedZone, ResetZone,
 };
 use shinglefs_protocol::segment::Stream;
-use shinglefs_protocol::{AllocationId, DriveId, Error, Result};
+use shinglefs_protocol::{AllocationId, DriveId, Error, GroupId, Result};
 use shinglefs_rpc::Router;
 use tokio::sync::watch;
 
@@ -21,6 +21,7 @@ pub struct StorageService {
     drives: RwLock<BTreeMap<DriveId, Arc<DriveService>>>,
     changed: watch::Sender<()>,
     chooser: Mutex<DriveChooser>,
+    min_terms: Mutex<BTreeMap<GroupId, u64>>,
 }
 
 impl StorageService {
@@ -60,6 +61,25 @@ impl StorageService {
     /// Signals when the set of drives, an empty-zone count or a failure state changes.
     pub fn subscribe(&self) -> watch::Receiver<()> {
         self.changed.subscribe()
+    }
+
+    /// Takes `ClusterMap::min_terms`.
+    pub fn set_min_terms(&self, min_terms: &BTreeMap<GroupId, u64>) {
+        self.min_terms.lock().clone_from(min_terms);
+    }
+
+    async fn reset_freed_zone(
+        self: Arc<Self>,
+        ResetFreedZone { location, term }: ResetFreedZone,
+    ) -> Result<()> {
+        let group = GroupId::Shard(location.allocation.shard());
+        if Some(&term) < self.min_terms.lock().get(&group) {
+            let reason = format!("a recovery has superseded term {term} of the {group}");
+            return Err(Error::InvalidRequest { reason });
+        }
+        self.get_drive(location.drive)?
+            .reset_zone(ResetZone { location })
+            .await
     }
 
     /// The drives' reserves are pooled, because the cleaner needs zones on distinct nodes, not on
@@ -135,6 +155,8 @@ impl StorageService {
             let drive = service.get_drive(request.location.drive);
             async move { drive?.finish_zone(request).await }
         });
+        let service = self.clone();
+        router.add(move |request: ResetFreedZone| service.clone().reset_freed_zone(request));
         let service = self.clone();
         router.add(move |request: ResetZone| {
             let drive = service.get_drive(request.location.drive);

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Copies the metadata, drains one data drive on each of eight nodes, and recovers shard 0 from the
 copy.
 

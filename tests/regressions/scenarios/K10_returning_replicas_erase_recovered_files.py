@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Recovers shard 0 from a copy while its five voters are down, and then starts them unformatted.
 
 --control formats their metadata drives first, as metadata-recovery.md says.

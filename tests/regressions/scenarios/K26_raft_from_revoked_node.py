@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Two restarted voters of five elect a leader with the vote of a node whose credentials are
 revoked.
 

@@ -1,4 +1,3 @@
-# Expected: failure
 """Resets the connections to the two surviving replicas while `metadata recover --accept-loss` reads
 them.
 

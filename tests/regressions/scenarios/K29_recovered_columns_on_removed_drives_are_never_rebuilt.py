@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Copies the metadata, retires one node, and recovers shard 0 from the copy. Two nodes then fail.
 
 --control leaves out `remove --node`, so the retired node's drives stay in the cluster map.

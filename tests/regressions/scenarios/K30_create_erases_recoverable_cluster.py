@@ -1,4 +1,3 @@
-# Expected: failure
 """Replaces all metadata drives of five nodes, and runs `create`, as `status` then suggests.
 
 --control goes directly to `metadata recover`.

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Admin commands accept the old cluster map of a revoked node, and silently skip the shards added
 since.
 

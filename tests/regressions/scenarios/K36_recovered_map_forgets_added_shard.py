@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Adds a shard after the last metadata copy, loses all metadata drives, recovers, and adds the
 shard again.
 

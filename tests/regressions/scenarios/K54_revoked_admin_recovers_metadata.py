@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Restarted nodes without a cluster map execute `metadata recover --accept-loss` for revoked admin
 credentials.
 

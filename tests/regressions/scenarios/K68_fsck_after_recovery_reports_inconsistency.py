@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Recovers a shard from a copy whose data was freed since, and runs `wait-healthy` and `fsck` as
 the next step.
 

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """A running mount replaces valid credentials by expired ones, and hangs after the next
 reconnection.
 

@@ -147,6 +147,13 @@ impl LeaderRouter {
         let mut failed_term = 0;
         let mut is_repeated = false;
         loop {
+            let min_term = self.map.borrow().get_min_term(group);
+            if receiver.borrow().term < min_term {
+                group_route.route.send_if_modified(|route| {
+                    route.state = RouteState::Invalid;
+                    false
+                });
+            }
             let target = {
                 let route = receiver.borrow_and_update();
                 (route.state != RouteState::Invalid).then(|| (route.address.clone(), route.term))

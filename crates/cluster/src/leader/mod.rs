@@ -141,7 +141,15 @@ async fn announce_leader(context: &Context, term: u64) {
             calls.spawn(async move { rpc.call(&address, &request, interval * 4).await });
         }
         sleep(interval).await;
-        while calls.try_join_next().is_some() {}
+        while let Some(result) = calls.try_join_next() {
+            // The next heartbeat then brings the map that makes this replica delete itself.
+            if let Ok(Ok(Some(hint))) = result {
+                context
+                    .client
+                    .router()
+                    .apply_hint(GroupId::ClusterMap, hint);
+            }
+        }
     }
 }
 

@@ -16,6 +16,7 @@ use shinglefs_protocol::cluster_update::{
 };
 use shinglefs_protocol::drive::{DriveReport, DriveSlot};
 use shinglefs_protocol::{Address, DriveId, Error, GroupId, NodeId, Result, ShardId};
+use shinglefs_replication::is_term_superseded;
 use tokio::time::Instant;
 
 use super::balance::{
@@ -201,7 +202,9 @@ impl Monitor {
         };
         for report in heartbeat.led_groups {
             let previous = self.groups.get(&report.group);
-            if previous.is_none_or(|(previous, _)| previous.term <= report.term) {
+            if previous.is_none_or(|(previous, _)| previous.term <= report.term)
+                && report.term >= self.map.get_min_term(report.group)
+            {
                 self.groups.insert(report.group, (report, now));
             }
         }
@@ -365,9 +368,13 @@ impl Monitor {
             self.drive_failure_time = Some(now);
         }
         for group in list_groups(&self.map) {
-            if let Some((report, _)) = self.groups.get(&group)
-                && report.voters != self.map.get_voters(group)
-            {
+            let Some((report, _)) = self.groups.get(&group) else {
+                continue;
+            };
+            if is_term_superseded(self.map.get_min_term(group), report.term) {
+                changes.push(MapChange::SetMinTerm(group, report.term));
+            }
+            if report.voters != self.map.get_voters(group) {
                 changes.push(MapChange::SetVoters(group, report.voters.clone()));
             }
         }

@@ -14,7 +14,7 @@ use imbl::OrdMap;
 use rustc_hash::FxHashMap;
 use shinglefs_protocol::DriveId;
 use shinglefs_protocol::cluster::DriveHealth;
-use shinglefs_protocol::drive::{ColumnLocation, FinishZone, ResetZone};
+use shinglefs_protocol::drive::{ColumnLocation, FinishZone, ResetFreedZone};
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use super::ShardLeader;
@@ -117,7 +117,8 @@ impl ShardLeader {
                     .await
             }
             ZoneTask::Reset => {
-                self.call_drive(drive, &ResetZone { location }, timeout)
+                let term = self.term;
+                self.call_drive(drive, &ResetFreedZone { location, term }, timeout)
                     .await
             }
         };

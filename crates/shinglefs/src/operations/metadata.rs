@@ -229,7 +229,12 @@ async fn recover_groups(arguments: RecoverArguments) -> Result<()> {
     let cluster = connector.connect_to_leader(DRIVE_SCAN_TIMEOUT).await?;
     wait_for_completion(None, async || {
         let status = fetch_status(&cluster).await?;
-        let report = status.groups.iter().find(|report| report.leader.is_none());
+        let is_unfenced = |group| {
+            (plans.iter())
+                .any(|plan| plan.group == group && status.map.get_min_term(group) < plan.term)
+        };
+        let report = (status.groups.iter())
+            .find(|report| report.leader.is_none() || is_unfenced(report.group));
         Ok(report.map(|report| format!("the {} has no leader", report.group)))
     })
     .await?;

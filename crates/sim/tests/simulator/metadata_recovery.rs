@@ -503,3 +503,48 @@ fn columns_of_a_removed_drive_are_rebuilt() {
     replace_first_drive(&mut cluster);
     recover_root_shard_without_loss(&mut cluster, options);
 }
+
+#[test]
+fn whole_group_from_before_a_recovery_deletes_itself() {
+    for (group, is_restarted) in [
+        (ROOT_GROUP, true),
+        (ROOT_GROUP, false),
+        (GroupId::ClusterMap, true),
+        (GroupId::ClusterMap, false),
+    ] {
+        let mut cluster = start_cluster(12);
+        cluster.run_for(COPY_PERIOD * 3 / 2);
+        let voters = list_voters(&mut cluster, group);
+        let status = fetch_status(&mut cluster);
+        let mut options = RecoveryOptions::default();
+        for &node in &voters {
+            cluster.set_paused(node, true);
+            options
+                .destroyed_addresses
+                .push(format!("node-{node}:1").into());
+        }
+        recover_group(&mut cluster, group, options);
+        cluster.run_for(Duration::from_secs(10));
+        write_files(&mut cluster, &[5000]);
+        for &node in &voters {
+            cluster.set_paused(node, false);
+            if is_restarted {
+                cluster.cut_power(node);
+                cluster.start_node(node);
+            }
+        }
+        cluster.run_for(Duration::from_secs(10));
+        let survey = collect_survey(&mut cluster);
+        let term = status
+            .groups
+            .iter()
+            .find(|report| report.group == group)
+            .unwrap()
+            .term;
+        for replica in survey.list_replicas(group) {
+            assert!(replica.term > term + 4096, "{replica:?}");
+        }
+        verify_files(&mut cluster, &[5000]);
+        verify_recovered_cluster(&mut cluster);
+    }
+}

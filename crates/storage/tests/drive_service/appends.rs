@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use shinglefs_protocol::{DriveId, Error, Role, ZoneId};
+use shinglefs_protocol::drive::ResetFreedZone;
+use shinglefs_protocol::{DriveId, Error, GroupId, Role, ZoneId};
 use shinglefs_rpc::{MemoryNetwork, Network, Router, RpcClient, RpcServer};
 use shinglefs_storage::StorageService;
 
@@ -177,6 +178,10 @@ async fn routes_reach_drive_and_signal_changes() {
         .call(&address, &FinishZone { location }, timeout)
         .await
         .unwrap();
+    storage.set_min_terms(&[(GroupId::Shard(location.allocation.shard()), 5000)].into());
+    let superseded_reset = ResetFreedZone { location, term: 7 };
+    let result = client.call(&address, &superseded_reset, timeout).await;
+    assert!(matches!(result, Err(Error::InvalidRequest { .. })));
     let read = ReadBlocks {
         location,
         first_block,

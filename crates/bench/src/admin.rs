@@ -97,7 +97,8 @@ impl Admin {
         let mut command = Command::new(&self.binary);
         run_command(
             command
-                .args([subcommand, "--config"])
+                .args(subcommand.split(' '))
+                .arg("--config")
                 .arg(&self.config)
                 .args(arguments),
         )

@@ -75,7 +75,9 @@ impl Client {
         let attributes = match size_bytes.and_then(|_| self.find_open_inode(inode)) {
             Some(inode) => {
                 let attributes = inode.mutate_data(changes).await?;
-                inode.buffer.record_version(attributes.data_version);
+                inode
+                    .buffer
+                    .record_version(attributes.data_version, attributes.size_bytes..u64::MAX);
                 attributes
             }
             None => self.state.sessions.mutate(changes).await?,

@@ -34,31 +34,14 @@ impl<Key: Copy + Eq + Hash> ByteCache<Key> {
         self.young.get(&key).cloned()
     }
 
-    /// Does not count as a hit, so a slice cannot outlive the rest of its allocation.
-    pub fn peek_data(&self, key: Key) -> Option<Bytes> {
-        self.young.get(&key).or(self.old.get(&key)).cloned()
-    }
-
     pub fn insert_data(&mut self, key: Key, data: Bytes) {
-        self.insert_slices([key].into_iter(), &data, data.len());
-    }
-
-    /// Inserts one slice of up to `slice_bytes` for each key. They are evicted together.
-    pub fn insert_slices(
-        &mut self,
-        keys: impl ExactSizeIterator<Item = Key>,
-        data: &Bytes,
-        slice_bytes: usize,
-    ) {
-        let charged_bytes = data.len() + keys.len() * ENTRY_OVERHEAD_BYTES;
+        let charged_bytes = data.len() + ENTRY_OVERHEAD_BYTES;
         if self.young_bytes + charged_bytes > self.budget_bytes / 2 {
             self.old = std::mem::take(&mut self.young);
             self.young_bytes = 0;
         }
         self.young_bytes += charged_bytes;
-        let mut rest = data.clone();
-        self.young
-            .extend(keys.map(|key| (key, rest.split_to(slice_bytes.min(rest.len())))));
+        self.young.insert(key, data);
     }
 }
 

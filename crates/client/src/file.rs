@@ -159,10 +159,11 @@ impl File {
     /// handle, it fails if a write has been dropped since the open.
     pub async fn flush(&self) -> Result<()> {
         self.inode.confirm_locks().await?;
-        match self.access {
-            Access::ReadWrite => self.buffer.flush().await,
-            Access::ReadOnly => self.inode.buffer.flush().await,
-        }
+        let buffer = match self.access {
+            Access::ReadWrite => &self.buffer,
+            Access::ReadOnly => &self.inode.buffer,
+        };
+        self.inode.flush_with_stores(buffer).await
     }
 
     /// Does the same for `fsync`. A handle without a write syncs those of earlier handles, so it also
@@ -197,6 +198,11 @@ impl File {
         self.buffer.check_read(range, is_append_expected)
     }
 
+    /// Whether the file lacks bytes that this mount has accepted and dropped.
+    pub fn is_incomplete(&self) -> bool {
+        self.access_dropped_writes(|record| record.is_incomplete())
+    }
+
     fn access_dropped_writes<T>(&self, access: impl FnOnce(&mut DroppedWrites) -> T) -> T {
         let pipeline = &self.inode.client.state.pipeline;
         (pipeline.access_dropped_writes(self.inode.id, access)).expect("the file is open")
@@ -206,7 +212,7 @@ impl File {
     pub async fn is_local_change(&self, old_version: u64, new_version: u64) -> bool {
         let is_covered = || new_version <= self.inode.buffer.advance_version(old_version);
         // `new_version` can include a commit whose reply has not arrived.
-        is_covered() || self.inode.flush().await.is_ok() && is_covered()
+        is_covered() || self.inode.wait_for_commits().await.is_ok() && is_covered()
     }
 
     /// Punches a hole, extends the size, or both. No space is reserved, but a range that only
@@ -240,7 +246,14 @@ impl File {
         let attributes = self.inode.mutate_data(request).await?;
         // A request that changes no data sets only the change time, and returns an earlier version.
         if attributes.modification_time == attributes.change_time {
-            self.inode.buffer.record_version(attributes.data_version);
+            let removed_range = if is_hole_punched {
+                offset..offset + length_bytes
+            } else {
+                0..0
+            };
+            self.inode
+                .buffer
+                .record_version(attributes.data_version, removed_range);
         }
         if is_hole_punched {
             self.access_dropped_writes(|record| record.remove_range(offset..offset + length_bytes));
@@ -254,7 +267,7 @@ impl File {
         self.is_closed.store(true, Ordering::Relaxed);
         let flush_result = match self.access {
             Access::ReadWrite => self.flush().await,
-            Access::ReadOnly => Ok(()),
+            Access::ReadOnly => self.flush_stores().await,
         };
         flush_result.and(self.release_handle_locks().await)
     }
@@ -266,9 +279,7 @@ impl File {
     ) -> Result<()> {
         self.inode.client.balance_buffers();
         self.check_write(position, length_bytes)?;
-        self.inode.confirm_locks().await?;
-        self.inode.check_quotas(position, length_bytes).await?;
-        self.inode.client.check_space(length_bytes).await
+        self.inode.admit_write(position, length_bytes).await
     }
 
     fn check_write(&self, position: WritePosition, length_bytes: u64) -> Result<()> {
@@ -291,10 +302,21 @@ impl OpenInode {
         self.extent_cache.lock().attributes()
     }
 
-    /// Fails only for a lost lock, or for a write that is dropped during the call.
-    pub(crate) async fn flush(&self) -> Result<()> {
+    /// Fails if a lock has been lost, or if `length_bytes` exceed a quota or the free space.
+    pub(crate) async fn admit_write(
+        &self,
+        position: WritePosition,
+        length_bytes: u64,
+    ) -> Result<()> {
         self.confirm_locks().await?;
-        self.buffer.flush().await
+        self.check_quotas(position, length_bytes).await?;
+        self.client.check_space(length_bytes).await
+    }
+
+    /// Fails only for a lost lock, for a refused store, or for a write that is dropped during the call.
+    pub(crate) async fn flush(self: &Arc<Self>) -> Result<()> {
+        self.confirm_locks().await?;
+        self.flush_with_stores(&self.buffer).await
     }
 
     /// Waits until every earlier write is committed or dropped.

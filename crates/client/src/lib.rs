@@ -23,16 +23,16 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use shinglefs_cluster::ClusterClient;
+use shinglefs_protocol::Result;
 use shinglefs_protocol::file::Timestamp;
 use shinglefs_protocol::segment::StripeAddress;
-use shinglefs_protocol::{InodeId, Result};
 use shinglefs_segment::{SegmentReader, SegmentWriter};
 use shinglefs_session::{Leases, Sessions};
 
 pub use activity::{ActivityRecorder, CompletedFlush};
 pub use directory::Directory;
 pub use file::{Access, File};
-pub use mapped_pages::{PAGE_BYTES, RangeChange, WriteBack};
+pub use mapped_pages::{ChangeKind, PAGE_BYTES, RangeChange};
 pub use namespace::{Entry, NewInode};
 pub use read::{Fingerprint, SeekTarget};
 pub use shinglefs_session::{KernelRecall, LeasedAttributes, OpenHandle, RecallListener};
@@ -41,14 +41,13 @@ pub use write::{ErrorReport, WritePosition};
 
 use byte_cache::ByteCache;
 use directory_scans::DirectoryScans;
+use mapped_pages::PageStore;
 use open_inodes::OpenInodeTable;
 use read::PrefetchCache;
 use write::WritePipeline;
 
 /// The small read cache takes this fraction of `ClientConfig::read_buffer_bytes` in addition.
 const SMALL_READ_CACHE_DIVISOR: usize = 64;
-/// Only mappings of files that are open for writing use this memory.
-const PAGE_COPY_BYTES: [usize; 2] = [8 << 20, 64 << 20];
 
 /// The memory budgets of a mount.
 #[derive(Clone, Copy, Debug)]
@@ -101,8 +100,7 @@ struct ClientState {
     /// database repeats them after each change by another process. The key is a stripe, an offset and
     /// a length, so no entry is ever stale.
     small_read_cache: Mutex<ByteCache<(StripeAddress, u32, u32)>>,
-    /// Recently filled or written mapped pages, by their hash. Small files have their own cache.
-    page_copies: [Mutex<ByteCache<(InodeId, u64)>>; 2],
+    page_store: Arc<PageStore>,
     open_inodes: Mutex<OpenInodeTable>,
     directory_scans: Mutex<DirectoryScans>,
 }
@@ -125,8 +123,7 @@ impl Client {
             small_read_cache: Mutex::new(ByteCache::new(
                 config.read_buffer_bytes / SMALL_READ_CACHE_DIVISOR,
             )),
-            page_copies: PAGE_COPY_BYTES
-                .map(|budget_bytes| Mutex::new(ByteCache::new(budget_bytes))),
+            page_store: Arc::default(),
             open_inodes: Mutex::default(),
             directory_scans: Mutex::new(DirectoryScans::new()),
             sessions,
@@ -174,7 +171,9 @@ impl Client {
     /// Commits the buffered writes of all files. Also fails for a dropped write that no call has reported.
     pub async fn flush_all(&self) -> Result<()> {
         let (inodes, pipeline) = (self.list_writable_inodes(), &self.state.pipeline);
-        let flushes = inodes.iter().map(|inode| inode.buffer.flush());
+        let flushes = inodes
+            .iter()
+            .map(|inode| inode.flush_with_stores(&inode.buffer));
         let mut results = futures::future::join_all(flushes).await;
         for inode in pipeline.list_incomplete_files() {
             if pipeline.access_dropped_writes(inode, |record| record.is_reported()) == Some(false) {

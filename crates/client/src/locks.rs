@@ -143,7 +143,7 @@ impl OpenInode {
         if !self.locks.held.lock().holders.contains_key(&key) {
             return Ok(());
         }
-        let flush_result = self.flush().await;
+        let flush_result = self.confirm_locks().await.and(self.buffer.flush().await);
         flush_result.and(self.send_lock(lock).await)
     }
 
@@ -185,6 +185,14 @@ impl File {
                 true => self.flush().await,
                 false => Ok(()),
             };
+            // The next holder must not work without the stores, which a later flush would still commit.
+            let has_refused_stores = !self
+                .inode
+                .buffer
+                .access_refused_stores(|stores| stores.is_empty());
+            if flush_result.is_err() && has_refused_stores {
+                return flush_result;
+            }
             return flush_result.and(self.inode.unlock(lock).await);
         }
         // A failed `flock` conversion must give up its lock before it waits.

@@ -138,6 +138,7 @@ impl OpenInode {
 impl Drop for OpenInode {
     fn drop(&mut self) {
         self.finish_reads();
+        self.buffer.drop_refused_stores();
         let state = &self.client.state;
         let table = &mut *state.open_inodes.lock();
         if *self.is_writable.get_mut() {

@@ -44,7 +44,7 @@ impl Client {
     /// Does the same for each file at or below an entry. It sends no request if all files are committed.
     pub(crate) async fn commit_entry(&self, (parent, name): (InodeId, &Bytes)) -> Result<()> {
         let mut inodes = self.list_writable_inodes();
-        inodes.retain(|inode| inode.buffer.get_pending().is_some());
+        inodes.retain(|inode| inode.buffer.get_pending().is_some() || inode.buffer.has_stores());
         // In this order, a file whose writes are being dropped is in at least one of the sets.
         let mut files = BTreeSet::from_iter(inodes.iter().map(|inode| inode.id));
         files.extend(self.state.pipeline.list_incomplete_files());
@@ -59,9 +59,11 @@ impl Client {
             .search_tree(root, &files, MAX_LISTED_PAGE_COUNT)
             .await?;
         if selection.is_none() {
-            // A failure leaves its file incomplete.
+            // A failure leaves its file incomplete, or with refused stores.
             join_all(inodes.iter().map(|inode| inode.buffer.flush())).await;
+            inodes.retain(|inode| inode.buffer.has_stores());
             files = self.state.pipeline.list_incomplete_files();
+            files.extend(inodes.iter().map(|inode| inode.id));
             selection = self.search_tree(root, &files, usize::MAX).await?;
         }
         let commits = selection.into_iter().flatten();

@@ -9,6 +9,7 @@ use shinglefs_protocol::file::{Attributes, SetAttributes};
 use shinglefs_protocol::{Error, FileError, InodeId};
 
 use crate::convert::RequestResult;
+use crate::kernel_size::InodeLock;
 use crate::nodes::Nodes;
 use crate::page_cache::WHOLE_FILE;
 use crate::privileges::UnprivilegedCaller;
@@ -29,7 +30,9 @@ pub struct InodeAttributes {
 }
 
 impl InodeAttributes {
-    pub async fn get_attributes(&self, node: INodeNo) -> RequestResult<LeasedAttributes> {
+    pub async fn get_attributes(
+        &self, node: INodeNo, inode_lock: InodeLock,
+    ) -> RequestResult<LeasedAttributes> {
         let (request_time, inode) = (Instant::now(), self.nodes.resolve_alias(node));
         let mut record = match self.client.get_attributes(inode).await {
             Ok(record) => record,
@@ -39,7 +42,7 @@ impl InodeAttributes {
             .lease_expiry
             .take_if(|_| self.nodes.directories.read().has_alias(inode));
         self.nodes
-            .prepare_report(&mut record.attributes, request_time)
+            .prepare_report(&mut record.attributes, request_time, inode_lock)
             .await?;
         Ok(record)
     }
@@ -95,7 +98,7 @@ impl InodeAttributes {
             }
         };
         self.nodes
-            .prepare_report(&mut attributes, request_time)
+            .prepare_unconditional_report(&mut attributes, request_time)
             .await?;
         // The kernel applies this reply unconditionally.
         self.nodes.access_node(InodeId(change.node.0), |node| {
@@ -115,14 +118,8 @@ impl InodeAttributes {
                 .add_changes(&self.client, mode.unwrap_or(0), &mut changes)
                 .await?;
         }
-        let cache = size_bytes
-            .and_then(|_| self.nodes.find_cache(inode))
-            .map(|cache| {
-                cache.state.lock().truncation_count += 1;
-                scopeguard::guard(cache, |cache| cache.state.lock().truncation_count -= 1)
-            });
         let attributes = self.client.set_attributes(changes).await?;
-        if let Some(cache) = &cache {
+        if let Some(cache) = size_bytes.and_then(|_| self.nodes.find_cache(inode)) {
             cache.record_truncation(&attributes).await;
         }
         Ok(attributes)

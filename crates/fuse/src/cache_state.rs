@@ -1,12 +1,10 @@
 //! Bounds on what the kernel has cached of one regular file. It does no I/O.
 
 use std::ops::Range;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use shinglefs_client::Fingerprint;
-
-/// A thread applies a reply when it next runs, which on a busy CPU is after a few scheduler ticks.
-pub const REPLY_DELAY: Duration = Duration::from_millis(15);
+use shinglefs_protocol::file::Attributes;
 
 /// How a handle can use the kernel's pages.
 #[derive(Clone, Copy)]
@@ -25,6 +23,23 @@ pub struct Invalidation {
     fill_count: u64,
 }
 
+/// A reply whose size the kernel applies unconditionally.
+#[derive(Clone, Copy, PartialEq)]
+pub struct SizeReply {
+    pub size_bytes: u64,
+    /// A write only raises the size.
+    pub is_write: bool,
+    pub time: Instant,
+}
+
+#[derive(Default)]
+struct Lowering {
+    /// The attributes that the file has had since the lowering began.
+    target: Option<Attributes>,
+    /// The largest size that the kernel has been told since then.
+    max_size_bytes: u64,
+}
+
 #[derive(Default)]
 pub struct CacheState {
     /// A version that every cached page includes.
@@ -32,6 +47,10 @@ pub struct CacheState {
     handle_count: u32,
     cached_handle_count: u32,
     mappable_handle_count: u32,
+    /// Whether a mappable handle has filled or written back a page.
+    pub may_be_mapped: bool,
+    /// Whether pages may precede the first mappable handle, so that the client cannot merge them.
+    pub has_pages_without_base: bool,
     /// No page is cached from this offset on.
     cached_end_offset: u64,
     fill_count: u64,
@@ -41,17 +60,22 @@ pub struct CacheState {
     pub padding_time: Option<Instant>,
     /// The kernel's size is at least this.
     min_size_bytes: u64,
+    /// The kernel's size is at most this, also after it has applied all replies.
+    max_size_bytes: u64,
+    /// When that bound last rose.
+    growth_time: Option<Instant>,
     /// The latest distinct sizes that the kernel was told, newest first.
     reported_sizes: [u64; 4],
     /// The size that the kernel has set after the latest extending write.
     pub written_size_bytes: u64,
     /// The data version of the latest known truncation, or a later one.
     size_version: u64,
-    /// When the latest append on this mount was buffered or answered.
-    append_time: Option<Instant>,
-    /// The truncations in progress on this mount.
-    pub truncation_count: u32,
-    /// When the latest one was committed.
+    /// The highest data version that the kernel was told.
+    newest_version: u64,
+    /// Cleared once its caller is known to have released the inode's lock.
+    pub unapplied_reply: Option<SizeReply>,
+    lowering: Option<Box<Lowering>>,
+    /// When the latest truncation on this mount was committed.
     truncation_time: Option<Instant>,
 }
 
@@ -60,6 +84,7 @@ impl CacheState {
         Self {
             padding_offset: size_bytes,
             min_size_bytes: size_bytes,
+            max_size_bytes: size_bytes,
             reported_sizes: [size_bytes; 4],
             size_version: data_version,
             ..Self::default()
@@ -67,6 +92,7 @@ impl CacheState {
     }
 
     pub fn add_handle(&mut self, mode: HandleMode) {
+        self.has_pages_without_base |= mode.is_mappable && !self.is_mappable() && self.has_pages();
         self.handle_count += 1;
         self.cached_handle_count += u32::from(mode.is_cached);
         self.mappable_handle_count += u32::from(mode.is_mappable);
@@ -76,6 +102,7 @@ impl CacheState {
         self.handle_count -= 1;
         self.cached_handle_count -= u32::from(mode.is_cached);
         self.mappable_handle_count -= u32::from(mode.is_mappable);
+        self.may_be_mapped &= self.is_mappable();
     }
 
     pub fn has_pages(&self) -> bool {
@@ -95,13 +122,113 @@ impl CacheState {
         let end_offset = end_offset.next_multiple_of(rustix::param::page_size() as u64);
         self.cached_end_offset = self.cached_end_offset.max(end_offset);
         self.fill_count += 1;
-        self.padding_offset
-            .max(self.reported_sizes[0])
-            .max(self.written_size_bytes)
+        self.max_size_bytes
+    }
+
+    pub fn get_min_size(&self) -> u64 {
+        self.min_size_bytes
+    }
+
+    pub fn get_max_size(&self) -> u64 {
+        self.max_size_bytes
+    }
+
+    /// Returns whether the padding after `end_offset` is beyond the kernel's size.
+    pub fn record_short_fill(&mut self, end_offset: u64, is_cached_handle: bool) -> bool {
+        self.limit_size(end_offset);
+        if is_cached_handle {
+            self.padding_time = Some(Instant::now());
+        }
+        end_offset >= self.max_size_bytes
+    }
+
+    /// Returns when a cached read last received padding, if `size_bytes` would turn any into data.
+    pub fn find_padding_time(&self, size_bytes: u64) -> Option<Instant> {
+        self.padding_time
+            .filter(|_| size_bytes > self.padding_offset)
+    }
+
+    /// Records that the kernel may set its size to `size_bytes`.
+    pub fn record_size(&mut self, size_bytes: u64) {
+        self.limit_size(size_bytes);
+        self.raise_max_size(size_bytes);
+    }
+
+    fn raise_max_size(&mut self, size_bytes: u64) {
+        if size_bytes > self.max_size_bytes {
+            (self.max_size_bytes, self.growth_time) = (size_bytes, Some(Instant::now()));
+        }
+        if let Some(lowering) = &mut self.lowering {
+            lowering.max_size_bytes = lowering.max_size_bytes.max(size_bytes);
+        }
+    }
+
+    pub fn may_use_pages(&self) -> bool {
+        self.handle_count > 0 && self.has_pages()
+            || self.cached_handle_count > 0
+            || self.is_mappable()
+    }
+
+    /// Whether a reply with `size_bytes`, to a request from `request_time`, may reveal another mount's
+    /// truncation of pages that are in use.
+    pub fn is_shortened(&self, size_bytes: u64, request_time: Instant) -> bool {
+        let is_set = |reply: SizeReply| !reply.is_write && reply.size_bytes == size_bytes;
+        size_bytes < self.max_size_bytes
+            && self.growth_time < Some(request_time)
+            && self.may_use_pages()
+            && !self.unapplied_reply.is_some_and(is_set)
+    }
+
+    /// Returns `false` if the kernel may have been told a later size than that in `attributes`.
+    pub fn record_unconditional_reply(&mut self, attributes: &Attributes) -> bool {
+        self.record_size(attributes.size_bytes);
+        self.record_reply(attributes.size_bytes, false);
+        attributes.data_version >= self.newest_version
+    }
+
+    fn record_reply(&mut self, size_bytes: u64, is_write: bool) {
+        self.unapplied_reply = Some(SizeReply {
+            size_bytes,
+            is_write,
+            time: Instant::now(),
+        });
+    }
+
+    /// Returns the bound on the kernel's size. Call it before the query of the target.
+    pub fn begin_lowering(&mut self) -> u64 {
+        self.lowering = Some(Box::default());
+        self.max_size_bytes
+    }
+
+    /// No raise to an earlier size begins after this.
+    pub fn set_lowering_target(&mut self, target: Attributes, request_time: Instant) {
+        self.record_report(target.size_bytes, target.data_version, request_time);
+        self.size_version = self.size_version.max(target.data_version);
+        self.lowering.get_or_insert_default().target = Some(target);
+    }
+
+    pub fn get_lowering_target(&self) -> Option<Attributes> {
+        let lowering = self.lowering.as_ref()?;
+        Some(Attributes {
+            size_bytes: lowering.max_size_bytes,
+            ..lowering.target?
+        })
+    }
+
+    /// Returns whether a kernel with `size_bytes`, which ignores all older replies, has reached the target.
+    pub fn confirm_lowering(&mut self, size_bytes: u64) -> bool {
+        let target = self.get_lowering_target();
+        let target = target.filter(|target| size_bytes <= target.size_bytes);
+        self.max_size_bytes = target.map_or(self.max_size_bytes, |target| target.size_bytes);
+        target.is_some()
+    }
+
+    pub fn end_lowering(&mut self) {
+        self.lowering = None;
     }
 
     /// Records that the file has been seen to end at `size_bytes`.
-    pub fn limit_size(&mut self, size_bytes: u64) {
+    fn limit_size(&mut self, size_bytes: u64) {
         self.padding_offset = self.padding_offset.min(size_bytes);
         self.min_size_bytes = self.min_size_bytes.min(size_bytes);
     }
@@ -140,7 +267,7 @@ impl CacheState {
             self.size_version = data_version;
         }
         self.limit_size(size_bytes);
-        self.add_reported_size(size_bytes);
+        self.add_reported_size(size_bytes, data_version);
     }
 
     /// Returns the offset from which pages may be padded, if the kernel's size must be raised.
@@ -157,22 +284,25 @@ impl CacheState {
         };
         (size_bytes > sufficient_bytes && !self.is_outdated(data_version, request_time)).then(
             || {
-                self.add_reported_size(size_bytes);
+                self.add_reported_size(size_bytes, data_version);
                 self.padding_offset
             },
         )
     }
 
     pub fn finish_raise(&mut self, size_bytes: u64, data_version: u64, request_time: Instant) {
+        self.raise_max_size(size_bytes);
         if !self.is_outdated(data_version, request_time) {
             self.padding_offset = self.padding_offset.max(size_bytes);
-            self.min_size_bytes = self.min_size_bytes.max(size_bytes);
+            let reply = self.unapplied_reply.filter(|reply| !reply.is_write);
+            let reply_bytes = reply.map_or(u64::MAX, |reply| reply.size_bytes);
+            self.min_size_bytes = self.min_size_bytes.max(size_bytes.min(reply_bytes));
         }
     }
 
     /// The kernel itself drops the pages after a truncation on this mount.
     pub fn record_truncation(&mut self, size_bytes: u64, data_version: u64) {
-        self.limit_size(size_bytes);
+        self.record_size(size_bytes);
         (self.padding_offset, self.written_size_bytes) = (size_bytes, size_bytes);
         self.reported_sizes = [size_bytes; 4];
         self.size_version = self.size_version.max(data_version);
@@ -182,20 +312,6 @@ impl CacheState {
         }
     }
 
-    /// Whether the kernel may not have applied a truncation on this mount yet.
-    pub fn is_truncating(&self) -> bool {
-        self.truncation_count > 0
-            || self
-                .truncation_time
-                .is_some_and(|time| time.elapsed() < REPLY_DELAY)
-    }
-
-    /// Whether the kernel may have applied an append after `time`.
-    pub fn has_append_after(&self, time: Instant) -> bool {
-        self.append_time
-            .is_some_and(|append_time| append_time + REPLY_DELAY > time)
-    }
-
     /// Returns the bytes that a write of `range` changes, or turns from padding into data.
     pub fn get_affected_range(&self, range: &Range<u64>) -> Range<u64> {
         range.start.min(self.padding_offset)..range.end
@@ -203,9 +319,7 @@ impl CacheState {
 
     /// Records that the kernel raises its size to `end_offset` after a write.
     pub fn record_write_end(&mut self, end_offset: u64, is_append: bool) {
-        if is_append {
-            self.append_time = Some(Instant::now());
-        }
+        self.raise_max_size(end_offset);
         if is_append || end_offset > self.padding_offset.min(self.written_size_bytes) {
             self.written_size_bytes = end_offset;
         }
@@ -214,7 +328,18 @@ impl CacheState {
     /// Does the same once the pages of [`Self::get_affected_range`] are dropped.
     pub fn finish_write(&mut self, end_offset: u64, is_append: bool) {
         self.record_write_end(end_offset, is_append);
+        self.record_reply(end_offset, true);
         self.padding_offset = self.padding_offset.max(end_offset);
+    }
+
+    /// Does the same for a write that the kernel has copied into its pages.
+    pub fn finish_cached_write(&mut self, end_offset: u64, is_append: bool) {
+        let padding_offset = self.padding_offset;
+        self.finish_write(end_offset, is_append);
+        // Another mount may have written where an append was copied, so the next raise drops those pages.
+        if is_append {
+            self.padding_offset = padding_offset;
+        }
     }
 
     /// Whether an append at `offset` starts above every size that the kernel is likely to have.
@@ -227,7 +352,9 @@ impl CacheState {
                 .any(|size_bytes| *size_bytes < offset)
     }
 
-    fn add_reported_size(&mut self, size_bytes: u64) {
+    fn add_reported_size(&mut self, size_bytes: u64, data_version: u64) {
+        self.raise_max_size(size_bytes);
+        self.newest_version = self.newest_version.max(data_version);
         let sizes = &mut self.reported_sizes;
         let index = sizes
             .iter()

@@ -10,6 +10,7 @@ use crate::convert::MAX_REQUEST_BYTES;
 const MAX_BACKGROUND_REQUEST_COUNT: u16 = u16::MAX;
 /// The kernel starts no readahead while this many background requests are unanswered.
 const CONGESTION_REQUEST_COUNT: u16 = 768;
+const LINUX_5_16_VERSION: Version = Version(7, 35);
 const LINUX_6_16_VERSION: Version = Version(7, 44);
 /// Without these, locks would be local to the host, and a short read through `io_uring` would repeat
 /// its bytes. `FUSE_ATOMIC_O_TRUNC` is absent, because with it a truncation does not exclude appends.
@@ -27,6 +28,8 @@ const OPTIONAL_CAPABILITIES: InitFlags = InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP
 /// The differences between kernels for which the mount compensates.
 #[derive(Clone, Copy)]
 pub struct KernelFeatures {
+    /// Whether a handle can be closed without the inode's lock (Linux 5.16).
+    pub is_flush_optional: bool,
     /// Whether a handle that bypasses the page cache allows shared mappings (Linux 6.6).
     pub is_direct_handle_mappable: bool,
     /// Whether an invalidation waits for the write-backs that are in progress (Linux 6.16).
@@ -50,6 +53,7 @@ pub fn request_capabilities(config: &mut KernelConfig) -> io::Result<KernelFeatu
         .set_congestion_threshold(CONGESTION_REQUEST_COUNT)
         .expect("congestion_threshold is positive");
     Ok(KernelFeatures {
+        is_flush_optional: config.kernel_abi() >= LINUX_5_16_VERSION,
         is_direct_handle_mappable: capabilities.contains(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP),
         is_write_back_awaited: config.kernel_abi() >= LINUX_6_16_VERSION,
     })

@@ -12,6 +12,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::convert::{RequestResult, to_entry_error};
 use crate::directory_nodes::{Location, hash_location};
+use crate::kernel_size::InodeLock;
 use crate::nodes::Nodes;
 use crate::recent_lookups::RecentLookups;
 use crate::stale_retries::{RETRY_TIMEOUT, StaleRetries};
@@ -64,7 +65,11 @@ impl Entries {
         }
         let (mut entry, handle) = result.map_err(to_entry_error)?;
         self.nodes
-            .prepare_report(&mut entry.target.attributes, request_time)
+            .prepare_report(
+                &mut entry.target.attributes,
+                request_time,
+                InodeLock::NotHeld,
+            )
             .await?;
         let attributes = entry.target.attributes;
         let is_alias_possible = match attributes.kind {

@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use fuser::{Errno, FileHandle, FopenFlags, INodeNo, OpenAccMode, OpenFlags, Request};
 use parking_lot::RwLock;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::fs::OFlags;
 use scopeguard::ScopeGuard;
 use shinglefs_client::{Access, Client, File, NewInode};
@@ -20,7 +20,7 @@ use crate::directory_nodes::{Location, hash_location};
 use crate::entries::Entries;
 use crate::nodes::Nodes;
 use crate::open_file::OpenFile;
-use crate::page_cache::WHOLE_FILE;
+use crate::page_cache::PageCache;
 use crate::privileges::UnprivilegedCaller;
 
 #[derive(Clone, Copy)]
@@ -48,6 +48,8 @@ pub struct FileHandles {
     pub entries: Arc<Entries>,
     pub attributes: Arc<InodeAttributes>,
     pub files: RwLock<FxHashMap<u64, Arc<OpenFile>>>,
+    /// Those of `files` through which the kernel has written back stores.
+    pub storing_handles: RwLock<FxHashSet<u64>>,
 }
 
 fn get_access(flags: OpenFlags) -> Access {
@@ -77,6 +79,7 @@ impl FileHandles {
     }
 
     pub fn remove_file(&self, handle: FileHandle) -> Option<Arc<OpenFile>> {
+        self.storing_handles.write().remove(&handle.0);
         self.files.write().remove(&handle.0)
     }
 
@@ -141,7 +144,7 @@ impl FileHandles {
             };
             let mut attributes = client.get_attributes(existing.inode).await?.attributes;
             self.nodes
-                .prepare_report(&mut attributes, request.time)
+                .prepare_unconditional_report(&mut attributes, request.time)
                 .await?;
             return Ok((file, attributes));
         }
@@ -165,17 +168,29 @@ impl FileHandles {
         Ok(file)
     }
 
-    /// A volatile file bypasses the page cache: its followers are then exact, and delay no writer.
-    /// Where that forbids shared mappings, only the handles that need it do: the kernel would split a
-    /// cached append at a page boundary.
-    fn select_mode(&self, file: &File, flags: OpenFlags) -> HandleMode {
-        let is_direct = match (self.features.is_direct_handle_mappable, flags.acc_mode()) {
-            (true, _) => {
-                self.is_page_cache_bypassed || has_flag(flags, OFlags::DIRECT) || file.is_volatile()
+    /// A volatile file bypasses the page cache: its followers are then exact, and delay no writer. So
+    /// does an appender, because the kernel would split its records at page boundaries.
+    ///
+    /// But the kernel drops all pages of a file when it maps a direct handle, and some at each write
+    /// through one. A direct read loses its bytes if its buffer is in a dropped page. So the handles
+    /// that allow stores, and those that are opened beside stores, use the cache.
+    fn select_mode(&self, file: &File, cache: &PageCache, flags: OpenFlags) -> HandleMode {
+        let (may_be_mapped, is_append) = (
+            cache.state.lock().may_be_mapped,
+            has_flag(flags, OFlags::APPEND),
+        );
+        // The pages of earlier handles may have dropped bytes, and must not get the old ones back.
+        let is_required = has_flag(flags, OFlags::DIRECT)
+            || cache.state.lock().is_mappable() && file.is_incomplete();
+        let may_read_directly = self.features.is_direct_handle_mappable;
+        let is_direct = match flags.acc_mode() {
+            OpenAccMode::O_RDONLY => {
+                let is_safe = !may_be_mapped && self.storing_handles.read().is_empty();
+                let is_preferred = self.is_page_cache_bypassed || file.is_volatile();
+                may_read_directly && (is_required || is_preferred && is_safe)
             }
-            (false, OpenAccMode::O_RDONLY) => false,
-            (false, OpenAccMode::O_WRONLY) => true,
-            (false, OpenAccMode::O_RDWR) => has_flag(flags, OFlags::APPEND),
+            OpenAccMode::O_WRONLY => is_append || is_required || !may_be_mapped,
+            OpenAccMode::O_RDWR => is_append || may_read_directly && is_required,
         };
         HandleMode {
             is_cached: !is_direct,
@@ -188,16 +203,11 @@ impl FileHandles {
     ) -> RequestResult<(FileHandle, FopenFlags)> {
         let (handle, inode) = (FileHandle(file.id()), file.get_cached_attributes().inode);
         let cache = self.nodes.find_cache(inode).ok_or(Errno::ESTALE)?;
-        let mode = self.select_mode(&file, flags);
+        let mode = self.select_mode(&file, &cache, flags);
         if !mode.is_cached {
             file.enable_small_read_cache();
         }
-        let had_mappable_handle = cache.state.lock().is_mappable();
         let open = OpenFile::new(file, cache, mode);
-        // Older pages have no base for a merge. The kernel drops them when it maps a direct handle.
-        if mode.is_mappable && mode.is_cached && !had_mappable_handle {
-            open.cache.drop_pages(WHOLE_FILE).await?;
-        }
         open.revalidate_cache().await?;
         let mut reply_flags = FopenFlags::empty();
         reply_flags.set(

@@ -16,7 +16,7 @@ use fuser::{
     XattrFlags,
 };
 use rustix::fs::OFlags;
-use shinglefs_client::SeekTarget;
+use shinglefs_client::{ChangeKind, SeekTarget};
 use shinglefs_protocol::InodeId;
 use shinglefs_protocol::activity::Operation;
 use shinglefs_protocol::file::{Attributes, FileLock, RemoveEntry, RenameMode};
@@ -31,6 +31,7 @@ use crate::dispatch::RequestKind::{Mutation, Repeatable};
 use crate::dispatch::poll_or_spawn;
 use crate::entries::NewContent;
 use crate::files::OpenRequest;
+use crate::kernel_size::InodeLock;
 use crate::locks::{create_flock, create_range_lock, send_conflict, set_lock};
 use crate::privileges::UnprivilegedCaller;
 use crate::replies::{
@@ -194,6 +195,10 @@ impl Filesystem for FuseFilesystem {
     }
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        let Services { kernel, nodes, .. } = &**self.get_services();
+        if let Some(call) = kernel.loopback.find_call(request) {
+            return call.answer_lookup(nodes, parent, reply);
+        }
         let (thread_id, location) = (request.pid(), (parent, to_bytes(name)));
         dispatch!(
             (self, request, Repeatable, parent, reply),
@@ -211,12 +216,19 @@ impl Filesystem for FuseFilesystem {
         &self, request: &Request, node: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr,
     ) {
         let open = handle.and_then(|handle| self.get_services().files.find_file(handle));
+        if node != INodeNo::ROOT
+            && let Some(call) = self.get_services().kernel.loopback.find_call(request)
+        {
+            return call.answer_getattr(node, reply);
+        }
         self.get_services().entries.record_node_use(node);
         dispatch!(
             (self, request, Repeatable, node, reply),
             Call::start(request, Operation::Stat),
             |services| {
-                let record = services.attributes.get_attributes(node).await?;
+                // `SEEK_END` sends a handle, and `stat` does not.
+                let inode_lock = handle.map_or(InodeLock::NotHeld, |_| InodeLock::MayBeHeld);
+                let record = services.attributes.get_attributes(node, inode_lock).await?;
                 if let Some(open) = open {
                     open.check_size(record.attributes.size_bytes)?;
                 }
@@ -354,6 +366,9 @@ impl Filesystem for FuseFilesystem {
     }
 
     fn open(&self, request: &Request, node: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
+        if let Some(call) = self.get_services().kernel.loopback.find_call(request) {
+            return call.answer_open(reply);
+        }
         let respond = |reply: ReplyOpen, (handle, flags)| reply.opened(handle, flags);
         dispatch!(
             (self, request, Repeatable, node, reply),
@@ -457,8 +472,15 @@ impl Filesystem for FuseFilesystem {
         let _context = dispatcher.runtime.enter();
         let range = offset..offset + u64::from(length_bytes);
         if write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
+            self.get_services()
+                .files
+                .storing_handles
+                .write()
+                .insert(handle.0);
+            open.cache.state.lock().may_be_mapped = true;
+            (open.cache.racing_requests).record_write_back(request.request_id(), range.clone());
             let (write_back, data) = (
-                open.file.begin_write_back(),
+                open.file.begin_change(ChangeKind::WriteBack, range.clone()),
                 writer.stalled_writes.hold_data(data),
             );
             return dispatch!(
@@ -474,6 +496,7 @@ impl Filesystem for FuseFilesystem {
         }
         let is_unprivileged = write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID);
         let write = WriteRequest {
+            id: request.request_id(),
             range,
             is_append: has_flag(flags, OFlags::APPEND),
             // The bits of `O_SYNC` include that of `O_DSYNC`.
@@ -529,6 +552,7 @@ impl Filesystem for FuseFilesystem {
         &self, request: &Request, node: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty,
     ) {
         let open = find_file!(self, handle, reply);
+        open.cache.state.lock().unapplied_reply = None;
         let call = Call::start(request, Operation::Fsync);
         dispatch!(
             (self, request, Repeatable, node, reply),

@@ -1,17 +1,42 @@
 //! The notifications by which the mount changes the kernel's caches.
 //!
-//! One that concerns pages waits for their reads and write-backs, so it must not run on a FUSE thread or
-//! on a worker of the runtime.
+//! One that concerns pages waits for their reads and write-backs, so it must run in
+//! [`run_kernel_call`].
 
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
+use std::sync::LazyLock;
 
-use fuser::{INodeNo, Notifier};
+use fuser::{Errno, INodeNo, Notifier};
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::Semaphore;
 
 use crate::capabilities::KernelFeatures;
+use crate::convert::RequestResult;
+use crate::loopback::Loopback;
 use crate::request_barrier::RequestBarrier;
 
 const FUSE_NOTIFY_STORE: i32 = 4;
+/// The most files that are written back at once. The rename of a directory can need thousands.
+pub const MAX_WRITE_BACK_COUNT: usize = 128;
+
+/// Runs a call that may wait for requests. Its threads are not limited, because the request for which
+/// one waits can need another. Each stands for a waiting caller, or has one of the write-back permits.
+pub async fn run_kernel_call<T: Send + 'static>(
+    call: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> RequestResult<T> {
+    static THREAD_POOL: LazyLock<Runtime> = LazyLock::new(|| {
+        let mut builder = Builder::new_current_thread();
+        builder
+            .max_blocking_threads(1 << 22)
+            .thread_name("fuse-call");
+        builder
+            .build()
+            .expect("a runtime without drivers opens nothing")
+    });
+    let result = THREAD_POOL.spawn_blocking(call).await;
+    Ok(result.map_err(|_| Errno::EIO)??)
+}
 
 /// `fuse_out_header` and `fuse_notify_store_out`.
 #[repr(C)]
@@ -28,6 +53,8 @@ struct StoreHeader {
 pub struct Kernel {
     pub features: KernelFeatures,
     pub barrier: RequestBarrier,
+    pub loopback: Loopback,
+    pub write_back_permits: Semaphore,
     pub notifier: Notifier,
     /// A descriptor of the session's `/dev/fuse`.
     pub device: OwnedFd,

@@ -2,13 +2,15 @@
 //!
 //! The kernel checks permissions. It caches directory entries and attributes only for the rest of
 //! their lease, and file data only while it is unchanged at each open. A result depends only on the
-//! request and on the cluster: the mount neither inspects other processes nor waits for them.
+//! request and on the cluster: the mount inspects no other process, and waits only for one that holds
+//! the lock of the same inode.
 
 mod accounting;
 mod append_order;
 mod attributes;
 mod busy_poll;
 mod cache_state;
+mod cached_writes;
 mod capabilities;
 mod convert;
 mod directories;
@@ -18,7 +20,9 @@ mod entries;
 mod files;
 mod filesystem;
 mod kernel;
+mod kernel_size;
 mod locks;
+mod loopback;
 mod mount_root;
 mod nodes;
 mod open_file;
@@ -47,10 +51,11 @@ use parking_lot::Mutex;
 use rustix::fs::{AtFlags, CWD, StatxFlags};
 use shinglefs_client::Client;
 use tokio::runtime::Handle;
-use tokio::sync::SetOnce;
+use tokio::sync::{Semaphore, SetOnce};
 
 use filesystem::FuseFilesystem;
-use kernel::Kernel;
+use kernel::{Kernel, MAX_WRITE_BACK_COUNT};
+use loopback::Loopback;
 pub use mount_root::MountRoot;
 use request_barrier::RequestBarrier;
 use services::Services;
@@ -144,7 +149,9 @@ pub fn mount(
     config.n_threads = Some(options.thread_count);
     config.clone_fd = true;
 
-    let barrier = RequestBarrier::new(mount_point.canonicalize()?, options.thread_count);
+    let absolute_path = mount_point.canonicalize()?;
+    let loopback = Loopback::new(&absolute_path);
+    let barrier = RequestBarrier::new(absolute_path, options.thread_count);
     let filesystem = FuseFilesystem::default();
     let mut session = Session::new(filesystem.clone(), mount_point, &config)?;
     let kernel = Arc::new(Kernel {
@@ -153,12 +160,14 @@ pub fn mount(
             .get()
             .expect("a new session has answered FUSE_INIT"),
         barrier,
+        loopback,
+        write_back_permits: Semaphore::new(MAX_WRITE_BACK_COUNT),
         notifier: session.notifier(),
         device: session.as_fd().try_clone_to_owned()?,
     });
     let services = filesystem
         .services
-        .get_or_init(|| Arc::new(Services::new(client, kernel, &options, runtime)));
+        .get_or_init(|| Arc::new(Services::new(client, kernel.clone(), &options, runtime)));
     let mount = Mount {
         services: Arc::downgrade(services),
         unmounter: Mutex::new(session.unmount_callable()),
@@ -188,6 +197,8 @@ pub fn mount(
     std::thread::Builder::new()
         .name("fuse-session".into())
         .spawn(run_session)?;
+    // Caches the path now, because a rename in the root would block its lookup.
+    std::thread::Builder::new().spawn(move || kernel.loopback.look_up_directory())?;
     // `FUSE_INIT` can only lower the readahead, so it is raised through the mount's sysfs entry.
     let path = format!("/sys/class/bdi/{major}:{minor}/read_ahead_kb");
     if is_root

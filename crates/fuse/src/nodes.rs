@@ -16,6 +16,7 @@ use crate::MountRoot;
 use crate::convert::RequestResult;
 use crate::directory_nodes::{DirectoryNodes, Location, LocationHash, hash_location};
 use crate::kernel::Kernel;
+use crate::kernel_size::InodeLock;
 use crate::page_cache::PageCache;
 
 pub struct Node {
@@ -105,8 +106,13 @@ impl Nodes {
         node.record_attributes(attributes);
         if let Some(cache) = &node.cache {
             // Of two concurrent first lookups, the kernel may apply either.
-            cache.state.lock().limit_size(attributes.size_bytes);
+            cache.state.lock().record_size(attributes.size_bytes);
         }
+    }
+
+    /// Counts a further reference to a node that the kernel holds.
+    pub fn count_lookup(&self, node: INodeNo) {
+        self.access_node(InodeId(node.0), |node| node.lookup_count += 1);
     }
 
     pub fn forget_lookups(&self, node: INodeNo, lookup_count: u64) {
@@ -120,9 +126,21 @@ impl Nodes {
         }
     }
 
+    /// Replaces [`Self::prepare_report`] for `SETATTR`, `LINK` and `CREATE`, whose replies the kernel
+    /// applies also if they are outdated.
+    pub async fn prepare_unconditional_report(
+        &self, attributes: &mut Attributes, request_time: Instant,
+    ) -> RequestResult<()> {
+        if let Some(cache) = self.find_cache(attributes.inode) {
+            cache.reserve_size(attributes).await?;
+        }
+        self.prepare_report(attributes, request_time, InodeLock::MayBeHeld)
+            .await
+    }
+
     /// Call it before each reply with the attributes of an inode that the kernel may hold.
     pub async fn prepare_report(
-        &self, attributes: &mut Attributes, request_time: Instant,
+        &self, attributes: &mut Attributes, request_time: Instant, inode_lock: InodeLock,
     ) -> RequestResult<()> {
         if attributes.kind == FileKind::Directory {
             self.directories.write().record_attributes(*attributes);
@@ -132,7 +150,11 @@ impl Nodes {
             node.cache.clone()
         });
         match cache.flatten() {
-            Some(cache) => cache.prepare_report(attributes, request_time).await,
+            Some(cache) => {
+                cache
+                    .prepare_report(attributes, request_time, inode_lock)
+                    .await
+            }
             None => Ok(()),
         }
     }

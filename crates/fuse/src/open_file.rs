@@ -11,9 +11,10 @@ use shinglefs_client::{Access, Client, ErrorReport, File, SeekTarget};
 
 use crate::accounting::UnflushedWrites;
 use crate::append_order::AppendOrder;
-use crate::cache_state::{HandleMode, REPLY_DELAY};
+use crate::cache_state::HandleMode;
 use crate::capabilities::KernelFeatures;
 use crate::convert::RequestResult;
+use crate::kernel_size::InodeLock;
 use crate::page_cache::{PageCache, WHOLE_FILE};
 
 pub struct OpenFile {
@@ -48,7 +49,9 @@ impl OpenFile {
         self.known_version
             .store(attributes.data_version, Ordering::Relaxed);
         self.cache.revalidate_pages(&self.file).await?;
-        self.cache.raise_size(&attributes, request_time).await
+        self.cache
+            .raise_size(&attributes, request_time, InodeLock::NotHeld)
+            .await
     }
 
     pub async fn read_directly(
@@ -58,10 +61,12 @@ impl OpenFile {
         if !features.is_direct_handle_mappable && !self.mode.is_cached {
             self.cache.collect_stores(range.clone()).await?;
         }
-        Ok(self
-            .file
-            .read(range.start, (range.end - range.start) as usize)
-            .await?)
+        let length_bytes = (range.end - range.start) as usize;
+        let buffers = self.file.read(range.start, length_bytes).await?;
+        if self.cache.may_have_stores() {
+            self.file.wait_for_dropped_pages(&range).await;
+        }
+        Ok(buffers)
     }
 
     /// Bounds the memory of the client's page bases, because the kernel reports no eviction.
@@ -78,54 +83,43 @@ impl OpenFile {
 
     /// Reads into the kernel's page cache.
     pub async fn fill_pages(self: &Arc<Self>, range: Range<u64>) -> RequestResult<Vec<Bytes>> {
-        let (start_time, size_bytes, written_size_bytes) = {
-            let mut state = self.cache.state.lock();
-            (
-                Instant::now(),
-                state.add_pages(range.end),
-                state.written_size_bytes,
-            )
-        };
-        let buffers = self.file.fill_pages(range.clone(), size_bytes).await?;
-        self.retire_page_bases();
-        let end_offset = range.start + buffers.iter().map(Bytes::len).sum::<usize>() as u64;
-        if end_offset == range.end {
-            return Ok(buffers);
-        }
-        let is_reader = self.mode.is_cached && !self.mode.is_mappable;
-        // After a truncation, the kernel takes its size from a short fill. If anything else has changed
-        // the inode since the request, it returns the padding as data instead.
-        let (is_size_restored, is_truncating) = {
-            let mut state = self.cache.state.lock();
-            state.limit_size(end_offset);
-            if is_reader {
-                state.padding_time = Some(Instant::now());
+        self.cache.racing_requests.record_fill(range.clone());
+        self.cache.state.lock().may_be_mapped |= self.mode.is_mappable;
+        let mut may_lower_size = true;
+        loop {
+            let size_bytes = self.cache.state.lock().add_pages(range.end);
+            let buffers = self.file.fill_pages(range.clone(), size_bytes).await?;
+            self.retire_page_bases();
+            let end_offset = range.start + buffers.iter().map(Bytes::len).sum::<usize>() as u64;
+            if end_offset == range.end {
+                return Ok(buffers);
             }
-            (
-                end_offset < written_size_bytes && state.has_append_after(start_time),
-                state.is_truncating(),
-            )
-        };
-        // So only the fill that holds the end of the file may be short. After a failed readahead, the
-        // kernel requests the page that it needs by itself.
-        if end_offset == range.start
-            && range.end - range.start > rustix::param::page_size() as u64
-            && range.start > self.file.get_cached_attributes().size_bytes
-        {
-            return Err(Errno::ENODATA.into());
-        }
-        if is_reader {
-            if is_truncating {
-                tokio::time::sleep(REPLY_DELAY).await;
-            } else if is_size_restored {
-                return Err(Errno::EINTR.into());
+            let is_padding_hidden =
+                (self.cache.state.lock()).record_short_fill(end_offset, self.mode.is_cached);
+            if is_padding_hidden {
+                return Ok(buffers);
+            }
+            // After a failed readahead, the kernel requests the page that it needs by itself.
+            if end_offset == range.start
+                && range.end - range.start > rustix::param::page_size() as u64
+                && range.start > self.file.get_cached_attributes().size_bytes
+            {
+                return Err(Errno::ENODATA.into());
+            }
+            // The kernel takes its size from the short fill, unless another change overlaps it.
+            if !may_lower_size {
+                return Ok(buffers);
+            }
+            // Otherwise the file has grown during the fill.
+            if end_offset < size_bytes {
+                may_lower_size = self.cache.lower_size().await?;
             }
         }
-        Ok(buffers)
     }
 
     pub async fn seek_file(&self, offset: u64, target: SeekTarget) -> RequestResult<u64> {
         self.cache.collect_stores(offset..u64::MAX).await?;
+        self.file.flush_stores().await?;
         Ok(self.file.seek(offset, target).await?)
     }
 
@@ -151,7 +145,7 @@ impl OpenFile {
     pub async fn flush_descriptor(&self, owner: LockOwner) -> RequestResult<()> {
         let flush_result = match self.file.access() {
             Access::ReadWrite => self.file.flush().await,
-            Access::ReadOnly => Ok(()),
+            Access::ReadOnly => self.file.flush_stores().await,
         };
         if flush_result.is_err() {
             self.file.record_error_report(ErrorReport::Close);
@@ -170,8 +164,9 @@ impl OpenFile {
     pub async fn close_file(&self) {
         let inode = self.cache.inode;
         if self.file.has_locks() {
-            // The locks must end also after a failure, which has been logged.
-            let _ = self.cache.collect_stores(WHOLE_FILE).await;
+            // `close` and `munmap` have written the pages back. The locks must end also after a
+            // failure, which has been logged.
+            let _ = self.cache.wait_for_write_backs().await;
         }
         if let Err(error) = self.file.close().await {
             tracing::warn!(%error, "the last close of {inode} failed");

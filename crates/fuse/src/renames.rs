@@ -35,7 +35,7 @@ impl Publisher {
         self.collect_stores([inode]).await?;
         let mut attributes = self.client.create_link(link).await?;
         self.nodes
-            .prepare_report(&mut attributes, request_time)
+            .prepare_unconditional_report(&mut attributes, request_time)
             .await?;
         // After an unlink of the old name, the new one must not pass for a move.
         self.entries.recent_lookups.forget_inode(inode);

@@ -20,7 +20,7 @@ use crate::entries::NodeEntry;
 /// The size of the shortest entry in a `READDIR` reply.
 pub const MIN_DIRECTORY_ENTRY_BYTES: usize = 32;
 /// Inode ids are never reused.
-const GENERATION: Generation = Generation(0);
+pub const GENERATION: Generation = Generation(0);
 /// Inodes are limited by the shards' memory, not by a count.
 const REPORTED_FREE_INODE_COUNT: u64 = 1 << 32;
 

@@ -37,6 +37,7 @@ impl Services {
     pub fn new(
         client: Client, kernel: Arc<Kernel>, options: &MountOptions, runtime: Handle,
     ) -> Self {
+        client.set_spill_directory(options.spill_directory.clone());
         client.set_recall_listener(create_recall_listener(
             &kernel,
             options.root.clone(),
@@ -68,6 +69,7 @@ impl Services {
                 entries: entries.clone(),
                 attributes: attributes.clone(),
                 files: Default::default(),
+                storing_handles: Default::default(),
             },
             directories: DirectoryHandles::new(client.clone(), kernel.clone()),
             writer: FileWriter {

@@ -6,16 +6,18 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use fuser::FallocateFlags;
-use shinglefs_client::{Client, ErrorReport, RangeChange, WriteBack, WritePosition};
+use fuser::{FallocateFlags, RequestId};
+use shinglefs_client::{ChangeKind, Client, ErrorReport, RangeChange, WritePosition};
 use shinglefs_protocol::Error;
 
+use crate::cached_writes::CachedWrite;
 use crate::convert::RequestResult;
 use crate::open_file::OpenFile;
 use crate::privileges::UnprivilegedCaller;
 use crate::stalled_writes::{StalledData, StalledWrites};
 
 pub struct WriteRequest {
+    pub id: RequestId,
     /// An append starts at the kernel's size, which need not be its offset in the file.
     pub range: Range<u64>,
     pub is_append: bool,
@@ -57,41 +59,28 @@ fn filter_caller(
     })
 }
 
-/// Call it once reads return the new bytes of `range`. Older kernels drop the overwritten pages before
-/// the request or not at all, so a cached read could keep the old bytes after the write has returned.
-async fn drop_written_pages(
-    open: &OpenFile, range: &Range<u64>, is_append: bool,
-) -> RequestResult<()> {
-    open.cache
-        .state
-        .lock()
-        .record_write_end(range.end, is_append);
-    let affected_range = open.cache.state.lock().get_affected_range(range);
-    open.cache.drop_padding(affected_range).await?;
-    open.cache.state.lock().finish_write(range.end, is_append);
-    Ok(())
-}
-
 impl FileWriter {
     /// Does all of a write that needs no wait. Returns `None` if that completes it.
     pub fn begin_write(
         &self, open: &OpenFile, mut request: WriteRequest, data: &[u8],
     ) -> Option<UnfinishedWrite> {
+        open.cache.state.lock().unapplied_reply = None;
         request.caller = filter_caller(open, request.caller);
         let range = &request.range;
-        // A write-back of a page that already has the new bytes must not omit later stores to them.
-        let change = open.file.begin_change(if request.is_cached {
-            0..0
-        } else {
-            range.clone()
-        });
+        let change = match (request.is_cached, request.is_append) {
+            (true, _) => open.file.begin_change(ChangeKind::Cached, range.clone()),
+            (false, false) => open.file.begin_change(ChangeKind::Direct, range.clone()),
+            // It replaces no byte. Another mount may have written at the kernel's size.
+            (false, true) => open.file.begin_change(ChangeKind::Direct, 0..0),
+        };
         let is_ready = request.caller.is_none()
-            && !change.follows_write_back
+            && !change.has_predecessor()
             && !request.is_cached
             && (!request.is_append || open.append_order.is_next(&open.cache, range.start));
         let attempt = is_ready.then(|| open.file.try_write(request.get_position(), data));
         let data = match attempt.flatten() {
             Some(Ok(())) => {
+                change.mark_visible();
                 let mut state = open.cache.state.lock();
                 let invalidation = state.begin_invalidation(state.get_affected_range(range));
                 if invalidation.is_none() && !request.is_synchronous {
@@ -113,6 +102,20 @@ impl FileWriter {
     pub async fn finish_write(
         &self, open: &Arc<OpenFile>, write: UnfinishedWrite,
     ) -> RequestResult<()> {
+        let WriteRequest {
+            range, is_cached, ..
+        } = &write.request;
+        let cached_write = is_cached.then(|| CachedWrite::new(open, range.clone()));
+        let result = self.apply_write(open, write, cached_write.as_ref()).await;
+        if let Some(cached_write) = cached_write.filter(|_| result.is_err()) {
+            cached_write.undo_copy().await;
+        }
+        result
+    }
+
+    async fn apply_write(
+        &self, open: &OpenFile, write: UnfinishedWrite, cached_write: Option<&CachedWrite<'_>>,
+    ) -> RequestResult<()> {
         let UnfinishedWrite {
             request,
             change,
@@ -133,20 +136,20 @@ impl FileWriter {
                 false => None,
             };
             self.prepare_change(open, &change, request.caller).await?;
-            let (data, _permit) = data.load_data().await?;
-            if request.is_cached {
-                cache.state.lock().add_pages(range.end);
-                open.file.record_cached_write(range.start, &data);
-                open.retire_page_bases();
+            let (mut data, _permit) = data.load_data().await?;
+            if let Some(cached_write) = cached_write {
+                data = cached_write.prepare_data(request.id, data);
             }
             open.file.write_owned(request.get_position(), data).await?;
+            change.mark_visible();
             cache
                 .state
                 .lock()
                 .record_write_end(range.end, request.is_append);
         }
-        if !request.is_cached {
-            drop_written_pages(open, range, request.is_append).await?;
+        match cached_write {
+            Some(cached_write) => cached_write.finish_write(request.is_append).await,
+            None => cache.drop_written_pages(range, request.is_append).await?,
         }
         drop(change);
         if request.is_synchronous {
@@ -158,19 +161,17 @@ impl FileWriter {
 
     /// Buffers mapped pages. The request has no caller, and no effect on the kernel's size.
     pub async fn write_back_pages(
-        &self, open: &OpenFile, write_back: WriteBack, range: Range<u64>,
+        &self, open: &OpenFile, write_back: RangeChange, range: Range<u64>,
         data: RequestResult<StalledData>,
     ) -> RequestResult<()> {
-        let result = match async { data?.load_data().await }.await {
-            Ok((pages, _permit)) => open.file.write_pages(&write_back, range.start, pages).await,
-            Err(error) => Err(Error::Unavailable {
-                reason: format!("cannot hold the mapped pages {range:?}: {error:?}"),
-            }),
-        };
-        Ok(result.inspect_err(|error| {
-            open.cache.state.lock().fingerprint = None;
-            open.file.record_dropped_range(range, error.clone());
-        })?)
+        let (pages, _permit) = (async { data?.load_data().await }.await).inspect_err(|error| {
+            let reason = format!("cannot hold the mapped pages {range:?}: {error:?}");
+            (open.file).record_dropped_range(range.clone(), Error::Unavailable { reason });
+        })?;
+        open.file
+            .write_pages(&write_back, range.start, &pages)
+            .await;
+        Ok(())
     }
 
     pub async fn allocate_range(
@@ -186,7 +187,10 @@ impl FileWriter {
         } else {
             range.end..range.end
         };
-        let change = open.file.begin_change(changed_range.clone());
+        open.cache.state.lock().unapplied_reply = None;
+        let change = open
+            .file
+            .begin_change(ChangeKind::Direct, changed_range.clone());
         self.prepare_change(open, &change, filter_caller(open, caller))
             .await?;
         open.file
@@ -197,8 +201,9 @@ impl FileWriter {
                 is_size_extended,
             )
             .await?;
+        change.mark_visible();
         match is_size_extended {
-            true => drop_written_pages(open, &changed_range, false).await,
+            true => open.cache.drop_written_pages(&changed_range, false).await,
             false => open.cache.drop_pages(changed_range).await,
         }
     }
@@ -206,9 +211,7 @@ impl FileWriter {
     async fn prepare_change(
         &self, open: &OpenFile, change: &RangeChange, caller: Option<UnprivilegedCaller>,
     ) -> RequestResult<()> {
-        if change.follows_write_back {
-            self.client.wait_for_write_backs(open.cache.inode).await;
-        }
+        change.wait_for_predecessors().await;
         if let Some(caller) = caller {
             let mode = open.file.get_cached_attributes().mode;
             caller

@@ -1,4 +1,3 @@
-# Expected: failure
 """close and unlock succeed although the write-back of a shared mapping was refused for a quota."""
 
 import ctypes

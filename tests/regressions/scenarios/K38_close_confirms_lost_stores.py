@@ -1,4 +1,3 @@
-# Expected: failure
 """`close` and an unlock succeed although a quota has refused the write-back of the file's mapped
 pages.
 

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """While the cluster is full, a process stores to a mapped lock file and downgrades its lock, as
 LMDB does when it opens a database.
 

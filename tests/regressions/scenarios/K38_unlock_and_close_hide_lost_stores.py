@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """The write-back of a mapped page fails for lack of space. The unlock still succeeds, and so does
 the writer's close if a reader has closed the file first. A quota limits the space, or with --full
 the cluster's capacity. The control leaves space free.

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """On one mount and near a quota, stores to a mapping precede an unlock: first directly, then in
 SQLite's WAL index.
 

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """On one mount, a mapped store to a record is dropped if the write that made the record visible has
 not returned yet.
 """

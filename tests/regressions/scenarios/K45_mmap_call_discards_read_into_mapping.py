@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Another process's mmap call discards the bytes that a read is placing in a shared mapping of the
 same file.
 """

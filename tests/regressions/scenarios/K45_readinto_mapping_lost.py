@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Workers pack small files into one mapped array with readinto. Each worker maps the array for each
 file.
 

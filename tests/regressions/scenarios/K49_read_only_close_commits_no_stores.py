@@ -1,4 +1,3 @@
-# Expected: failure
 """Mapped stores are not durable after a later close, if the closed descriptor is read-only."""
 
 import ctypes

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """An O_DIRECT read returns zeros that nobody wrote while its mount truncates a file with buffered
 writes.
 """

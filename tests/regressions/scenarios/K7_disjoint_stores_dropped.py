@@ -1,4 +1,3 @@
-# Expected: failure
 """Two mounts store to interleaved, disjoint bytes of one mapped page. The later msync fails with
 ESTALE and drops its stores, if that mount has read 80 MiB of the mapping meanwhile. The control
 omits that read.

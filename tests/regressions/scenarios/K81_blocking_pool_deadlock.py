@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """A rename of a directory with over 512 dirty mapped files, beside stalled writers, deadlocks the
 mount.
 """

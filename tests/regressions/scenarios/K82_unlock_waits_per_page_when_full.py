@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """On a full cluster, an unlock waits 0.3 s for each dirty mapped page of the file.
 
 With --control the cluster is not filled.

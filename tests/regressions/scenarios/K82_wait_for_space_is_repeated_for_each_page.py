@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """On a full cluster, the rename of a file with a dirty mapping waits for space once for each page,
 and blocks its directory.
 """

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """An fcntl lock survives a close that reports a failed write-back."""
 
 import ctypes

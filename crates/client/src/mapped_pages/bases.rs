@@ -1,35 +1,29 @@
 //! The base of each page that the kernel may have cached of a writable file. It does no I/O.
 //!
-//! The kernel reports no eviction. So once a file has [`MAX_BLOCK_COUNT`] blocks, they are retired:
-//! the mount invalidates the file's pages, and then forgets those blocks.
+//! The kernel reports no eviction. So once a file has [`MAX_BLOCK_COUNT`] blocks or [`MAX_PAGE_COUNT`]
+//! pages, they are retired: the mount invalidates the file's pages, and then forgets those blocks.
 
 use rustc_hash::FxHashMap;
 
-use super::PAGE_BYTES;
+use super::{PAGE_BYTES, PageCopy};
 
 const BLOCK_PAGE_COUNT: usize = 64;
-/// They describe 32 GiB, in 68 MiB.
-const MAX_BLOCK_COUNT: usize = 128 << 10;
-/// No merge finds a base with this hash.
-const UNKNOWN_HASH: u64 = 0;
-
-/// What a mapped page held before its stores.
-pub struct PageBase {
-    /// The page included all changes up to this version.
-    pub data_version: u64,
-    pub hash: u64,
-}
+/// They span 16 GiB, and take 34 MiB of memory.
+const MAX_BLOCK_COUNT: usize = 64 << 10;
+/// Their copies take 4 GiB of the store, and 64 MiB of memory.
+const MAX_PAGE_COUNT: usize = 1 << 20;
 
 struct Block {
     /// The lowest of its pages' versions.
     data_version: u64,
-    hashes: Box<[u64; BLOCK_PAGE_COUNT]>,
+    copies: Box<[Option<PageCopy>; BLOCK_PAGE_COUNT]>,
     is_retired: bool,
 }
 
 #[derive(Default)]
 pub struct PageBases {
     blocks: FxHashMap<u64, Block>,
+    page_count: usize,
     is_retiring: bool,
 }
 
@@ -44,40 +38,41 @@ fn locate_page(offset: u64) -> (u64, usize) {
 }
 
 impl PageBases {
-    pub fn get_base(&self, offset: u64) -> PageBase {
+    /// Returns what the page at `offset` held before its stores, and a version that this included.
+    pub fn get_base(&self, offset: u64) -> Option<(PageCopy, u64)> {
         let (block_index, index) = locate_page(offset);
-        let block = self.blocks.get(&block_index);
-        PageBase {
-            data_version: block.map_or(0, |block| block.data_version),
-            hash: block.map_or(UNKNOWN_HASH, |block| block.hashes[index]),
-        }
+        let block = self.blocks.get(&block_index)?;
+        Some((block.copies[index].clone()?, block.data_version))
     }
 
     /// Records consecutive pages from `offset` on.
-    pub fn set_bases(&mut self, offset: u64, mut hashes: &[u64], data_version: u64) {
+    pub fn set_bases(&mut self, offset: u64, mut copies: &[PageCopy], data_version: u64) {
         let (mut block_index, mut index) = locate_page(offset);
-        while !hashes.is_empty() {
+        while !copies.is_empty() {
             let block = self.blocks.entry(block_index).or_insert_with(|| Block {
                 data_version,
-                hashes: Box::new([UNKNOWN_HASH; BLOCK_PAGE_COUNT]),
+                copies: Box::new([const { None }; BLOCK_PAGE_COUNT]),
                 is_retired: false,
             });
-            let count = hashes.len().min(BLOCK_PAGE_COUNT - index);
-            let mut others = block.hashes[..index]
+            let count = copies.len().min(BLOCK_PAGE_COUNT - index);
+            let mut others = block.copies[..index]
                 .iter()
-                .chain(&block.hashes[index + count..]);
-            if data_version < block.data_version || others.all(|hash| *hash == UNKNOWN_HASH) {
+                .chain(&block.copies[index + count..]);
+            if data_version < block.data_version || others.all(Option::is_none) {
                 block.data_version = data_version;
             }
-            block.hashes[index..][..count].copy_from_slice(&hashes[..count]);
+            for (entry, copy) in block.copies[index..].iter_mut().zip(copies) {
+                self.page_count += usize::from(entry.replace(copy.clone()).is_none());
+            }
             block.is_retired = false;
-            (block_index, index, hashes) = (block_index + 1, 0, &hashes[count..]);
+            (block_index, index, copies) = (block_index + 1, 0, &copies[count..]);
         }
     }
 
     /// Returns whether the caller must invalidate all pages, and then call [`Self::finish_retirement`].
     pub fn begin_retirement(&mut self) -> bool {
-        let is_due = !self.is_retiring && self.blocks.len() >= MAX_BLOCK_COUNT;
+        let is_due = !self.is_retiring
+            && (self.blocks.len() >= MAX_BLOCK_COUNT || self.page_count >= MAX_PAGE_COUNT);
         if is_due {
             self.is_retiring = true;
             (self.blocks.values_mut()).for_each(|block| block.is_retired = true);
@@ -87,7 +82,8 @@ impl PageBases {
 
     pub fn finish_retirement(&mut self) {
         self.blocks.retain(|_, block| !block.is_retired);
-        self.is_retiring = false;
+        let copies = self.blocks.values().flat_map(|block| block.copies.iter());
+        (self.page_count, self.is_retiring) = (copies.flatten().count(), false);
     }
 }
 
@@ -97,28 +93,32 @@ mod tests {
 
     const BLOCK_BYTES: u64 = (BLOCK_PAGE_COUNT * PAGE_BYTES) as u64;
 
+    fn create_copy(byte: u8) -> PageCopy {
+        PageCopy::from_page([byte; PAGE_BYTES])
+    }
+
     #[test]
     fn version_of_block_rises_only_when_all_its_pages_are_replaced() {
         let mut bases = PageBases::default();
         let offset = BLOCK_BYTES - PAGE_BYTES as u64;
-        bases.set_bases(offset, &[1, 2, 3], 5);
-        bases.set_bases(offset, &[4, 5], 6);
-        let get_base = |index| bases.get_base(offset + index * PAGE_BYTES as u64);
-        let actual = [0, 1, 2, 3]
-            .map(get_base)
-            .map(|base| (base.hash, base.data_version));
-        assert_eq!(actual, [(4, 6), (5, 5), (3, 5), (UNKNOWN_HASH, 5)]);
+        bases.set_bases(offset, &[1, 2, 3].map(create_copy), 5);
+        bases.set_bases(offset, &[4, 5].map(create_copy), 6);
+        let actual = [0, 1, 2, 3].map(|index| {
+            let (copy, data_version) = bases.get_base(offset + index * PAGE_BYTES as u64)?;
+            Some((copy.read_page()?[0], data_version))
+        });
+        assert_eq!(actual, [Some((4, 6)), Some((5, 5)), Some((3, 5)), None]);
     }
 
     #[test]
     fn retirement_keeps_blocks_that_were_filled_meanwhile() {
-        let mut bases = PageBases::default();
+        let (mut bases, copies) = (PageBases::default(), [create_copy(1)]);
         for index in 0..MAX_BLOCK_COUNT as u64 {
             assert!(!bases.begin_retirement());
-            bases.set_bases(index * BLOCK_BYTES, &[1], 1);
+            bases.set_bases(index * BLOCK_BYTES, &copies, 1);
         }
         assert!(bases.begin_retirement() && !bases.begin_retirement());
-        bases.set_bases(BLOCK_BYTES, &[2], 1);
+        bases.set_bases(BLOCK_BYTES, &copies, 1);
         bases.finish_retirement();
         assert_eq!(Vec::from_iter(bases.blocks.keys()), [&1]);
     }

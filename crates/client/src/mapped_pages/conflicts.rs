@@ -10,12 +10,13 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use shinglefs_protocol::file::Precondition;
 use shinglefs_protocol::segment::hash_extents;
-use shinglefs_protocol::{FileError, Result};
+use shinglefs_protocol::{Error, FileError, Result};
 use tokio::task::yield_now;
 
-use super::merge::{PAGE_BYTES, list_changed_ranges, pad_page, recover_base};
+use super::PageCopy;
+use super::merge::{PAGE_BYTES, Page, apply_changes, list_changed_ranges, pad_page, recover_base};
 use crate::open_inodes::OpenInode;
-use crate::write::{ConflictingChunk, PagePart, PartBase};
+use crate::write::{ConflictingChunk, PagePart};
 
 const MAX_CONCURRENT_READ_COUNT: usize = 32;
 /// Each range of a merge costs an extent. Beyond these limits, the other mount's bytes between the
@@ -53,15 +54,12 @@ impl OpenInode {
             for mut part in std::mem::take(&mut chunk.stores.parts) {
                 let page_index =
                     part.range.start as usize / PAGE_BYTES - chunk.offset as usize / PAGE_BYTES;
-                let page = (snapshot.content)
-                    .slice(page_index * PAGE_BYTES..(page_index + 1) * PAGE_BYTES);
-                let base = self.find_base(&part, chunk.get_bytes(&part.range), &page);
+                let page = pad_page(&snapshot.content[page_index * PAGE_BYTES..][..PAGE_BYTES]);
+                let base = find_base(&part, &chunk.get_bytes(&part.range), &page);
                 // The file may have been truncated.
                 part.range.end = part.range.end.min(snapshot.size_bytes);
                 let is_merged = part.range.is_empty()
-                    || base.is_some_and(|base| {
-                        merge_range(chunk, &part.range, &base, &page, may_split)
-                    });
+                    || base.is_some_and(|base| merge_part(chunk, &part, &base, &page, may_split));
                 if !is_merged {
                     first_dropped_range.get_or_insert(part.range.clone());
                     (self.buffer).record_dropped_range(part.range, FileError::WriteConflict.into());
@@ -80,68 +78,82 @@ impl OpenInode {
         }
         Ok(chunks)
     }
-
-    /// Returns the bytes that `stored` has replaced in the range of `part`.
-    fn find_base(&self, part: &PagePart, stored: Bytes, committed_page: &[u8]) -> Option<Bytes> {
-        let (hash, prefix, suffix) = match &part.base {
-            PartBase::Merged(bytes) => return Some(bytes.clone()),
-            PartBase::Page {
-                hash,
-                prefix,
-                suffix,
-            } => (*hash, prefix, suffix),
-        };
-        if committed_page[prefix.len()..].starts_with(&stored) {
-            return Some(stored);
-        }
-        let mut caches = self.client.state.page_copies.iter();
-        let copy = caches.find_map(|cache| cache.lock().peek_data((self.id, hash)));
-        let page = copy.map(|copy| pad_page(&copy)).or_else(|| {
-            let stored_page = pad_page(&[&prefix[..], &stored, suffix].concat());
-            recover_base(&stored_page, &pad_page(committed_page), hash)
-        });
-        Some(Bytes::copy_from_slice(
-            &page?[prefix.len()..][..stored.len()],
-        ))
-    }
 }
 
-/// Adds the parts of `range` that `chunk` must still commit. Returns `false` if the changes overlap.
-fn merge_range(
+/// Returns the page in which `stored` has replaced the range of `part`.
+fn find_base(part: &PagePart, stored: &[u8], committed_page: &Page) -> Option<Page> {
+    let mut stored_page = *committed_page;
+    stored_page[part.get_indexes()].copy_from_slice(stored);
+    if stored_page == *committed_page {
+        return Some(stored_page);
+    }
+    let base = part.base.as_ref()?;
+    (base.read_page()).or_else(|| recover_base(&stored_page, committed_page, base.hash()))
+}
+
+/// Adds the ranges of `part` that `chunk` must still commit. Returns `false` if the changes overlap.
+fn merge_part(
     chunk: &mut ConflictingChunk,
-    range: &Range<u64>,
-    base: &[u8],
-    committed_page: &Bytes,
+    part: &PagePart,
+    base_page: &Page,
+    committed_page: &Page,
     may_split: bool,
 ) -> bool {
-    let (stored, start) = (chunk.get_bytes(range), range.start as usize % PAGE_BYTES);
-    let (base, committed) = (
-        &base[..stored.len()],
-        committed_page.slice(start..start + stored.len()),
-    );
-    let create_part = |indexes: Range<usize>| PagePart {
-        range: range.start + indexes.start as u64..range.start + indexes.end as u64,
-        base: PartBase::Merged(committed.slice(indexes)),
-    };
-    if committed == base {
-        chunk.stores.parts.push(create_part(0..stored.len()));
-        return true;
-    }
-    let Some(ranges) = list_changed_ranges(base, &stored, &committed) else {
+    let (stored, offset) = (chunk.get_bytes(&part.range), part.range.start);
+    let [base, committed] = [base_page, committed_page].map(|page| &page[part.get_indexes()]);
+    let Some(mut ranges) = list_changed_ranges(base, &stored, committed) else {
         return false;
     };
-    if ranges.len() <= 1 || may_split && ranges.len() * MIN_BYTES_PER_RANGE <= stored.len() {
-        (chunk.stores.parts).extend(ranges.into_iter().map(create_part));
-    } else {
-        let (span, mut data) = (
-            ranges[0].start..ranges[ranges.len() - 1].end,
-            chunk.data.to_vec(),
-        );
-        for index in span.clone().filter(|&index| stored[index] == base[index]) {
-            data[(range.start - chunk.offset) as usize + index] = committed[index];
-        }
+    let mut merged_page = *committed_page;
+    let merged = &mut merged_page[part.get_indexes()];
+    apply_changes(base, &stored, merged);
+    if committed == base {
+        ranges = Vec::from_iter(Some(0..stored.len()));
+    } else if ranges.len() > 1 && !(may_split && ranges.len() * MIN_BYTES_PER_RANGE <= stored.len())
+    {
+        let mut data = chunk.data.to_vec();
+        data[(offset - chunk.offset) as usize..][..merged.len()].copy_from_slice(merged);
         chunk.data = data.into();
-        chunk.stores.parts.push(create_part(span));
+        ranges = Vec::from_iter(Some(ranges[0].start..ranges[ranges.len() - 1].end));
     }
+    let [base, content] = [*committed_page, merged_page].map(PageCopy::from_page);
+    let create_part = |indexes: Range<usize>| PagePart {
+        range: offset + indexes.start as u64..offset + indexes.end as u64,
+        base: Some(base.clone()),
+        content: content.clone(),
+    };
+    chunk
+        .stores
+        .parts
+        .extend(ranges.into_iter().map(create_part));
     true
+}
+
+/// Applies the stores of `parts` in order to `buffers`, which start at `offset`, without extending them.
+pub(crate) fn overlay_stores(
+    buffers: Vec<Bytes>,
+    offset: u64,
+    parts: &[PagePart],
+) -> Result<Vec<Bytes>> {
+    if parts.is_empty() {
+        return Ok(buffers);
+    }
+    let mut content = buffers.concat();
+    for mut part in parts.iter().cloned() {
+        part.range =
+            part.range.start.max(offset)..part.range.end.min(offset + content.len() as u64);
+        if part.range.is_empty() {
+            continue;
+        }
+        let stored = part.content.read_page().ok_or_else(|| Error::Unavailable {
+            reason: format!("cannot read the copy of the mapped bytes {:?}", part.range),
+        })?;
+        let indexes = part.get_indexes();
+        let target = &mut content[(part.range.start - offset) as usize..][..indexes.len()];
+        match part.base.as_ref().and_then(PageCopy::read_page) {
+            Some(base) => apply_changes(&base[indexes.clone()], &stored[indexes], target),
+            None => target.copy_from_slice(&stored[indexes]),
+        }
+    }
+    Ok(vec![content.into()])
 }

@@ -7,7 +7,7 @@ use twox_hash::XxHash3_64;
 /// The unit of a merge. Every kernel's page size is a multiple of it.
 pub const PAGE_BYTES: usize = 4096;
 
-pub(super) type Page = [u8; PAGE_BYTES];
+pub(crate) type Page = [u8; PAGE_BYTES];
 
 pub(super) fn pad_page(content: &[u8]) -> Page {
     let mut page = [0; PAGE_BYTES];
@@ -36,6 +36,13 @@ pub(super) fn list_changed_ranges(
         }
     }
     Some(ranges)
+}
+
+/// Copies the bytes in which `stored` differs from `base` to `target`.
+pub(super) fn apply_changes(base: &[u8], stored: &[u8], target: &mut [u8]) {
+    for index in (0..stored.len()).filter(|&index| stored[index] != base[index]) {
+        target[index] = stored[index];
+    }
 }
 
 /// Recovers a base of which only the hash is left. If two mounts changed different bytes, each byte

@@ -2,34 +2,34 @@
 //!
 //! The kernel writes back whole pages, so each commits on the condition that no other mount has changed
 //! the file. Otherwise [`conflicts`] commits only the bytes in which a page differs from its base.
-//!
-//! A page that was filled just before a write or a hole punch of this mount still has the old bytes.
-//! So a write-back omits the range of each such change, until the kernel has dropped its pages.
 
 mod bases;
+mod changes;
 mod conflicts;
+mod copies;
 mod merge;
+mod refusals;
 
-use std::collections::BTreeSet;
 use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rangemap::RangeSet;
 use shinglefs_protocol::{InodeId, Result};
-use tokio::sync::Notify;
 
+pub use changes::{ChangeKind, RangeChange};
+pub(crate) use conflicts::overlay_stores;
+pub(crate) use copies::{PageCopy, PageStore};
 pub use merge::PAGE_BYTES;
 
 use crate::open_inodes::OpenInode;
-use crate::write::{PagePart, PartBase, Stores};
+use crate::write::{PagePart, Stores};
 use crate::{Client, File, WritePosition};
 use bases::PageBases;
-use merge::{hash_page, pad_page};
+use changes::ChangeTable;
+use merge::Page;
 
-/// The page copies of smaller files have their own cache.
-const MAX_SMALL_FILE_BYTES: u64 = 1 << 20;
 /// A merge reads and rewrites a whole chunk.
 const MAX_CHUNK_BYTES: usize = 64 << 10;
 
@@ -37,7 +37,7 @@ const MAX_CHUNK_BYTES: usize = 64 << 10;
 #[derive(Default)]
 pub(crate) struct MappedPages {
     state: Mutex<State>,
-    write_back_ended: Notify,
+    changes: Arc<ChangeTable>,
 }
 
 #[derive(Default)]
@@ -47,9 +47,6 @@ struct State {
     page_version: u64,
     /// The zeros after the end of the file in the latest partial page that was filled.
     padding_range: Range<u64>,
-    changing_ranges: Vec<Range<u64>>,
-    write_back_ids: BTreeSet<u64>,
-    write_back_count: u64,
 }
 
 impl State {
@@ -65,52 +62,37 @@ impl State {
     }
 }
 
-/// A write or hole punch in progress. Drop it after the kernel has dropped the pages of its range.
-pub struct RangeChange {
-    inode: Arc<OpenInode>,
-    range: Range<u64>,
-    /// Whether the change must begin with [`Client::wait_for_write_backs`].
-    pub follows_write_back: bool,
-}
-
-/// A write-back that has arrived from the kernel and is not buffered yet.
-pub struct WriteBack {
-    inode: Arc<OpenInode>,
-    id: u64,
-    omitted_ranges: RangeSet<u64>,
-}
-
-impl Drop for RangeChange {
-    fn drop(&mut self) {
-        let ranges = &mut self.inode.mapped_pages.state.lock().changing_ranges;
-        let index = ranges.iter().position(|range| *range == self.range);
-        ranges.swap_remove(index.expect("begin_change has added the range"));
-    }
-}
-
-impl Drop for WriteBack {
-    fn drop(&mut self) {
-        let pages = &self.inode.mapped_pages;
-        pages.state.lock().write_back_ids.remove(&self.id);
-        pages.write_back_ended.notify_waiters();
-    }
+/// Splits `length_bytes` at `offset` into the offset of each page, and the indexes in the page and in the bytes.
+fn split_into_pages(
+    offset: u64,
+    length_bytes: usize,
+) -> impl Iterator<Item = (u64, Range<usize>, Range<usize>)> {
+    let first_index = offset as usize % PAGE_BYTES;
+    let end_index = first_index + length_bytes;
+    (0..end_index).step_by(PAGE_BYTES).map(move |page_start| {
+        let (start, end) = (
+            page_start.max(first_index),
+            end_index.min(page_start + PAGE_BYTES),
+        );
+        (
+            offset + page_start as u64 - first_index as u64,
+            start - page_start..end - page_start,
+            start - first_index..end - first_index,
+        )
+    })
 }
 
 impl Client {
-    /// Waits until the write-backs of `inode` that have begun are buffered or have failed.
+    /// Lets the copies of mapped pages exceed their memory limit, in an unnamed file in `directory`.
+    pub fn set_spill_directory(&self, directory: PathBuf) {
+        (self.state.page_store.spill_directory).get_or_init(|| directory);
+    }
+
+    /// Waits until the write-backs of `inode` that have begun are buffered or refused.
     pub async fn wait_for_write_backs(&self, inode: InodeId) {
-        let Some(inode) = self.find_open_inode(inode) else {
-            return;
-        };
-        let pages = &inode.mapped_pages;
-        let last_id = pages.state.lock().write_back_count;
-        loop {
-            let ended = pages.write_back_ended.notified();
-            let first_id = pages.state.lock().write_back_ids.first().copied();
-            if first_id.is_none_or(|id| id > last_id) {
-                return;
-            }
-            ended.await;
+        if let Some(inode) = self.find_open_inode(inode) {
+            let changes = &inode.mapped_pages.changes;
+            (changes.wait_for_changes(ChangeKind::WriteBack, &(0..u64::MAX))).await;
         }
     }
 }
@@ -123,11 +105,22 @@ impl File {
         range: Range<u64>,
         reported_size_bytes: u64,
     ) -> Result<Vec<Bytes>> {
-        let data_version = self.get_cached_attributes().data_version;
-        let range_bytes = range.end - range.start;
+        let (changes, range_bytes) = (&self.inode.mapped_pages.changes, range.end - range.start);
         let reported_bytes = range_bytes.min(reported_size_bytes.saturating_sub(range.start));
-        let length_bytes = reported_bytes.max(self.clamp_to_known_size(range.start, range_bytes));
-        let buffers = self.read(range.start, length_bytes as usize).await?;
+        loop {
+            let next_id = changes.begin_fill(&range).await;
+            let data_version = self.get_cached_attributes().data_version;
+            let length_bytes =
+                reported_bytes.max(self.clamp_to_known_size(range.start, range_bytes));
+            let buffers = self.read(range.start, length_bytes as usize).await?;
+            self.record_fill(&range, &buffers, data_version);
+            if changes.finish_fill(&range, next_id) {
+                return Ok(buffers);
+            }
+        }
+    }
+
+    fn record_fill(&self, range: &Range<u64>, buffers: &[Bytes], data_version: u64) {
         if self.inode.is_writable() {
             let mut content = buffers.concat();
             let end_offset = range.start + content.len() as u64;
@@ -136,28 +129,51 @@ impl File {
                 .mapped_pages
                 .state
                 .lock()
-                .replace_padding(&range, padding_range);
-            content.resize(range_bytes as usize, 0);
-            self.record_bases(range.start, content.into(), data_version);
+                .replace_padding(range, padding_range);
+            content.resize((range.end - range.start) as usize, 0);
+            self.record_bases(range.start, &content, data_version);
         }
-        Ok(buffers)
     }
 
-    /// Records the whole pages of a write that the kernel has also copied into its cache.
-    pub fn record_cached_write(&self, offset: u64, data: &Bytes) {
-        self.inode
+    /// Adds the bytes that the kernel has copied into its pages for a write to their bases.
+    pub fn record_cached_write(&self, offset: u64, data: &[u8]) {
+        let (range, state) = (
+            offset..offset + data.len() as u64,
+            &self.inode.mapped_pages.state,
+        );
+        state.lock().replace_padding(&range, 0..0);
+        let first_offset = offset.next_multiple_of(PAGE_BYTES as u64).min(range.end);
+        let (pages, _) = data[(first_offset - offset) as usize..].as_chunks::<PAGE_BYTES>();
+        let data_version = self.get_cached_attributes().data_version;
+        self.record_bases(first_offset, pages.as_flattened(), data_version);
+        for (page_offset, page_indexes, indexes) in split_into_pages(offset, data.len()) {
+            if (1..PAGE_BYTES).contains(&indexes.len())
+                && let Some((mut page, data_version)) = self.read_base(page_offset)
+            {
+                page[page_indexes].copy_from_slice(&data[indexes]);
+                self.record_bases(page_offset, &page, data_version);
+            }
+        }
+    }
+
+    /// Overwrites `output` with the bytes at `offset` of the latest fills or write-backs, where they are known.
+    pub fn read_bases(&self, offset: u64, output: &mut [u8]) {
+        for (page_offset, page_indexes, indexes) in split_into_pages(offset, output.len()) {
+            if let Some((page, _)) = self.read_base(page_offset) {
+                output[indexes].copy_from_slice(&page[page_indexes]);
+            }
+        }
+    }
+
+    fn read_base(&self, offset: u64) -> Option<(Page, u64)> {
+        let (copy, data_version) = self
+            .inode
             .mapped_pages
             .state
             .lock()
-            .replace_padding(&(offset..offset + data.len() as u64), 0..0);
-        let page_offset = offset.next_multiple_of(PAGE_BYTES as u64);
-        let mut pages = data.slice(data.len().min((page_offset - offset) as usize)..);
-        pages.truncate(pages.len() / PAGE_BYTES * PAGE_BYTES);
-        self.record_bases(
-            page_offset,
-            pages,
-            self.get_cached_attributes().data_version,
-        );
+            .bases
+            .get_base(offset)?;
+        Some((copy.read_page()?, data_version))
     }
 
     /// Records that every page of the kernel includes the changes up to `data_version`.
@@ -188,105 +204,122 @@ impl File {
             .finish_retirement();
     }
 
-    pub fn begin_change(&self, range: Range<u64>) -> RangeChange {
-        let mut state = self.inode.mapped_pages.state.lock();
-        state.changing_ranges.push(range.clone());
-        RangeChange {
-            inode: self.inode.clone(),
-            range,
-            follows_write_back: !state.write_back_ids.is_empty(),
-        }
+    /// Call it when the kernel's request for a change of `range` arrives.
+    pub fn begin_change(&self, kind: ChangeKind, range: Range<u64>) -> RangeChange {
+        self.inode.mapped_pages.changes.begin_change(kind, range)
     }
 
-    pub fn begin_write_back(&self) -> WriteBack {
-        let state = &mut *self.inode.mapped_pages.state.lock();
-        state.write_back_count += 1;
-        state.write_back_ids.insert(state.write_back_count);
-        let ranges = state.changing_ranges.iter().cloned();
-        WriteBack {
-            inode: self.inode.clone(),
-            id: state.write_back_count,
-            omitted_ranges: ranges.filter(|range| !range.is_empty()).collect(),
-        }
+    /// Waits until no page of `range` lacks the bytes of a write that has begun. A store that follows
+    /// a read of those bytes must not go to such a page.
+    pub async fn wait_for_dropped_pages(&self, range: &Range<u64>) {
+        let changes = &self.inode.mapped_pages.changes;
+        changes.wait_for_changes(ChangeKind::Direct, range).await;
     }
 
-    /// Buffers the mapped `pages` at `offset`. It stalls as [`File::write`] does.
-    pub async fn write_pages(
-        &self,
-        write_back: &WriteBack,
-        offset: u64,
-        pages: Bytes,
-    ) -> Result<()> {
-        self.prepare_write(WritePosition::At(offset), pages.len() as u64)
-            .await?;
-        let (parts, data_version) = write_back.list_parts(offset, &pages);
-        let (buffer, cluster) = (&self.inode.buffer, self.inode.client.cluster());
-        let chunk_bytes =
-            MAX_CHUNK_BYTES.min(cluster.get_map().parameters.max_cell_payload_bytes());
-        let runs =
-            Vec::from_iter(parts.chunk_by(|left, right| left.range.end == right.range.start));
+    /// Buffers the mapped `pages` at `offset`. It stalls as [`File::write`] does. If they are refused,
+    /// reads still return them, and the flushes of the file report that.
+    pub async fn write_pages(&self, write_back: &RangeChange, offset: u64, pages: &[u8]) {
+        write_back.wait_for_predecessors().await;
+        let (inode, copies) = (
+            &self.inode,
+            self.inode.client.state.page_store.copy_pages(pages),
+        );
+        let (parts, data_version) = self.list_parts(write_back, offset, pages, &copies);
+        // After a refusal, no further write-back waits for space.
+        let mut result = match inode
+            .buffer
+            .access_refused_stores(|stores| stores.check_empty())
+        {
+            Ok(()) => {
+                self.prepare_write(WritePosition::At(offset), pages.len() as u64)
+                    .await
+            }
+            refusal => refusal,
+        };
+        let runs = Vec::from_iter(parts.chunk_by(PagePart::is_followed_by));
         for run in runs {
-            for parts in run.chunks((chunk_bytes / PAGE_BYTES).max(1)) {
+            for parts in run.chunks(inode.get_max_part_count()) {
                 let (start, end) = (parts[0].range.start, parts[parts.len() - 1].range.end);
-                let stores = Stores {
-                    parts: parts.to_vec(),
-                    data_version,
-                    preconditions: None,
-                };
                 let data = &pages[(start - offset) as usize..(end - offset) as usize];
-                buffer
-                    .write_stores(WritePosition::At(start), data, stores)
-                    .await?;
-                if buffer.claim_merge_task() {
-                    tokio::spawn(self.inode.clone().resolve_conflicts());
+                if result.is_ok() {
+                    let stores = Stores::new(parts.to_vec(), data_version);
+                    result = inode
+                        .buffer
+                        .write_stores(WritePosition::At(start), data, stores)
+                        .await;
+                }
+                match result.clone() {
+                    Ok(()) => inode.start_merge_task(),
+                    Err(error) => inode.buffer.refuse_stores(parts, error),
                 }
             }
         }
         // The kernel's pages gain no bytes of other mounts, so they keep their version.
-        self.record_bases(offset, pages, data_version);
-        Ok(())
+        let mut state = inode.mapped_pages.state.lock();
+        state.bases.set_bases(offset, &copies, data_version);
     }
 
-    /// Records the hash of each page, and caches the pages for merges.
-    fn record_bases(&self, offset: u64, pages: Bytes, data_version: u64) {
-        let hashes = Vec::from_iter(pages.chunks(PAGE_BYTES).map(|page| match page.try_into() {
-            Ok(page) => hash_page(page),
-            Err(_) => hash_page(&pad_page(page)),
-        }));
-        let is_large = self.get_cached_attributes().size_bytes > MAX_SMALL_FILE_BYTES;
-        let keys = hashes.iter().map(|hash| (self.inode.id, *hash));
-        let copies = &self.inode.client.state.page_copies[usize::from(is_large)];
-        copies.lock().insert_slices(keys, &pages, PAGE_BYTES);
+    fn record_bases(&self, offset: u64, pages: &[u8], data_version: u64) {
+        let copies = self.inode.client.state.page_store.copy_pages(pages);
         let mut state = self.inode.mapped_pages.state.lock();
-        state.bases.set_bases(offset, &hashes, data_version);
+        state.bases.set_bases(offset, &copies, data_version);
     }
-}
 
-impl WriteBack {
-    /// Returns the parts of `pages` that are not omitted, and a version that all of them include.
-    fn list_parts(&self, offset: u64, pages: &[u8]) -> (Vec<PagePart>, u64) {
+    /// Returns the parts of `pages` that no write in progress replaces, and a version that all include.
+    fn list_parts(
+        &self,
+        write_back: &RangeChange,
+        offset: u64,
+        pages: &[u8],
+        copies: &[PageCopy],
+    ) -> (Vec<PagePart>, u64) {
+        let mut omitted_ranges = write_back.list_unfilled_ranges(ChangeKind::Direct);
+        let copied_ranges = write_back.list_unfilled_ranges(ChangeKind::Cached);
         let state = self.inode.mapped_pages.state.lock();
         let (mut parts, mut data_version) = (Vec::new(), u64::MAX);
-        for (offset, page) in (offset..).step_by(PAGE_BYTES).zip(pages.chunks(PAGE_BYTES)) {
-            let base = state.bases.get_base(offset);
-            data_version = data_version.min(base.data_version);
-            for range in self
-                .omitted_ranges
-                .gaps(&(offset..offset + page.len() as u64))
-            {
-                let base = PartBase::Page {
-                    hash: base.hash,
-                    prefix: Bytes::copy_from_slice(&page[..(range.start - offset) as usize]),
-                    suffix: Bytes::copy_from_slice(&page[(range.end - offset) as usize..]),
-                };
-                parts.push(PagePart { range, base });
+        for ((offset, _, indexes), content) in split_into_pages(offset, pages.len()).zip(copies) {
+            let (base, base_version) = state.bases.get_base(offset).unzip();
+            data_version = data_version.min(base_version.unwrap_or(0));
+            let (range, page) = (offset..offset + indexes.len() as u64, &pages[indexes]);
+            let create_part = |range| PagePart {
+                range,
+                base: base.clone(),
+                content: content.clone(),
+            };
+            // A page that was filled again after the kernel's copy still has the bytes of its base.
+            for copied in copied_ranges.overlapping(&range) {
+                let part = create_part(copied.start.max(range.start)..copied.end.min(range.end));
+                let is_unchanged =
+                    |base: Page| base[part.get_indexes()] == page[part.get_indexes()];
+                if base
+                    .as_ref()
+                    .and_then(PageCopy::read_page)
+                    .is_some_and(is_unchanged)
+                {
+                    omitted_ranges.insert(part.range);
+                }
             }
+            parts.extend(omitted_ranges.gaps(&range).map(create_part));
         }
         // A kernel that has missed a truncation writes padding, which this mount's appends may have
         // replaced. The version 0 makes the commit merge it.
         match state.has_padding(&(offset..offset + pages.len() as u64)) {
             true => (parts, 0),
             false => (parts, data_version.max(state.page_version)),
+        }
+    }
+}
+
+impl OpenInode {
+    /// Returns the most pages in one chunk.
+    fn get_max_part_count(&self) -> usize {
+        let parameters = self.client.cluster().get_map().parameters;
+        (MAX_CHUNK_BYTES.min(parameters.max_cell_payload_bytes()) / PAGE_BYTES).max(1)
+    }
+
+    fn start_merge_task(self: &Arc<Self>) {
+        if self.buffer.claim_merge_task() {
+            tokio::spawn(self.clone().resolve_conflicts());
         }
     }
 }

@@ -3,6 +3,7 @@
 //! Invariants:
 //! - Buffered writes are sampled before the commit count, and the commit count before the extents.
 //!   So a write that is being committed is in the sample, in the extents, or in both.
+//! - A sample is laid only over extents that no truncation or hole punch has changed since.
 //! - A read whose extents and data are cached completes on its first poll and copies no data.
 
 mod consumer_pace;
@@ -34,6 +35,7 @@ pub(crate) use prefetch_cache::PrefetchCache;
 pub(crate) use readahead::Readahead;
 
 use crate::File;
+use crate::mapped_pages::overlay_stores;
 use crate::open_inodes::OpenInode;
 use extent_cache::Page;
 use prefetch_cache::Piece;
@@ -69,19 +71,28 @@ impl File {
         if range.is_empty() {
             return Ok(Vec::new());
         }
-        let pending_end = inode
-            .buffer
-            .get_pending()
-            .map_or(0, |pending| pending.end_offset);
-        let data_version = self.get_cached_attributes().data_version;
-        let pending_writes = match inode.buffer.read_pending(range.clone(), data_version) {
-            Some(writes) => writes,
-            None => inode.wait_for_commits().await.map(|()| Vec::new())?,
+        let read_committed = |pending_end| {
+            let range = &range;
+            inode.follow_relocations(move || inode.read_committed(range.clone(), pending_end))
         };
+        let get_version = || self.get_cached_attributes().data_version;
+        let data_version = get_version();
+        if let Some(sample) = inode.buffer.sample_range(&range, data_version) {
+            self.check_read(&range)?;
+            let buffers = read_committed(sample.end_offset).await?;
+            if sample.writes.is_empty() && sample.end_offset <= offset
+                || inode
+                    .buffer
+                    .has_only_local_writes(data_version, get_version())
+            {
+                let buffers = overlay_writes(buffers, range, &sample.writes);
+                return overlay_stores(buffers, offset, &sample.refused_parts);
+            }
+        }
+        inode.wait_for_commits().await?;
+        let parts = inode.buffer.list_uncommitted_parts(&range);
         self.check_read(&range)?;
-        let read_range = || inode.read_committed(range.clone(), pending_end);
-        let buffers = inode.follow_relocations(read_range).await?;
-        Ok(overlay_writes(buffers, range, &pending_writes))
+        overlay_stores(read_committed(0).await?, offset, &parts)
     }
 
     /// Shortens a read that starts inside the known size to end there, so that it needs no RPC.

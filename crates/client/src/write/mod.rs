@@ -10,6 +10,7 @@ mod dropped_writes;
 mod file_state;
 mod local_versions;
 mod packing;
+mod refused_stores;
 mod shard_buffer;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -31,7 +32,7 @@ use tokio_util::task::AbortOnDropHandle;
 pub(crate) use dropped_writes::DroppedWrites;
 pub use dropped_writes::ErrorReport;
 use file_state::FileState;
-pub(crate) use file_state::stores::{ConflictingChunk, PagePart, PartBase, Stores};
+pub(crate) use file_state::stores::{ConflictingChunk, PagePart, Stores};
 use shard_buffer::ShardBuffer;
 
 /// Charged to the budget for each write, to bound the bookkeeping of tiny writes.
@@ -62,6 +63,15 @@ pub struct PendingWrites {
     pub modification_time: Timestamp,
 }
 
+/// The uncommitted bytes of one range.
+pub(crate) struct BufferSample {
+    /// In issue order.
+    pub writes: Vec<(u64, Bytes)>,
+    /// As in [`PendingWrites`].
+    pub end_offset: u64,
+    pub refused_parts: Vec<PagePart>,
+}
+
 /// What the buffers of all shards share.
 struct Context {
     writer: SegmentWriter,
@@ -76,6 +86,10 @@ struct Context {
 }
 
 impl Context {
+    fn get_time(&self) -> Timestamp {
+        self.sessions.cluster().environment().get_wall_time().into()
+    }
+
     fn count_buffered_bytes(&self) -> usize {
         self.budget_bytes - self.budget.available_permits()
     }
@@ -262,10 +276,7 @@ impl FileBuffer {
         data: &[u8],
         stores: Stores,
     ) -> Result<()> {
-        let permit = match self.try_acquire_budget(data) {
-            Some(permit) => permit,
-            None => self.acquire_budget(data).await,
-        };
+        let permit = self.acquire_store_budget(data).await;
         let to_bytes = || Bytes::copy_from_slice(data);
         self.push_write(position, data, Some(stores), to_bytes, permit)
     }
@@ -306,6 +317,14 @@ impl FileBuffer {
         let (budget, _stall) = (self.0.shard.context.budget.clone(), Stall::new(&self.0));
         let result = budget.acquire_many_owned(self.calculate_charge(data)).await;
         result.expect("the semaphore is never closed")
+    }
+
+    /// Counts as a stall only if it waits.
+    async fn acquire_store_budget(&self, data: &[u8]) -> OwnedSemaphorePermit {
+        match self.try_acquire_budget(data) {
+            Some(permit) => permit,
+            None => self.acquire_budget(data).await,
+        }
     }
 
     fn try_acquire_budget(&self, data: &[u8]) -> Option<OwnedSemaphorePermit> {
@@ -356,11 +375,24 @@ impl FileBuffer {
 
     /// Returns the uncommitted bytes in `range`, in issue order. Returns `None` if only a commit
     /// determines them: appends have no offsets yet, and mapped pages may precede `data_version`.
-    pub fn read_pending(&self, range: Range<u64>, data_version: u64) -> Option<Vec<(u64, Bytes)>> {
-        self.access_file(|file| match file.has_stale_pages(&range, data_version) {
-            true => None,
-            false => file.read_pending(range),
+    pub(crate) fn sample_range(
+        &self,
+        range: &Range<u64>,
+        data_version: u64,
+    ) -> Option<BufferSample> {
+        self.access_file(|file| {
+            let writes = file.read_pending(range.clone())?;
+            (!file.has_stale_pages(range, data_version)).then(|| BufferSample {
+                writes,
+                end_offset: file.get_pending().map_or(0, |pending| pending.end_offset),
+                refused_parts: file.refused_stores.list_parts(range),
+            })
         })
+    }
+
+    /// Returns the buffered and refused parts of mapped pages that may overlap `range`, oldest first.
+    pub(crate) fn list_uncommitted_parts(&self, range: &Range<u64>) -> Vec<PagePart> {
+        self.access_file(|file| file.list_uncommitted_parts(range))
     }
 
     /// Rises with each commit, at the moment when its bytes leave the buffer.
@@ -382,9 +414,22 @@ impl FileBuffer {
             .load(Ordering::Relaxed)
     }
 
-    /// Records the data version after a truncation or an `fallocate` by this mount.
-    pub fn record_version(&self, version: u64) {
-        self.access_file(|file| file.local_versions.add_version(version));
+    /// Records the data version after a truncation or an `fallocate` by this mount, which has removed
+    /// the bytes of `removed_range`.
+    pub fn record_version(&self, version: u64, removed_range: Range<u64>) {
+        self.access_file(|file| {
+            file.local_versions.add_version(version);
+            file.removal_version = file.removal_version.max(version);
+            file.refused_stores.remove_range(&removed_range);
+        });
+    }
+
+    /// Whether only this mount's writes have changed the file between two data versions.
+    pub(crate) fn has_only_local_writes(&self, old_version: u64, new_version: u64) -> bool {
+        self.access_file(|file| {
+            file.removal_version <= old_version
+                && new_version <= file.local_versions.advance_version(old_version)
+        })
     }
 
     /// Returns the latest data version to which only this mount's changes lead from `version`.
@@ -433,23 +478,20 @@ impl FileBuffer {
         permit: OwnedSemaphorePermit,
     ) -> Result<()> {
         let shard = &self.0.shard;
-        let time = shard
-            .context
-            .sessions
-            .cluster()
-            .environment()
-            .get_wall_time()
-            .into();
+        let time = shard.context.get_time();
         let chunk_bytes = shard.context.parameters.max_cell_payload_bytes();
         if data.is_empty() {
             Ok(())
         } else if stores.is_some() || data.len() < file_state::get_coalescing_limit(chunk_bytes) {
             shard.write_file(&self.0, |file| {
-                file.push_small_write(position, data, stores, time, permit, chunk_bytes)
+                if file.order_after_refusals(position, data.len(), stores.as_ref()) {
+                    file.push_small_write(position, data, stores, time, permit, chunk_bytes);
+                }
             })
         } else {
             let data = to_bytes();
             shard.write_file(&self.0, |file| {
+                file.order_after_refusals(position, data.len(), None);
                 file.push_large_write(position, data, time, permit, chunk_bytes)
             })
         }

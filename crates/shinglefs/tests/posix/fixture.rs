@@ -141,12 +141,15 @@ impl Workspace<'_> {
         File::open(path)
     }
 
-    pub fn get_live_bytes(&self) -> Result<u64> {
-        let admin = Admin {
+    pub fn get_admin(&self) -> Admin {
+        Admin {
             binary: BINARY_PATH.into(),
             config: self.fixture.config_directory.join("admin.toml"),
-        };
-        Ok(admin.get_status()?.live_bytes)
+        }
+    }
+
+    pub fn get_live_bytes(&self) -> Result<u64> {
+        Ok(self.get_admin().get_status()?.live_bytes)
     }
 }
 

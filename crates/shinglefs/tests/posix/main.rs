@@ -12,6 +12,7 @@ mod mappings;
 mod model;
 mod mount;
 mod namespace;
+mod page_cache;
 mod renames;
 mod scheduling;
 mod stalls;
@@ -81,6 +82,14 @@ fn main() -> ExitCode {
             lock_passes_unmapped_stores_to_next_holder,
             every_view_of_sparse_file_includes_its_stores,
             open_keeps_pages_that_direct_read_fills,
+        ],
+        page_cache: [
+            refused_stores_stay_visible_and_commit_later,
+            failed_write_leaves_no_bytes_in_cache,
+            store_after_visible_write_is_kept,
+            write_back_keeps_pages_that_direct_read_fills,
+            cached_write_survives_refill_of_its_page,
+            cached_read_ends_at_size_of_shortened_file,
         ],
         renames: [
             change_of_directory_in_frequent_use_is_visible_at_once,

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use parking_lot::Mutex;
 use rand::Rng;
-use shinglefs_client::{Access, Client, File, PAGE_BYTES, WritePosition};
+use shinglefs_client::{Access, ChangeKind, Client, File, PAGE_BYTES, WritePosition};
 use shinglefs_protocol::file::SetAttributes;
 use shinglefs_protocol::{InodeId, Result};
 use tokio::time::sleep;
@@ -63,6 +63,11 @@ impl MappedFile {
     }
 }
 
+async fn write_back_pages(file: &File, offset: u64, pages: &[u8]) {
+    let write_back = file.begin_change(ChangeKind::WriteBack, offset..offset + pages.len() as u64);
+    file.write_pages(&write_back, offset, pages).await;
+}
+
 impl Application {
     /// A client runs it in one task only, as a kernel has one copy of a page.
     pub(super) async fn run_mapped_file(&mut self) -> Result<()> {
@@ -80,18 +85,18 @@ impl Application {
             let (byte, start) = (get_stored_byte(offset), offset / PAGE_BYTES * PAGE_BYTES);
             // A kernel drops the page of a `write`, so no store follows one.
             if remaining_count == 0 && self.generator.random_bool(0.3) {
-                let _change = file.begin_change(offset as u64..offset as u64 + 1);
+                let change =
+                    file.begin_change(ChangeKind::Direct, offset as u64..offset as u64 + 1);
                 file.write(WritePosition::At(offset as u64), &[byte])
                     .await?;
+                change.mark_visible();
                 // Before that, it may write the page back with the old byte.
-                file.write_pages(&file.begin_write_back(), 0, content.into())
-                    .await?;
+                write_back_pages(&file, 0, &content).await;
                 break;
             }
             let page = &mut content[start..SIZE_BYTES.min(start + PAGE_BYTES)];
             page[offset - start] = byte;
-            file.write_pages(&file.begin_write_back(), start as u64, page.to_vec().into())
-                .await?;
+            write_back_pages(&file, start as u64, page).await;
             if self.generator.random_bool(0.3) {
                 file.flush().await?;
                 mapped.state.lock().durable_offsets.extend(&offsets);

@@ -18,6 +18,7 @@ use tokio::time::Instant;
 
 use super::dropped_writes::DroppedWrites;
 use super::local_versions::LocalVersions;
+use super::refused_stores::RefusedStores;
 use super::{PendingWrites, WritePosition};
 use late_writes::WriteOrder;
 use stores::{MergeState, Stores};
@@ -49,7 +50,10 @@ pub(super) struct FileState {
     pub(super) local_versions: LocalVersions,
     /// The latest data version that this mount has received.
     pub(super) known_version: u64,
+    /// The data version after the latest truncation or `fallocate` by this mount.
+    pub(super) removal_version: u64,
     pub(super) dropped_writes: DroppedWrites,
+    pub(super) refused_stores: RefusedStores,
     /// The sequence number of the first chunk after the latest drop.
     rewrite_sequence: u64,
     /// Notified after each commit or failure.
@@ -104,6 +108,7 @@ impl FileState {
         let end_offset = self.end_offset;
         self.record_write(position, data.len());
         if stores.is_some() {
+            self.merge.has_had_stores = true;
             // A page does not extend a file that has been truncated.
             self.end_offset = end_offset;
         }
@@ -420,7 +425,11 @@ impl FileState {
                 append_offset
             });
             if self.dropped_writes.is_incomplete() && sequence >= self.rewrite_sequence {
-                (self.dropped_writes).record_write(offset..offset + length_bytes);
+                let mut record_write = |range| self.dropped_writes.record_write(range);
+                match chunk.stores {
+                    Some(stores) => stores.list_ranges().for_each(record_write),
+                    None => record_write(offset..offset + length_bytes),
+                }
             }
         }
         self.first_sequence += std::mem::take(&mut self.committing_count) as u64;
@@ -456,18 +465,16 @@ impl FileState {
     /// Drops every buffered byte, and records that.
     pub(super) fn fail_writes(&mut self, error: Error) {
         self.close_tail();
-        let get_range = |chunk: Chunk| match chunk.position {
-            WritePosition::At(offset) => offset..offset + chunk.data.len() as u64,
-            WritePosition::Append => 0..0,
-        };
-        let ranges = Vec::from_iter(std::mem::take(&mut self.chunks).into_iter().map(get_range));
-        self.first_sequence += ranges.len() as u64;
+        let ranges = self.keep_refused_stores(&error);
+        self.first_sequence += std::mem::take(&mut self.chunks).len() as u64;
         self.commit_count += 1;
         self.queued_sequences.clear();
         (self.queued_bytes, self.queued_since, self.burst_bytes) = (0, None, 0);
         (self.committing_count, self.merge.is_conflicting) = (0, false);
         (self.end_offset, self.appended_bytes) = (0, 0);
-        self.record_drop(ranges, error);
+        if !ranges.is_empty() {
+            self.record_drop(ranges, error);
+        }
         self.progressed.notify_waiters();
     }
 

@@ -9,32 +9,44 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use rangemap::RangeSet;
+use shinglefs_protocol::Error;
 use shinglefs_protocol::file::Precondition;
 use shinglefs_protocol::segment::Extent;
 
 use super::{Chunk, FileState};
+use crate::mapped_pages::{PAGE_BYTES, PageCopy};
+use crate::write::refused_stores::is_refusal;
 
 /// Bounds the bytes that one conflict makes a mount read.
 const MAX_CONDITIONAL_CHUNK_COUNT: usize = 256;
 
 /// The bytes of a chunk that come from one page.
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub(crate) struct PagePart {
     pub range: Range<u64>,
-    pub base: PartBase,
+    /// The page before its stores, or as it was committed at the latest merge.
+    pub base: Option<PageCopy>,
+    pub content: PageCopy,
 }
 
-/// What a part's bytes replace.
-#[derive(Clone)]
-pub(crate) enum PartBase {
-    /// The hash of the page before its stores, and its present bytes around the part.
-    Page {
-        hash: u64,
-        prefix: Bytes,
-        suffix: Bytes,
-    },
-    /// The bytes that were committed at the latest merge.
-    Merged(Bytes),
+impl PagePart {
+    pub fn get_page_offset(&self) -> u64 {
+        self.range.start - self.range.start % PAGE_BYTES as u64
+    }
+
+    /// Returns its range within the page.
+    pub fn get_indexes(&self) -> Range<usize> {
+        let offset = self.get_page_offset();
+        (self.range.start - offset) as usize..(self.range.end - offset) as usize
+    }
+
+    pub fn is_followed_by(&self, next: &Self) -> bool {
+        self.range.end == next.range.start
+    }
+
+    pub fn is_based_on(&self, earlier: &Self) -> bool {
+        self.range == earlier.range && self.base.as_ref() == Some(&earlier.content)
+    }
 }
 
 #[derive(Clone)]
@@ -48,6 +60,14 @@ pub(crate) struct Stores {
 }
 
 impl Stores {
+    pub fn new(parts: Vec<PagePart>, data_version: u64) -> Self {
+        Self {
+            parts,
+            data_version,
+            preconditions: None,
+        }
+    }
+
     pub fn list_ranges(&self) -> impl Iterator<Item = Range<u64>> + use<> {
         RangeSet::from_iter(self.parts.iter().map(|part| part.range.clone())).into_iter()
     }
@@ -70,6 +90,7 @@ impl ConflictingChunk {
 #[derive(Default)]
 pub(super) struct MergeState {
     has_task: bool,
+    pub(super) has_had_stores: bool,
     pub(super) is_conflicting: bool,
 }
 
@@ -100,13 +121,58 @@ impl FileState {
         chunks.chain((self.tail.iter()).map(|tail| (tail.get_range(), tail.stores.as_deref())))
     }
 
+    pub(crate) fn has_buffered_stores(&self) -> bool {
+        self.merge.has_had_stores && self.list_ranges().any(|(_, stores)| stores.is_some())
+    }
+
+    /// Returns the buffered and refused parts that may overlap `range`, oldest first.
+    pub(crate) fn list_uncommitted_parts(&self, range: &Range<u64>) -> Vec<PagePart> {
+        (self.list_ranges())
+            .filter(|(other, _)| other.start < range.end && range.start < other.end)
+            .filter_map(|(_, stores)| stores)
+            .flat_map(|stores| stores.parts.iter().cloned())
+            .chain(self.refused_stores.list_parts(range))
+            .collect()
+    }
+
+    /// Keeps the stores of the chunks that have failed with `error`. Returns the ranges of all others.
+    pub(super) fn keep_refused_stores(&mut self, error: &Error) -> Vec<Range<u64>> {
+        let (mut dropped_ranges, mut later_ranges) = (Vec::new(), RangeSet::new());
+        for (index, chunk) in self.chunks.iter().enumerate().rev() {
+            let has_copies =
+                |stores: &&Stores| !stores.parts.iter().any(|part| part.content.is_missing());
+            let Some(stores) = chunk
+                .stores
+                .as_deref()
+                .filter(has_copies)
+                .filter(|_| is_refusal(error))
+            else {
+                dropped_ranges.push(chunk.get_range());
+                later_ranges.extend(Some(chunk.get_range()).filter(|range| !range.is_empty()));
+                continue;
+            };
+            self.refused_stores.record_refusal(error.clone());
+            for part in &stores.parts {
+                for range in later_ranges.gaps(&part.range) {
+                    let part = PagePart {
+                        range,
+                        ..part.clone()
+                    };
+                    self.refused_stores
+                        .add_oldest_part(part, index < self.committing_count);
+                }
+            }
+        }
+        dropped_ranges
+    }
+
     /// Whether buffered pages in `range` may lack another mount's changes up to `data_version`.
     pub(crate) fn has_stale_pages(&self, range: &Range<u64>, data_version: u64) -> bool {
         let is_stale = |stores: &Stores| {
             stores.preconditions.is_some()
                 || self.local_versions.advance_version(stores.data_version) < data_version
         };
-        self.merge.has_task
+        self.merge.has_had_stores
             && self.list_ranges().any(|(other, stores)| {
                 other.start < range.end && range.start < other.end && stores.is_some_and(is_stale)
             })
@@ -153,7 +219,7 @@ impl FileState {
     /// Returns the chunks to pass to [`Self::finish_merge`], or an empty list if the task must end.
     pub(crate) fn poll_conflict(&mut self) -> Option<Vec<ConflictingChunk>> {
         if !self.merge.is_conflicting {
-            let has_stores = self.list_ranges().any(|(_, stores)| stores.is_some());
+            let has_stores = self.has_buffered_stores();
             self.merge.has_task = has_stores;
             return (!has_stores).then(Vec::new);
         }

@@ -1,0 +1,209 @@
+//! Immutable copies of mapped pages: the bases for merges, and the stores that have been refused.
+//!
+//! The kernel reports no eviction and accepts any number of stores. So the copies above
+//! [`MAX_MEMORY_PAGE_COUNT`] are in one unnamed file, which the host caches as memory allows.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::Mutex;
+use rangemap::RangeSet;
+
+use super::merge::{PAGE_BYTES, Page, hash_page, pad_page};
+
+const MAX_MEMORY_PAGE_COUNT: usize = (64 << 20) / PAGE_BYTES;
+/// The file does not grow into this much free space of its filesystem.
+const MIN_FREE_BYTES: u64 = 1 << 30;
+
+/// The copies of one mount.
+#[derive(Default)]
+pub(crate) struct PageStore {
+    pub spill_directory: OnceLock<PathBuf>,
+    state: Mutex<StoreState>,
+}
+
+#[derive(Default)]
+struct StoreState {
+    memory_page_count: usize,
+    /// It exists while it has a page.
+    file: Option<Arc<File>>,
+    used_slots: RangeSet<u64>,
+}
+
+#[derive(Clone)]
+pub(crate) struct PageCopy(Arc<(u64, Location)>);
+
+enum Location {
+    Zeros,
+    /// It has the store whose limit it counts towards.
+    Memory(Box<Page>, Option<Arc<PageStore>>),
+    /// It has the index of its slot.
+    File(u64, Arc<PageStore>),
+    /// Only the hash is known.
+    Missing,
+}
+
+impl Drop for Location {
+    fn drop(&mut self) {
+        match self {
+            Self::Memory(_, Some(store)) => store.state.lock().memory_page_count -= 1,
+            Self::File(slot, store) => store.free_slots(*slot..*slot + 1),
+            _ => {}
+        }
+    }
+}
+
+impl PartialEq for PageCopy {
+    fn eq(&self, other: &Self) -> bool {
+        self.hash() == other.hash()
+    }
+}
+
+impl PageCopy {
+    /// Its memory counts towards no limit.
+    pub fn from_page(page: Page) -> Self {
+        Self::new(&page, Location::Memory(Box::new(page), None))
+    }
+
+    fn new(page: &Page, location: Location) -> Self {
+        Self(Arc::new((hash_page(page), location)))
+    }
+
+    pub fn hash(&self) -> u64 {
+        self.0.0
+    }
+
+    pub fn is_missing(&self) -> bool {
+        matches!(self.0.1, Location::Missing)
+    }
+
+    /// Returns `None` if the file could not store the page.
+    pub fn read_page(&self) -> Option<Page> {
+        let mut page = [0; PAGE_BYTES];
+        match &self.0.1 {
+            Location::Zeros => Some(page),
+            Location::Memory(page, _) => Some(**page),
+            Location::File(slot, store) => {
+                let file = store.state.lock().file.clone()?;
+                let result = file.read_exact_at(&mut page, slot * PAGE_BYTES as u64);
+                (result.is_ok() && hash_page(&page) == self.hash()).then_some(page)
+            }
+            Location::Missing => None,
+        }
+    }
+}
+
+impl PageStore {
+    /// Returns one copy for each page of `content`. The last one is padded with zeros.
+    pub fn copy_pages(self: &Arc<Self>, content: &[u8]) -> Vec<PageCopy> {
+        let (pages, rest) = content.as_chunks::<PAGE_BYTES>();
+        let last_page = (!rest.is_empty()).then(|| pad_page(rest));
+        let is_zero = |page: &Page| *page == [0; PAGE_BYTES];
+        let runs = pages.chunk_by(|left, right| is_zero(left) == is_zero(right));
+        let mut copies = Vec::new();
+        for mut run in runs.chain([last_page.as_slice()]) {
+            while let Some(first) = run.first() {
+                let locations = if is_zero(first) {
+                    vec![Location::Zeros]
+                } else if self.reserve_memory() {
+                    vec![Location::Memory(Box::new(*first), Some(self.clone()))]
+                } else {
+                    self.spill_pages(run).unwrap_or_else(|error| {
+                        tracing::debug!(%error, "cannot spill copies of mapped pages");
+                        run.iter().map(|_| Location::Missing).collect()
+                    })
+                };
+                let stored_pages;
+                (stored_pages, run) = run.split_at(locations.len());
+                let entries = stored_pages.iter().zip(locations);
+                copies.extend(entries.map(|(page, location)| PageCopy::new(page, location)));
+            }
+        }
+        copies
+    }
+
+    fn reserve_memory(&self) -> bool {
+        let page_count = &mut self.state.lock().memory_page_count;
+        let has_space = *page_count < MAX_MEMORY_PAGE_COUNT;
+        *page_count += usize::from(has_space);
+        has_space
+    }
+
+    /// Writes at least the first of `pages` to the file.
+    fn spill_pages(self: &Arc<Self>, pages: &[Page]) -> io::Result<Vec<Location>> {
+        let (file, slots) = self.allocate_slots(pages.len() as u64)?;
+        let offset = slots.start * PAGE_BYTES as u64;
+        let locations = Vec::from_iter(slots.map(|slot| Location::File(slot, self.clone())));
+        file.write_all_at(pages[..locations.len()].as_flattened(), offset)?;
+        Ok(locations)
+    }
+
+    /// Returns the first free range, up to `max_count` slots.
+    fn allocate_slots(&self, max_count: u64) -> io::Result<(Arc<File>, Range<u64>)> {
+        let directory = self.spill_directory.get().ok_or(io::ErrorKind::NotFound)?;
+        let mut state = self.state.lock();
+        let gap = state.used_slots.gaps(&(0..u64::MAX)).next();
+        let gap = gap.expect("a file has fewer than u64::MAX slots");
+        if gap.end == u64::MAX {
+            let statistics = rustix::fs::statvfs(directory)?;
+            if statistics.f_bavail * statistics.f_frsize < MIN_FREE_BYTES {
+                return Err(io::ErrorKind::StorageFull.into());
+            }
+        }
+        let file = match &state.file {
+            Some(file) => file.clone(),
+            None => Arc::new(tempfile::tempfile_in(directory)?),
+        };
+        let slots = gap.start..gap.end.min(gap.start + max_count);
+        state.used_slots.insert(slots.clone());
+        state.file = Some(file.clone());
+        Ok((file, slots))
+    }
+
+    fn free_slots(&self, slots: Range<u64>) {
+        let mut state = self.state.lock();
+        state.used_slots.remove(slots);
+        if state.used_slots.is_empty() {
+            state.file = None;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_full_store() -> Arc<PageStore> {
+        let store = Arc::<PageStore>::default();
+        store.state.lock().memory_page_count = MAX_MEMORY_PAGE_COUNT - 1;
+        store
+    }
+
+    #[test]
+    fn pages_above_memory_limit_return_intact_and_reuse_slots() {
+        let store = create_full_store();
+        store.spill_directory.get_or_init(std::env::temp_dir);
+        let pages = [1, 2, 0, 3, 4].map(|byte| [byte; PAGE_BYTES]);
+        let mut first_copies = store.copy_pages(pages.as_flattened());
+        first_copies.remove(3);
+        let second_copies = store.copy_pages(&pages.as_flattened()[..4 * PAGE_BYTES + 1]);
+        let copies = first_copies.iter().chain(&second_copies);
+        let actual = Vec::from_iter(copies.map(|copy| copy.read_page().unwrap()));
+        let expected = [&pages[..3], &pages[4..], &pages[..4], &[pad_page(&[4])]].concat();
+        assert!(actual == expected);
+        assert_eq!(store.state.lock().used_slots.first(), Some(&(0..6)));
+        drop((first_copies, second_copies));
+        assert!(store.state.lock().file.is_none());
+    }
+
+    #[test]
+    fn page_that_cannot_be_spilled_keeps_its_hash() {
+        let copies = create_full_store().copy_pages(&[1; 2 * PAGE_BYTES]);
+        assert!(copies[0].read_page().is_some() && copies[1].read_page().is_none());
+        assert_eq!(copies[0].hash(), copies[1].hash());
+    }
+}

@@ -1,0 +1,216 @@
+//! The writes that the kernel copies into its pages before it sends them.
+//!
+//! It unlocks each complete page in between. So the page can be stored to and written back, with newer
+//! bytes than the request has, or be dropped and filled again, with older ones.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use fuser::RequestId;
+use parking_lot::Mutex;
+
+use crate::open_file::OpenFile;
+
+/// Only a request between a write's copy and its arrival matters.
+const MAX_REQUEST_COUNT: usize = 256;
+/// A writer holds the lock of its last page until the reply if that page is incomplete, and so unreadable.
+const LOCKED_PAGE_TIMEOUT: Duration = Duration::from_millis(200);
+
+/// The requests on one file that may have overtaken a cached write.
+#[derive(Default)]
+pub struct RacingRequests(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    write_backs: VecDeque<(u64, Range<u64>)>,
+    /// The fills that have followed an invalidation, each with `invalidation_count` at that time.
+    refills: VecDeque<(u64, Range<u64>)>,
+    invalidation_count: u64,
+    finished_invalidation_count: u64,
+    /// The number of invalidations that had finished before the latest write.
+    earlier_invalidation_count: u64,
+}
+
+fn add_request(requests: &mut VecDeque<(u64, Range<u64>)>, id: u64, range: Range<u64>) {
+    if requests.len() >= MAX_REQUEST_COUNT {
+        requests.pop_front();
+    }
+    requests.push_back((id, range));
+}
+
+fn intersect_ranges(first: &Range<u64>, second: &Range<u64>) -> Option<Range<u64>> {
+    Some(first.start.max(second.start)..first.end.min(second.end)).filter(|range| !range.is_empty())
+}
+
+impl State {
+    /// Forgets the pages of `range` that were filled before the invalidation `number`.
+    fn remove_refills(&mut self, range: &Range<u64>, number: u64) {
+        let page_bytes = rustix::param::page_size() as u64;
+        let end = range.end.checked_next_multiple_of(page_bytes);
+        let rests = [
+            0..range.start - range.start % page_bytes,
+            end.unwrap_or(u64::MAX)..u64::MAX,
+        ];
+        for (count, refill) in std::mem::take(&mut self.refills) {
+            if count >= number {
+                self.refills.push_back((count, refill));
+            } else {
+                let parts = rests
+                    .iter()
+                    .filter_map(|rest| intersect_ranges(rest, &refill));
+                self.refills.extend(parts.map(|part| (count, part)));
+            }
+        }
+    }
+}
+
+impl RacingRequests {
+    /// Call it before the write-back begins in the client.
+    pub fn record_write_back(&self, id: RequestId, range: Range<u64>) {
+        add_request(&mut self.0.lock().write_backs, id.0, range);
+    }
+
+    /// Call it before the fill begins in the client.
+    pub fn record_fill(&self, range: Range<u64>) {
+        let state = &mut *self.0.lock();
+        if state.invalidation_count > state.earlier_invalidation_count {
+            add_request(&mut state.refills, state.invalidation_count, range);
+        }
+    }
+
+    /// Drop the result once the kernel has dropped the pages of `range`.
+    pub fn record_invalidation(self: &Arc<Self>, range: Range<u64>) -> impl Drop + use<> {
+        let mut state = self.0.lock();
+        state.invalidation_count += 1;
+        let number = state.invalidation_count;
+        scopeguard::guard(self.clone(), move |requests| {
+            let mut state = requests.0.lock();
+            state.finished_invalidation_count += 1;
+            state.remove_refills(&range, number);
+        })
+    }
+
+    /// Returns the parts of `range` that the kernel has written back after it sent the write `id`.
+    fn list_written_ranges(&self, id: RequestId, range: &Range<u64>) -> Vec<Range<u64>> {
+        (self.0.lock().write_backs.iter())
+            .filter(|(other_id, _)| *other_id > id.0)
+            .filter_map(|(_, other)| intersect_ranges(other, range))
+            .collect()
+    }
+
+    /// Returns the part of `range` whose pages may have been filled after the write was copied.
+    fn find_refilled_range(&self, range: &Range<u64>) -> Option<Range<u64>> {
+        (self.0.lock().refills.iter())
+            .filter_map(|(_, refill)| intersect_ranges(refill, range))
+            .reduce(|first, second| first.start.min(second.start)..first.end.max(second.end))
+    }
+
+    /// The inode's lock lets the kernel copy the next write only after the reply to a write or truncation.
+    pub fn record_reply(&self) {
+        let mut state = self.0.lock();
+        state.earlier_invalidation_count = state.finished_invalidation_count;
+        state.refills.clear();
+    }
+}
+
+/// A cached write that has begun as a change in the client.
+pub struct CachedWrite<'a> {
+    open: &'a Arc<OpenFile>,
+    range: Range<u64>,
+    refilled_range: Option<Range<u64>>,
+}
+
+impl<'a> CachedWrite<'a> {
+    pub fn new(open: &'a Arc<OpenFile>, range: Range<u64>) -> Self {
+        open.cache.state.lock().add_pages(range.end);
+        let refilled_range = open.cache.racing_requests.find_refilled_range(&range);
+        Self {
+            open,
+            range,
+            refilled_range,
+        }
+    }
+
+    /// Records the `data` of the request `id` as the base of its pages. Returns the bytes to write.
+    pub fn prepare_data(&self, id: RequestId, mut data: Bytes) -> Bytes {
+        let (file, Range { start, end }) = (&self.open.file, self.range.clone());
+        let get_indexes =
+            |range: &Range<u64>| (range.start - start) as usize..(range.end - start) as usize;
+        for range in self
+            .open
+            .cache
+            .racing_requests
+            .list_written_ranges(id, &self.range)
+        {
+            let mut newer_data = Vec::from(data);
+            file.read_bases(range.start, &mut newer_data[get_indexes(&range)]);
+            data = newer_data.into();
+        }
+        let refilled_range = self.refilled_range.clone().unwrap_or(end..end);
+        for range in [start..refilled_range.start, refilled_range.end..end] {
+            file.record_cached_write(range.start, &data[get_indexes(&range)]);
+        }
+        self.open.retire_page_bases();
+        data
+    }
+
+    /// Call it once reads return the new bytes.
+    pub async fn finish_write(&self, is_append: bool) {
+        if let Some(refilled_range) = self.refilled_range.clone() {
+            self.drop_unlocked_pages(refilled_range).await;
+        }
+        let cache = &self.open.cache;
+        cache
+            .state
+            .lock()
+            .finish_cached_write(self.range.end, is_append);
+        cache.racing_requests.record_reply();
+    }
+
+    /// Call it if the write has failed, whose bytes newer kernels leave in their pages.
+    pub async fn undo_copy(&self) {
+        self.drop_unlocked_pages(self.range.clone()).await;
+    }
+
+    async fn drop_unlocked_pages(&self, range: Range<u64>) {
+        let cache = self.open.cache.clone();
+        let invalidation = tokio::spawn(async move { cache.drop_pages(range).await });
+        let _ = tokio::time::timeout(LOCKED_PAGE_TIMEOUT, invalidation).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_fill_between_invalidation_and_next_write_may_lack_that_write() {
+        let requests = Arc::<RacingRequests>::default();
+        let find_range = || requests.find_refilled_range(&(5..9));
+        requests.record_fill(0..100);
+        let invalidation = requests.record_invalidation(0..u64::MAX);
+        assert_eq!(find_range(), None);
+        requests.record_reply();
+        requests.record_fill(0..100);
+        drop(invalidation);
+        assert_eq!(find_range(), Some(5..9));
+        drop(requests.record_invalidation(50..u64::MAX));
+        assert_eq!(find_range(), None);
+        requests.record_reply();
+        requests.record_fill(0..100);
+        assert_eq!(find_range(), None);
+    }
+
+    #[test]
+    fn only_later_write_back_replaces_bytes_of_write() {
+        let requests = RacingRequests::default();
+        for (id, range) in [(2, 0..10), (6, 10..20), (8, 20..30)] {
+            requests.record_write_back(RequestId(id), range);
+        }
+        let actual = requests.list_written_ranges(RequestId(4), &(5..25));
+        assert_eq!(actual, [10..20, 20..25]);
+    }
+}

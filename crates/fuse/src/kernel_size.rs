@@ -1,0 +1,280 @@
+//! Keeps the kernel's size of one regular file equal to the client's.
+//!
+//! The kernel pads a short fill with zeros, which any larger size turns into data. A smaller size makes
+//! it discard the pages beyond, with their stores. It ignores the size in a reply to `GETATTR` or
+//! `LOOKUP` that overlaps another change of the inode, and applies every other reply, whenever its
+//! caller next runs.
+//!
+//! Invariants:
+//! - Before a reply has a larger size, the padded page is dropped and the size is raised.
+//! - Before a fill is short, the size is lowered to at most its end.
+//! - Neither happens while an earlier reply or notification could still undo it.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use fuser::{Errno, INodeNo};
+use shinglefs_protocol::file::Attributes;
+use tokio::time::{sleep, timeout};
+use tokio_util::task::TaskTracker;
+
+use crate::cache_state::SizeReply;
+use crate::convert::RequestResult;
+use crate::kernel::run_kernel_call;
+use crate::loopback::LoopbackFile;
+use crate::page_cache::PageCache;
+
+/// A preempted thread continues after a few scheduler ticks.
+const PREEMPTION_DELAY: Duration = Duration::from_millis(15);
+/// A reader takes its page within this time after the fill, also on an overloaded host.
+const MAX_WAKE_UP_DELAY: Duration = Duration::from_secs(1);
+/// Bounds each wait for another change of the size. That call has usually made its change by then, and
+/// waits for a lock that the kernel holds for the waiting request.
+const SIZE_CHANGE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Bounds the wait of a request without the inode's lock for a reply that could discard stores.
+const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
+
+/// Whether the kernel holds the inode's lock for the caller of a request.
+#[derive(Clone, Copy)]
+pub enum InodeLock {
+    NotHeld,
+    MayBeHeld,
+}
+
+/// The mount's own changes of the size that are in progress.
+pub struct SizeChanges {
+    raises: TaskTracker,
+    /// Each lasts until the kernel has truncated its pages.
+    lowerings: TaskTracker,
+    /// Held from the query of a lowering's target until the kernel has that size.
+    lowering_lock: tokio::sync::Mutex<()>,
+}
+
+impl Default for SizeChanges {
+    fn default() -> Self {
+        let (raises, lowerings) = (TaskTracker::new(), TaskTracker::new());
+        // A closed tracker still accepts tasks, and its `wait` ends when it has none.
+        raises.close();
+        lowerings.close();
+        Self {
+            raises,
+            lowerings,
+            lowering_lock: Default::default(),
+        }
+    }
+}
+
+async fn wait_for_changes(changes: &TaskTracker) {
+    if !changes.is_empty() {
+        let _ = timeout(SIZE_CHANGE_TIMEOUT, changes.wait()).await;
+    }
+}
+
+impl PageCache {
+    /// Prepares the kernel for a reply with `attributes`, which were requested at `request_time`.
+    pub async fn prepare_report(
+        self: &Arc<Self>, attributes: &mut Attributes, request_time: Instant, inode_lock: InodeLock,
+    ) -> RequestResult<()> {
+        let is_shortened = {
+            let mut state = self.state.lock();
+            state.record_report(attributes.size_bytes, attributes.data_version, request_time);
+            if state.may_have_stores() {
+                // An upper bound: archivers skip the data of a file that reports no blocks.
+                attributes.allocated_bytes = attributes.size_bytes;
+            }
+            state.is_shortened(attributes.size_bytes, request_time)
+        };
+        // The caller would truncate the pages at an unknown time, when the file may have grown again.
+        if is_shortened {
+            self.lower_size().await?;
+            wait_for_changes(&self.size_changes.lowerings).await;
+        }
+        self.raise_size(attributes, request_time, inode_lock).await
+    }
+
+    /// Call it before [`Self::prepare_report`] for a reply that the kernel applies unconditionally.
+    /// No raise then exceeds the size in `attributes` until the kernel has applied it.
+    pub async fn reserve_size(&self, attributes: &mut Attributes) -> RequestResult<()> {
+        let is_newest = self.state.lock().record_unconditional_reply(attributes);
+        if !is_newest {
+            *attributes = self.client.get_attributes(self.inode).await?.attributes;
+            self.state.lock().record_unconditional_reply(attributes);
+        }
+        Ok(())
+    }
+
+    /// Lets cached reads reach the size in `attributes`.
+    pub async fn raise_size(
+        self: &Arc<Self>, attributes: &Attributes, request_time: Instant, inode_lock: InodeLock,
+    ) -> RequestResult<()> {
+        let Attributes {
+            size_bytes,
+            data_version,
+            ..
+        } = *attributes;
+        let padding_offset = self
+            .state
+            .lock()
+            .begin_raise(size_bytes, data_version, request_time);
+        let Some(padding_offset) = padding_offset else {
+            return Ok(());
+        };
+        // After it has extended the size, a caller discards the pages of the new range.
+        let (max_size_bytes, reply_timeout) = match inode_lock {
+            InodeLock::NotHeld => (size_bytes, REPLY_TIMEOUT),
+            InodeLock::MayBeHeld => (size_bytes - 1, PREEMPTION_DELAY),
+        };
+        let is_conflicting =
+            |reply: &SizeReply| !reply.is_write && reply.size_bytes <= max_size_bytes;
+        if self.state.lock().may_use_pages() {
+            self.wait_for_reply(reply_timeout, is_conflicting).await;
+        }
+        self.drop_padding(padding_offset..size_bytes).await?;
+        self.wait_for_readers(size_bytes).await;
+        let (cache, token) = (self.clone(), self.size_changes.raises.token());
+        run_kernel_call(move || {
+            let (_token, node) = (token, INodeNo(cache.inode.0));
+            let is_outdated = cache.state.lock().is_outdated(data_version, request_time);
+            if !is_outdated && cache.kernel.raise_size(node, size_bytes)? {
+                let mut state = cache.state.lock();
+                state.finish_raise(size_bytes, data_version, request_time);
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    /// Lowers the kernel's size to the file's present one. Returns `false` if the mount cannot reach
+    /// the file, or a call in progress keeps the kernel from accepting a size.
+    pub async fn lower_size(self: &Arc<Self>) -> RequestResult<bool> {
+        let _lock = self.size_changes.lowering_lock.lock().await;
+        let (request_time, max_size_bytes) = (Instant::now(), self.state.lock().begin_lowering());
+        let _lowering = scopeguard::guard((), |()| self.state.lock().end_lowering());
+        let target = self.client.get_attributes(self.inode).await?.attributes;
+        if target.size_bytes >= max_size_bytes {
+            return Ok(true);
+        }
+        self.state.lock().set_lowering_target(target, request_time);
+        let Some(file) = LoopbackFile::find(self).await else {
+            return Ok(false);
+        };
+        self.wait_for_reply(SIZE_CHANGE_TIMEOUT, |reply| {
+            reply.size_bytes > target.size_bytes
+        })
+        .await;
+        wait_for_changes(&self.size_changes.raises).await;
+        let result = timeout(3 * SIZE_CHANGE_TIMEOUT, self.send_lowering_target(&file)).await;
+        let is_lowered = matches!(result, Ok(Ok(())));
+        if !is_lowered {
+            tracing::warn!(?result, "cannot lower the kernel's size of {}", self.inode);
+        }
+        Ok(is_lowered)
+    }
+
+    /// Call it before the reply to a truncation, which no raise to an older size may follow.
+    pub async fn record_truncation(&self, attributes: &Attributes) {
+        (self.state.lock()).record_truncation(attributes.size_bytes, attributes.data_version);
+        self.racing_requests.record_reply();
+        wait_for_changes(&self.size_changes.raises).await;
+        wait_for_changes(&self.size_changes.lowerings).await;
+    }
+
+    /// Call it once reads return the new bytes of `range`, which a write has not copied into the pages.
+    /// Older kernels drop the overwritten pages before the request or not at all.
+    pub async fn drop_written_pages(
+        &self, range: &Range<u64>, is_append: bool,
+    ) -> RequestResult<()> {
+        loop {
+            let affected_range = {
+                let mut state = self.state.lock();
+                state.record_write_end(range.end, is_append);
+                state.get_affected_range(range)
+            };
+            self.drop_padding(affected_range).await?;
+            let _lock = self.size_changes.lowering_lock.lock().await;
+            self.wait_for_readers(range.end).await;
+            // An append restores the size with which it began. After a lowering, a page may be padded again.
+            let mut state = self.state.lock();
+            if state.get_max_size() >= range.end {
+                state.finish_write(range.end, is_append);
+                return Ok(());
+            }
+        }
+    }
+
+    /// Drops the pages of `range` before the size rises to its end.
+    async fn drop_padding(&self, range: Range<u64>) -> RequestResult<()> {
+        wait_for_changes(&self.size_changes.lowerings).await;
+        self.drop_pages(range).await
+    }
+
+    /// A read takes its page before it loads the size. So before that rises to `size_bytes`, one that
+    /// has just received the padded page gets time to finish.
+    async fn wait_for_readers(&self, size_bytes: u64) {
+        let padding_time = self.state.lock().find_padding_time(size_bytes);
+        if padding_time.is_some_and(|time| time.elapsed() < MAX_WAKE_UP_DELAY) {
+            sleep(PREEMPTION_DELAY).await;
+            self.state
+                .lock()
+                .padding_time
+                .take_if(|time| Some(*time) == padding_time);
+        }
+    }
+
+    /// Repeats the lowering until the kernel has its target.
+    async fn send_lowering_target(&self, file: &LoopbackFile) -> RequestResult<()> {
+        // This also caches the file's path, whose first lookup would block all others.
+        let size_bytes = file.get_size().await?;
+        if self.state.lock().confirm_lowering(size_bytes) {
+            return Ok(());
+        }
+        let start_attempt = || {
+            let (file, invalidation) =
+                (file.clone(), self.racing_requests.record_invalidation(0..0));
+            self.size_changes.lowerings.spawn(async move {
+                let _invalidation = invalidation;
+                file.lower_size().await
+            })
+        };
+        let (mut attempt, mut interval) = (start_attempt(), POLL_INTERVAL);
+        loop {
+            // An attempt that succeeds waits for the fill that may be waiting here.
+            let (size_bytes, has_ended) = match timeout(interval, &mut attempt).await {
+                Ok(result) => (result.map_err(|_| Errno::EIO)??, true),
+                Err(_) => (file.get_size().await?, false),
+            };
+            if self.state.lock().confirm_lowering(size_bytes) {
+                return Ok(());
+            } else if has_ended {
+                attempt = start_attempt();
+            } else {
+                // A query of the size makes the kernel ignore an attempt in progress.
+                interval *= 2;
+            }
+        }
+    }
+
+    /// Waits until the kernel has applied the latest unconditional reply, if that `is_conflicting`.
+    /// Its caller holds the inode's lock until then.
+    async fn wait_for_reply(
+        self: &Arc<Self>, reply_timeout: Duration, is_conflicting: impl Fn(&SizeReply) -> bool,
+    ) {
+        let get_reply = || self.state.lock().unapplied_reply;
+        let Some(reply) = get_reply().filter(is_conflicting) else {
+            return;
+        };
+        let (cache, deadline) = (self.clone(), Instant::now() + reply_timeout);
+        let mut lock_wait = tokio::spawn(async move {
+            if let Some(file) = LoopbackFile::find(&cache).await {
+                file.wait_for_inode_lock().await;
+            }
+            (cache.state.lock().unapplied_reply).take_if(|latest| *latest == reply);
+        });
+        while timeout(POLL_INTERVAL, &mut lock_wait).await.is_err()
+            && get_reply() == Some(reply)
+            && Instant::now() < deadline
+        {}
+    }
+}

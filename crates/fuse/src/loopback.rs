@@ -1,0 +1,216 @@
+//! System calls of the mount on its own files, for what no notification can do.
+//!
+//! A file is reached by its inode id, in a directory that only these calls can resolve. So they need
+//! no name of the file, and no lock that the caller of a request may hold. The kernel sends each
+//! request with its thread id in the mount's pid namespace, by which the mount recognizes its own.
+
+use std::hash::{BuildHasher, RandomState};
+use std::io;
+use std::ops::Range;
+use std::os::fd::AsRawFd;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
+
+use fuser::{
+    FileAttr, FileHandle, FileType, FopenFlags, INodeNo, ReplyAttr, ReplyEntry, ReplyOpen, Request,
+};
+use parking_lot::RwLock;
+use rustc_hash::FxHashMap;
+use rustix::fs::{AtFlags, CWD, StatxFlags};
+
+use crate::convert::{RequestResult, to_file_attr};
+use crate::kernel::run_kernel_call;
+use crate::nodes::Nodes;
+use crate::page_cache::PageCache;
+use crate::replies::GENERATION;
+use crate::request_barrier::MARKER_NAME;
+
+/// No inode and no alias has this id.
+const DIRECTORY_NODE: INodeNo = INodeNo(1 << 51);
+const DIRECTORY_TTL: Duration = Duration::from_secs(u32::MAX as u64);
+/// If the kernel has evicted the directory, its lookup waits for the lock of the mount's root.
+const DIRECTORY_LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub struct Loopback {
+    directory: PathBuf,
+    /// The calls in progress, by thread id.
+    calls: RwLock<FxHashMap<u32, LoopbackCall>>,
+}
+
+#[derive(Clone, Default)]
+pub struct LoopbackCall {
+    /// `None` for a call on the directory.
+    cache: Option<Arc<PageCache>>,
+    /// Whether the replies lower the kernel's size. Otherwise the kernel ignores their attributes.
+    is_lowering: bool,
+}
+
+fn read_cached_size(path: &Path) -> io::Result<u64> {
+    Ok(rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE)?.stx_size)
+}
+
+fn check_result(result: libc::c_long) -> io::Result<()> {
+    match result {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
+fn create_placeholder(ino: INodeNo, kind: FileType, perm: u16, size: u64) -> FileAttr {
+    FileAttr {
+        ino,
+        size,
+        blocks: 0,
+        atime: UNIX_EPOCH,
+        mtime: UNIX_EPOCH,
+        ctime: UNIX_EPOCH,
+        crtime: UNIX_EPOCH,
+        kind,
+        perm,
+        nlink: 1,
+        uid: 0,
+        gid: 0,
+        rdev: 0,
+        blksize: 0,
+        flags: 0,
+    }
+}
+
+impl Loopback {
+    pub fn new(mount_point: &Path) -> Self {
+        // A random name hides no entry of the root.
+        let name = format!(".shinglefs-{:016x}", RandomState::new().hash_one(()));
+        Self {
+            directory: mount_point.join(name),
+            calls: RwLock::default(),
+        }
+    }
+
+    /// Returns the call that has sent `request`, if the mount itself has.
+    pub fn find_call(&self, request: &Request) -> Option<LoopbackCall> {
+        self.calls.read().get(&request.pid()).cloned()
+    }
+
+    /// Blocks the calling thread. Fails if the filesystem is no longer at its mount point.
+    pub fn look_up_directory(&self) -> io::Result<()> {
+        self.run_call(LoopbackCall::default(), || {
+            read_cached_size(&self.directory).map(drop)
+        })
+    }
+
+    /// Runs `function` on a thread without the process's descriptors. If the process is killed,
+    /// `/dev/fuse` then closes although that thread waits for a reply, which ends the wait.
+    fn run_call<T: Send>(
+        &self, call: LoopbackCall, function: impl FnOnce() -> io::Result<T> + Send,
+    ) -> io::Result<T> {
+        let run_isolated = || {
+            let (first, flags) = (libc::STDERR_FILENO + 1, libc::CLOSE_RANGE_UNSHARE);
+            // SAFETY: other threads keep their descriptors, and `function` uses only those that it opens.
+            check_result(unsafe { libc::syscall(libc::SYS_close_range, first, u32::MAX, flags) })?;
+            let thread_id = rustix::thread::gettid().as_raw_pid() as u32;
+            self.calls.write().insert(thread_id, call.clone());
+            let result = function();
+            self.calls.write().remove(&thread_id);
+            result
+        };
+        std::thread::scope(|scope| {
+            let thread = std::thread::Builder::new().spawn_scoped(scope, run_isolated)?;
+            thread.join().expect("a system call does not panic")
+        })
+    }
+}
+
+impl LoopbackCall {
+    pub fn answer_lookup(&self, nodes: &Nodes, parent: INodeNo, reply: ReplyEntry) {
+        let (ttl, attributes) = self.get_attributes(parent == DIRECTORY_NODE);
+        nodes.count_lookup(attributes.ino);
+        reply.entry(&ttl, &attributes, GENERATION);
+    }
+
+    /// `node` is not the root.
+    pub fn answer_getattr(&self, node: INodeNo, reply: ReplyAttr) {
+        let (ttl, attributes) = self.get_attributes(node != DIRECTORY_NODE);
+        reply.attr(&ttl, &attributes);
+    }
+
+    /// No other handle has the id 0. With these flags, `open` and `close` wait for no other call.
+    pub fn answer_open(&self, reply: ReplyOpen) {
+        let flags =
+            FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_NOFLUSH;
+        reply.opened(FileHandle(0), flags);
+    }
+
+    fn get_attributes(&self, is_file: bool) -> (Duration, FileAttr) {
+        let Some(cache) = self.cache.as_ref().filter(|_| is_file) else {
+            let attributes = create_placeholder(DIRECTORY_NODE, FileType::Directory, 0o111, 0);
+            return (DIRECTORY_TTL, attributes);
+        };
+        let (node, state) = (INodeNo(cache.inode.0), cache.state.lock());
+        if let Some(target) = state.get_lowering_target().filter(|_| self.is_lowering) {
+            return (Duration::ZERO, to_file_attr(&target));
+        }
+        let attributes = create_placeholder(node, FileType::RegularFile, 0, state.get_min_size());
+        drop(state);
+        // It fails only if the kernel has no attributes that the reply could replace.
+        let _ = cache.kernel.invalidate_attributes(node);
+        (Duration::ZERO, attributes)
+    }
+}
+
+/// A file on which the mount can make system calls.
+#[derive(Clone)]
+pub struct LoopbackFile(Arc<PageCache>);
+
+impl LoopbackFile {
+    /// Returns `None` if the mount has been moved, or its root stays locked.
+    pub async fn find(cache: &Arc<PageCache>) -> Option<Self> {
+        let kernel = cache.kernel.clone();
+        let lookup = run_kernel_call(move || kernel.loopback.look_up_directory());
+        let result = tokio::time::timeout(DIRECTORY_LOOKUP_TIMEOUT, lookup).await;
+        matches!(result, Ok(Ok(()))).then(|| Self(cache.clone()))
+    }
+
+    /// Writes back the dirty pages of `range`, and leaves them in the cache.
+    pub async fn write_back_pages(&self, range: Range<u64>) -> RequestResult<()> {
+        let length_bytes = i64::try_from(range.end).map_or(0, |end| end - range.start as i64);
+        let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE
+            | libc::SYNC_FILE_RANGE_WRITE
+            | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+        self.run_call(false, move |path| {
+            let (file, offset) = (std::fs::File::open(path)?, range.start as i64);
+            // SAFETY: the descriptor is open, and the call takes no pointer.
+            let result =
+                unsafe { libc::sync_file_range(file.as_raw_fd(), offset, length_bytes, flags) };
+            check_result(result.into())
+        })
+        .await
+    }
+
+    /// Returns the size that the kernel has.
+    pub async fn get_size(&self) -> RequestResult<u64> {
+        self.run_call(false, read_cached_size).await
+    }
+
+    /// Sends the kernel the target of the lowering in progress, and returns its size after that. If the
+    /// kernel accepts the target, it sets its size and then waits for all fills of the file.
+    pub async fn lower_size(&self) -> RequestResult<u64> {
+        self.run_call(true, read_cached_size).await
+    }
+
+    /// Waits until the call that holds the inode's lock has released it.
+    pub async fn wait_for_inode_lock(&self) {
+        let remove_marker = |path: &Path| Ok(rustix::fs::removexattr(path, MARKER_NAME)?);
+        // It always fails, after it has taken the lock.
+        let _ = self.run_call(false, remove_marker).await;
+    }
+
+    async fn run_call<T: Send + 'static>(
+        &self, is_lowering: bool, function: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
+    ) -> RequestResult<T> {
+        let (kernel, cache) = (self.0.kernel.clone(), Some(self.0.clone()));
+        let path = kernel.loopback.directory.join(self.0.inode.0.to_string());
+        let call = LoopbackCall { cache, is_lowering };
+        run_kernel_call(move || kernel.loopback.run_call(call, || function(&path))).await
+    }
+}

@@ -1,0 +1,26 @@
+# Disjoint stores to one page are dropped
+
+## Found by
+
+The review in [mapped-files.md](mapped-files.md), and a model-run test with two mounts.
+
+## Symptom
+
+Two mounts stored to interleaved bytes of one page, and the later `msync` failed with `ESTALE`.
+
+## Cause
+
+A merge needs the page as it was before the stores. Those copies were in a cache of 64 MiB, and a hash recovers only simple patterns.
+
+## Fix
+
+Each page keeps its base for as long as the kernel may cache it, and a buffered write-back keeps the base that it replaced. Copies above 64 MiB are in an unnamed file.
+The guess from the hash remains for a full spill directory.
+
+## Cost
+
+Up to 4 GiB of the spill directory for each file that is read or written through `O_RDWR`. The mount drops such a file's pages after 4 GiB instead of 32.
+
+## Tests
+
+The `K7` scenario, and the unit tests of `copies.rs`.

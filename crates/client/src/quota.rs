@@ -2,9 +2,11 @@
 //!
 //! The shard checks each commit too, but then only a later call can report the failure.
 
+use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
 use shinglefs_protocol::file::{GetExtents, MAX_FILE_SIZE_BYTES};
+use shinglefs_protocol::quota::RefreshUsage;
 use shinglefs_protocol::segment::count_unmapped_bytes;
 use shinglefs_protocol::{FileError, Result};
 
@@ -18,6 +20,25 @@ impl OpenInode {
         self.quota_credit_bytes
             .fetch_update(Relaxed, Relaxed, subtract)
             .is_ok()
+    }
+
+    /// Returns the credit that remains after `range` is written, or `None` if that exceeds a quota.
+    async fn fetch_quota_credit(&self, range: Range<u64>) -> Result<Option<u64>> {
+        let (inode, mut offset, mut added_bytes) = (self.id, range.start, range.end - range.start);
+        loop {
+            let page = (self
+                .client
+                .cluster()
+                .call_shard(&GetExtents { inode, offset }))
+            .await?;
+            added_bytes -=
+                range.end - offset - count_unmapped_bytes(page.extents, offset..range.end);
+            let credit_bytes = (page.allowed_bytes.unwrap_or(u64::MAX)).checked_sub(added_bytes);
+            if credit_bytes.is_some() || page.end_offset >= range.end {
+                return Ok(credit_bytes);
+            }
+            offset = page.end_offset;
+        }
     }
 
     /// Asks the shard once the credit is spent. Bytes that replace others need no quota.
@@ -34,16 +55,13 @@ impl OpenInode {
             self.id,
             position.get_offset().unwrap_or(MAX_FILE_SIZE_BYTES),
         );
-        let page = self
-            .client
-            .cluster()
-            .call_shard(&GetExtents { inode, offset })
-            .await?;
-        let added_bytes = count_unmapped_bytes(page.extents, offset..offset + length_bytes);
-        let credit_bytes = page
-            .allowed_bytes
-            .unwrap_or(u64::MAX)
-            .checked_sub(added_bytes);
+        let range = offset..offset + length_bytes;
+        let mut credit_bytes = self.fetch_quota_credit(range.clone()).await?;
+        if credit_bytes.is_none() {
+            let shard = inode.shard();
+            (self.client.cluster().call_shard(&RefreshUsage { shard })).await?;
+            credit_bytes = self.fetch_quota_credit(range).await?;
+        }
         self.quota_credit_bytes
             .store(credit_bytes.unwrap_or(0), Relaxed);
         Ok(credit_bytes.map(drop).ok_or(FileError::QuotaExceeded)?)

@@ -5,7 +5,9 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::Result;
-use shinglefs_protocol::quota::{ChangeQuota, QuotaChange, QuotaReport, SynchronizeQuotas};
+use shinglefs_protocol::quota::{
+    ChangeQuota, QuotaChange, QuotaReport, RescanTrees, SynchronizeQuotas,
+};
 
 use crate::query::query_shard;
 
@@ -44,6 +46,14 @@ async fn wait_for_scans(cluster: &ClusterClient) -> Result<()> {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
+}
+
+/// Assigns every inode to its tree again, after a recovered shard has lost assignments.
+pub(crate) async fn rescan_trees(cluster: &ClusterClient) -> Result<()> {
+    for shard in cluster.get_map().list_shards() {
+        query_shard(cluster, RescanTrees { shard }).await?;
+    }
+    wait_for_scans(cluster).await
 }
 
 /// Returns once the usage is exact. If it is interrupted, the shards complete the change.

@@ -43,6 +43,7 @@ fn apply_action(state: &mut ShardState, action: Action) -> Applied {
         memory_cap_bytes: u64::MAX,
         max_removed_extent_count: None,
         rules_version: Some(Default::default()),
+        is_usage_unconfirmed: false,
         action,
     };
     state.apply(TERM, command).expect("the action is valid")
@@ -73,6 +74,7 @@ impl Loader {
             transaction: Default::default(),
             participants: Vec::new(),
             is_placed_below_cap: false,
+            last_scanned_tree: None,
             has_trash: false,
         })))
     }

@@ -188,6 +188,10 @@ impl MetadataService {
         self.add_route(router, ShardLeader::get_tree_quotas);
         self.add_route(router, ShardLeader::answer_exchange);
         self.add_route(router, ShardLeader::assign_tree);
+        self.add_route(router, ShardLeader::adopt_unnamed_file);
+        self.add_route(router, ShardLeader::rescan_trees);
+        self.add_route(router, ShardLeader::refresh_usage);
+        self.add_route(router, ShardLeader::report_usage);
         self.add_route(router, ShardLeader::list_inode_trees);
         self.add_route(router, ShardLeader::list_trash);
         self.add_route(router, ShardLeader::describe_trash);

@@ -37,6 +37,11 @@ impl Amount {
         }
     }
 
+    /// Whether either field is above that of `limit`.
+    pub fn exceeds_limit(self, limit: Self) -> bool {
+        self - limit != Self::default()
+    }
+
     pub fn combine_fields(self, other: Self, combine: fn(u64, u64) -> u64) -> Self {
         Self {
             bytes: combine(self.bytes, other.bytes),
@@ -164,10 +169,24 @@ pub struct ListInodeTrees {
     pub after: InodeId,
 }
 
-// Methods 663 and 664 are private to the metadata crate.
+/// Makes `shard` learn every change of usage that was complete before this request.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RefreshUsage {
+    pub shard: ShardId,
+}
+
+/// Makes `shard` assign the entries of all its directories to their trees again, in the background.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RescanTrees {
+    pub shard: ShardId,
+}
+
+// Methods 663, 664, 668 and 669 are private to the metadata crate.
 define_queries! {
     660: ChangeQuota => (), Admin, |_request| ShardId::ROOT;
     661: SynchronizeQuotas => QuotaReport, Admin, |request| request.shard;
     662: GetTreeQuotas => Vec<(Amount, Amount)>, Client, |request| request.inode.shard();
     665: ListInodeTrees => Vec<(InodeId, TreeId)>, Admin, |request| request.shard;
+    666: RefreshUsage => (), Client, |request| request.shard;
+    667: RescanTrees => (), Admin, |request| request.shard;
 }

@@ -13,7 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use shinglefs_protocol::session::RequestId;
-use shinglefs_protocol::{Error, FileError, InodeId, Result, ShardId};
+use shinglefs_protocol::{Error, FileError, InodeId, Result, ShardId, TreeId};
 use tokio::time::Instant;
 
 use super::keyed_mutex::KeyedGuard;
@@ -97,6 +97,7 @@ impl ShardLeader {
         }
         let mut refusing_shards = Vec::new();
         let mut transient_error = None;
+        let mut last_scanned_tree = TreeId::NONE;
         let mut retry_delay = MIN_RETRY_DELAY;
         // Held during the backoff too, so that other requests for the name do not overtake this one.
         let mut name_guard = None;
@@ -112,8 +113,17 @@ impl ShardLeader {
                 participants: Vec::new(),
                 has_trash: true,
                 is_placed_below_cap,
+                last_scanned_tree: Some(last_scanned_tree),
             });
-            match self.try_operation(id, change, &mut name_guard).await {
+            let mut outcome = self.try_operation(id, change, &mut name_guard).await;
+            if outcome == Err(FileError::CrossesQuotaTrees.into()) {
+                let confirmation = self.confirm_trees(&operation, last_scanned_tree);
+                outcome = Box::pin(confirmation).await.map(|tree| {
+                    last_scanned_tree = tree;
+                    None
+                });
+            }
+            match outcome {
                 Ok(Some(result)) => return Ok(result),
                 Ok(None) => {
                     let mut delay = retry_delay;
@@ -445,7 +455,7 @@ fn plan_request(state: &ShardState, id: RequestId, change: &NamespaceChange) -> 
     match state.plan_operation(change) {
         Ok(plan) => Some(Planned::Ready(plan, mount_id)),
         Err(Refusal::Failed(error)) => Some(Planned::Failed(error)),
-        Err(Refusal::Outdated) => Some(Planned::Incomplete),
         Err(Refusal::Blocked) => None,
+        Err(_) => Some(Planned::Incomplete),
     }
 }

@@ -20,6 +20,7 @@ mod leases;
 mod lock_queue;
 mod participant;
 mod quota_ledger;
+mod quota_refusals;
 mod quotas;
 mod reads;
 mod sessions;
@@ -45,7 +46,7 @@ use shinglefs_protocol::segment::{Segment, SegmentState};
 use shinglefs_protocol::session::WORKER_MOUNT_ID;
 use shinglefs_protocol::session::{RequestId, ShardRequest};
 use shinglefs_protocol::{
-    AllocationId, Error, GroupId, InodeId, Result, SegmentId, SessionId, ShardId, codec,
+    AllocationId, Error, FileError, GroupId, InodeId, Result, SegmentId, SessionId, ShardId, codec,
 };
 use shinglefs_replication::Group;
 use tokio::sync::{Notify, Semaphore, mpsc};
@@ -119,6 +120,7 @@ pub struct ShardLeader {
     inode_placer: Mutex<InodePlacer>,
     pub(crate) request_rate: RequestRate,
     quota_state: quotas::QuotaState,
+    poll_state: quota_refusals::PollState,
     trash_limits: trash::TrashLimits,
 }
 
@@ -195,6 +197,7 @@ impl ShardLeader {
             inode_placer: Mutex::new(InodePlacer::new(config.shard_memory_cap_bytes)),
             request_rate: RequestRate::default(),
             quota_state: Default::default(),
+            poll_state: Default::default(),
             config,
             start_time: Instant::now(),
             term_end: CancellationToken::new(),
@@ -312,7 +315,24 @@ impl ShardLeader {
     }
 
     /// Commits and applies `action`. Only a `NotLeader` error leaves it in doubt.
-    async fn propose(&self, mut action: Action) -> Result<Result<Applied, Refusal>> {
+    async fn propose(&self, action: Action) -> Result<Result<Applied, Refusal>> {
+        if self
+            .group
+            .read(|state| !state.quota_table().quotas.is_empty())
+        {
+            match self.commit_command(action.clone(), true).await? {
+                Err(Refusal::UnconfirmedUsage) => _ = Box::pin(self.poll_shards()).await?,
+                outcome => return Ok(outcome),
+            }
+        }
+        self.commit_command(action, false).await
+    }
+
+    async fn commit_command(
+        &self,
+        mut action: Action,
+        is_usage_unconfirmed: bool,
+    ) -> Result<Result<Applied, Refusal>> {
         let (keys, sender_id) = self.group.read(|state| list_changed_keys(&action, state));
         let _lease_block = self.leases.recall_keys(keys, sender_id).await;
         if let Action::Mutate(id, Change::CommitWrites(request)) = &mut action {
@@ -333,6 +353,7 @@ impl ShardLeader {
             action,
             max_removed_extent_count: Some(MAX_REMOVED_EXTENT_COUNT),
             rules_version: Some(RulesVersion::default()),
+            is_usage_unconfirmed,
         };
         let response = self.group.propose(command).await;
         if matches!(response, Err(Error::NotLeader { .. })) {
@@ -349,10 +370,12 @@ impl ShardLeader {
         self.propose(action).await.map(drop)
     }
 
-    /// Returns the recorded result, or `None` if the change was blocked or outdated.
+    /// Returns the recorded result, or `None` if the change was blocked or outdated. Fails with
+    /// `CrossesQuotaTrees` if that result needs [`Self::confirm_trees`] before it is recorded.
     async fn try_change(&self, id: RequestId, change: Change) -> Result<Option<RequestResult>> {
         Ok(match self.propose(Action::Mutate(id, change)).await? {
             Ok(Applied::Recorded(result)) => Some(result),
+            Err(Refusal::UnscannedTree) => return Err(FileError::CrossesQuotaTrees.into()),
             _ => None,
         })
     }

@@ -20,7 +20,7 @@ fn wait_if_blocked<T>(result: Result<T, Refusal>) -> Option<Result<T>> {
     match result {
         Ok(value) => Some(Ok(value)),
         Err(Refusal::Failed(error)) => Some(Err(error)),
-        Err(Refusal::Blocked | Refusal::Outdated) => None,
+        Err(_) => None,
     }
 }
 
@@ -40,7 +40,7 @@ impl ShardLeader {
             _ if vote.is_some() => return Ok(vote),
             Ok(_) => {}
             Err(Refusal::Failed(error)) => return Err(error),
-            Err(Refusal::Blocked | Refusal::Outdated) => return Ok(None),
+            Err(_) => return Ok(None),
         }
         let transaction = request.transaction;
         let applied = self.propose(Action::Prepare(request)).await?;

@@ -1,4 +1,4 @@
-//! Exchanges quotas and usage with the root's shard, and scans new trees. No write waits for either.
+//! Exchanges quotas and usage with the root's shard, and scans new trees.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,7 +8,7 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use shinglefs_protocol::quota::{
-    Amount, ChangeQuota, GetTreeQuotas, ListInodeTrees, Quota, QuotaKey, QuotaReport,
+    Amount, ChangeQuota, GetTreeQuotas, ListInodeTrees, Quota, QuotaKey, QuotaReport, RescanTrees,
     SynchronizeQuotas,
 };
 use shinglefs_protocol::{Error, InodeId, Result, ShardId, TreeId, define_queries};
@@ -20,13 +20,11 @@ use super::quota_ledger::{
 };
 use crate::state::{Action, QuotaAction, QuotaTable, ShardState};
 
-const EXCHANGE_INTERVAL: Duration = Duration::from_millis(100);
+pub const EXCHANGE_INTERVAL: Duration = Duration::from_millis(100);
 /// While there is no quota. The command that sets the first one makes all shards exchange at once.
 const IDLE_EXCHANGE_INTERVAL: Duration = Duration::from_secs(10);
 /// The most rows or inodes in one log entry.
 const MAX_BATCH_LENGTH: usize = 4096;
-/// A change of the remote usage by a smaller fraction of the headroom is not worth a log entry.
-const HEADROOM_DIVISOR: u64 = 16;
 
 /// Records that `inodes` have entries in directories of `tree`. Idempotent.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -50,18 +48,16 @@ struct ExchangeState {
 #[derive(Default)]
 pub struct QuotaState {
     exchange: tokio::sync::Mutex<ExchangeState>,
-    /// More recent than that of the replicated state.
-    remote_usage: Mutex<BTreeMap<QuotaKey, Amount>>,
     ledger: Mutex<QuotaLedger>,
 }
 
 impl ShardLeader {
-    fn get_quota_table(&self) -> QuotaTable {
+    pub(super) fn get_quota_table(&self) -> QuotaTable {
         self.group.read(|state| state.quota_table().clone())
     }
 
     async fn commit_quota_action(&self, action: QuotaAction) -> Result<()> {
-        let outcome = self.propose(Action::Quota(action)).await?;
+        let outcome = self.commit_command(Action::Quota(action), false).await?;
         outcome.map(drop).map_err(|refusal| Error::Unavailable {
             reason: format!("{} refused a change of its quotas: {refusal:?}", self.shard),
         })
@@ -106,7 +102,7 @@ impl ShardLeader {
     }
 
     /// Returns `ExchangeResponse::is_complete`. After a failure, the next exchange sends all rows.
-    async fn exchange_quotas(&self) -> Result<bool> {
+    pub(super) async fn exchange_quotas(&self) -> Result<bool> {
         let mut exchange = self.quota_state.exchange.lock().await;
         let table = self.get_quota_table();
         let ExchangeResponse {
@@ -132,18 +128,10 @@ impl ShardLeader {
                 None => {}
             }
         };
-        self.quota_state
-            .remote_usage
-            .lock()
-            .extend(rows.usage.iter().copied());
         self.merge_quotas(rows.quotas).await?;
         let current = self.get_quota_table();
         rows.usage.retain(|&(key, usage)| {
-            let change = usage.combine_fields(current.get_remote_usage(key), u64::abs_diff);
-            current.find_headroom(key).is_some_and(|headroom| {
-                change.bytes > headroom.bytes / HEADROOM_DIVISOR
-                    || change.inode_count > headroom.inode_count / HEADROOM_DIVISOR
-            })
+            current.find_limit(key).is_some() && usage != current.get_remote_usage(key)
         });
         for batch in rows.usage.chunks(MAX_BATCH_LENGTH) {
             self.commit_quota_action(QuotaAction::SetRemoteUsage(batch.to_vec()))
@@ -187,13 +175,8 @@ impl ShardLeader {
             self.get_quota_table(),
             self.group.read(|state| state.get_tree(request.inode)),
         );
-        let remote_usage = self.quota_state.remote_usage.lock();
         Ok(Vec::from_iter(table.list_trees(tree).filter_map(|key| {
-            let usage = table.get_local_usage(key)
-                + remote_usage
-                    .get(&key)
-                    .copied()
-                    .unwrap_or(table.get_remote_usage(key));
+            let usage = table.get_local_usage(key) + table.get_remote_usage(key);
             Some((table.find_limit(key)?, usage))
         })))
     }
@@ -213,7 +196,19 @@ impl ShardLeader {
             .await
     }
 
+    pub(crate) async fn rescan_trees(self: Arc<Self>, _: RescanTrees) -> Result<()> {
+        self.commit_quota_action(QuotaAction::StartRescan).await
+    }
+
     async fn advance_tree_scans(&self) -> Result<()> {
+        if !self.group.read(ShardState::has_tree_scans) {
+            let started_scan_count = self.group.read(ShardState::started_scan_count);
+            // A shard takes a file out of a removed tree only once it knows of the removal.
+            self.poll_shards().await?;
+            return self
+                .commit_quota_action(QuotaAction::AdvanceRescan { started_scan_count })
+                .await;
+        }
         let (mut scans, mut batches) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
         for (scan, inodes) in self
             .group
@@ -244,7 +239,7 @@ impl ShardLeader {
 
     pub(super) async fn run_tree_scans(self: Arc<Self>) {
         loop {
-            while self.group.read(ShardState::has_tree_scans)
+            while self.group.read(ShardState::is_scanning)
                 && self.advance_tree_scans().await.is_ok()
             {}
             sleep(EXCHANGE_INTERVAL).await;

@@ -12,7 +12,7 @@ use shinglefs_protocol::maintenance::{NamespaceRepair, RelocateExtents, ReportDa
 use shinglefs_protocol::segment::{SegmentLayout, SegmentLease, Stream};
 use shinglefs_protocol::session::RequestId;
 use shinglefs_protocol::trash::RestoreEntry;
-use shinglefs_protocol::{Error, FileError, InodeId, SegmentId, SessionId, ShardId};
+use shinglefs_protocol::{Error, FileError, InodeId, SegmentId, SessionId, ShardId, TreeId};
 
 use super::{QuotaAction, ReleaseSegment, RulesVersion};
 use crate::transaction::{
@@ -33,6 +33,9 @@ pub struct Command {
     /// Absent before [`RulesVersion::V3`].
     #[serde(default)]
     pub rules_version: Option<RulesVersion>,
+    /// Whether a command that may exceed a quota yields [`Refusal::UnconfirmedUsage`].
+    #[serde(default)]
+    pub is_usage_unconfirmed: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -148,6 +151,9 @@ pub struct NamespaceChange {
     /// Whether the leader chose the shard of a new inode while this one was below its memory cap.
     #[serde(default)]
     pub is_placed_below_cap: bool,
+    /// The quota trees after this one may not have reached all of their inodes yet.
+    #[serde(default)]
+    pub last_scanned_tree: Option<TreeId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -182,6 +188,10 @@ pub enum Refusal {
     Blocked,
     /// The state has changed since the leader read it.
     Outdated,
+    /// The command may exceed a quota, but other shards may have freed it since their last report.
+    UnconfirmedUsage,
+    /// A rename or link crosses the boundary of a tree after `last_scanned_tree`.
+    UnscannedTree,
 }
 
 impl From<Error> for Refusal {

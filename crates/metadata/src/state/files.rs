@@ -11,6 +11,7 @@ use shinglefs_protocol::file::{
     XattrPrecondition, clear_privilege_bits,
 };
 use shinglefs_protocol::maintenance::{ExtentMove, RelocateExtents};
+use shinglefs_protocol::quota::Amount;
 use shinglefs_protocol::segment::{count_unmapped_bytes, hash_extents};
 use shinglefs_protocol::{Error, FileError, InodeId, Result, SessionId};
 
@@ -195,15 +196,34 @@ impl ShardState {
         })
     }
 
-    /// Counts the bytes of a validated `update` that replace none.
-    fn count_added_bytes(&self, update: &FileUpdate, base_offset: u64) -> u64 {
-        let mut added_bytes = 0;
+    /// Returns the usage that `update` adds and the allowance for it, or `None` if no quota applies.
+    fn compute_added_usage(&self, update: &FileUpdate) -> Option<(Amount, Amount)> {
+        let file = self.get_regular_file(update.inode).ok()?;
+        let allowance = (self.quota_table).find_allowance(file.uid, self.get_tree(update.inode))?;
+        let base_offset = if update.is_append { file.size_bytes } else { 0 };
+        let mut usage = match self.rules_version >= RulesVersion::V3 {
+            true => file.get_uncharged_usage(),
+            false => Amount::default(),
+        };
         for extent in &update.extents {
-            let range = base_offset + extent.file_offset..base_offset + extent.end_offset();
-            added_bytes +=
+            let start = get_range_end(base_offset, extent.file_offset).ok()?;
+            let range = start..get_range_end(start, extent.length_bytes.into()).ok()?;
+            usage.bytes +=
                 count_unmapped_bytes(self.list_extents(update.inode, range.clone()), range);
         }
-        added_bytes
+        Some((usage, allowance))
+    }
+
+    /// Exact for one update. Counts several as if they had the same quotas.
+    pub(super) fn may_exceed_quota(&self, updates: &[FileUpdate]) -> bool {
+        let mut total = Amount::default();
+        let mut changes = updates
+            .iter()
+            .filter_map(|update| self.compute_added_usage(update));
+        changes.any(|(usage, allowance)| {
+            total = total + usage;
+            total.exceeds_limit(allowance)
+        })
     }
 
     fn apply_update(
@@ -219,12 +239,8 @@ impl ShardState {
             let start = get_range_end(base_offset, extent.file_offset)?;
             size_bytes = size_bytes.max(get_range_end(start, extent.length_bytes.into())?);
         }
-        if let Some(allowed_bytes) = self.find_allowed_bytes(update.inode, file.uid) {
-            check_condition(
-                self.count_added_bytes(update, base_offset) <= allowed_bytes,
-                FileError::QuotaExceeded,
-            )?;
-        }
+        let is_exceeded = self.may_exceed_quota(std::slice::from_ref(update));
+        check_condition(!is_exceeded, FileError::QuotaExceeded)?;
         if file.link_count == 0 && self.rules_version >= RulesVersion::V2 {
             self.change_charged_fields(update.inode, |file| file.mode |= WRITTEN_UNLINKED_BIT);
         }

@@ -357,7 +357,7 @@ impl ShardState {
             return Err(Refusal::Blocked);
         }
         self.check_steps(&request.steps)?;
-        self.check_inode_quotas(&request.steps)?;
+        self.check_inode_quotas(context, &request.steps)?;
         let mut vote = Vote {
             intent_sequence: self.counters.last_sequence + 1,
             linked_attributes: None,

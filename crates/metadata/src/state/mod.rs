@@ -104,6 +104,9 @@ struct Counters {
     lost_bytes: u64,
     #[serde(default)]
     started_scan_count: u64,
+    /// The directories from this one on await a rescan. A state of an earlier release starts with one.
+    #[serde(default)]
+    rescan_cursor: InodeId,
 }
 
 /// The values of the command that is being applied.
@@ -116,6 +119,7 @@ struct Context {
     /// An eighth above the cap, so are the extents, locks and renames of existing files, and the
     /// names of inodes on other shards.
     is_memory_exhausted: bool,
+    is_usage_unconfirmed: bool,
 }
 
 #[derive(Clone, Default)]
@@ -211,6 +215,7 @@ impl ShardState {
         let context = Context {
             term: command.term,
             time: command.time,
+            is_usage_unconfirmed: command.is_usage_unconfirmed,
             is_at_memory_cap: memory_bytes >= cap_bytes,
             is_memory_exhausted: memory_bytes
                 >= cap_bytes.saturating_add(cap_bytes / HEADROOM_DIVISOR),
@@ -263,7 +268,7 @@ impl ShardState {
             Action::CollectGarbage(garbage) => self.collect_garbage(garbage, context.time),
             Action::ReleaseSegments(segments) => self.release_segments(segments),
             Action::RepairNamespace(repairs) => self.repair_namespace(context.time, repairs),
-            Action::Quota(action) => self.apply_quota_action(action)?,
+            Action::Quota(action) => self.apply_quota_action(context, action)?,
             Action::OpenSegment {
                 layout,
                 stream,

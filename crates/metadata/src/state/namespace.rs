@@ -353,7 +353,7 @@ impl ShardState {
             return Err(Refusal::Outdated);
         }
         self.check_tree_boundary(change, &plan)?;
-        self.check_inode_quotas(&plan.local_steps)?;
+        self.check_inode_quotas(context, &plan.local_steps)?;
         if plan
             .local_steps
             .iter()

@@ -18,11 +18,15 @@ impl QuotaTable {
         list_trees(tree, |key| self.quotas.get(key).copied())
     }
 
+    /// Returns the innermost tree around `tree` that is not removed.
+    pub fn resolve_tree(&self, tree: TreeId) -> Option<QuotaKey> {
+        let is_kept = |key: &QuotaKey| self.quotas.get(key).is_none_or(|quota| !quota.is_removed);
+        self.list_trees(tree).find(is_kept)
+    }
+
     /// Whether both are one tree, once the removed trees have joined their parents.
     pub fn is_same_tree(&self, first: TreeId, second: TreeId) -> bool {
-        let is_kept = |key: &QuotaKey| self.quotas.get(key).is_none_or(|quota| !quota.is_removed);
-        first == second
-            || self.list_trees(first).find(is_kept) == self.list_trees(second).find(is_kept)
+        first == second || self.resolve_tree(first) == self.resolve_tree(second)
     }
 
     pub fn get_local_usage(&self, key: QuotaKey) -> Amount {

@@ -1,22 +1,31 @@
 //! Assigns inodes to quota trees, and charges them to their tree and their owner.
 //!
 //! Invariants:
-//! - An inode's tree id only rises, so a late or repeated assignment has no effect.
+//! - An inode's tree id only rises, so a late or repeated assignment has no effect. The exception is
+//!   a file of a removed tree, which joins any remaining tree in which it has a link.
 //! - A directory's entries have at least its tree id, unless it is in `tree_scans`. For the top of
-//!   another tree, that holds for the `parent` of its quota instead.
+//!   another tree, that holds for the `parent` of its quota instead. A rescan of all directories
+//!   restores this after a recovery or the removal of a tree.
 
 use serde::{Deserialize, Serialize};
+use shinglefs_protocol::file::FileKind;
 use shinglefs_protocol::quota::{
     Amount, ChangeQuota, MAX_QUOTA_COUNT, Quota, QuotaChange, QuotaKey, QuotaReport, QuotaSubject,
 };
 use shinglefs_protocol::{Error, FileError, InodeId, Result, TreeId};
 
-use super::inode::{Inode, WRITTEN_UNLINKED_BIT};
+use super::inode::{ANONYMOUS_BIT, Inode, WRITTEN_UNLINKED_BIT};
 use super::packed_items::Row;
 use super::{
-    NamespaceChange, Operation, Plan, QuotaTable, ReadScope, Refusal, ShardState, check_condition,
+    Context, NamespaceChange, Operation, Plan, QuotaTable, ReadScope, Refusal, RulesVersion,
+    ShardState,
 };
 use crate::transaction::Step;
+
+/// The `rescan_cursor` while no rescan runs.
+const RESCAN_END: InodeId = InodeId(u64::MAX);
+/// The directories that one [`QuotaAction::AdvanceRescan`] covers.
+const RESCAN_BATCH_LENGTH: usize = 4096;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum QuotaAction {
@@ -26,6 +35,13 @@ pub enum QuotaAction {
     AssignTree(TreeId, Vec<InodeId>),
     /// Has no effect on a directory whose tree has changed since.
     AdvanceScans(Vec<ScanProgress>),
+    StartRescan,
+    /// Starts the scans of the next directories, unless `started_scan_count` has changed.
+    AdvanceRescan {
+        started_scan_count: u64,
+    },
+    /// Moves a file that has never had a link, which no scan reaches, into a tree inside its own.
+    AdoptUnnamedFile(TreeId, InodeId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -60,6 +76,21 @@ impl Inode {
         match self.link_count > 0 || self.mode & WRITTEN_UNLINKED_BIT != 0 {
             true => Amount::for_inode(self.allocated_bytes),
             false => Amount::default(),
+        }
+    }
+
+    /// Returns the usage that starts to count with the next link or write.
+    pub(super) fn get_uncharged_usage(&self) -> Amount {
+        Amount::for_inode(self.allocated_bytes) - self.get_charge()
+    }
+}
+
+impl Context {
+    fn check_allowance(self, usage: Amount, allowance: Option<Amount>) -> Result<(), Refusal> {
+        match allowance.is_some_and(|allowance| usage.exceeds_limit(allowance)) {
+            false => Ok(()),
+            true if self.is_usage_unconfirmed => Err(Refusal::UnconfirmedUsage),
+            true => Err(FileError::QuotaExceeded.into()),
         }
     }
 }
@@ -123,12 +154,23 @@ impl ShardState {
         )
     }
 
-    pub(super) fn check_inode_quotas(&self, steps: &[Step]) -> Result<(), FileError> {
-        let is_exceeded = steps.iter().any(|step| {
-            matches!(step, Step::CreateInode(new) if (self.quota_table.find_allowance(new.uid, new.tree))
-                .is_some_and(|allowance| allowance.inode_count == 0))
-        });
-        check_condition(!is_exceeded, FileError::QuotaExceeded)
+    pub(super) fn check_inode_quotas(
+        &self,
+        context: Context,
+        steps: &[Step],
+    ) -> Result<(), Refusal> {
+        for step in steps {
+            let (uid, tree, usage) = match step {
+                Step::CreateInode(new) => (new.uid, new.tree, Amount::for_inode(0)),
+                Step::AddLink(inode) => {
+                    let file = self.get_inode(*inode)?;
+                    (file.uid, self.get_tree(*inode), file.get_uncharged_usage())
+                }
+                _ => continue,
+            };
+            context.check_allowance(usage, self.quota_table.find_allowance(uid, tree))?;
+        }
+        Ok(())
     }
 
     /// Lists the trees of the directories that `steps` change, and of the inodes that they link.
@@ -146,7 +188,7 @@ impl ShardState {
         &self,
         change: &NamespaceChange,
         plan: &Plan,
-    ) -> Result<(), FileError> {
+    ) -> Result<(), Refusal> {
         let tree = match &change.operation {
             Operation::Link(request) => self.get_tree(request.parent),
             Operation::Rename(request) => self.get_tree(request.source_parent),
@@ -159,10 +201,12 @@ impl ShardState {
         let mut trees = self
             .list_step_trees(&plan.local_steps)
             .chain(remote_trees.copied());
-        check_condition(
-            trees.all(|other| self.quota_table.is_same_tree(tree, other)),
-            FileError::CrossesQuotaTrees,
-        )
+        let is_unscanned = |tree| change.last_scanned_tree.is_some_and(|last| tree > last);
+        match trees.find(|other| !self.quota_table.is_same_tree(tree, *other)) {
+            None => Ok(()),
+            Some(other) if is_unscanned(tree.max(other)) => Err(Refusal::UnscannedTree),
+            Some(_) => Err(FileError::CrossesQuotaTrees.into()),
+        }
     }
 
     /// Returns the quota of the tree whose top is `directory`.
@@ -186,29 +230,68 @@ impl ShardState {
         }
     }
 
+    /// Whether an entry in a directory of `tree` moves `inode` into that tree.
+    fn is_tree_preferred(&self, inode: InodeId, kind: FileKind, tree: TreeId) -> bool {
+        let is_resolved = kind != FileKind::Directory && self.rules_version >= RulesVersion::V3;
+        let get_rank = |tree| {
+            (
+                is_resolved.then(|| self.quota_table.resolve_tree(tree)),
+                tree,
+            )
+        };
+        let old_tree = self.get_tree(inode);
+        old_tree != tree && get_rank(old_tree) < get_rank(tree)
+    }
+
+    fn adopt_unnamed_file(
+        &mut self,
+        context: Context,
+        inode: InodeId,
+        tree: TreeId,
+    ) -> Result<(), Refusal> {
+        let (file, table) = (self.get_inode(inode)?, &self.quota_table);
+        let old_key = table.resolve_tree(self.get_tree(inode));
+        if file.mode & ANONYMOUS_BIT != 0
+            && old_key.is_none_or(|old_key| table.list_trees(tree).any(|key| key == old_key))
+        {
+            for key in table
+                .list_trees(tree)
+                .take_while(|key| Some(*key) != old_key)
+            {
+                context.check_allowance(file.get_charge(), table.find_headroom(key))?;
+            }
+            self.raise_tree(inode, tree);
+        }
+        Ok(())
+    }
+
     fn raise_tree(&mut self, inode: InodeId, tree: TreeId) {
         let old_tree = self.get_tree(inode);
-        if old_tree < tree
-            && let Ok(record) = self.get_inode(inode)
+        if let Ok(record) = self.get_inode(inode)
+            && self.is_tree_preferred(inode, record.kind, tree)
         {
             self.quota_table
                 .move_usage(record.get_charge(), old_tree, tree);
             self.inode_trees.insert(inode, tree);
-            let start_sequence = self.counters.last_sequence;
-            // An intent may add the first entry of an empty directory.
-            if self.count_entries(inode) > 0
-                || self.directories.contains_key(&inode)
-                    && self.is_blocked(ReadScope::InodeAndEntries(inode), start_sequence)
-            {
-                self.tree_scans.insert(
-                    inode,
-                    TreeScan {
-                        start_sequence,
-                        cookie: 0,
-                    },
-                );
-                self.counters.started_scan_count += 1;
-            }
+            self.start_scan(inode);
+        }
+    }
+
+    fn start_scan(&mut self, inode: InodeId) {
+        let start_sequence = self.counters.last_sequence;
+        // An intent may add the first entry of an empty directory.
+        if self.count_entries(inode) > 0
+            || self.directories.contains_key(&inode)
+                && self.is_blocked(ReadScope::InodeAndEntries(inode), start_sequence)
+        {
+            self.tree_scans.insert(
+                inode,
+                TreeScan {
+                    start_sequence,
+                    cookie: 0,
+                },
+            );
+            self.counters.started_scan_count += 1;
         }
     }
 
@@ -218,7 +301,7 @@ impl ShardState {
             return;
         }
         if let Some((key, quota)) = self.find_own_quota(inode) {
-            self.quota_table.merge_quota(
+            self.merge_quota(
                 key,
                 Quota {
                     is_removed: true,
@@ -229,7 +312,7 @@ impl ShardState {
         self.inode_trees.remove(&inode);
     }
 
-    /// Starts the scan of a new tree whose top is on this shard.
+    /// Starts the scan of a new tree whose top is on this shard, or the rescan after a removal.
     fn merge_quota(&mut self, key: QuotaKey, mut copy: Quota) {
         if let QuotaKey::Tree(tree) = key
             && copy.directory.shard() == self.shard
@@ -239,7 +322,32 @@ impl ShardState {
             copy.parent = self.get_tree(copy.directory);
             self.raise_tree(copy.directory, tree);
         }
+        if self.rules_version >= RulesVersion::V3 {
+            let quotas = &self.quota_table.quotas;
+            if copy.is_removed && quotas.get(&key).is_none_or(|old| !old.is_removed) {
+                self.start_rescan();
+            } else if quotas.is_empty() {
+                self.counters.rescan_cursor = RESCAN_END;
+            }
+        }
         self.quota_table.merge_quota(key, copy);
+    }
+
+    fn start_rescan(&mut self) {
+        self.counters.rescan_cursor = InodeId::default();
+        self.counters.started_scan_count += 1;
+    }
+
+    fn advance_rescan(&mut self) {
+        let rows = self.directories.range(self.counters.rescan_cursor..);
+        let mut directories = rows.map(|(directory, _)| *directory);
+        let batch = Vec::from_iter(directories.by_ref().take(RESCAN_BATCH_LENGTH));
+        self.counters.rescan_cursor = directories.next().unwrap_or(RESCAN_END);
+        for directory in batch {
+            if self.get_tree(directory) != TreeId::NONE {
+                self.start_scan(directory);
+            }
+        }
     }
 
     fn change_quota(&mut self, ChangeQuota { subject, change }: ChangeQuota) -> Result<()> {
@@ -287,9 +395,18 @@ impl ShardState {
         QuotaReport {
             quotas: self.quota_table.quotas.clone().into_iter().collect(),
             usage: self.quota_table.local_usage.clone().into_iter().collect(),
-            is_scanning: self.has_tree_scans(),
+            is_scanning: self.is_scanning(),
             started_scan_count: self.counters.started_scan_count,
         }
+    }
+
+    pub fn is_scanning(&self) -> bool {
+        self.has_tree_scans()
+            || self.counters.rescan_cursor != RESCAN_END && !self.quota_table.quotas.is_empty()
+    }
+
+    pub fn started_scan_count(&self) -> u64 {
+        self.counters.started_scan_count
     }
 
     pub fn has_tree_scans(&self) -> bool {
@@ -309,17 +426,18 @@ impl ShardState {
             max_count = max_count.checked_sub(1)?;
             let mut entries = (self.entries.iter_from((directory, cookie)))
                 .take_while(|(key, _)| key.0 == directory);
-            let inodes = Vec::from_iter(
-                entries
-                    .by_ref()
-                    .take(max_count)
-                    .map(|(_, entry)| entry.target().inode),
-            );
-            max_count -= inodes.len();
+            let targets =
+                Vec::from_iter(entries.by_ref().take(max_count).map(|row| row.1.target()));
+            max_count -= targets.len();
             let (tree, next_cookie) = (
                 self.get_tree(directory),
                 entries.next().map(|(key, _)| key.1),
             );
+            let unassigned = targets.into_iter().filter(|target| {
+                target.kind == FileKind::Directory
+                    || self.is_tree_preferred(target.inode, target.kind, tree)
+            });
+            let inodes = unassigned.map(|target| target.inode).collect();
             Some((
                 ScanProgress {
                     directory,
@@ -332,7 +450,11 @@ impl ShardState {
         scans.collect()
     }
 
-    pub(super) fn apply_quota_action(&mut self, action: QuotaAction) -> Result<(), Refusal> {
+    pub(super) fn apply_quota_action(
+        &mut self,
+        context: Context,
+        action: QuotaAction,
+    ) -> Result<(), Refusal> {
         match action {
             QuotaAction::Change(request) => self.change_quota(request)?,
             QuotaAction::MergeQuotas(rows) => rows
@@ -354,6 +476,15 @@ impl ShardState {
                 inodes
                     .into_iter()
                     .for_each(|inode| self.assign_tree(inode, tree));
+            }
+            QuotaAction::AdoptUnnamedFile(tree, inode) => {
+                self.adopt_unnamed_file(context, inode, tree)?
+            }
+            QuotaAction::StartRescan => self.start_rescan(),
+            QuotaAction::AdvanceRescan { started_scan_count } => {
+                if started_scan_count == self.counters.started_scan_count {
+                    self.advance_rescan();
+                }
             }
             QuotaAction::AdvanceScans(scans) => {
                 for scan in scans {

@@ -174,6 +174,9 @@ impl ShardState {
                 RequestResult::new(&self.change_range(context, &request)?)
             }
             Change::CommitWrites(request) => {
+                if context.is_usage_unconfirmed && self.may_exceed_quota(&request.updates) {
+                    return Err(Refusal::UnconfirmedUsage);
+                }
                 RequestResult::new(&self.commit_writes(context, session, &request)?)
             }
             Change::SetXattr(request) => RequestResult::new(&self.set_xattr(context, request)?),

@@ -2,9 +2,12 @@
 
 use std::time::Duration;
 
-use shinglefs_client::{Access, Client, WritePosition};
-use shinglefs_protocol::file::{CreateLink, RenameEntry, RenameMode, SetAttributes};
-use shinglefs_protocol::quota::Amount;
+use shinglefs_client::{Access, Client, File, WritePosition};
+use shinglefs_maintenance::change_quota;
+use shinglefs_protocol::file::{
+    CreateLink, MAX_EXTENT_COUNT, RenameEntry, RenameMode, SetAttributes,
+};
+use shinglefs_protocol::quota::{Amount, ChangeQuota, QuotaChange, QuotaSubject};
 use shinglefs_protocol::{Error, FileError, InodeId, Result};
 use shinglefs_sim::audit::Auditor;
 use shinglefs_sim::files::{
@@ -183,4 +186,165 @@ fn shard_refuses_the_buffered_excess_of_concurrent_unlinked_files() {
         }
     });
     write_bytes(&mut cluster, directory, 1000).unwrap();
+}
+
+fn set_limit(cluster: &mut Cluster, directory: InodeId, bytes: u64, inode_count: u64) {
+    let limit = Amount { bytes, inode_count };
+    cluster
+        .run_on_admin(async move |auditor| set_tree_quota(&auditor.cluster, directory, limit).await)
+        .unwrap();
+}
+
+async fn create_file(client: &Client, parent: InodeId, name: &str) -> File {
+    let new_inode = describe_inode(&create_path(parent, name));
+    (client.create_file(new_inode, Access::ReadWrite).await).unwrap()
+}
+
+async fn link_file(
+    client: &Client,
+    file: &File,
+    parent: InodeId,
+    name: &'static str,
+) -> Result<()> {
+    let (inode, name) = (file.get_cached_attributes().inode, name.into());
+    (client
+        .create_link(CreateLink {
+            parent,
+            name,
+            inode,
+        })
+        .await)
+        .map(drop)
+}
+
+#[test]
+fn quota_that_another_shard_has_just_freed_is_available() {
+    let (mut cluster, [outer, middle, inner]) = start_cluster(4);
+    for inode_count in [u64::MAX, 4] {
+        set_limit(&mut cluster, outer, 1000, inode_count);
+        write_bytes(&mut cluster, middle, 1000).unwrap();
+        cluster
+            .run_on_client(0, async move |client| {
+                remove_path(&client, &create_path(middle, 1000), false).await?;
+                write_file(&client, &create_path(inner, 1000), &[1; 1000]).await?;
+                remove_path(&client, &create_path(inner, 1000), false).await
+            })
+            .unwrap();
+    }
+    // This file's credit is from before the other one, so only its commit is checked.
+    limit_bytes(&mut cluster, outer, 1000);
+    let file = cluster.run_on_client(0, async move |client| {
+        create_file(&client, inner, "file").await
+    });
+    write_bytes(&mut cluster, middle, 1000).unwrap();
+    cluster
+        .run_on_client(0, async move |client| {
+            remove_path(&client, &create_path(middle, 1000), false).await?;
+            file.write(WritePosition::At(0), &[1; 1000]).await?;
+            file.close().await
+        })
+        .unwrap();
+}
+
+#[test]
+fn small_usage_of_another_shard_counts() {
+    let (mut cluster, [outer, middle, inner]) = start_cluster(5);
+    limit_bytes(&mut cluster, outer, 1000);
+    write_bytes(&mut cluster, middle, 1).unwrap();
+    assert_eq!(write_bytes(&mut cluster, inner, 1000), EXCEEDED);
+}
+
+#[test]
+fn overwrite_of_several_extent_pages_needs_no_quota() {
+    const SIZE_BYTES: usize = MAX_EXTENT_COUNT + 100;
+    let (mut cluster, [directory, ..]) = start_cluster(6);
+    limit_bytes(&mut cluster, directory, SIZE_BYTES as u64);
+    cluster
+        .run_on_client(0, async move |client| {
+            let file = create_file(&client, directory, "file").await;
+            for offset in (0..SIZE_BYTES as u64).rev() {
+                file.write(WritePosition::At(offset), &[1]).await?;
+                if offset % 1000 == 0 {
+                    file.flush().await?;
+                }
+            }
+            file.write(WritePosition::At(0), &[2; SIZE_BYTES]).await?;
+            file.close().await
+        })
+        .unwrap();
+}
+
+#[test]
+fn unnamed_files_join_a_later_tree_and_keep_its_inode_limit() {
+    let (mut cluster, [outer, middle, inner]) = start_cluster(7);
+    let early_file =
+        cluster.run_on_client(0, async move |client| create_file(&client, inner, "").await);
+    set_limit(&mut cluster, outer, u64::MAX, 4);
+    cluster.run_on_client(0, async move |client| {
+        let file = create_file(&client, inner, "").await;
+        link_file(&client, &early_file, middle, "early")
+            .await
+            .unwrap();
+        for parent in [middle, inner] {
+            assert_eq!(link_file(&client, &file, parent, "file").await, EXCEEDED);
+        }
+        file.write(WritePosition::At(0), &[1]).await.unwrap();
+        assert_eq!(file.flush().await, EXCEEDED);
+    });
+}
+
+#[test]
+fn file_of_a_removed_tree_returns_to_the_tree_of_its_other_link() {
+    let (mut cluster, [outer, middle, inner]) = start_cluster(8);
+    let (file, snapshot) = cluster.run_on_client(0, async move |client| {
+        let snapshot = create_directory_on(&client, &create_path(outer, "snapshot"), 0).await;
+        let file = create_file(&client, snapshot, "file").await;
+        link_file(&client, &file, inner, "file").await.unwrap();
+        (file, snapshot)
+    });
+    limit_bytes(&mut cluster, middle, 1000);
+    limit_bytes(&mut cluster, snapshot, 1000);
+    let request = ChangeQuota {
+        subject: QuotaSubject::Directory(snapshot),
+        change: QuotaChange::Remove,
+    };
+    (cluster.run_on_admin(async |auditor| change_quota(&auditor.cluster, request).await)).unwrap();
+    assert_eq!(limit_bytes(&mut cluster, middle, 1000).inode_count, 3);
+    cluster
+        .run_on_client(0, async move |client| {
+            link_file(&client, &file, inner, "link").await
+        })
+        .unwrap();
+    assert_eq!(
+        cluster.run_on_admin(Auditor::check_filesystem).errors,
+        [""; 0]
+    );
+    cluster.compare_replicas();
+}
+
+#[test]
+fn links_and_renames_succeed_inside_a_tree_that_is_being_scanned() {
+    let (mut cluster, [outer, _, inner]) = start_cluster(9);
+    let deepest = cluster.run_on_client(0, async move |client| {
+        let mut parent = inner;
+        for depth in 0..12 {
+            parent =
+                create_directory_on(&client, &create_path(parent, "directory"), depth % 3).await;
+        }
+        parent
+    });
+    write_bytes(&mut cluster, outer, 1).unwrap();
+    let task = cluster.spawn_on_client(0, async move |client| {
+        for (source, target) in [(outer, deepest), (deepest, outer)].repeat(20) {
+            assert_eq!(
+                link_and_rename(client.clone(), source, target).await,
+                [Ok(()), Ok(())]
+            );
+            remove_path(&client, &create_path(target, "link"), false)
+                .await
+                .unwrap();
+        }
+    });
+    assert_eq!(limit_bytes(&mut cluster, outer, 1000).inode_count, 16);
+    cluster.wait_for_task("the renames", task);
 }

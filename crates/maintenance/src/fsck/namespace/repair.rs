@@ -238,6 +238,7 @@ pub async fn repair_namespace(cluster: &ClusterClient) -> Result<Vec<String>> {
             !is_confirmation || earlier_remedies.get(inode) == Some(remedy)
         });
         if remedies.is_empty() {
+            crate::quotas::rescan_trees(cluster).await?;
             return Ok(repairer.descriptions);
         } else if is_confirmation {
             earlier_remedies.clear();

@@ -294,6 +294,7 @@ fn command_has_no_effect_in_another_term() {
         memory_cap_bytes: u64::MAX,
         max_removed_extent_count: None,
         rules_version: Some(Default::default()),
+        is_usage_unconfirmed: false,
         action,
     };
     assert!(matches!(

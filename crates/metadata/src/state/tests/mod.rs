@@ -114,6 +114,7 @@ impl TestShard {
             memory_cap_bytes: self.memory_cap_bytes,
             max_removed_extent_count: self.max_removed_extent_count,
             rules_version: Some(RulesVersion::default()),
+            is_usage_unconfirmed: false,
             action,
         };
         self.state
@@ -154,6 +155,7 @@ impl TestShard {
             participants: Vec::new(),
             has_trash: true,
             is_placed_below_cap: false,
+            last_scanned_tree: None,
         })
     }
 

@@ -208,7 +208,7 @@ impl Simulation {
         let mut request = self.requests.swap_remove(index);
         let error = match self.run_step(&mut request) {
             Ok(None) => return self.requests.push(request),
-            Err(Refusal::Blocked | Refusal::Outdated) => {
+            Err(_) => {
                 return self.requests.push(Request {
                     attempt: None,
                     ..request

@@ -1,0 +1,122 @@
+//! Confirms `QuotaExceeded` and `CrossesQuotaTrees` with all shards before a client receives them.
+//!
+//! A shard's own state lags behind the usage on the others, and behind the scan of a new tree.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
+use shinglefs_protocol::quota::{QuotaKey, RefreshUsage};
+use shinglefs_protocol::{InodeId, Result, ShardId, TreeId, define_queries};
+use tokio::time::sleep;
+
+use super::ShardLeader;
+use super::quotas::EXCHANGE_INTERVAL;
+use crate::state::{Action, Operation, QuotaAction};
+
+/// Makes `shard` exchange its quotas and usage now. Returns its `started_scan_count` unless it is scanning.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportUsage {
+    shard: ShardId,
+}
+
+/// See [`QuotaAction::AdoptUnnamedFile`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AdoptUnnamedFile {
+    tree: TreeId,
+    inode: InodeId,
+}
+
+define_queries! {
+    668: ReportUsage => Option<u64>, Node, |request| request.shard;
+    669: AdoptUnnamedFile => (), Node, |request| request.inode.shard();
+}
+
+#[derive(Default)]
+pub struct PollState {
+    request_count: AtomicU64,
+    /// The `request_count` at the start of the last poll, and its result.
+    last_poll: tokio::sync::Mutex<Option<(u64, Result<Option<u64>>)>>,
+    /// The id of the last tree whose scan this leader has seen complete.
+    last_scanned_tree: AtomicU64,
+}
+
+impl ShardLeader {
+    pub(crate) async fn report_usage(self: Arc<Self>, _: ReportUsage) -> Result<Option<u64>> {
+        self.synchronize_shard().await?;
+        self.exchange_quotas().await?;
+        Ok((self.group).read(|state| (!state.is_scanning()).then(|| state.started_scan_count())))
+    }
+
+    /// Commits the current usage of all shards, and returns the sum of their [`ReportUsage`] responses.
+    ///
+    /// Concurrent callers share a poll. It waits for intents, so the caller must hold none.
+    pub(super) async fn poll_shards(&self) -> Result<Option<u64>> {
+        let request_index = self.poll_state.request_count.fetch_add(1, SeqCst);
+        let mut last_poll = self.poll_state.last_poll.lock().await;
+        if let Some((request_count, result)) = &*last_poll
+            && request_index < *request_count
+        {
+            return result.clone();
+        }
+        let request_count = self.poll_state.request_count.load(SeqCst);
+        let poll = async {
+            loop {
+                let calls = (self.cluster.get_map().list_shards())
+                    .map(|shard| async move { self.call_shard(&ReportUsage { shard }).await });
+                let scan_counts = try_join_all(calls).await?;
+                if self.exchange_quotas().await? {
+                    return Ok(scan_counts.into_iter().sum());
+                }
+                sleep(EXCHANGE_INTERVAL).await;
+            }
+        };
+        last_poll.insert((request_count, poll.await)).1.clone()
+    }
+
+    pub(crate) async fn refresh_usage(self: Arc<Self>, _: RefreshUsage) -> Result<()> {
+        self.poll_shards().await.map(drop)
+    }
+
+    pub(crate) async fn adopt_unnamed_file(
+        self: Arc<Self>,
+        request: AdoptUnnamedFile,
+    ) -> Result<()> {
+        let action = QuotaAction::AdoptUnnamedFile(request.tree, request.inode);
+        self.commit_action(Action::Quota(action)).await
+    }
+
+    /// Prepares the retry of an `operation` that has crossed the boundary of a tree after
+    /// `last_scanned_tree`. Returns the new value of that, which is the same while a scan runs.
+    pub(super) async fn confirm_trees(
+        &self,
+        operation: &Operation,
+        last_scanned_tree: TreeId,
+    ) -> Result<TreeId> {
+        let known_tree = &self.poll_state.last_scanned_tree;
+        if known_tree.load(SeqCst) <= last_scanned_tree.0 {
+            let tree_count = self
+                .get_quota_table()
+                .quotas
+                .range(..QuotaKey::User(0))
+                .count();
+            // A scan passes from shard to shard, so one poll can miss it.
+            let scan_count = self.poll_shards().await?;
+            if scan_count.is_none() || self.poll_shards().await? != scan_count {
+                return Ok(last_scanned_tree);
+            }
+            known_tree.fetch_max(tree_count as u64, SeqCst);
+        }
+        let last_scanned_tree = TreeId(known_tree.load(SeqCst));
+        if let Operation::Link(request) = operation {
+            let tree = self.group.read(|state| state.get_tree(request.parent));
+            self.call_shard(&AdoptUnnamedFile {
+                tree,
+                inode: request.inode,
+            })
+            .await?;
+        }
+        Ok(last_scanned_tree)
+    }
+}

@@ -47,6 +47,7 @@ impl ShardLeader {
         self.spawn_in_term(self.clone().run_garbage_collection());
         self.spawn_in_term(self.clone().run_transaction_recovery());
         self.spawn_in_term(self.clone().run_zone_tasks());
+        self.spawn_in_term(self.clone().run_lock_queue_recording());
         self.spawn_in_term(self.clone().run_quota_exchange());
         self.spawn_in_term(self.clone().run_tree_scans());
     }

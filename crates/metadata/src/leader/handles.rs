@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use imbl::OrdSet;
+use imbl::{OrdMap, OrdSet};
 use rustc_hash::{FxHashMap, FxHashSet};
 use shinglefs_protocol::session::{InodeList, KeepAlive, SESSION_TIMEOUT};
 use shinglefs_protocol::{Error, InodeId, Result, SessionId};
@@ -19,11 +19,15 @@ const ORPHAN_GRACE_PERIOD: Duration = Duration::from_millis(500);
 const FIRST_OPEN_TIMEOUT: Duration = SESSION_TIMEOUT;
 /// A running mount sends a keep-alive every 3 s, so a session that is idle for longer is likely to expire.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
+/// Each new leader gives a session at least this long to reach it.
+const MIN_RENEWAL_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 struct SessionHandles {
     /// Counted in ticks, so that a pause of the leader's process expires no session.
     idle_time: Duration,
+    /// Whether the replicated state may have an idle time of the session, now or after a pending commit.
+    is_idle_time_recorded: bool,
     /// Whether the session may have handles that only a previous leader knew.
     is_unasserted: bool,
     keep_alive_sequence: u64,
@@ -171,6 +175,37 @@ impl HandleTable {
             is_newer
         });
         Ok(())
+    }
+
+    pub fn inherit_idle_times(&mut self, idle_times: &OrdMap<SessionId, u64>) {
+        for (id, seconds) in idle_times {
+            self.sessions.entry(*id).or_default().idle_time = Duration::from_secs(*seconds);
+        }
+        self.confirm_idle_times(idle_times);
+    }
+
+    /// Returns the idle seconds that the caller is about to commit.
+    pub fn prepare_idle_times(&mut self) -> OrdMap<SessionId, u64> {
+        let mut idle_times = OrdMap::new();
+        for (id, session) in &mut self.sessions {
+            if session.idle_time > SILENCE_TIMEOUT {
+                session.is_idle_time_recorded = true;
+                let idle_time = session.idle_time.min(SESSION_TIMEOUT - MIN_RENEWAL_TIMEOUT);
+                idle_times.insert(*id, idle_time.as_secs());
+            }
+        }
+        idle_times
+    }
+
+    /// `idle_times` are those of the replicated state, with no commit of others pending.
+    pub fn confirm_idle_times(&mut self, idle_times: &OrdMap<SessionId, u64>) {
+        for (id, session) in &mut self.sessions {
+            session.is_idle_time_recorded = idle_times.contains_key(id);
+        }
+    }
+
+    pub fn is_idle_time_recorded(&self, session: SessionId) -> bool {
+        (self.sessions.get(&session)).is_some_and(|session| session.is_idle_time_recorded)
     }
 
     /// Keeps exactly the sorted `live_sessions`, ages them by `elapsed`, and returns the expired.

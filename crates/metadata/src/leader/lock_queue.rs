@@ -1,5 +1,5 @@
-//! Orders the waiters for locks by arrival. The order is soft state, which a new leader rebuilds
-//! from the repeated queries, so it affects only fairness and never exclusion.
+//! Orders the waiters for locks by arrival. The order is soft state, which is committed periodically
+//! for the next leader. It affects only fairness and never exclusion.
 //!
 //! Invariant: a waiter is delayed only by an earlier one that conflicts with no held lock. That one
 //! takes its lock or expires, so the queue adds no deadlock.
@@ -14,41 +14,84 @@ use shinglefs_protocol::{InodeId, Result};
 use tokio::time::Instant;
 
 use super::ShardLeader;
-use crate::state::{Change, HeldLock, RequestResult, ShardState, is_conflicting};
+use crate::state::{Action, Change, HeldLock, RequestResult, ShardState, is_conflicting};
 
 const LOCK_WAIT_TIMEOUT: Duration = Duration::from_millis(500);
-/// How long a waiter keeps its position after a reply, to take the lock or to ask again.
+/// How long a waiter delays later ones after a reply, to take the lock or to ask again.
 const CLAIM_TIMEOUT: Duration = Duration::from_millis(500);
+/// The same from the start of a term, since the waiter must first find the new leader.
+const INHERITED_CLAIM_TIMEOUT: Duration = Duration::from_secs(2);
+/// A waiter that asks again within this long after its expiry returns to its position.
+const POSITION_TIMEOUT: Duration = Duration::from_secs(10);
+const RECORDING_INTERVAL: Duration = Duration::from_millis(100);
 /// For each inode. Further waiters wait for the queued ones, in no order.
 const MAX_WAITER_COUNT: usize = 4096;
 
 struct Waiter {
     request: HeldLock,
     expiry: Instant,
+    /// Only such a waiter is committed, so an uncontended lock costs no further log entry.
+    has_conflicted: bool,
 }
 
-#[derive(Default)]
 pub(super) struct LockQueues {
     waiters: BTreeMap<InodeId, Vec<Waiter>>,
-    next_purge_time: Option<Instant>,
 }
 
 impl LockQueues {
+    pub(super) fn new(state: &ShardState) -> Self {
+        let expiry = Instant::now() + INHERITED_CLAIM_TIMEOUT;
+        let create_waiter = |&request| Waiter {
+            request,
+            expiry,
+            has_conflicted: true,
+        };
+        let waiters = (state.lock_queues().iter())
+            .map(|(inode, requests)| (*inode, requests.iter().map(create_waiter).collect()));
+        Self {
+            waiters: waiters.collect(),
+        }
+    }
+
+    /// Forgets the abandoned positions, and returns the queues that differ from those of `state`.
+    fn list_changed_queues(&mut self, state: &ShardState) -> Vec<(InodeId, Vec<HeldLock>)> {
+        let (now, mut changes) = (Instant::now(), Vec::new());
+        let mut change_length = 0;
+        self.waiters.retain(|inode, waiters| {
+            waiters.retain(|waiter| waiter.expiry + POSITION_TIMEOUT > now);
+            let conflicted = waiters.iter().filter(|waiter| waiter.has_conflicted);
+            let requests = Vec::from_iter(conflicted.map(|waiter| waiter.request));
+            let recorded = state
+                .lock_queues()
+                .get(inode)
+                .map_or(&[][..], |queue| queue);
+            if requests != recorded && change_length < MAX_WAITER_COUNT {
+                change_length += 1 + requests.len();
+                changes.push((*inode, requests));
+            }
+            !waiters.is_empty() || !recorded.is_empty()
+        });
+        changes
+    }
+
     /// Keeps the position of `request` for `timeout`, and queues it last if it has none.
     fn renew_waiter(&mut self, inode: InodeId, request: HeldLock, timeout: Duration) {
         let now = Instant::now();
-        if self.next_purge_time.is_none_or(|time| time <= now) {
-            self.next_purge_time = Some(now + CLAIM_TIMEOUT);
-            self.waiters.retain(|_, waiters| {
-                waiters.retain(|waiter| waiter.expiry > now);
-                !waiters.is_empty()
-            });
-        }
         let (waiters, expiry) = (self.waiters.entry(inode).or_default(), now + timeout);
         if let Some(waiter) = waiters.iter_mut().find(|waiter| waiter.request == request) {
             waiter.expiry = expiry;
         } else if waiters.len() < MAX_WAITER_COUNT {
-            waiters.push(Waiter { request, expiry });
+            waiters.push(Waiter {
+                request,
+                expiry,
+                has_conflicted: false,
+            });
+        }
+    }
+
+    fn record_conflict(&mut self, inode: InodeId, request: HeldLock) {
+        for waiter in self.waiters.get_mut(&inode).into_iter().flatten() {
+            waiter.has_conflicted |= waiter.request == request;
         }
     }
 
@@ -78,6 +121,19 @@ impl LockQueues {
 }
 
 impl ShardLeader {
+    pub(super) async fn run_lock_queue_recording(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(RECORDING_INTERVAL).await;
+            let queues =
+                (self.group).read(|state| self.lock_queues.lock().list_changed_queues(state));
+            if !queues.is_empty()
+                && let Err(error) = self.commit_action(Action::RecordLockQueues(queues)).await
+            {
+                tracing::debug!(shard = %self.shard, %error, "recording the lock queues failed");
+            }
+        }
+    }
+
     pub(crate) async fn find_lock_conflict(
         self: Arc<Self>,
         request: FindLockConflict,
@@ -97,6 +153,9 @@ impl ShardLeader {
             })
         };
         renew_waiter(LOCK_WAIT_TIMEOUT + CLAIM_TIMEOUT);
+        if is_queued && self.group.read(find_conflict).is_some() {
+            self.lock_queues.lock().record_conflict(inode, waiter);
+        }
         if request.wait != LockWait::None {
             let release = self.wait_until(&self.lock_changed, |state| {
                 find_conflict(state).is_none().then_some(())

@@ -55,7 +55,8 @@ use tokio_util::sync::CancellationToken;
 
 use crate::MetadataConfig;
 use crate::state::{
-    Action, Applied, Change, Command, Refusal, RequestResult, RulesVersion, ShardState, ZoneTask,
+    Action, Applied, Change, Command, ReadScope, Refusal, RequestResult, RulesVersion, ShardState,
+    ZoneTask,
 };
 use crate::transaction::TransactionId;
 use capacity::RequestRate;
@@ -106,6 +107,8 @@ pub struct ShardLeader {
     lock_changed: Notify,
     /// Nothing else is locked while this is.
     lock_queues: Mutex<LockQueues>,
+    /// Orders the commits of [`Action::RecordIdleTimes`]. `true` if the last one failed or was cancelled.
+    idle_time_mutex: tokio::sync::Mutex<bool>,
     zone_tasks_changed: Notify,
     /// Makes a duplicate of a mutation wait for the first.
     request_mutex: KeyedMutex<(SessionId, u64)>,
@@ -161,7 +164,10 @@ impl ShardLeader {
             let mut sessions = state.list_sessions();
             sessions.retain(|session| state.get_mount_id(*session) != Ok(WORKER_MOUNT_ID));
             let first_new_inode = InodeId::new(shard, state.last_sequence() + 1);
-            HandleTable::new(sessions, state.list_recorded_handles(), first_new_inode)
+            let mut table =
+                HandleTable::new(sessions, state.list_recorded_handles(), first_new_inode);
+            table.inherit_idle_times(state.idle_times());
+            table
         });
         let soft_state = SoftState {
             handles,
@@ -190,6 +196,8 @@ impl ShardLeader {
         let leader = Arc::new(Self {
             shard,
             term,
+            lock_queues: Mutex::new(group.read(LockQueues::new)),
+            idle_time_mutex: Default::default(),
             trash_limits: group.read(trash::TrashLimits::new),
             group,
             cluster,
@@ -205,7 +213,6 @@ impl ShardLeader {
             leases: Leases::new(term),
             intent_finished: Notify::new(),
             lock_changed: Notify::new(),
-            lock_queues: Mutex::default(),
             zone_tasks_changed: Notify::new(),
             request_mutex: KeyedMutex::default(),
             name_mutex: KeyedMutex::default(),
@@ -390,6 +397,13 @@ impl ShardLeader {
             let result = self.try_change(id, change).await?;
             return Ok(result.expect("only a change with a scope is blocked"));
         };
+        if let Change::SetAttributes { request, .. } = &change
+            && request.modification_time.is_some()
+        {
+            // The intent of a completed rename has yet to set its directory's modification time.
+            self.wait_for_intents(ReadScope::InodeAndEntries(request.inode))
+                .await;
+        }
         loop {
             self.wait_for_intents(scope).await;
             if let Some(result) = self.try_change(id, change.clone()).await? {

@@ -42,11 +42,32 @@ impl ShardLeader {
 
     pub(crate) async fn renew_session(self: Arc<Self>, request: KeepAlive) -> Result<u64> {
         self.confirm_leadership().await?;
-        self.read_settled(|soft, state| {
+        let is_idle_time_recorded = self.read_settled(|soft, state| {
             state.get_mount_id(request.session)?;
             soft.handles.renew_session(&request, self.term)?;
-            Ok(self.term)
-        })
+            Ok(soft.handles.is_idle_time_recorded(request.session))
+        })?;
+        // The reply promises a whole session timeout, also under the next leader.
+        if is_idle_time_recorded {
+            Box::pin(self.record_idle_times()).await?;
+        }
+        Ok(self.term)
+    }
+
+    async fn record_idle_times(&self) -> Result<()> {
+        let mut is_in_doubt = self.idle_time_mutex.lock().await;
+        let idle_times = self.soft_state.lock().handles.prepare_idle_times();
+        if *is_in_doubt || self.group.read(|state| *state.idle_times() != idle_times) {
+            let rows = idle_times.clone().into_iter().collect();
+            *is_in_doubt = true;
+            self.commit_action(Action::RecordIdleTimes(rows)).await?;
+            *is_in_doubt = false;
+        }
+        self.soft_state
+            .lock()
+            .handles
+            .confirm_idle_times(&idle_times);
+        Ok(())
     }
 
     pub(crate) async fn list_holders(self: Arc<Self>, request: ListHolders) -> Result<Vec<Holder>> {
@@ -88,7 +109,7 @@ impl ShardLeader {
             Ok(sessions)
         })?;
         if expired.is_empty() {
-            return Ok(());
+            return self.record_idle_times().await;
         }
         tracing::warn!(shard = %self.shard, sessions = ?expired, "sessions expired");
         self.commit_action(Action::EndSessions(expired)).await

@@ -14,7 +14,7 @@ use shinglefs_protocol::session::RequestId;
 use shinglefs_protocol::trash::RestoreEntry;
 use shinglefs_protocol::{Error, FileError, InodeId, SegmentId, SessionId, ShardId, TreeId};
 
-use super::{QuotaAction, ReleaseSegment, RulesVersion};
+use super::{HeldLock, QuotaAction, ReleaseSegment, RulesVersion};
 use crate::transaction::{
     FinishTransaction, LeaseKey, PrepareTransaction, Step, TransactionId, Vote,
 };
@@ -72,6 +72,10 @@ pub enum Action {
     Quota(QuotaAction),
     /// Frees those of the segments that exist only for the trash.
     ReleaseSegments(Vec<SegmentId>),
+    /// Replaces the silent sessions and their idle seconds, which the next leader continues to count.
+    RecordIdleTimes(Vec<(SessionId, u64)>),
+    /// Replaces the waiters of these inodes, whose order the next leader keeps.
+    RecordLockQueues(Vec<(InodeId, Vec<HeldLock>)>),
 }
 
 /// State that the leader has found to be no longer needed.

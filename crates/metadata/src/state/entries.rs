@@ -219,7 +219,7 @@ impl ShardState {
         self.empty_directory_count += u64::from(is_empty);
         self.empty_directory_count -= u64::from(was_empty);
         let inode = self.touch_inode(parent, time);
-        inode.modification_time_ns = inode.change_time_ns;
+        inode.modification_time_ns = time.to_nanoseconds();
         inode.link_count += u32::from(is_directory(target));
         inode.link_count -= u32::from(is_directory(previous));
     }

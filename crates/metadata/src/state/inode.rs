@@ -11,7 +11,7 @@ use super::entries::Directory;
 use super::files::MODE_MASK;
 use super::lifetime::LifetimeHistory;
 use super::trash_tables::InodeDetails;
-use super::{ReadScope, ShardState, check_condition};
+use super::{ReadScope, RulesVersion, ShardState, check_condition};
 use crate::transaction::NewInode;
 
 pub const NANOSECONDS_PER_SECOND: i64 = 1_000_000_000;
@@ -118,7 +118,15 @@ impl ShardState {
             .inodes
             .get_mut(&inode)
             .expect("the inode was validated");
-        record.change_time_ns = time.to_nanoseconds();
+        // Mounts order the states of a directory by this, also if the leader's clock steps back.
+        let is_ordered =
+            record.kind == FileKind::Directory && self.rules_version >= RulesVersion::V3;
+        let min_time_ns = if is_ordered {
+            record.change_time_ns.saturating_add(1)
+        } else {
+            i64::MIN
+        };
+        record.change_time_ns = time.to_nanoseconds().max(min_time_ns);
         record
     }
 

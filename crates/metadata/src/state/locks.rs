@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use imbl::OrdMap;
 use shinglefs_protocol::file::{Attributes, FileLock, LockMode, SetLock};
 use shinglefs_protocol::{FileError, InodeId, SessionId};
 
@@ -62,6 +63,20 @@ impl ShardState {
             self.locks.remove(&inode);
         } else {
             self.locks.insert(inode, Arc::new(locks));
+        }
+    }
+
+    pub fn lock_queues(&self) -> &OrdMap<InodeId, Arc<Vec<HeldLock>>> {
+        &self.lock_queues
+    }
+
+    pub(super) fn store_lock_queues(&mut self, queues: Vec<(InodeId, Vec<HeldLock>)>) {
+        for (inode, waiters) in queues {
+            if waiters.is_empty() {
+                self.lock_queues.remove(&inode);
+            } else {
+                self.lock_queues.insert(inode, Arc::new(waiters));
+            }
         }
     }
 

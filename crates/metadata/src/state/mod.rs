@@ -139,6 +139,8 @@ pub struct ShardState {
     segments: OrdMap<SegmentId, Arc<Segment>>,
     zone_tasks: OrdMap<ColumnLocation, ZoneTask>,
     sessions: OrdMap<SessionId, Session>,
+    idle_times: OrdMap<SessionId, u64>,
+    lock_queues: OrdMap<InodeId, Arc<Vec<HeldLock>>>,
     results: OrdMap<(SessionId, u64), RequestResult>,
     intents: OrdMap<TransactionId, Arc<Intent>>,
     /// The participants and intent sequences of the transactions that this shard committed.
@@ -255,6 +257,8 @@ impl ShardState {
                 }
             }
             Action::SealPooledSegments(leases) => self.seal_pooled_segments(&leases),
+            Action::RecordIdleTimes(times) => self.idle_times = times.into_iter().collect(),
+            Action::RecordLockQueues(queues) => self.store_lock_queues(queues),
             Action::MarkDamagedColumn(request) => self.mark_damaged_column(&request),
             Action::ReplaceColumn {
                 expected_layout,

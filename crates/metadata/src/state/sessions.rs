@@ -1,6 +1,7 @@
 //! Sessions, and the recorded results that make each request take effect at most once (I11).
 
 use bytes::Bytes;
+use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use shinglefs_protocol::file::{SetAttributes, SetLock, SetXattr};
 use shinglefs_protocol::segment::SegmentState;
@@ -35,6 +36,10 @@ impl RequestResult {
 impl ShardState {
     pub fn get_mount_id(&self, session: SessionId) -> Result<u64> {
         Ok(self.get_session(session)?.mount_id)
+    }
+
+    pub fn idle_times(&self) -> &OrdMap<SessionId, u64> {
+        &self.idle_times
     }
 
     fn get_session(&self, session: SessionId) -> Result<&Session> {
@@ -82,6 +87,7 @@ impl ShardState {
     pub(super) fn end_sessions(&mut self, sessions: &[SessionId]) {
         for &session in sessions {
             self.sessions.remove(&session);
+            self.idle_times.remove(&session);
             self.drop_results(session, u64::MAX);
         }
         self.release_abandoned_locks();

@@ -59,6 +59,8 @@ enum Record {
     Trash(TrashRecord),
     /// An encoded command, which is applied to the preceding records.
     ProvisionalCommand(Bytes),
+    IdleTime((SessionId, u64)),
+    LockQueue((InodeId, Arc<Vec<HeldLock>>)),
 }
 
 /// One chunk of a snapshot, whose segments a recovery can correct without the whole state.
@@ -143,6 +145,8 @@ impl ShardState {
             .chain(remote_usage.map(|(key, usage)| Record::RemoteUsage(key, usage)))
             .chain(scans.map(|(id, scan)| Record::TreeScan(id, scan)))
             .chain(self.trash.into_records().map(Record::Trash))
+            .chain(self.idle_times.into_iter().map(Record::IdleTime))
+            .chain(self.lock_queues.into_iter().map(Record::LockQueue))
     }
 
     pub(super) fn encode_chunks(mut self) -> impl Iterator<Item = Vec<u8>> + Send {
@@ -227,6 +231,8 @@ impl ShardState {
             Record::RemoteUsage(key, usage) => _ = self.quota_table.remote_usage.insert(key, usage),
             Record::InodeTrees(page) => return self.inode_trees.append_page(page),
             Record::TreeScan(id, scan) => _ = self.tree_scans.insert(id, scan),
+            Record::IdleTime((id, seconds)) => _ = self.idle_times.insert(id, seconds),
+            Record::LockQueue((id, waiters)) => _ = self.lock_queues.insert(id, waiters),
             Record::Trash(record) => return self.trash.restore_record(record),
             Record::ProvisionalCommand(encoded) => match codec::decode::<Command>(&encoded) {
                 Ok(command) => _ = self.apply(command.term, command),

@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use shinglefs_metadata::transaction::{FinishTransaction, PrepareTransaction, Step, TransactionId};
-use shinglefs_protocol::file::{FileLock, FindLockConflict, LockMode, LockWait, SetLock};
+use shinglefs_protocol::file::{
+    EntryTarget, FileKind, FileLock, FindLockConflict, LockMode, LockWait, SetAttributes, SetLock,
+    Timestamp,
+};
 use shinglefs_protocol::session::SESSION_TIMEOUT;
 use shinglefs_protocol::{FileError, InodeId, ShardId};
 use shinglefs_session::Sessions;
@@ -194,4 +197,110 @@ async fn idle_session_closes_unless_it_has_a_handle_and_reopens_on_use() {
     assert_eq!(leader.get_report().session_count, 1);
     mount.create_file(ROOT, "later").await;
     assert_eq!(mount.get_attributes(inode).await.unwrap().link_count, 0);
+}
+
+const LOCK: FileLock = FileLock::for_whole_file(true, 1, LockMode::Exclusive);
+
+/// Returns a mount on the host `holder`, and a file that it has locked.
+async fn create_locked_file(cluster: &TestCluster) -> (Mount, InodeId) {
+    let holder = cluster.create_mount("holder").await;
+    let (inode, lock) = (holder.create_file(ROOT, "file").await, LOCK);
+    holder
+        .sessions
+        .mutate(SetLock { inode, lock })
+        .await
+        .unwrap();
+    (holder, inode)
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_time_adds_up_across_leaders_until_a_renewal() {
+    let cluster = TestCluster::start(2).await;
+    let (_holder, inode) = create_locked_file(&cluster).await;
+    let mount = cluster.create_mount("mount").await;
+    let try_lock = async || mount.sessions.mutate(SetLock { inode, lock: LOCK }).await;
+    for is_renewed in [true, false] {
+        cluster.network.isolate_host("holder");
+        cluster.replace_leader(ShardId::ROOT).await;
+        sleep(Duration::from_secs(20)).await;
+        assert_eq!(try_lock().await, Err(FileError::LockConflict.into()));
+        if is_renewed {
+            cluster.network.heal_host("holder");
+            sleep(Duration::from_secs(10)).await;
+        }
+    }
+    cluster.replace_leader(ShardId::ROOT).await;
+    sleep(Duration::from_secs(15)).await;
+    try_lock().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn lock_waiters_keep_their_order_across_a_failover_and_a_pause() {
+    for is_leader_replaced in [true, false] {
+        let cluster = TestCluster::start(2).await;
+        let (mount, inode) = create_locked_file(&cluster).await;
+        let session = mount.sessions.wait_for_session(ShardId::ROOT).await;
+        let find_blocking_owner = async |owner| {
+            let (lock, wait) = (FileLock { owner, ..LOCK }, LockWait::Queued);
+            let request = FindLockConflict {
+                session,
+                inode,
+                lock,
+                wait,
+            };
+            let conflict = mount.cluster.call_shard(&request).await.unwrap();
+            conflict.map(|lock| lock.owner)
+        };
+        for owner in [2, 3] {
+            assert_eq!(find_blocking_owner(owner).await, Some(LOCK.owner));
+        }
+        match is_leader_replaced {
+            true => cluster.replace_leader(ShardId::ROOT).await,
+            false => sleep(Duration::from_secs(3)).await,
+        }
+        assert_eq!(find_blocking_owner(3).await, Some(LOCK.owner));
+        let unlock = async {
+            sleep(Duration::from_millis(200)).await;
+            let lock = FileLock {
+                mode: LockMode::Unlocked,
+                ..LOCK
+            };
+            mount
+                .sessions
+                .mutate(SetLock { inode, lock })
+                .await
+                .unwrap();
+        };
+        let owners = tokio::join!(find_blocking_owner(3), find_blocking_owner(2), unlock);
+        assert_eq!(owners, (Some(2), None, ()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn modification_time_of_a_directory_follows_an_earlier_intent() {
+    let cluster = TestCluster::start(1).await;
+    let mount = cluster.create_mount("mount").await;
+    let (inode, kind) = (InodeId::new(ShardId(1), 1), FileKind::Regular);
+    let step = Step::SetEntry {
+        parent: ROOT,
+        name: "file".into(),
+        expected: None,
+        target: Some(EntryTarget { inode, kind }),
+    };
+    let rename = prepare_step(&mount, step).await;
+    let finish_rename = async {
+        sleep(Duration::from_millis(200)).await;
+        mount.cluster.call_shard(&rename).await
+    };
+    let time = Timestamp::default();
+    let request = SetAttributes {
+        inode: ROOT,
+        modification_time: Some(time),
+        ..SetAttributes::default()
+    };
+    tokio::try_join!(mount.sessions.mutate(request), finish_rename).unwrap();
+    assert_eq!(
+        mount.get_attributes(ROOT).await.unwrap().modification_time,
+        time
+    );
 }

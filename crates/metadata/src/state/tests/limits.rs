@@ -302,3 +302,14 @@ fn link_fails_at_link_limit() {
     });
     assert_eq!(actual, [None, Some(FileError::TooManyLinks.into())]);
 }
+
+#[test]
+fn change_time_of_a_directory_rises_while_the_clock_steps_back() {
+    let mut shard = TestShard::new(ShardId::ROOT);
+    let earlier = shard.state.get_attributes(InodeId::ROOT).unwrap();
+    shard.time.seconds -= 60;
+    shard.create_file("file");
+    let later = shard.state.get_attributes(InodeId::ROOT).unwrap();
+    assert!(later.change_time > earlier.change_time);
+    assert_eq!(later.modification_time, shard.time);
+}

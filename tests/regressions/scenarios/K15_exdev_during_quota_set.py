@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """While `quota set` counts a tree, renames inside that tree fail with EXDEV. The control sets the
 quota beforehand.
 """

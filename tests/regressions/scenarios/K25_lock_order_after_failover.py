@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Lock waiters are not served in order of arrival after the shard's leader is killed. The control
 kills no node.
 """

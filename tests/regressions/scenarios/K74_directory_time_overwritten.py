@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """A completed cross-shard rename later overwrites a modification time that was set on the target
 directory.
 

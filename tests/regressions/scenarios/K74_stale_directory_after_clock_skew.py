@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """After a failover to a leader whose wall clock is behind, mounts keep a directory's old times and
 link count.
 

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """A write fails with EDQUOT right after the same process has freed enough quota on another shard.
 
 With --control the process waits for 2 s after each deletion.

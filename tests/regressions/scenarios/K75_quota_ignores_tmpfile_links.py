@@ -1,4 +1,3 @@
-# Expected: failure
 """Files that are opened with O_TMPFILE and then linked exceed an inode quota without bound.
 
 With --control each file is linked before the next one is opened.

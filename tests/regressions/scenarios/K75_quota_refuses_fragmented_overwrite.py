@@ -1,4 +1,3 @@
-# Expected: failure
 """At a limit, an overwrite fails with EDQUOT if its range has more extents than one `GetExtents`
 page.
 

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """A shard never learns a small change of another shard's usage: false EDQUOT, and overshoot.
 
 The change is 3 MiB under a limit of 64 MiB. With --control it is 8 MiB, above 1/16 of the headroom.

@@ -1,4 +1,3 @@
-# Expected: failure
 """A file that once had a link in another quota tree never returns to the tree of its only link.
 
 With --control the second link is removed before the quotas are set.

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Sets a quota after the last metadata copy, and recovers one shard from that copy.
 
 --control sets the quota before the copy.

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """A dead mount keeps its lock for as long as its shard changes leaders at least every 30 s.
 
 The leader is restarted every 20 s by the documented maintenance procedure. With --control, a

@@ -208,13 +208,13 @@ impl Simulation {
         let mut request = self.requests.swap_remove(index);
         let error = match self.run_step(&mut request) {
             Ok(None) => return self.requests.push(request),
+            Err(Refusal::Failed(error)) => error,
             Err(_) => {
                 return self.requests.push(Request {
                     attempt: None,
                     ..request
                 });
             }
-            Err(Refusal::Failed(error)) => error,
             Ok(Some(RequestResult {
                 response: Err(error),
                 ..

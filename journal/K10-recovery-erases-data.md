@@ -25,4 +25,4 @@ The new leader could also add an old replica as a learner, which gave the old gr
 - Old voters of the map that reach no other node cannot know of the recovery.
 
 ## Tests
-`columns_that_moved_after_an_export_are_found` and `whole_group_from_before_a_recovery_deletes_itself` in the simulator; `routes_reach_drive_and_signal_changes`; the regression tests `operations/08` and `operations/09`.
+`columns_that_moved_after_an_export_are_found` and `whole_group_from_before_a_recovery_deletes_itself` in the simulator; `routes_reach_drive_and_signal_changes`; the regression scenarios `K10`.

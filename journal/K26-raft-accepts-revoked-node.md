@@ -16,4 +16,4 @@ That of K54. The stored serials apply to the connections that a node opens too.
 A revoked voter counts as a silent one after a restart, until it is replaced.
 
 ## Tests
-The regression test `tenants/11`.
+The regression scenario `K26`.

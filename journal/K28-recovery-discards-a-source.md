@@ -20,4 +20,4 @@ The planner took any error for an unreadable source. `--accept-loss` planned aga
 An unreachable source fails the command after 8 s. If all nodes restart between the two runs, the second counts as one without a displayed plan.
 
 ## Tests
-`connection_resets_never_discard_a_surviving_replica` and `loss_above_the_displayed_plan_is_refused` in the simulator; the regression test `operations/06`.
+`connection_resets_never_discard_a_surviving_replica` and `loss_above_the_displayed_plan_is_refused` in the simulator; the regression scenario `K28`.

@@ -17,4 +17,4 @@ Most such columns now need no rebuild, because the recovery finds their new zone
 A planner whose map is older than a new drive may rebuild a column needlessly.
 
 ## Tests
-`columns_of_a_removed_drive_are_rebuilt` in the simulator; the regression test `operations/05`.
+`columns_of_a_removed_drive_are_rebuilt` in the simulator; the regression scenario `K29`.

@@ -16,4 +16,4 @@ A model-run test of the operator's procedures, which replaced all metadata drive
 Reusing the drives of an earlier filesystem needs `format --force` for the data drives too.
 
 ## Tests
-`files_survive_the_loss_of_all_metadata_drives` end to end; the regression test `operations/10`.
+`files_survive_the_loss_of_all_metadata_drives` end to end; the regression scenario `K30`.

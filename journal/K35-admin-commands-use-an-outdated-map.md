@@ -17,4 +17,4 @@ An export reads it again before it ends, and includes shards that were added mea
 One more round trip per command. Without a map leader, commands that used to answer from a cached map fail after 30 s.
 
 ## Tests
-The regression test `tenants/22`.
+The regression scenario `K35`.

@@ -17,4 +17,4 @@ Reconciliation keeps the zones of an unknown shard, and continues.
 Such a recovery now needs `--allow-empty`. A shard without a trace on any answering drive stays unknown.
 
 ## Tests
-The regression test `operations/15`.
+The regression scenario `K36`.

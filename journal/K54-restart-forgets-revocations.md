@@ -20,4 +20,4 @@ None. A copy on the data drives would outlive a metadata drive, but finding it w
 A new log record, `RevokedSerials`. A node that was down during the revocation, or has a blank metadata drive, cannot know it before its first map.
 
 ## Tests
-`revoked_serials_survive_reclamation_and_crashes`; the regression test `tenants/10`.
+`revoked_serials_survive_reclamation_and_crashes`; the regression scenario `K54`.

@@ -16,4 +16,4 @@ The recovery compares the table with the zone headers ([K10](K10-recovery-erases
 That of K10.
 
 ## Tests
-The regression test `operations/13`.
+The regression scenario `K68`.

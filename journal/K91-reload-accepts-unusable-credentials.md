@@ -16,4 +16,4 @@ It verifies the certificate as a peer does, by signature and validity period, an
 None.
 
 ## Tests
-`expired_credentials_are_refused_until_renewed`; the regression test `tenants/16`.
+`expired_credentials_are_refused_until_renewed`; the regression scenario `K91`.

@@ -51,6 +51,9 @@ pub(crate) async fn send_heartbeats(
                 let map = client.get_map();
                 if candidate_inputs != (map.version, reply.evicted_node) {
                     candidate_inputs = (map.version, reply.evicted_node);
+                    for (&group, &term) in &map.min_terms {
+                        context.host.record_leader_term(group, term);
+                    }
                     context
                         .host
                         .set_candidates(list_candidates(&map, reply.evicted_node));

@@ -186,9 +186,6 @@ impl Node {
             let (host, storage) = (host.clone(), storage.clone());
             move |map: &ClusterMap| {
                 storage.set_min_terms(&map.min_terms);
-                for (&group, &term) in &map.min_terms {
-                    host.record_leader_term(group, term);
-                }
                 host.add_revoked_serials(&map.revoked_serials);
                 refresh_revocations();
                 has_map.store(true, Ordering::Release);

@@ -123,7 +123,7 @@ pub struct ClusterMap {
     /// The ids of the latest evicted mounts, which get no session.
     #[serde(default)]
     pub evicted_mounts: Vec<u64>,
-    /// A term of each group that was restored. It fences the replicas from before that recovery.
+    /// A term of each group that was restored or planned again. It fences the earlier replicas.
     #[serde(default)]
     pub min_terms: BTreeMap<GroupId, u64>,
 }

@@ -9,18 +9,19 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use shinglefs_cluster::list_groups;
 use shinglefs_protocol::cluster::{ClusterMap, DriveHealth};
-use shinglefs_protocol::{GroupId, NodeId, Result, codec};
+use shinglefs_protocol::{DriveId, GroupId, NodeId, Result, codec};
 use twox_hash::XxHash3_64;
 
 use crate::archive::{ArchiveHeader, ArchiveReader};
 use crate::copy_store::{CopyStore, StoredCopy};
 use crate::export::download_from_leader;
-use crate::messages::{CALL_TIMEOUT, ScanDataDrives};
+use crate::messages::{CALL_TIMEOUT, DRIVE_SCAN_TIMEOUT, RefreshCopies, ScanDataDrives};
 
 /// The copies of a full shard then take 5 MB/s of its leader's link and of the cluster's drives.
 pub const DEFAULT_COPY_PERIOD: Duration = Duration::from_secs(3600);
 /// One more than the failures that the cluster tolerates.
 const HOLDER_COUNT: usize = 3;
+const HAND_OVER_RETRY_DELAY: Duration = Duration::from_secs(60);
 
 /// Uses rendezvous hashing, so that every node computes the same result. Voters come last.
 fn list_holders(map: &ClusterMap, group: GroupId) -> Vec<NodeId> {
@@ -60,6 +61,59 @@ impl CopyKeeper {
             // It has logged each failure.
             drop(self.refresh_copies().await);
         }
+    }
+
+    /// Has other drives take over the node's copies whenever one of its drives starts to drain.
+    pub async fn follow_drains(&self) {
+        let mut maps = self.store.cluster.watch_map();
+        let mut handled_drives = BTreeSet::new();
+        while maps.changed().await.is_ok() {
+            let map = self.store.cluster.get_map();
+            let drives = self
+                .store
+                .storage
+                .list_drives()
+                .into_iter()
+                .map(|drive| drive.id());
+            let drives = BTreeSet::from_iter(
+                drives.filter(|&drive| map.get_drive_health(drive) == DriveHealth::Draining),
+            );
+            if !drives.is_subset(&handled_drives)
+                && let Err(error) = self.hand_over_copies(&map, &drives).await
+            {
+                tracing::warn!(%error, "cannot move the metadata copies off a draining drive");
+                tokio::time::sleep(HAND_OVER_RETRY_DELAY).await;
+                maps.mark_changed();
+            } else {
+                handled_drives = drives;
+            }
+        }
+    }
+
+    async fn hand_over_copies(&self, map: &ClusterMap, drives: &BTreeSet<DriveId>) -> Result<()> {
+        let guard = self.refresh_lock.lock().await;
+        let (copies, _) = self.store.scan_drives().await?;
+        drop(guard);
+        let mut holders = BTreeSet::new();
+        for copy in copies
+            .iter()
+            .filter(|copy| copy.list_drives().any(|drive| drives.contains(&drive)))
+        {
+            holders.extend(
+                copy.get_header()
+                    .into_iter()
+                    .flat_map(|header| list_holders(map, header.group)),
+            );
+        }
+        for holder in holders {
+            let address = &map.nodes[&holder].address;
+            self.store
+                .cluster
+                .rpc()
+                .call(address, &RefreshCopies, DRIVE_SCAN_TIMEOUT)
+                .await?;
+        }
+        Ok(())
     }
 
     /// Tries every group, and returns the first error.

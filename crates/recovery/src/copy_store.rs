@@ -20,7 +20,8 @@ use shinglefs_protocol::drive::{
     ResetZone,
 };
 use shinglefs_protocol::{
-    AllocationId, BLOCK_PAYLOAD_BYTES, Error, LeaseEpoch, Result, SegmentId, ShardId, ZoneId, codec,
+    AllocationId, BLOCK_PAYLOAD_BYTES, DriveId, Error, LeaseEpoch, Result, SegmentId, ShardId,
+    ZoneId, codec,
 };
 use shinglefs_storage::{DriveService, StorageService, ZoneHeader, ZoneState, ZoneSummary};
 
@@ -122,6 +123,10 @@ impl StoredCopy {
             .zip(&self.0)
             .all(|(index, (_, part))| part.is_some_and(|part| part.index == index));
         (has_all_parts && last.is_last).then_some(last.header)
+    }
+
+    pub fn list_drives(&self) -> impl Iterator<Item = DriveId> {
+        self.0.iter().map(|(zone, _)| zone.location.drive)
     }
 
     pub fn into_bytes(self) -> ByteStream {

@@ -69,15 +69,19 @@ pub(crate) fn read_file(path: PathBuf) -> Result<ByteStream> {
     Ok(stream::iter(std::iter::from_fn(read_next)).boxed())
 }
 
+pub(crate) async fn refresh_map(cluster: &ClusterClient) -> Result<()> {
+    let result = tokio::time::timeout(CALL_TIMEOUT, cluster.refresh_map()).await;
+    result.map_err(|_| Error::Unavailable {
+        reason: format!("the cluster map did not answer within {CALL_TIMEOUT:?}"),
+    })?
+}
+
 /// Only the map leader can confirm that there is no further group. A shard that is added during an
 /// export may hold inodes that the exported shards name.
 async fn find_group(cluster: &ClusterClient, index: usize) -> Result<Option<GroupId>> {
     let find_cached_group = || list_groups(&cluster.get_map()).nth(index);
     if find_cached_group().is_none() {
-        let result = tokio::time::timeout(CALL_TIMEOUT, cluster.refresh_map()).await;
-        result.map_err(|_| Error::Unavailable {
-            reason: format!("the cluster map did not list its shards within {CALL_TIMEOUT:?}"),
-        })??;
+        refresh_map(cluster).await?;
     }
     Ok(find_cached_group())
 }

@@ -9,7 +9,7 @@ use shinglefs_protocol::cluster::ClusterMap;
 use shinglefs_protocol::{
     Address, ClusterId, DriveId, GroupId, NodeId, ShardId, ZoneId, define_requests,
 };
-use shinglefs_replication::{Member, ReplicaSummary};
+use shinglefs_replication::{LogPosition, Member, ReplicaSummary};
 use shinglefs_storage::ZoneHeader;
 
 use crate::ArchiveHeader;
@@ -32,6 +32,7 @@ pub(crate) struct ReplicaInspection {
     pub is_metadata_drive_usable: bool,
     pub cached_map: Arc<ClusterMap>,
     pub replicas: Vec<ReplicaSummary>,
+    pub failed_replicas: Vec<(GroupId, LogPosition)>,
     pub revoked_serials: BTreeSet<u64>,
     pub displayed_plan: PlanSummary,
 }

@@ -107,7 +107,7 @@ impl Source {
 pub struct GroupPlan {
     pub group: GroupId,
     pub source: Source,
-    /// The sources that were tried before `source`.
+    /// The unreadable sources that would have been preferred to `source`.
     pub damaged_sources: Vec<(Source, Error)>,
     pub voters: Vec<NodeId>,
     /// Above every term that the group has had, so that no id recurs (I7).
@@ -164,13 +164,19 @@ pub async fn plan_recovery(
     }
     let mut plans = Vec::new();
     for group in lost_groups {
-        let choice = match group {
+        let mut choice = match group {
             GroupId::ClusterMap => map_choice.clone(),
             GroupId::Shard(_) => planner.choose_source(group).await?,
         };
         if choice.source == Source::Empty && !options.is_empty_shard_allowed {
             let advice = "supply an export, or allow an empty shard";
             return Err(choice.create_absence_error(group, advice));
+        }
+        // The loss of any other source is stated by its time.
+        if let Source::Replica(_, position) = choice.source {
+            choice
+                .damaged_sources
+                .extend(planner.list_failed_replicas(group, position));
         }
         plans.push(GroupPlan {
             group,
@@ -197,6 +203,9 @@ async fn read_file_headers(
     for path in paths.unwrap_or_default() {
         let problem = match ArchiveReader::open(read_file(path.clone())?).await {
             Ok((header, _)) if header.cluster == survey.cluster => {
+                if header.group == GroupId::ClusterMap {
+                    check_exported_map(survey, Source::File(path.clone(), header)).await?;
+                }
                 files.push((path, header));
                 continue;
             }
@@ -208,6 +217,23 @@ async fn read_file_headers(
         return Err(create_refusal(format!("{} {problem}", path.display())));
     }
     Ok(files)
+}
+
+/// The cluster's id survives `format` and another `create`, but no drive's id does.
+async fn check_exported_map(survey: &Survey, source: Source) -> Result<()> {
+    let map = match source.verify_archive(survey, GroupId::ClusterMap).await {
+        Err(error) if is_damage(&error) => None,
+        result => result?,
+    };
+    let mut drives = survey.nodes.values().flat_map(|(_, scan)| &scan.drives);
+    if map.is_some_and(|map| !drives.any(|drive| map.drives.contains_key(drive)))
+        && !survey.list_groups().is_empty()
+    {
+        return Err(create_refusal(format!(
+            "{source} belongs to an earlier filesystem: it names none of the present data drives"
+        )));
+    }
+    Ok(())
 }
 
 #[derive(Clone)]
@@ -275,6 +301,25 @@ impl Planner<'_> {
             }
         }
         Ok(choice)
+    }
+
+    /// Lists the replicas on failed metadata drives that were ahead of `position`.
+    fn list_failed_replicas(&self, group: GroupId, position: LogPosition) -> Vec<(Source, Error)> {
+        let mut sources = Vec::new();
+        for (&node, (inspection, _)) in &self.survey.nodes {
+            for &(failed_group, failed_position) in &inspection.failed_replicas {
+                if failed_group == group && failed_position > position {
+                    let entry_count = failed_position.index.saturating_sub(position.index);
+                    let reason =
+                        format!("its drive has failed, with {entry_count} further log entries");
+                    sources.push((
+                        Source::Replica(node, failed_position),
+                        Error::DamagedMetadata { reason },
+                    ));
+                }
+            }
+        }
+        sources
     }
 
     async fn find_map(&self) -> Result<SourceChoice> {

@@ -19,6 +19,7 @@ use crate::archive::{ArchiveHeader, ByteStream, encode_archive};
 use crate::copy_schedule::CopyKeeper;
 use crate::copy_store::{CopyStore, StoredCopy, load_headers};
 use crate::create_refusal;
+use crate::export::refresh_map;
 use crate::messages::{
     BeginRestore, InspectReplicas, ListShardZones, OpenExport, ReadExport, RefreshCopies,
     ReplicaInspection, RestoreChunk, ScanDataDrives, SetDisplayedPlan, StartRestoredReplica,
@@ -60,7 +61,10 @@ impl RecoveryService {
             environment,
             displayed_plan: Mutex::default(),
             _copy_task: AbortOnDropHandle::new(tokio::spawn(async move {
-                copies.refresh_periodically(copy_period).await
+                futures::join!(
+                    copies.refresh_periodically(copy_period),
+                    copies.follow_drains()
+                );
             })),
         })
     }
@@ -77,6 +81,7 @@ impl RecoveryService {
             ),
             cached_map: self.copies.store.cluster.get_map(),
             replicas: self.host.list_summaries(),
+            failed_replicas: self.host.list_failed_replicas(),
             revoked_serials: self.host.get_revoked_serials(),
             displayed_plan: self.displayed_plan.lock().clone(),
         }
@@ -136,6 +141,8 @@ impl RecoveryService {
             Ok(())
         });
         self.add_route(router, |service, _: RefreshCopies| async move {
+            // The caller may know of a drain that this node does not.
+            refresh_map(&service.copies.store.cluster).await?;
             service.copies.refresh_copies().await
         });
 
@@ -181,10 +188,7 @@ impl RecoveryService {
         );
         self.add_route(router, |service, StartRestoredReplica(cursor)| async move {
             let replica = service.stored_replicas.take_state(cursor)?;
-            // A lost connection must not cancel it between the two replicas.
-            let task = tokio::spawn(replica.start_replica());
-            task.await
-                .map_err(|error| create_refusal(error.to_string()))?
+            replica.start_replica().await
         });
     }
 }

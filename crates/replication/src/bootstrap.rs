@@ -1,6 +1,7 @@
 //! Creation of a group. Nothing else starts one, so blank nodes never form a new group.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
@@ -8,6 +9,7 @@ use shinglefs_protocol::{Address, Error, GroupId, NodeId, Result};
 use shinglefs_rpc::RpcClient;
 use tokio::time::{Instant, sleep};
 
+use crate::host::ReplicaHost;
 use crate::messages::{CreateReplica, InitializeGroup};
 use crate::recovery::poll_replica;
 use crate::types::{Member, NULL_REPLICA, VOTER_COUNT};
@@ -70,10 +72,20 @@ pub async fn create_replicas(
 /// Starts `group` with `members` as its voters and the first of them as its first candidate, unless
 /// one of them already has a log. Returns once a majority has a log. Idempotent.
 pub async fn initialize_group(rpc: &RpcClient, group: GroupId, members: &[Member]) -> Result<()> {
+    initialize_group_in_term(rpc, group, members, 0).await
+}
+
+/// Like [`initialize_group`], but the group starts in `term`, and logs of lower terms do not count.
+pub async fn initialize_group_in_term(
+    rpc: &RpcClient,
+    group: GroupId,
+    members: &[Member],
+    term: u64,
+) -> Result<()> {
     check_nodes(group, members.iter().map(|member| member.node).collect())?;
     let deadline = Instant::now() + INITIALIZATION_TIMEOUT;
     loop {
-        let Err(error) = try_initialize(rpc, group, members).await else {
+        let Err(error) = try_initialize(rpc, group, members, term).await else {
             return Ok(());
         };
         if !error.is_transient() || Instant::now() >= deadline {
@@ -83,7 +95,12 @@ pub async fn initialize_group(rpc: &RpcClient, group: GroupId, members: &[Member
     }
 }
 
-async fn try_initialize(rpc: &RpcClient, group: GroupId, members: &[Member]) -> Result<()> {
+async fn try_initialize(
+    rpc: &RpcClient,
+    group: GroupId,
+    members: &[Member],
+    term: u64,
+) -> Result<()> {
     let polls = members
         .iter()
         .map(|member| poll_replica(rpc, &member.address, group, NULL_REPLICA, CALL_TIMEOUT));
@@ -92,7 +109,11 @@ async fn try_initialize(rpc: &RpcClient, group: GroupId, members: &[Member]) -> 
         .iter()
         .flatten()
         .flatten()
-        .filter(|report| report.last_log_id.is_some())
+        .filter(|report| {
+            report
+                .last_log_id
+                .is_some_and(|log_id| log_id.leader_id.term >= term)
+        })
         .count();
     if log_count > members.len() / 2 {
         return Ok(());
@@ -113,6 +134,7 @@ async fn try_initialize(rpc: &RpcClient, group: GroupId, members: &[Member]) -> 
             group,
             target: members[0].replica,
             members: members.to_vec(),
+            term,
         };
         rpc.call(&members[0].address, &request, CALL_TIMEOUT)
             .await?;
@@ -123,4 +145,38 @@ async fn try_initialize(rpc: &RpcClient, group: GroupId, members: &[Member]) -> 
             members.len()
         ),
     })
+}
+
+impl ReplicaHost {
+    pub(crate) async fn initialize_replica(
+        self: Arc<Self>,
+        request: InitializeGroup,
+    ) -> Result<()> {
+        let InitializeGroup {
+            group,
+            target,
+            members,
+            term,
+        } = request;
+        let get_target = || {
+            let replica = self
+                .find_replica(group)
+                .filter(|replica| replica.member.replica == target);
+            replica.ok_or_else(|| Error::Unavailable {
+                reason: format!("replica {target:016x} of the {group} does not exist"),
+            })
+        };
+        if term == 0 {
+            return get_target()?.handle_initialize(&members).await;
+        }
+        // openraft initializes only in term 0, so the replica is restored from the initial state.
+        let stored_replica = self
+            .begin_restore(group)?
+            .write_snapshot(term, &members)
+            .await?;
+        if get_target()?.log.get_last_log_id()?.is_none() {
+            stored_replica.start_replica().await?;
+        }
+        Ok(())
+    }
 }

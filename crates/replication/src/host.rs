@@ -451,23 +451,7 @@ impl ReplicaHost {
         let host = self.clone();
         router.add(move |request: CreateReplica| host.clone().create_replica(request));
         let host = self.clone();
-        router.add(
-            move |InitializeGroup {
-                      group,
-                      target,
-                      members,
-                  }| {
-                let replica = host
-                    .find_replica(group)
-                    .filter(|replica| replica.member.replica == target);
-                async move {
-                    let replica = replica.ok_or_else(|| Error::Unavailable {
-                        reason: format!("replica {target:016x} of the {group} does not exist"),
-                    })?;
-                    replica.handle_initialize(&members).await
-                }
-            },
-        );
+        router.add(move |request: InitializeGroup| host.clone().initialize_replica(request));
         let host = self.clone();
         router.add(move |PollReplica { group, sender }| {
             let replica = host.check_running().map(|()| host.find_replica(group));

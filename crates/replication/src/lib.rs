@@ -28,7 +28,7 @@ mod supervisor;
 mod transfer;
 mod types;
 
-pub use bootstrap::{create_replicas, initialize_group};
+pub use bootstrap::{create_replicas, initialize_group, initialize_group_in_term};
 pub use config::ReplicationConfig;
 pub use group::{Group, GroupSet, GroupStatus};
 pub use host::ReplicaHost;

@@ -144,6 +144,8 @@ pub(crate) struct InitializeGroup {
     pub group: GroupId,
     pub target: ReplicaId,
     pub members: Vec<Member>,
+    /// Above 0 if the group may have a predecessor.
+    pub term: u64,
 }
 
 define_requests! {

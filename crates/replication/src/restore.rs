@@ -133,6 +133,12 @@ impl ReplicaHost {
         )
     }
 
+    /// Returns the last positions of the replicas on a metadata drive that has failed since the start.
+    pub fn list_failed_replicas(&self) -> Vec<(GroupId, LogPosition)> {
+        let logs = self.get_context().store.list_failed_logs().into_iter();
+        Vec::from_iter(logs.map(|(group, log_id)| (group, LogPosition::new(log_id))))
+    }
+
     /// Returns the snapshot chunks of a leader's applied state. With `includes_uncommitted`, returns
     /// those of any replica's state after its whole log.
     pub async fn export_state(
@@ -251,8 +257,12 @@ impl StoredReplica {
     /// Starts the replica in place of the node's present one.
     pub async fn start_replica(self) -> Result<()> {
         tracing::warn!(group = %self.group, log_id = ?self.meta.last_log_id, "starting a restored replica");
-        self.host
-            .replace_replica(self.group, self.replica, self.meta, self.file)
-            .await
+        // A lost connection must not cancel it between the two replicas.
+        let task = tokio::spawn(async move {
+            self.host
+                .replace_replica(self.group, self.replica, self.meta, self.file)
+                .await
+        });
+        task.await.map_err(convert_raft_error)?
     }
 }

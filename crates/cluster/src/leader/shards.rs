@@ -1,9 +1,14 @@
 //! Creates the shards that the map lacks. Any later map leader can continue after any step.
+//!
+//! Invariant: a shard starts in a term that supersedes every group that may have had its id: that of an
+//! abandoned plan, or one that a restored map has forgotten.
 
 use futures::future::{join_all, try_join_all};
 use shinglefs_protocol::cluster::NodeLiveness;
 use shinglefs_protocol::{Error, GroupId, NodeId, Result, ShardId};
-use shinglefs_replication::{Group, create_replicas, initialize_group};
+use shinglefs_replication::{
+    Group, RESTORE_TERM_MARGIN, create_replicas, initialize_group_in_term,
+};
 
 use super::commit_changes;
 use crate::service::Context;
@@ -40,15 +45,25 @@ pub(super) async fn create_missing_shards(
         return commit_changes(context, group, vec![MapChange::PlanShards(plans)]).await;
     }
 
-    let initializations = (state.planned_shards.iter().enumerate())
-        .map(|(offset, members)| initialize_group(rpc, GroupId::Shard(get_shard(offset)), members));
+    let get_first_term = |offset| {
+        let min_term = state.map.get_min_term(GroupId::Shard(get_shard(offset)));
+        min_term.max(state.map.get_min_term(GroupId::ClusterMap))
+    };
+    let initializations = (state.planned_shards.iter().enumerate()).map(|(offset, members)| {
+        initialize_group_in_term(
+            rpc,
+            GroupId::Shard(get_shard(offset)),
+            members,
+            get_first_term(offset),
+        )
+    });
     let results = join_all(initializations).await;
     let ready_count = results.iter().take_while(|result| result.is_ok()).count();
     let mut changes: Vec<_> = (0..ready_count)
         .map(|offset| MapChange::PublishShard(get_shard(offset)))
         .collect();
     if let Some(Err(error)) = results.get(ready_count) {
-        // The group has not started and never can with these members, so it gets new ones.
+        // The group gets new members. A lost one may have a log, and start the old group when it returns.
         let mut plans = state.planned_shards[ready_count..].to_vec();
         let has_lost_member = plans[0].iter().any(|member| {
             (state.map.nodes.get(&member.node))
@@ -58,6 +73,11 @@ pub(super) async fn create_missing_shards(
             let voters = context
                 .with_monitor(|monitor, _| monitor.create_voter_planner().choose_voters())?;
             plans[0] = create_members(ready_count, voters).await?;
+            let first_term = get_first_term(ready_count) + RESTORE_TERM_MARGIN;
+            changes.push(MapChange::SetMinTerm(
+                GroupId::Shard(get_shard(ready_count)),
+                first_term,
+            ));
             changes.push(MapChange::PlanShards(plans));
         }
     }

@@ -1,8 +1,8 @@
 use std::time::Duration;
 
 use shinglefs_cluster::create_cluster;
-use shinglefs_protocol::cluster::Health;
-use shinglefs_protocol::{GroupId, NodeId};
+use shinglefs_protocol::cluster::{AdminAction, Health};
+use shinglefs_protocol::{GroupId, NodeId, ShardId};
 use shinglefs_replication::{create_replicas, initialize_group};
 use tokio::time::{sleep, timeout};
 
@@ -132,4 +132,33 @@ async fn creation_balances_eighty_nodes_and_sixty_four_shards() {
         1
     );
     assert!(compute_spread(groups.iter().flat_map(|group| group.voters.clone()), 80) <= 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn group_of_an_abandoned_plan_deletes_itself() {
+    let cluster = TestCluster::start(15, 1).await;
+    cluster
+        .network
+        .set_latency(Duration::from_millis(2)..=Duration::from_millis(5));
+    cluster
+        .run_admin_action(AdminAction::SetShardCount(2), false)
+        .await
+        .unwrap();
+    while !cluster.has_log(GroupId::Shard(ShardId(1))) {
+        sleep(Duration::from_millis(1)).await;
+    }
+    for planned_voter in 10..15 {
+        for other_node in 0..10 {
+            cluster
+                .network
+                .partition_hosts(&get_address(planned_voter), &get_address(other_node));
+        }
+    }
+    sleep(4 * LOST_TIMEOUT).await;
+    assert_eq!(cluster.get_status().await.map.shards.len(), 2);
+    assert_eq!(cluster.count_replicas(), 20);
+    cluster.network.heal_partitions();
+    sleep(Duration::from_secs(15)).await;
+    assert_eq!(cluster.count_replicas(), 15);
+    assert!(cluster.call_shard(1).await < 10);
 }

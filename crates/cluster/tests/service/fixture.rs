@@ -317,6 +317,14 @@ impl TestCluster {
             .sum()
     }
 
+    pub fn has_log(&self, group: GroupId) -> bool {
+        let mut statuses = self
+            .nodes
+            .values()
+            .flat_map(|node| node.host.list_statuses());
+        statuses.any(|status| status.group == group && !status.voters.is_empty())
+    }
+
     pub async fn connect(&self, seeds: Vec<u32>) -> ClusterClient {
         let rpc = RpcClient::new(self.network.create_host("client", Role::Node));
         let seeds = seeds.into_iter().map(get_address).collect();

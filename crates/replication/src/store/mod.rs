@@ -42,7 +42,7 @@ pub use snapshot::{SnapshotFile, SnapshotWriter};
 use writer::LogWriter;
 use zones::ZonePool;
 
-use crate::types::{NULL_REPLICA, ReplicaId, SnapshotMeta, Vote};
+use crate::types::{LogId, NULL_REPLICA, ReplicaId, SnapshotMeta, Vote};
 
 const MIN_ZONE_COUNT: u32 = 16;
 const MIN_ZONE_SIZE_BYTES: u64 = 16 << 10;
@@ -291,6 +291,13 @@ impl Store {
         let logs = state.logs.iter().filter(|_| state.failure.is_none());
         logs.map(|(&replica, log)| (log.get_header().group, replica))
             .collect()
+    }
+
+    /// Returns the end of each log as it was when the drive failed. It is empty while the drive works.
+    pub fn list_failed_logs(&self) -> Vec<(GroupId, Option<LogId>)> {
+        let state = self.state.lock();
+        let logs = state.logs.values().filter(|_| state.failure.is_some());
+        Vec::from_iter(logs.map(|log| (log.get_header().group, log.get_last_log_id())))
     }
 
     pub fn read_log<T>(

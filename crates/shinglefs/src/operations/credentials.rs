@@ -7,7 +7,7 @@ use futures::future::join_all;
 use shinglefs_environment::Environment;
 use shinglefs_node::admin::SaveRevocation;
 use shinglefs_protocol::Role;
-use shinglefs_protocol::cluster::AdminAction;
+use shinglefs_protocol::cluster::{AdminAction, NodeLiveness};
 use shinglefs_rpc::{Authority, CertificateSerial, Credentials, Network};
 use tokio::time::timeout;
 
@@ -168,6 +168,11 @@ async fn revoke_certificate(
         let handshakes = (map.nodes.values())
             .map(|info| timeout(CALL_TIMEOUT, connector.network.connect(&info.address)));
         for (node, result) in map.nodes.keys().zip(join_all(handshakes).await) {
+            ensure!(
+                matches!(result, Ok(Ok(_))) || map.nodes[node].liveness == NodeLiveness::Lost,
+                "refused: {node} does not answer, and may use certificate {serial}; \
+                 compare it with `credentials show` on that node, and use --force if they differ"
+            );
             let is_in_use =
                 matches!(result, Ok(Ok(connection)) if connection.peer.serial == serial);
             ensure!(

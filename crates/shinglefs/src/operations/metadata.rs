@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
 use bytesize::ByteSize;
-use futures::future::try_join_all;
+use futures::future::join_all;
+use shinglefs_cluster::ClusterClient;
 use shinglefs_environment::Environment;
 use shinglefs_maintenance::repair_namespace;
 use shinglefs_protocol::file::Timestamp;
@@ -145,18 +146,24 @@ async fn list_sources(admin: &AdminArguments) -> Result<()> {
 }
 
 async fn refresh_copies(admin: &AdminArguments) -> Result<()> {
-    let cluster = admin.connect().await?;
+    request_copies(&admin.connect().await?).await?;
+    list_sources(admin).await
+}
+
+/// Waits for every node, and returns the first error.
+async fn request_copies(cluster: &ClusterClient) -> Result<(), Error> {
     let map = cluster.get_map();
-    let nodes = list_up_nodes(&cluster)
+    let nodes = list_up_nodes(cluster)
         .into_iter()
         .filter_map(|node| map.nodes.get(&node));
-    try_join_all(nodes.map(|node| {
+    join_all(nodes.map(|node| {
         cluster
             .rpc()
             .call(&node.address, &RefreshCopies, DRIVE_SCAN_TIMEOUT)
     }))
-    .await?;
-    list_sources(admin).await
+    .await
+    .into_iter()
+    .collect()
 }
 
 async fn export_groups(admin: &AdminArguments, output_directory: PathBuf) -> Result<()> {
@@ -239,8 +246,16 @@ async fn recover_groups(arguments: RecoverArguments) -> Result<()> {
     })
     .await?;
     let repairs = repair_namespace(&cluster).await;
-    for repair in repairs.context("cannot make the shards agree; run this command again")? {
+    for repair in repairs.context(
+        "cannot make the shards agree; stop the applications, and run this command again",
+    )? {
         print_line(format!("repaired: {}", repair.escape_debug()))?;
+    }
+    // They record the new terms, so that a second recovery from the same source issues other ids.
+    if !plans.is_empty()
+        && let Err(error) = request_copies(&cluster).await
+    {
+        eprintln!("warning: not all copies were replaced; run `shinglefs metadata copy`: {error}");
     }
     print_line("The metadata is recovered. `shinglefs fsck` lists the unreadable files.")
 }

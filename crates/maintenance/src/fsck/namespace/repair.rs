@@ -1,7 +1,8 @@
 //! Makes the shards agree on the namespace after some of them were restored to an earlier state.
 //!
 //! It deletes no inode. As in the check, a disagreement counts only if two listings show it with
-//! the same change time, so that a concurrent change is left alone.
+//! the same change time, so that a concurrent change is left alone. If it persists while
+//! its inode keeps changing, the repair fails.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -142,9 +143,15 @@ impl Repairer<'_> {
 
     async fn apply_remedies(&mut self, namespace: &Namespace, remedies: Remedies) -> Result<()> {
         let mut paths = BTreeMap::from([(InodeId::ROOT, String::new())]);
+        let mut file_paths = BTreeMap::<InodeId, Vec<String>>::new();
         namespace.walk_entries(|path, _, entry| {
             if entry.target.kind == FileKind::Directory {
                 paths.insert(entry.target.inode, path.to_owned());
+            } else if remedies.contains_key(&entry.target.inode) {
+                file_paths
+                    .entry(entry.target.inode)
+                    .or_default()
+                    .push(path.to_owned());
             }
         });
         let mut repairs = BTreeMap::<ShardId, Vec<_>>::new();
@@ -194,6 +201,15 @@ impl Repairer<'_> {
                     );
                 }
                 Remedy::SetLinks { link_count, parent } => {
+                    // A lost rename and a lost link leave the same state, so only the operator can decide.
+                    if let Some(paths) = file_paths.get(&inode)
+                        && link_count > namespace.inodes[&inode].link_count.max(1)
+                    {
+                        self.descriptions.push(format!(
+                            "{} are now hard links of {inode}; if it was renamed, remove the old name before writing to it",
+                            paths.join(" and ")
+                        ));
+                    }
                     add_repair(
                         inode,
                         NamespaceRepair::SetLinks {
@@ -233,19 +249,22 @@ pub async fn repair_namespace(cluster: &ClusterClient) -> Result<Vec<String>> {
     for _ in 0..MAX_LISTING_COUNT {
         let namespace = Namespace::load(cluster).await?;
         let mut remedies = namespace.plan_remedies();
-        let is_confirmation = !earlier_remedies.is_empty();
-        remedies.retain(|inode, remedy| {
-            !is_confirmation || earlier_remedies.get(inode) == Some(remedy)
+        if earlier_remedies.is_empty() && !remedies.is_empty() {
+            earlier_remedies = remedies;
+            continue;
+        }
+        remedies.retain(|inode, (_, remedy)| {
+            earlier_remedies
+                .get(inode)
+                .is_some_and(|(_, earlier_remedy)| earlier_remedy == remedy)
         });
         if remedies.is_empty() {
             crate::quotas::rescan_trees(cluster).await?;
             return Ok(repairer.descriptions);
-        } else if is_confirmation {
-            earlier_remedies.clear();
-            repairer.apply_remedies(&namespace, remedies).await?;
-        } else {
-            earlier_remedies = remedies;
         }
+        remedies.retain(|inode, remedy| earlier_remedies[inode] == *remedy);
+        earlier_remedies.clear();
+        repairer.apply_remedies(&namespace, remedies).await?;
     }
     Err(Error::Unavailable {
         reason: format!("the shards still disagree after {MAX_LISTING_COUNT} listings"),

@@ -1,0 +1,19 @@
+# K121: a recovery silently turned a rename into a hard link
+
+## Found by
+A model-run test of the operator's procedures, which renamed a file to another shard after the last copy.
+
+## Symptom
+Both names were one inode after the recovery, without a notice. Writing the old name destroyed the renamed file.
+
+## Cause
+The restored shard had the old name and the intact shard the new one. The repair raised the link count, and described no such change.
+
+## Fix
+The recovery prints both paths, and what to do. It removes neither name, because a lost `link` leaves exactly the same state as a lost `rename`.
+
+## Cost
+The operator must decide.
+
+## Tests
+The regression scenario `K121`.

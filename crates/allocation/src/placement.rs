@@ -274,7 +274,9 @@ impl Placer {
             ));
         }
         let width = candidates.len().min(self.get_max_width(request.stream));
-        let rack_limit = self.nodes.get_rack_limit(width);
+        let rack_limit = self
+            .nodes
+            .get_rack_limit(self.get_max_width(request.stream));
         let mut rack_counts = BTreeMap::<&String, usize>::new();
         let (mut candidates, mut columns, mut accepted_count) =
             (BinaryHeap::from(candidates), Vec::new(), 0);
@@ -289,6 +291,17 @@ impl Placer {
             accepted_count += usize::from(excess_count == 0);
             columns.push((excess_count, node));
         }
+        // A node above the rack limit is a last resort, like an avoided drive.
+        let width = match self.usage.are_racks_full {
+            true => width,
+            false if accepted_count >= min_width => accepted_count,
+            false if are_avoided_drives_allowed => min_width,
+            false => {
+                return Err(format!(
+                    "{accepted_count} nodes can take a column for {class:?} within the rack limit of {rack_limit}, but {min_width} are required"
+                ));
+            }
+        };
         columns.sort_by_key(|(excess_count, _)| *excess_count);
         columns.truncate(width);
         // Parity columns serve no reads, so every node gets its share of them.

@@ -39,7 +39,10 @@ impl ColumnPlacer {
         let sibling_nodes: Vec<NodeId> = (request.sibling_drives.iter())
             .filter_map(|drive| Some(map.drives.get(drive)?.node))
             .collect();
-        let rack_limit = space.nodes.get_rack_limit(request.sibling_drives.len() + 1);
+        let class = match request.is_optional {
+            true => AllocationClass::Foreground,
+            false => AllocationClass::Repair,
+        };
         let is_urgent = (request.sibling_drives.iter())
             .any(|&drive| !map.get_drive_health(drive).is_readable());
         // Repair takes single zones, so it would otherwise win every race for a freed segment.
@@ -48,7 +51,7 @@ impl ColumnPlacer {
             && usage.sum_shards(|shard| shard.allocation.waiting_request_count) > 0;
         let has_space = |node| match yields_to_writers {
             true => usage.count_available_zones(node, AllocationClass::Foreground) > 1,
-            false => usage.count_available_zones(node, AllocationClass::Repair) > 0,
+            false => usage.count_available_zones(node, class) > 0,
         };
         let mut best = None;
         for (index, (node, drive)) in self.queue.iter().enumerate() {
@@ -65,12 +68,14 @@ impl ColumnPlacer {
             {
                 continue;
             }
-            let rack = &map.nodes[node].rack;
-            let is_in_rack =
-                |sibling: &&NodeId| rack.is_some() && map.nodes[*sibling].rack == *rack;
+            let exceeds_rack_limit =
+                !(space.nodes.rack_rule).can_place_column(&request.sibling_drives, *drive);
+            if exceeds_rack_limit && request.is_optional {
+                continue;
+            }
             let drawbacks = [
+                exceeds_rack_limit,
                 report.open_zone_count >= report.foreground_open_zone_limit,
-                sibling_nodes.iter().filter(is_in_rack).count() >= rack_limit,
                 usage.slow_drives.contains(drive),
             ];
             best = best.into_iter().chain([(drawbacks, index)]).min();

@@ -5,16 +5,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use shinglefs_protocol::cluster::{ClusterMap, DriveHealth, NodeMode};
 use shinglefs_protocol::{DriveId, MIN_COLUMN_COUNT, NodeId, PARITY_COLUMN_COUNT};
 
+use crate::racks::{RackRule, RackSizes};
 use crate::space::compute_full_width;
 
 pub struct WritableNodes {
     /// The healthy drives of each node that is up and active.
     pub drives: BTreeMap<NodeId, Vec<DriveId>>,
-    /// See [`compute_full_width`].
+    /// See `compute_full_width`.
     pub full_width: usize,
     /// Nodes that would be writable if they were not down or in maintenance.
     pub absent_node_count: usize,
-    rack_count: usize,
+    pub rack_rule: RackRule,
+    /// Of the writable nodes only.
+    rack_sizes: RackSizes,
 }
 
 impl WritableNodes {
@@ -33,20 +36,28 @@ impl WritableNodes {
                 _ => {}
             }
         }
-        let racks = drives
-            .keys()
-            .filter_map(|node| map.nodes[node].rack.as_ref());
         Self {
             full_width: compute_full_width(map),
             absent_node_count: absent_nodes.len(),
-            rack_count: BTreeSet::from_iter(racks).len(),
+            rack_rule: RackRule::new(map),
+            rack_sizes: RackSizes::new(map, drives.keys().copied()),
             drives,
         }
     }
 
-    /// Returns the column count of a new segment while all writable nodes have space.
+    /// Whether segments within the rack limit survive the loss of a rack.
+    pub fn is_rack_tolerant(&self) -> bool {
+        self.rack_rule.get_limit(self.full_width) <= PARITY_COLUMN_COUNT
+    }
+
+    /// Returns the column count of a new segment while all writable nodes have space. Absent nodes
+    /// cost it columns, and not its tolerance of a rack's loss.
     pub fn get_width(&self) -> usize {
-        self.drives.len().clamp(MIN_COLUMN_COUNT, self.full_width)
+        let max_width = match self.is_rack_tolerant() {
+            true => self.rack_sizes.get_max_width(PARITY_COLUMN_COUNT),
+            false => self.drives.len(),
+        };
+        max_width.clamp(MIN_COLUMN_COUNT, self.full_width)
     }
 
     /// Returns the full width, less one column for each absent node and for up to two avoided ones.
@@ -57,10 +68,9 @@ impl WritableNodes {
             .max(MIN_COLUMN_COUNT)
     }
 
-    /// Returns the most columns of a segment of `width` that one rack should hold.
+    /// Returns the rack limit of a new segment of `width`. It exceeds that of `rack_rule` only if the
+    /// writable nodes cannot meet that.
     pub fn get_rack_limit(&self, width: usize) -> usize {
-        width
-            .div_ceil(self.rack_count.max(1))
-            .max(PARITY_COLUMN_COUNT)
+        self.rack_sizes.get_limit(width)
     }
 }

@@ -244,6 +244,8 @@ pub struct MaintenanceReport {
     pub unprotected_segment_count: u64,
     /// Those of them with more than two.
     pub unreadable_segment_count: u64,
+    /// Segments with more columns in one rack than the rack limit.
+    pub rack_violation_segment_count: u64,
     /// Column bytes that wait for a rebuild or a move.
     pub pending_repair_bytes: u64,
     /// Zones that cleaning all sealed segments would yield.
@@ -273,6 +275,9 @@ pub struct ClusterUsage {
     pub target_writable_segment_count: u64,
     /// Whether the cleaner has used most of its reserve, and must write only one generation.
     pub is_reserve_low: bool,
+    /// Whether the live bytes fill the smaller of unequal racks, so that the remaining capacity is
+    /// usable only above the rack limit.
+    pub are_racks_full: bool,
     /// Whether over half of the drives' open-zone slots are in use.
     pub are_open_zones_scarce: bool,
     /// Whether the live bytes may fall by themselves: a shard is freeing space, or has not reported.
@@ -365,6 +370,9 @@ pub struct PlaceColumn {
     /// The drives of the segment's other columns. Their nodes are excluded.
     pub sibling_drives: Vec<DriveId>,
     pub excluded_drives: Vec<DriveId>,
+    /// Whether the column is intact where it is. It then takes no reserved zone, and no drive above the
+    /// rack limit.
+    pub is_optional: bool,
 }
 
 /// Asks any node which leader of `group` it knows.

@@ -52,6 +52,12 @@ pub struct SegmentLayout {
 }
 
 impl SegmentLayout {
+    /// Returns the drives of all columns but `column`.
+    pub fn list_sibling_drives(&self, column: u8) -> Vec<DriveId> {
+        let drives = (0..).zip(self.list_drives());
+        Vec::from_iter(drives.filter_map(|(index, drive)| (index != column).then_some(drive)))
+    }
+
     pub fn list_drives(&self) -> impl Iterator<Item = DriveId> {
         self.columns.iter().map(|column| column.drive)
     }

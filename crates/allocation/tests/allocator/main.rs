@@ -3,6 +3,7 @@
 mod grants;
 mod model;
 mod placement;
+mod racks;
 
 use std::time::Duration;
 

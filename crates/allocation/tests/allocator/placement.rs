@@ -106,6 +106,7 @@ fn segment_has_at_most_two_columns_in_each_of_five_racks() {
         let request = PlaceColumn {
             sibling_drives: drives.iter().map(|&drive| DriveId(drive as u64)).collect(),
             excluded_drives: vec![DriveId(lost_drive as u64)],
+            is_optional: false,
         };
         let destination = model.place_column(&request).unwrap().0 as usize;
         assert!(
@@ -130,6 +131,7 @@ fn rebuild_spreads_over_all_drives_despite_one_blank_drive() {
                 .map(|&node| DriveId(6 * node as u64))
                 .collect(),
             excluded_drives: Vec::new(),
+            is_optional: false,
         };
         let drive = model.place_column(&request).unwrap().0 as usize;
         assert!(!sibling_nodes.contains(&(drive / 6)));
@@ -261,6 +263,7 @@ fn reserves_are_granted_by_allocation_class() {
     let request = PlaceColumn {
         sibling_drives: (1..10).map(DriveId).collect(),
         excluded_drives: Vec::new(),
+        is_optional: false,
     };
     set_available_zones(&mut model, 0..10, 0);
     assert!(is_waiting(model.allocate_segment(PACKED)));
@@ -278,6 +281,7 @@ fn only_urgent_repair_takes_the_last_zone_from_waiting_writers() {
     let request = PlaceColumn {
         sibling_drives: (1..10).map(DriveId).collect(),
         excluded_drives: Vec::new(),
+        is_optional: false,
     };
     model.shard.allocation.waiting_request_count = 1;
     set_available_zones(&mut model, 0..10, 1);

@@ -1,7 +1,7 @@
 //! The health check: what is wrong with the cluster, and what the operator should do about it.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use shinglefs_protocol::MIN_COLUMN_COUNT;
@@ -10,11 +10,12 @@ use shinglefs_protocol::cluster::{
     NodeMode, Problem, ProblemKind,
 };
 use shinglefs_protocol::drive::{DriveReport, DriveSlot};
-use shinglefs_protocol::{DriveId, NodeId};
+use shinglefs_protocol::{DriveId, NodeId, PARITY_COLUMN_COUNT};
 use shinglefs_replication::VOTER_COUNT;
 use tokio::time::Instant;
 
 use super::monitor::NodeRecord;
+use crate::WritableNodes;
 
 /// The shards' counts of degraded segments reflect a drive failure within this time.
 const DAMAGE_REPORT_DELAY: Duration = Duration::from_secs(5);
@@ -28,7 +29,7 @@ pub(super) struct HealthCheck<'a> {
     /// Complete, except for its health and its problems.
     pub status: &'a ClusterStatus,
     pub nodes: &'a BTreeMap<NodeId, NodeRecord>,
-    pub writable_node_count: usize,
+    pub writable_nodes: &'a WritableNodes,
     pub drive_failure_time: Option<Instant>,
     pub slow_start_times: &'a BTreeMap<DriveId, Instant>,
     pub now: Instant,
@@ -84,6 +85,7 @@ impl HealthCheck<'_> {
         }
         self.check_groups(Problems(ProblemKind::Group, &mut problems));
         self.check_segments(Problems(ProblemKind::Data, &mut problems));
+        self.check_racks(Problems(ProblemKind::Data, &mut problems));
         self.check_space(Problems(ProblemKind::Space, &mut problems));
         problems.sort_by_key(|problem| Reverse(problem.health));
         problems
@@ -432,8 +434,37 @@ impl HealthCheck<'_> {
         }
     }
 
+    fn check_racks(&self, mut problems: Problems) {
+        let (usage, width) = (&self.status.usage, self.writable_nodes.full_width);
+        let count = usage.sum_shards(|shard| shard.maintenance.rack_violation_segment_count);
+        let description = format!("{count} segments have too many columns in one rack");
+        if count > 0 && usage.are_racks_full {
+            problems.add_problem(
+                Health::Healthy,
+                format!("{description}, because the smaller racks are full"),
+                "Add drives to the smaller racks, or delete files. Until then, the loss of a rack loses data.",
+            );
+        } else if count > 0 {
+            problems.add_problem(
+                Health::Degraded,
+                description,
+                "Stop no whole rack until the columns have moved: `shinglefs wait-healthy`.",
+            );
+        }
+        let nodes = self.status.map.nodes.values();
+        let rack_count = BTreeSet::from_iter(nodes.filter_map(|info| info.rack.as_ref())).len();
+        if rack_count * PARITY_COLUMN_COUNT >= width && !self.writable_nodes.is_rack_tolerant() {
+            let limit = self.writable_nodes.rack_rule.get_limit(width);
+            problems.add_problem(
+                Health::Healthy,
+                format!("some of the {rack_count} racks have under two usable nodes, so others hold up to {limit} columns of a segment"),
+                "Add nodes to the smallest racks. Until then, the loss of a rack loses data.",
+            );
+        }
+    }
+
     fn check_space(&self, mut problems: Problems) {
-        let (usage, writable_count) = (&self.status.usage, self.writable_node_count);
+        let (usage, writable_count) = (&self.status.usage, self.writable_nodes.drives.len());
         if writable_count < MIN_COLUMN_COUNT {
             problems.add_problem(
                 Health::Unavailable,

@@ -48,7 +48,7 @@ impl Monitor {
         let check = HealthCheck {
             status: &status,
             nodes: &self.nodes,
-            writable_node_count: self.space.nodes.drives.len(),
+            writable_nodes: &self.space.nodes,
             drive_failure_time: self.drive_failure_time,
             slow_start_times: &self.slow_start_times,
             now,

@@ -7,6 +7,10 @@ use shinglefs_protocol::{
     DriveId, MAX_COLUMN_COUNT, MIN_COLUMN_COUNT, NodeId, PARITY_COLUMN_COUNT,
 };
 
+use crate::racks::{RackRule, group_by_rack};
+
+/// Above this fill of the racks that limit placement, the cleaner cannot keep space in them.
+const MAX_RACK_FILL: f64 = 0.9;
 /// The share of the capacity that stays free, so that the cleaner always has a net yield.
 const MIN_RESERVE_FRACTION: f64 = 0.04;
 /// The cleaner keeps one segment in this many writable.
@@ -18,14 +22,20 @@ const TARGET_ZONES_PER_DRIVE: u64 = 4;
 ///
 /// `n` segments fit if and only if the nodes offer `n * width` zones, counting at most `n` each.
 pub(crate) fn count_segments(node_zone_counts: &[u64], width: usize) -> u64 {
+    count_segments_in_racks(&[node_zone_counts.to_vec()], width, width.max(1))
+}
+
+/// Like [`count_segments`], with at most `rack_limit` columns in each of `racks`.
+pub(crate) fn count_segments_in_racks(racks: &[Vec<u64>], width: usize, rack_limit: usize) -> u64 {
     let width = width.max(1) as u64;
-    let (mut low, mut high) = (0, node_zone_counts.iter().sum::<u64>() / width);
+    let (mut low, mut high) = (0, racks.iter().flatten().sum::<u64>() / width);
     while low < high {
         let middle = (low + high).div_ceil(2);
-        let usable_count: u64 = node_zone_counts
-            .iter()
-            .map(|&count| count.min(middle))
-            .sum();
+        let count_usable_zones = |node_zone_counts: &Vec<u64>| {
+            let counts = node_zone_counts.iter().map(|&count| count.min(middle));
+            counts.sum::<u64>().min(middle * rack_limit as u64)
+        };
+        let usable_count: u64 = racks.iter().map(count_usable_zones).sum();
         if usable_count >= middle * width {
             low = middle;
         } else {
@@ -35,18 +45,22 @@ pub(crate) fn count_segments(node_zone_counts: &[u64], width: usize) -> u64 {
     low
 }
 
-fn list_counted_drives(map: &ClusterMap) -> impl Iterator<Item = (DriveId, &DriveInfo)> {
+pub(crate) fn list_counted_drives(map: &ClusterMap) -> impl Iterator<Item = (DriveId, &DriveInfo)> {
     map.list_drives().filter_map(|(drive, info, health)| {
         matches!(health, DriveHealth::Healthy | DriveHealth::Down).then_some((drive, info))
     })
 }
 
 fn list_node_zone_counts(map: &ClusterMap) -> Vec<u64> {
+    count_node_zones(map).into_values().collect()
+}
+
+fn count_node_zones(map: &ClusterMap) -> BTreeMap<NodeId, u64> {
     let mut node_zone_counts = BTreeMap::<NodeId, u64>::new();
     for (_, drive) in list_counted_drives(map) {
         *node_zone_counts.entry(drive.node).or_default() += u64::from(drive.zone_count);
     }
-    node_zone_counts.into_values().collect()
+    node_zone_counts
 }
 
 /// Returns the column count of a full-width segment: the one that stores the most file bytes.
@@ -66,6 +80,8 @@ pub fn compute_full_width(map: &ClusterMap) -> usize {
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Capacity {
     pub segment_count: u64,
+    /// The segments that fit within the rack limit.
+    rack_limited_segment_count: u64,
     /// File bytes in one full-width segment.
     pub segment_bytes: u64,
     pub reserved_bytes: u64,
@@ -89,6 +105,11 @@ impl Capacity {
             (width - PARITY_COLUMN_COUNT) as u64 * map.parameters.column_payload_bytes();
         Self {
             segment_count,
+            rack_limited_segment_count: count_segments_in_racks(
+                &group_by_rack(map, count_node_zones(map)),
+                width,
+                RackRule::new(map).get_limit(width),
+            ),
             segment_bytes,
             reserved_bytes: ((segment_count * segment_bytes) as f64 * reserve_fraction) as u64,
         }
@@ -100,6 +121,13 @@ impl Capacity {
 
     pub fn usable_bytes(&self) -> u64 {
         self.total_bytes() - self.reserved_bytes
+    }
+
+    /// See `ClusterUsage::are_racks_full`.
+    pub fn are_racks_full(&self, live_bytes: u64) -> bool {
+        let limited_bytes = self.rack_limited_segment_count * self.segment_bytes;
+        limited_bytes + self.reserved_bytes / 2 < self.total_bytes()
+            && live_bytes as f64 > MAX_RACK_FILL * limited_bytes as f64
     }
 
     /// Returns the writable segments to maintain. They take at most a fifth of the free space, because

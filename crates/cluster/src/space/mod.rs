@@ -15,8 +15,10 @@ use shinglefs_protocol::{DriveId, NodeId};
 use tokio::time::Instant;
 
 use crate::WritableNodes;
+use crate::racks::group_by_rack;
 pub use capacity::compute_full_width;
-use capacity::{Capacity, count_segments};
+pub(crate) use capacity::list_counted_drives;
+use capacity::{Capacity, count_segments_in_racks};
 use exhaustion::ExhaustionTimer;
 
 /// Below this, a copy that opens two destinations could take the last of the cleaner's reserve.
@@ -129,6 +131,7 @@ impl SpaceTracker {
             median_seconds_per_byte,
             ..ClusterUsage::default()
         };
+        usage.are_racks_full = capacity.are_racks_full(usage.live_bytes);
         usage.writable_segment_count =
             self.count_available_segments(&usage, AllocationClass::Foreground);
         usage.target_writable_segment_count =
@@ -165,11 +168,19 @@ impl SpaceTracker {
 
     fn count_available_segments(&self, usage: &ClusterUsage, class: AllocationClass) -> u64 {
         let nodes = self.nodes.drives.keys();
-        let zone_counts = nodes.map(|&node| u64::from(usage.count_fast_zones(node, class)));
+        let zone_counts = nodes.map(|&node| (node, u64::from(usage.count_fast_zones(node, class))));
+        let (racks, width) = (
+            group_by_rack(&self.map, zone_counts),
+            self.nodes.get_width(),
+        );
+        let rack_limit = match usage.are_racks_full {
+            true => width,
+            false => self.nodes.get_rack_limit(width),
+        };
         let slow_nodes = (self.nodes.drives.values())
             .filter(|drives| drives.iter().any(|drive| usage.slow_drives.contains(drive)));
         let min_width = self.nodes.get_min_width(slow_nodes.count());
-        (count_segments(&Vec::from_iter(zone_counts), min_width) * min_width as u64)
-            .div_ceil(self.nodes.get_width() as u64)
+        (count_segments_in_racks(&racks, min_width, rack_limit) * min_width as u64)
+            .div_ceil(width as u64)
     }
 }

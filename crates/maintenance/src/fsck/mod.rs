@@ -31,6 +31,8 @@ pub struct FsckReport {
     pub live_bytes: u64,
     /// Segments with an unreadable or damaged column. That alone is no inconsistency.
     pub degraded_segment_count: u64,
+    /// Segments above the rack limit. They are also in `errors`, unless the smaller racks are full.
+    pub rack_violation_segment_count: u64,
     /// The keys of `lost_ranges`.
     pub lost_paths: Vec<String>,
     /// By path, the bytes that could not be decoded, and those in an unreadable or damaged column
@@ -93,6 +95,7 @@ pub async fn check_filesystem(cluster: &ClusterClient) -> Result<FsckReport> {
                 segment_count: check.segment_count,
                 live_bytes: check.live_bytes,
                 degraded_segment_count: check.degraded_segment_count,
+                rack_violation_segment_count: check.rack_violation_segment_count,
                 lost_paths: lost_ranges.keys().cloned().collect(),
                 lost_ranges,
                 errors: check

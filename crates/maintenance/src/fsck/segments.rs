@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use shinglefs_cluster::ClusterClient;
+use shinglefs_cluster::{ClusterClient, RackRule};
 use shinglefs_protocol::cluster::ClusterMap;
 use shinglefs_protocol::file::GetExtents;
 use shinglefs_protocol::loss::ColumnLoss;
@@ -30,6 +30,7 @@ pub struct SegmentCheck {
     pub segment_count: u64,
     pub live_bytes: u64,
     pub degraded_segment_count: u64,
+    pub rack_violation_segment_count: u64,
     /// Unsorted, and they may overlap.
     pub lost_ranges: BTreeMap<InodeId, Vec<Range<u64>>>,
 }
@@ -53,6 +54,11 @@ impl SegmentCheck {
 
         let mut check = Self::default();
         check.add_suspects(find_shared_zones(&segments));
+        let rack_violations = find_rack_violations(&map, &segments);
+        check.rack_violation_segment_count = rack_violations.len() as u64;
+        if !rack_violations.is_empty() && !cluster.fetch_usage().await.are_racks_full {
+            check.add_suspects(rack_violations);
+        }
         let mut mapped_bytes = BTreeMap::<InodeId, u64>::new();
         let mut listings = stream::iter(segments)
             .map(|segment| list_extents(cluster, segment))
@@ -242,6 +248,17 @@ async fn inspect_drive(
         }
     }
     results
+}
+
+fn find_rack_violations(map: &ClusterMap, segments: &[Segment]) -> Vec<String> {
+    let rule = RackRule::new(map);
+    (segments.iter().map(|segment| &segment.layout))
+        .filter(|layout| rule.find_excess_columns(layout) != 0)
+        .map(|layout| {
+            let limit = rule.get_limit(layout.columns.len());
+            format!("{} has more than {limit} columns in one rack", layout.id)
+        })
+        .collect()
 }
 
 fn find_shared_zones(segments: &[Segment]) -> Vec<String> {

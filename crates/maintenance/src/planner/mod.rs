@@ -87,7 +87,7 @@ pub struct Planner {
     topology_inputs: (u64, BTreeSet<NodeId>),
     survey: Survey,
     /// `None` if `topology` has changed since the survey.
-    survey_record: Option<SurveyRecord<[bool; 3]>>,
+    survey_record: Option<SurveyRecord<[bool; 4]>>,
     /// Where the next search for a column to move starts.
     move_cursor: SegmentId,
     fragmented_inodes: VecDeque<InodeId>,
@@ -261,6 +261,7 @@ impl Planner {
                 input.has_writable_segment,
                 input.is_space_scarce,
                 input.has_faulty_node,
+                self.usage.are_racks_full,
             ],
             time: Instant::now(),
         };

@@ -20,12 +20,17 @@ pub fn select_move<'a>(
         let faults = ColumnFaults::new(segment, topology);
         segment.state == SegmentState::Sealed && faults.is_transient() && !faults.is_unreadable()
     };
+    // The zones of the larger racks would otherwise be stranded.
+    let may_exceed_rack_limit = usage.are_racks_full && usage.is_below_lower_watermark();
+    let rack_rule = topology.get_rack_rule();
     let mut candidates = Vec::new();
     for segment in segments.filter(is_movable) {
         for (column, drive) in (0..).zip(segment.layout.list_drives()) {
             if drive != destination.drive
                 && !usage.slow_drives.contains(&drive)
                 && topology.can_receive_column(destination_node, segment, column)
+                && (may_exceed_rack_limit
+                    || rack_rule.can_move_column(&segment.layout, column, destination.drive))
                 && let Some(space) = topology
                     .find_node(drive)
                     .and_then(|node| usage.nodes.get(&node))
@@ -47,14 +52,22 @@ pub fn select_move<'a>(
 
 #[cfg(test)]
 mod tests {
-    use shinglefs_protocol::cluster::NodeSpace;
+    use shinglefs_protocol::cluster::{ClusterMap, NodeSpace};
     use shinglefs_protocol::{DriveId, NodeId, ShardId};
 
     use super::*;
     use crate::policy::test_fixture::{create_map, create_segment};
 
-    /// Node 4 has 5 of 100 zones empty, and the others 20.
     fn select_test_move(drive: u64, empty_fraction: f32) -> Option<(SegmentId, u8)> {
+        select_move_in_map(&create_map(11), drive, empty_fraction)
+    }
+
+    /// Node 4 has 5 of 100 zones empty, and the others 20.
+    fn select_move_in_map(
+        map: &ClusterMap,
+        drive: u64,
+        empty_fraction: f32,
+    ) -> Option<(SegmentId, u8)> {
         let segments = [(1, 10, 0.5), (2, 10, 0.9), (3, 4, 1.0)]
             .map(|(id, width, live)| create_segment(id, width, live));
         let create_space = |node| NodeSpace {
@@ -73,7 +86,7 @@ mod tests {
             shard: ShardId::ROOT,
             empty_fraction,
         };
-        let topology = Topology::new(&create_map(11), &Default::default());
+        let topology = Topology::new(map, &Default::default());
         select_move(segments.iter(), destination, &usage, &topology)
     }
 
@@ -91,5 +104,15 @@ mod tests {
     fn move_does_not_reverse_imbalance() {
         assert!(select_test_move(10, 0.06).is_some());
         assert_eq!(select_test_move(10, 0.05), None);
+    }
+
+    #[test]
+    fn move_to_rack_at_its_limit_takes_column_of_that_rack() {
+        let mut map = create_map(11);
+        for (node, info) in &mut map.nodes {
+            info.rack = Some((node.0 % 5).to_string());
+        }
+        // Nodes 0, 5 and 10 share a rack. The fullest node, 4, is in another.
+        assert_eq!(select_move_in_map(&map, 10, 0.5), Some((SegmentId(2), 0)));
     }
 }

@@ -22,6 +22,8 @@ pub struct ColumnFaults {
     pub draining: u16,
     /// On the same node as an earlier column that stays, because a drive was moved.
     pub colocated: u16,
+    /// Above the rack limit.
+    pub rack_excess: u16,
     /// Files have lost bytes that an absent zone may restore, so cleaning cannot free the segment.
     pub is_pinned: bool,
     /// Has placeholders and is not pinned. The rest of their codewords lacks parity until it is copied.
@@ -32,6 +34,9 @@ impl ColumnFaults {
     pub fn new(segment: &Segment, topology: &Topology) -> Self {
         let mut faults = Self {
             lost: segment.damaged_columns,
+            rack_excess: topology
+                .get_rack_rule()
+                .find_excess_columns(&segment.layout),
             ..Self::default()
         };
         let mut nodes = [None; MAX_COLUMN_COUNT];
@@ -86,7 +91,7 @@ impl ColumnFaults {
         (self.unreadable | self.lost).count_ones() as usize
     }
 
-    /// Whether all faults end when the nodes that are down return.
+    /// Whether all faults but `rack_excess` end when the nodes that are down return.
     pub fn is_transient(self) -> bool {
         self.lost | self.draining | self.colocated == 0 && !self.is_pinned && !self.has_final_loss
     }
@@ -104,6 +109,25 @@ pub struct Repair {
     pub is_urgent: bool,
 }
 
+fn list_columns(bits: u16) -> impl Iterator<Item = u8> {
+    (0..u16::BITS as u8).filter(move |column| bits >> column & 1 == 1)
+}
+
+/// All columns are intact, so without a destination the segment stays as it is.
+fn select_rack_repair(
+    segment: &Segment,
+    faults: ColumnFaults,
+    topology: &Topology,
+) -> Option<Repair> {
+    let column = list_columns(faults.rack_excess).find(|&column| {
+        !topology.are_racks_full && topology.has_rack_destination(segment, column)
+    })?;
+    Some(Repair {
+        column: Some(column),
+        is_urgent: false,
+    })
+}
+
 /// Returns the next step in the repair of `segment`.
 ///
 /// `has_writable_segment` permits a copy that takes more zones than it frees. `failure_count`
@@ -115,6 +139,9 @@ pub fn select_repair(
     has_writable_segment: bool,
     failure_count: u32,
 ) -> Option<Repair> {
+    if faults.is_transient() && faults.unreadable == 0 {
+        return select_rack_repair(segment, faults, topology);
+    }
     let is_retained = segment.is_retained();
     if is_retained && faults.is_transient() || !is_retained && faults.is_unreadable() {
         return None;
@@ -128,7 +155,7 @@ pub fn select_repair(
     };
     let mut columns = [faults.lost, overdue, faults.colocated, faults.draining]
         .into_iter()
-        .flat_map(|bits| (0..u16::BITS as u8).filter(move |column| bits >> column & 1 == 1))
+        .flat_map(list_columns)
         .peekable();
     if columns.peek().is_none() && !faults.has_final_loss {
         return None;

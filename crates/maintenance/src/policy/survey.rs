@@ -57,6 +57,8 @@ pub struct Survey {
     pub rebuilds: VecDeque<(SegmentId, Repair)>,
     /// They follow `rebuilds`.
     trash_rebuilds: VecDeque<(SegmentId, Repair)>,
+    /// Moves of intact columns to other racks. They follow `trash_rebuilds`.
+    rack_moves: VecDeque<(SegmentId, Repair)>,
     /// Retained segments that cannot be rebuilt.
     pub releases: Vec<SegmentId>,
     /// Repairs by cleaning, urgent ones first.
@@ -87,6 +89,7 @@ impl SurveyBuilder {
     pub fn finish_survey(mut self, input: &SurveyInput) -> Survey {
         self.candidates.fill_queues(&mut self.survey, input);
         (self.survey.rebuilds).append(&mut self.survey.trash_rebuilds);
+        (self.survey.rebuilds).append(&mut self.survey.rack_moves);
         self.survey
     }
 }
@@ -105,7 +108,11 @@ impl Survey {
             u64::from(erasure_count > 0 || faults.colocated != 0 || faults.has_final_loss);
         report.unprotected_segment_count += u64::from(erasure_count == PARITY_COLUMN_COUNT);
         report.unreadable_segment_count += u64::from(erasure_count > PARITY_COLUMN_COUNT);
-        let pending_columns = faults.lost | faults.draining | faults.colocated;
+        report.rack_violation_segment_count += u64::from(faults.rack_excess != 0);
+        let mut pending_columns = faults.lost | faults.draining | faults.colocated;
+        if !input.topology.are_racks_full {
+            pending_columns |= faults.rack_excess;
+        }
         report.pending_repair_bytes += u64::from(pending_columns.count_ones())
             * u64::from(segment.committed_block_count)
             * BLOCK_SIZE_BYTES as u64;
@@ -116,8 +123,10 @@ impl Survey {
         let is_backlogged = self.rebuilds.len().max(self.evacuations.len()) >= MAX_QUEUE_LENGTH;
         // No column is lost yet, so this precaution takes no space that writers need.
         let is_deferred = faults.is_transient() && input.is_space_scarce;
+        let is_rack_move = faults.is_transient() && erasure_count == 0;
         if history.is_blocked
             || is_deferred
+            || (is_rack_move && self.rack_moves.len() >= MAX_QUEUE_LENGTH)
             || (is_backlogged && erasure_count < PARITY_COLUMN_COUNT)
         {
             return;
@@ -133,6 +142,7 @@ impl Survey {
         };
         let entry = (segment.layout.id, repair);
         match (repair.column, erasure_count >= PARITY_COLUMN_COUNT) {
+            _ if is_rack_move => self.rack_moves.push_back(entry),
             (None, _) if segment.is_retained() => self.releases.push(entry.0),
             (Some(_), _) if segment.is_retained() => self.trash_rebuilds.push_back(entry),
             (Some(_), _) if repair.is_urgent => self.urgent_rebuilds.push_back(entry),

@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 
 use rustc_hash::FxHashMap;
-use shinglefs_cluster::compute_full_width;
+use shinglefs_cluster::{RackRule, WritableNodes};
 use shinglefs_protocol::cluster::{
     ClusterMap, ClusterParameters, ClusterUsage, DriveHealth, DriveInfo, NodeLiveness, NodeMode,
 };
+use shinglefs_protocol::drive::AllocationClass;
 use shinglefs_protocol::segment::Segment;
 use shinglefs_protocol::{DriveId, NodeId, PARITY_COLUMN_COUNT};
 
@@ -30,7 +31,11 @@ pub struct Topology {
     /// Those of them that already have more empty zones than segments can use.
     stranded_drives: BTreeSet<DriveId>,
     drives: FxHashMap<DriveId, DriveCondition>,
-    full_width: usize,
+    nodes: WritableNodes,
+    /// See `ClusterUsage::are_racks_full`.
+    pub are_racks_full: bool,
+    /// One drive of each writable node that has an empty zone outside its reserve.
+    spare_drives: Vec<(NodeId, DriveId)>,
 }
 
 impl Topology {
@@ -68,7 +73,9 @@ impl Topology {
             slow_drives: BTreeSet::new(),
             stranded_drives: BTreeSet::new(),
             drives,
-            full_width: compute_full_width(map),
+            nodes: WritableNodes::new(map),
+            are_racks_full: false,
+            spare_drives: Vec::new(),
         }
     }
 
@@ -76,6 +83,27 @@ impl Topology {
         let destinations = usage.move_destinations.iter().map(|entry| entry.drive);
         self.stranded_drives = &destinations.collect() & &usage.slow_drives;
         self.slow_drives = usage.slow_drives.clone();
+        self.are_racks_full = usage.are_racks_full;
+        self.spare_drives = (self.nodes.drives.iter())
+            .filter(|(node, _)| {
+                usage.count_available_zones(**node, AllocationClass::Foreground) > 0
+            })
+            .map(|(&node, drives)| (node, drives[0]))
+            .collect();
+    }
+
+    pub fn get_rack_rule(&self) -> &RackRule {
+        &self.nodes.rack_rule
+    }
+
+    /// Whether a node with space can receive `column` within the rack limit.
+    pub fn has_rack_destination(&self, segment: &Segment, column: u8) -> bool {
+        let sibling_drives = segment.layout.list_sibling_drives(column);
+        self.spare_drives.iter().any(|&(node, drive)| {
+            self.get_rack_rule()
+                .can_place_column(&sibling_drives, drive)
+                && self.can_receive_column(node, segment, column)
+        })
     }
 
     /// Whether the drive is slow or unreadable.
@@ -124,7 +152,7 @@ impl Topology {
 
     /// Returns the width of a new segment, or `None` if too few nodes are writable for any.
     pub fn get_destination_column_count(&self) -> Option<usize> {
-        let column_count = self.writable_nodes.len().min(self.full_width);
+        let column_count = self.writable_nodes.len().min(self.nodes.get_width());
         (column_count > PARITY_COLUMN_COUNT).then_some(column_count)
     }
 

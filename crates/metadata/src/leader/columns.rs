@@ -3,13 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use shinglefs_protocol::cluster::PlaceColumn;
+use shinglefs_cluster::RackRule;
+use shinglefs_protocol::cluster::{ClusterMap, DriveHealth, PlaceColumn};
 use shinglefs_protocol::drive::{AllocationClass, BindZone, ColumnLocation, ResetZone};
 use shinglefs_protocol::loss::{ListAbsentZones, MarkExtentsLost};
 use shinglefs_protocol::maintenance::{
     AllocateColumn, FindOrphanZones, ReplaceColumn, ReportDamagedColumn,
 };
-use shinglefs_protocol::segment::{SegmentLayout, SegmentState};
+use shinglefs_protocol::segment::{Segment, SegmentLayout, SegmentState};
 use shinglefs_protocol::{
     AllocationId, DriveId, Error, GroupId, LeaseEpoch, Result, SegmentId, ZoneId,
 };
@@ -33,12 +34,20 @@ pub struct PendingColumn {
     deadline: Instant,
 }
 
-fn list_sibling_drives(layout: &SegmentLayout, column: u8) -> Vec<DriveId> {
-    let columns = (0..).zip(&layout.columns);
-    columns
-        .filter(|(index, _)| *index != column)
-        .map(|(_, location)| location.drive)
-        .collect()
+/// Whether `drive` is in `map`, on a node that has no column of `layout` other than `column`.
+fn is_node_distinct(map: &ClusterMap, layout: &SegmentLayout, column: u8, drive: DriveId) -> bool {
+    let find_node = |drive| map.drives.get(&drive).map(|info| info.node);
+    let mut siblings = layout.list_sibling_drives(column).into_iter();
+    find_node(drive).is_some_and(|node| siblings.all(|sibling| find_node(sibling) != Some(node)))
+}
+
+/// Whether `column` is intact and can stay on its drive. Any other needs a new location more than
+/// its segment needs the rack limit.
+fn is_move_optional(map: &ClusterMap, row: &Segment, column: u8) -> bool {
+    let drive = row.layout.columns[usize::from(column)].drive;
+    map.get_drive_health(drive) == DriveHealth::Healthy
+        && !row.is_column_damaged(column)
+        && is_node_distinct(map, &row.layout, column, drive)
 }
 
 impl ShardLeader {
@@ -130,9 +139,9 @@ impl ShardLeader {
         }
         let (mut reason, mut excluded_drives) = (String::new(), Vec::new());
         for attempt_index in 0..MAX_BIND_ATTEMPT_COUNT {
-            let sibling_drives = list_sibling_drives(&row.layout, column);
             let placement = PlaceColumn {
-                sibling_drives,
+                sibling_drives: row.layout.list_sibling_drives(column),
+                is_optional: is_move_optional(&self.cluster.get_map(), &row, column),
                 excluded_drives: excluded_drives.clone(),
             };
             let drive = match required_drive {
@@ -202,7 +211,7 @@ impl ShardLeader {
         let _segment_guard = self.segment_mutex.lock(segment).await;
         self.confirm_leadership().await?;
         let allocation = destination.allocation;
-        let (layout, is_pending) = self.read_settled(|soft, state| {
+        let (row, is_pending) = self.read_settled(|soft, state| {
             let is_pending = soft
                 .pending_columns
                 .get(&allocation)
@@ -215,28 +224,17 @@ impl ShardLeader {
                 soft.pending_columns.remove(&allocation);
                 soft.pending_allocations.insert(allocation);
             }
-            Ok((
-                state
-                    .get_segment(segment)
-                    .ok()
-                    .map(|row| row.layout.clone()),
-                is_pending,
-            ))
+            Ok((state.get_segment(segment).ok().cloned(), is_pending))
         })?;
         if is_pending {
             let _pending_guard =
                 self.create_guard(move |soft| _ = soft.pending_allocations.remove(&allocation));
-            let map = self.cluster.get_map();
-            let find_node = |drive| map.drives.get(&drive).map(|info| info.node);
-            if let Some(expected_layout) = layout
-                && expected_layout.columns.get(usize::from(column)) == Some(&source)
-                && let Some(node) = find_node(destination.drive)
-                && list_sibling_drives(&expected_layout, column)
-                    .into_iter()
-                    .all(|drive| find_node(drive) != Some(node))
+            if let Some(row) = row
+                && row.layout.columns.get(usize::from(column)) == Some(&source)
+                && self.is_destination_permitted(&row, column, destination.drive)
             {
                 self.commit_action(Action::ReplaceColumn {
-                    expected_layout,
+                    expected_layout: row.layout.clone(),
                     column,
                     destination,
                     loss,
@@ -251,6 +249,15 @@ impl ShardLeader {
             }
             Ok(state.find_column(segment, destination) == Some(usize::from(column)))
         })
+    }
+
+    /// The map and the other columns may have changed since `drive` was chosen.
+    fn is_destination_permitted(&self, row: &Segment, column: u8, drive: DriveId) -> bool {
+        let map = self.cluster.get_map();
+        is_node_distinct(&map, &row.layout, column, drive)
+            && (!is_move_optional(&map, row, column)
+                || self.cluster.get_usage().are_racks_full
+                || RackRule::new(&map).can_move_column(&row.layout, column, drive))
     }
 
     /// Resets an orphan zone in the background. Reconciliation covers a failure.

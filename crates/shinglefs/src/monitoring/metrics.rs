@@ -117,6 +117,7 @@ const SHARD_METRICS: &[Metric<ShardReport>] = &[
     ("shard_degraded_segments", Gauge, "Segments that lack at least one column", |shard| shard.maintenance.degraded_segment_count as f64),
     ("shard_unprotected_segments", Gauge, "Segments that lack exactly two columns", |shard| shard.maintenance.unprotected_segment_count as f64),
     ("shard_unreadable_segments", Gauge, "Segments that lack more than two columns", |shard| shard.maintenance.unreadable_segment_count as f64),
+    ("shard_rack_violation_segments", Gauge, "Segments with too many columns in one rack", |shard| shard.maintenance.rack_violation_segment_count as f64),
     ("shard_pending_repair_bytes", Gauge, "Column bytes that wait for a rebuild or a move", |shard| shard.maintenance.pending_repair_bytes as f64),
     ("shard_user_written_bytes", Counter, "File bytes that mounts have committed", |shard| shard.user_bytes_written as f64),
     ("shard_cleaner_written_bytes", Counter, "File bytes that the cleaner has copied", |shard| shard.cleaner_bytes_written as f64),

@@ -31,6 +31,11 @@ pub async fn run_fsck(arguments: FsckArguments) -> Result<()> {
                 print_line(format!("  {length_bytes} bytes at offset {}", range.start))?;
             }
         }
+        if let count @ 1.. = report.rack_violation_segment_count {
+            print_line(format!(
+                "{count} segments have too many columns in one rack"
+            ))?;
+        }
         print_line(format!(
             "{}: {} inodes, {} in {} segments, {} of them degraded",
             if report.is_clean() {

@@ -15,10 +15,11 @@ use crate::config::{HexClusterId, format_hex_id};
 
 /// These are null while a shard has no leader. Its other counters cannot change meanwhile, so they
 /// keep their last reported values.
-const REDUNDANCY_FIELDS: [&str; 4] = [
+const REDUNDANCY_FIELDS: [&str; 5] = [
     "degraded_segment_count",
     "unprotected_segment_count",
     "unreadable_segment_count",
+    "rack_violation_segment_count",
     "pending_repair_bytes",
 ];
 
@@ -84,6 +85,7 @@ pub fn encode_status(status: &ClusterStatus) -> Value {
         "degraded_segment_count": status.degraded_segment_count,
         "unprotected_segment_count": usage.sum_shards(|shard| shard.maintenance.unprotected_segment_count),
         "unreadable_segment_count": usage.sum_shards(|shard| shard.maintenance.unreadable_segment_count),
+        "rack_violation_segment_count": usage.sum_shards(|shard| shard.maintenance.rack_violation_segment_count),
         "rejected_write_count": status.rejected_write_count,
         "max_open_zone_count": status.max_open_zone_count,
         "user_bytes_written": status.user_bytes_written,

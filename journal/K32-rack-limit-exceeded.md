@@ -1,0 +1,32 @@
+# Segments had three or four columns in one rack
+
+## Found by
+
+Model-run tests of the data path and a model-run code review, on real processes.
+
+## Symptom
+
+With one of five racks stopped, up to all 32 fsynced files of a burst returned `EIO`, although `status` had been `healthy` and `fsck` clean.
+Bursts on unequal racks, rebalancing to a new drive, and writes during a rack outage each caused it.
+
+## Cause
+
+The limit was only a preference in the placement of new segments and rebuilt columns. A burst took the last unused drives whatever their racks, moves ignored
+racks, and the limit rose when a rack was down. Nothing looked at a segment again. The cleaner also ignored racks, so garbage or trash could fill the smallest one.
+
+## Fix
+
+`RackRule` gives the limit from the map, and placement, moves, the commit of a move, repair, `status` and `fsck` all use it.
+An outage narrows new segments. The count of writable segments respects racks, so the cleaner keeps space in each. Repair moves excess columns after all other rebuilds.
+
+A hard limit was rejected: it would cut the capacity of racks of 5, 4, 4, 4 and 3 nodes by a quarter, and make a cluster full at its upgrade.
+So the limit yields, with a notice in `status`, once live data fills the smaller racks.
+
+## Cost
+
+A burst on unequal racks leaves some drives unused. Segments written without one of five racks are 6+2, take 7% more space, and are copied once more to widen them.
+A writer can wait up to 3 s for space in a rack. An upgraded cluster is `degraded` until its excess columns have moved.
+
+## Tests
+
+`allocator::racks`, `simulator::racks`, `move_to_rack_at_its_limit_takes_column_of_that_rack`, and the regression tests `review/01`, `review/05`, `data/01` and `data/05`.

@@ -73,15 +73,26 @@ pub async fn read_label(device: &dyn ZonedDevice) -> Result<Option<DriveLabel>, 
             Err(error) => error,
         },
     };
-    if let LabelError::Device(_) | LabelError::InvalidLabel(RecordError::Corrupt) = error {
-        let step = written_zones.len().div_ceil(SAMPLED_ZONE_COUNT).max(1);
-        for &zone in written_zones.iter().rev().step_by(step) {
-            if let Ok(label) = read_zone_label(device, zone).await {
-                return Ok(Some(label));
-            }
+    let is_overwritten = match error {
+        LabelError::Device(_) | LabelError::InvalidLabel(RecordError::Corrupt) => false,
+        LabelError::ForeignData { zone: LABEL_ZONE } => true,
+        _ => return Err(error),
+    };
+    // Zone 0 may also have a new owner, who has left some old zones. So most zones of a data drive must agree.
+    let (mut labels, mut foreign_count) = (Vec::new(), 0);
+    let step = written_zones.len().div_ceil(SAMPLED_ZONE_COUNT).max(1);
+    for &zone in written_zones.iter().rev().step_by(step) {
+        match read_zone_label(device, zone).await {
+            Ok(label) if is_overwritten && label.kind == DriveKind::Data => labels.push(label),
+            Ok(label) => return Ok(Some(label)),
+            Err(LabelError::ForeignData { .. }) if zone != LABEL_ZONE => foreign_count += 1,
+            Err(_) => {}
         }
     }
-    Err(error)
+    match labels.len() > foreign_count {
+        true => Ok(Some(labels[0])),
+        false => Err(error),
+    }
 }
 
 /// Returns the drive's label, after labelling the drive if it is blank.
@@ -172,6 +183,12 @@ pub async fn probe_drive(device: &dyn ZonedDevice) -> Result<(), ZoneError> {
     for offset in (0..zones.len()).step_by(step) {
         let zone = zones[(first_index + offset) % zones.len()];
         result = device.read(zone, 0, BLOCK_SIZE_BYTES).await.map(drop);
+        if zone == LABEL_ZONE && matches!(result, Err(ZoneError::Unreadable { .. })) {
+            result = device
+                .read(zone, BLOCK_BYTES, BLOCK_SIZE_BYTES)
+                .await
+                .map(drop);
+        }
         match result {
             Ok(()) => break,
             Err(ZoneError::DriveFailed { .. }) => return result,

@@ -275,6 +275,33 @@ async fn label_refuses_other_cluster_other_kind_and_corruption() {
 }
 
 #[tokio::test]
+async fn overwritten_label_is_replaced_by_headers_of_most_zones() {
+    let drive = create_drive(0);
+    write_blocks(&drive, LABEL_ZONE, 0, &[0, 0]).await.unwrap();
+    drive.finish_zone(LABEL_ZONE).await.unwrap();
+    let id = shinglefs_protocol::DriveId(9);
+    let header = encode_record(ZONE_HEADER_MAGIC, &(CLUSTER, id, ZoneId(1), ()));
+    drive.write(ZoneId(1), 0, vec![header]).await.unwrap();
+    assert_eq!(load_label(&drive).await.unwrap().drive, id);
+    write_blocks(&drive, ZoneId(2), 0, &[1]).await.unwrap();
+    let result = load_label(&drive).await;
+    assert!(matches!(result, Err(LabelError::ForeignData { .. })));
+}
+
+#[tokio::test]
+async fn probe_of_empty_drive_needs_one_readable_label() {
+    let drive = create_drive(0);
+    load_label(&drive).await.unwrap();
+    for block in 0..2 {
+        let zone = LABEL_ZONE;
+        drive
+            .inject_fault(Fault::UnreadableBlock { zone, block })
+            .unwrap();
+        assert_eq!(probe_drive(&drive).await.is_ok(), block == 0);
+    }
+}
+
+#[tokio::test]
 async fn label_refuses_foreign_data_until_erased() {
     for zone in [LABEL_ZONE, ZoneId(7)] {
         let drive = create_drive(0);

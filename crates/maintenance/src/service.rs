@@ -110,8 +110,10 @@ impl MaintenanceService {
     pub fn list_shard_reports(&self) -> Vec<ShardReport> {
         let leaders = self.metadata.list_led_shards();
         let mut reports = Vec::from_iter(leaders.iter().map(|leader| leader.get_report()));
-        for report in &mut reports {
-            if let Some(planner) = self.planners.lock().get(&report.shard) {
+        for (report, leader) in reports.iter_mut().zip(&leaders) {
+            if let Some(planner) = self.planners.lock().get(&report.shard)
+                && planner.term == leader.term()
+            {
                 report.maintenance = planner.report.lock().clone();
             }
         }

@@ -238,11 +238,14 @@ pub struct AllocationReport {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct MaintenanceReport {
+    /// The version of the map under which the segments were counted. `None`: they are not counted yet.
+    pub map_version: Option<u64>,
     /// Segments with a column that is unreadable or damaged, or with two columns on one node.
     pub degraded_segment_count: u64,
-    /// Those of them with exactly two unreadable or damaged columns.
+    /// Those of them with exactly two unreadable or damaged columns, or with fewer that one node's failure
+    /// would raise above two.
     pub unprotected_segment_count: u64,
-    /// Those of them with more than two.
+    /// Those of them with more than two unreadable or damaged columns.
     pub unreadable_segment_count: u64,
     /// Segments with more columns in one rack than the rack limit.
     pub rack_violation_segment_count: u64,
@@ -473,8 +476,11 @@ pub struct ClusterStatus {
     pub health: Health,
     /// The most severe first.
     pub problems: Vec<Problem>,
-    /// The shards without a leader. Their reports are old or empty, and so are all sums over shards.
+    /// The shards without a leader that has counted its segments. Their reports are old or empty, and so
+    /// are all sums over shards.
     pub unknown_shards: Vec<ShardId>,
+    /// Those, and the shards whose counts precede the latest change of a drive or a rack.
+    pub outdated_shards: Vec<ShardId>,
     pub degraded_segment_count: u64,
     /// The sum over `drives`.
     pub rejected_write_count: u64,

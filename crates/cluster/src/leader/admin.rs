@@ -9,9 +9,11 @@ use shinglefs_protocol::cluster::{
     NodeMode,
 };
 use shinglefs_protocol::maintenance::ListColumns;
-use shinglefs_protocol::{DriveId, GroupId, MAX_SHARD_COUNT, NodeId, PARITY_COLUMN_COUNT, Result};
+use shinglefs_protocol::{
+    DriveId, Error, GroupId, MAX_SHARD_COUNT, NodeId, PARITY_COLUMN_COUNT, Result,
+};
 use shinglefs_replication::VOTER_COUNT;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::balance::is_active;
 use super::{Monitor, commit_changes, create_refusal};
@@ -20,6 +22,9 @@ use crate::service::Context;
 use crate::state::{MapChange, MapState};
 
 const SHARD_QUERY_TIMEOUT: Duration = Duration::from_secs(4);
+/// A change is refused if the reports that its checks need take longer.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
+const REPORT_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) async fn change_cluster(
     context: Arc<Context>,
@@ -32,10 +37,20 @@ pub(crate) async fn change_cluster(
     let mut next_state = state.clone();
     let change = MapChange::Administer(request.action.clone());
     next_state.apply_change(change.clone());
-    let effect = context.with_monitor(|monitor, now| {
-        monitor.set_map(state.map.clone(), now);
-        monitor.check_action(&request.action, &next_state, now)
-    })?;
+    let deadline = Instant::now() + REPORT_TIMEOUT;
+    let effect = loop {
+        let result = context.with_monitor(|monitor, now| {
+            monitor.set_map(state.map.clone(), now);
+            Ok(monitor.check_action(&request.action, &next_state, now))
+        })?;
+        match result {
+            Err(Error::Unavailable { reason }) if Instant::now() >= deadline => {
+                return Err(create_refusal(reason));
+            }
+            Err(Error::Unavailable { .. }) => sleep(REPORT_POLL_INTERVAL).await,
+            result => break result?,
+        }
+    };
     for &drive in state.map.drives.keys() {
         if !next_state.map.drives.contains_key(&drive) {
             check_drive_is_unused(&context.client, &state.map, drive).await?;
@@ -107,12 +122,10 @@ impl Monitor {
             }
             AdminAction::SetNodeMode(node, mode) => {
                 let info = get_node(map, node)?;
-                if mode == NodeMode::Maintenance
-                    && info.mode != mode
-                    && info.liveness == NodeLiveness::Up
-                {
+                if mode == NodeMode::Maintenance && info.liveness == NodeLiveness::Up {
                     check_stripe_tolerance(&status, node)?;
                     check_quorums(&status, node)?;
+                    check_redundancy_is_known(&status)?;
                 }
                 if mode == NodeMode::Draining {
                     let active_count = next_map
@@ -220,12 +233,13 @@ fn check_stripe_tolerance(status: &ClusterStatus, node: NodeId) -> Result<()> {
     } else {
         usize::from(status.degraded_segment_count > 0)
     };
-    let nodes = || status.map.nodes.values();
-    let down_count = nodes()
+    let down_count = (status.map.nodes.values())
         .filter(|info| info.liveness == NodeLiveness::Down)
         .count();
     let missing_count = reported_count.max(down_count);
-    let stoppable_count = nodes().filter(|info| is_stoppable(info)).count();
+    let stoppable_count = (status.map.nodes.iter())
+        .filter(|(other, info)| **other != node && is_stoppable(info))
+        .count();
     if missing_count + stoppable_count < PARITY_COLUMN_COUNT {
         return Ok(());
     }
@@ -233,6 +247,13 @@ fn check_stripe_tolerance(status: &ClusterStatus, node: NodeId) -> Result<()> {
         "stopping {node} could make stripes unreadable: they lack up to {missing_count} columns, \
          {stoppable_count} more nodes are in maintenance, and the code tolerates {PARITY_COLUMN_COUNT} losses"
     )))
+}
+
+fn check_redundancy_is_known(status: &ClusterStatus) -> Result<()> {
+    status.outdated_shards.first().map_or(Ok(()), |shard| {
+        let reason = format!("the redundancy of the data in {shard} is not known");
+        Err(Error::Unavailable { reason })
+    })
 }
 
 /// Checks that every group keeps a majority if `node` and all nodes in maintenance stop.

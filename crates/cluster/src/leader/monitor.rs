@@ -78,6 +78,10 @@ pub(crate) struct Monitor {
     pub(super) slow_start_times: BTreeMap<DriveId, Instant>,
     groups: BTreeMap<GroupId, (GroupReport, Instant)>,
     shards: BTreeMap<ShardId, ShardReport>,
+    /// The term of the leader that sent each of `shards` to this map leader.
+    shard_terms: BTreeMap<ShardId, u64>,
+    /// The latest map version that can have changed the redundancy of a segment.
+    pub(super) redundancy_version: u64,
     /// The keys of the map's drives by node.
     node_drives: BTreeMap<NodeId, Vec<DriveId>>,
     map_history: MapHistory,
@@ -102,6 +106,11 @@ fn group_drives(map: &ClusterMap) -> BTreeMap<NodeId, Vec<DriveId>> {
     node_drives
 }
 
+fn list_redundancy_inputs(map: &ClusterMap) -> impl Iterator<Item = impl PartialEq> {
+    map.list_drives()
+        .map(|entry| (entry, map.nodes.get(&entry.1.node).map(|info| &info.rack)))
+}
+
 impl Monitor {
     /// `usage` is the last summary of the previous leader, and is used until nodes have reported.
     pub fn new(
@@ -119,6 +128,8 @@ impl Monitor {
         Self {
             space: SpaceTracker::new(map.clone(), usage, now),
             columns: ColumnPlacer::default(),
+            shard_terms: BTreeMap::new(),
+            redundancy_version: map.version,
             node_drives: group_drives(&map),
             map_history: MapHistory::default(),
             publisher: UsagePublisher::new(term, now),
@@ -152,6 +163,9 @@ impl Monitor {
         }
         if map.nodes != self.map.nodes || map.drives != self.map.drives {
             self.topology_change_time = now;
+        }
+        if !list_redundancy_inputs(&map).eq(list_redundancy_inputs(&self.map)) {
+            self.redundancy_version = map.version;
         }
         self.space.set_map(map.clone());
         let reports = self.nodes.values().flat_map(|node| node.drives.values());
@@ -210,7 +224,8 @@ impl Monitor {
         }
         for report in heartbeat.report.shards {
             let group = self.groups.get(&GroupId::Shard(report.shard));
-            if group.is_some_and(|(group, _)| group.leader == Some(node)) {
+            if let Some((group, _)) = group.filter(|(group, _)| group.leader == Some(node)) {
+                self.shard_terms.insert(report.shard, group.term);
                 (self.rebuilds).record_report(self.shards.get(&report.shard), &report, now);
                 self.shards.insert(report.shard, report);
             }
@@ -487,6 +502,13 @@ impl Monitor {
         self.usage_expiry = Some(now + max_age);
         self.publisher.publish_usage(&usage, now);
         Ok(usage)
+    }
+
+    /// Returns the map version under which the present leader of `shard` has counted its segments.
+    pub(super) fn find_survey_version(&self, shard: ShardId, now: Instant) -> Option<u64> {
+        let term = self.find_group_report(GroupId::Shard(shard), now)?.term;
+        let version = self.shards.get(&shard)?.maintenance.map_version;
+        version.filter(|_| self.shard_terms.get(&shard) == Some(&term))
     }
 
     fn find_group_report(&self, group: GroupId, now: Instant) -> Option<&GroupReport> {

@@ -24,6 +24,8 @@ const DUPLICATE_NOTICE_DURATION: Duration = Duration::from_secs(10);
 const MAX_HEALTHY_WAIT: Duration = Duration::from_secs(2);
 /// One slow command lists a drive for less than this.
 const MIN_SLOW_DURATION: Duration = Duration::from_secs(3);
+const CHECK_ACTION: &str =
+    "Stop no node and erase no drive until the check ends: `shinglefs wait-healthy`.";
 
 pub(super) struct HealthCheck<'a> {
     /// Complete, except for its health and its problems.
@@ -344,7 +346,7 @@ impl HealthCheck<'_> {
 
     /// Whether some data is unreadable, or whether that is not known.
     fn may_need_failed_drives(&self) -> bool {
-        !self.status.unknown_shards.is_empty()
+        !self.status.outdated_shards.is_empty()
             || self.has_recent_drive_failure()
             || (self.status.usage)
                 .sum_shards(|shard| shard.maintenance.unreadable_segment_count + shard.lost_bytes)
@@ -431,6 +433,13 @@ impl HealthCheck<'_> {
             );
         } else if self.has_recent_drive_failure() {
             problems.add_problem(Health::Degraded, "a drive has just failed", wait_action);
+        }
+        if let count @ 1.. = self.status.outdated_shards.len() {
+            problems.add_problem(
+                Health::Degraded,
+                format!("the redundancy of the data in {count} shards is not known yet"),
+                CHECK_ACTION,
+            );
         }
     }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use shinglefs_protocol::cluster::{ClusterMap, ClusterStatus, Health};
-use shinglefs_protocol::{GroupId, NodeId, Result};
+use shinglefs_protocol::{NodeId, Result};
 use tokio::time::Instant;
 
 use super::Monitor;
@@ -13,17 +13,19 @@ impl Monitor {
     pub fn get_status(&mut self, now: Instant) -> Result<ClusterStatus> {
         let usage = self.update_usage(now)?;
         let groups = self.list_group_reports(now);
-        let unknown_shards = groups.iter().filter_map(|report| match report.group {
-            GroupId::Shard(shard) if report.leader.is_none() => Some(shard),
-            _ => None,
-        });
+        let list_shards_before = |version| {
+            (self.map.list_shards())
+                .filter(|&shard| self.find_survey_version(shard, now) < Some(version))
+                .collect()
+        };
         let drives = Vec::from_iter(
             (self.map.drives.keys()).filter_map(|drive| self.space.reports.get(drive).cloned()),
         );
         let mut status = ClusterStatus {
             health: Health::Healthy,
             problems: Vec::new(),
-            unknown_shards: unknown_shards.collect(),
+            unknown_shards: list_shards_before(0),
+            outdated_shards: list_shards_before(self.redundancy_version),
             degraded_segment_count: usage
                 .sum_shards(|shard| shard.maintenance.degraded_segment_count),
             rejected_write_count: drives.iter().map(|drive| drive.rejected_write_count).sum(),

@@ -128,6 +128,41 @@ async fn maintenance_is_refused_while_segments_have_no_redundancy() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn repeated_maintenance_is_checked_again() {
+    let cluster = TestCluster::start(5, 1).await;
+    for node in [1, 2, 2] {
+        let action = set_mode(node, NodeMode::Maintenance);
+        cluster.run_admin_action(action, false).await.unwrap();
+    }
+    cluster
+        .script
+        .lock()
+        .shard_report
+        .maintenance
+        .degraded_segment_count = 1;
+    sleep(Duration::from_secs(1)).await;
+    let action = set_mode(2, NodeMode::Maintenance);
+    assert_refused(
+        cluster.run_admin_action(action, true).await,
+        "stripes unreadable",
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn absent_or_outdated_survey_is_not_healthy_and_permits_no_maintenance() {
+    let cluster = TestCluster::start(5, 1).await;
+    for version in [None, Some(1)] {
+        cluster.script.lock().survey_version = Some(version);
+        sleep(Duration::from_secs(1)).await;
+        let status = cluster.get_status().await;
+        assert_eq!(status.health, Health::Degraded);
+        assert_eq!(status.unknown_shards.is_empty(), version.is_some());
+        let action = set_mode(2, NodeMode::Maintenance);
+        assert_refused(cluster.run_admin_action(action, true).await, "is not known");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn draining_down_node_ends_its_grace_period() {
     let mut cluster = TestCluster::start(6, 1).await;
     cluster.stop_node(5).await;

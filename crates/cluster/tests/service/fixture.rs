@@ -72,6 +72,8 @@ impl StateMachine for EmptyShard {
 pub struct Script {
     pub drives: BTreeMap<u32, Vec<DriveReport>>,
     pub shard_report: ShardReport,
+    /// Replaces `MaintenanceReport::map_version`, which is otherwise always current.
+    pub survey_version: Option<Option<u64>>,
     pub segments: Vec<Segment>,
     pub reply_delay: Duration,
     pub executed_request_count: u32,
@@ -232,10 +234,10 @@ impl TestCluster {
                 .into_iter()
                 .filter_map(|group| match group.id() {
                     GroupId::Shard(shard) if group.watch_leadership().borrow().is_some() => {
-                        Some(ShardReport {
-                            shard,
-                            ..script.shard_report.clone()
-                        })
+                        let mut report = script.shard_report.clone();
+                        (report.shard, report.maintenance.map_version) =
+                            (shard, script.survey_version.unwrap_or(Some(u64::MAX)));
+                        Some(report)
                     }
                     _ => None,
                 });

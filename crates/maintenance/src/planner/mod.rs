@@ -279,6 +279,7 @@ impl Planner {
     }
 
     fn publish_report(&mut self) {
+        self.survey.report.map_version = Some(self.topology_inputs.0);
         self.survey.report.cleaning_task_count = self.tasks.count_tasks(TaskKind::Cleaning) as u64;
         let reset_count = self
             .leader

@@ -22,6 +22,8 @@ pub struct ColumnFaults {
     pub draining: u16,
     /// On the same node as an earlier column that stays, because a drive was moved.
     pub colocated: u16,
+    /// The intact columns that share their node with an earlier one, draining ones included.
+    pub shared_node_count: usize,
     /// Above the rack limit.
     pub rack_excess: u16,
     /// Files have lost bytes that an absent zone may restore, so cleaning cannot free the segment.
@@ -39,12 +41,18 @@ impl ColumnFaults {
                 .find_excess_columns(&segment.layout),
             ..Self::default()
         };
-        let mut nodes = [None; MAX_COLUMN_COUNT];
+        let [mut nodes, mut intact_nodes] = [[None; MAX_COLUMN_COUNT]; 2];
         for (column, location) in segment.layout.columns.iter().enumerate() {
             let bit = 1 << column;
-            match topology.get_health(location.drive) {
+            let health = topology.get_health(location.drive);
+            let node = topology.find_node(location.drive);
+            if health.is_readable() && segment.damaged_columns & bit == 0 {
+                faults.shared_node_count += usize::from(intact_nodes.contains(&node));
+                intact_nodes[column] = node;
+            }
+            match health {
                 DriveHealth::Healthy => {
-                    nodes[column] = topology.find_node(location.drive);
+                    nodes[column] = node;
                     if nodes[..column].contains(&nodes[column]) {
                         faults.colocated |= bit;
                     }

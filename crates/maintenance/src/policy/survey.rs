@@ -103,10 +103,12 @@ impl Survey {
         input: &SurveyInput,
     ) {
         let erasure_count = faults.count_erasures();
+        // One node's failure erases all its columns, so each but the first adds no tolerance.
+        let missing_count = erasure_count + faults.shared_node_count;
         let report = &mut self.report;
-        report.degraded_segment_count +=
-            u64::from(erasure_count > 0 || faults.colocated != 0 || faults.has_final_loss);
-        report.unprotected_segment_count += u64::from(erasure_count == PARITY_COLUMN_COUNT);
+        report.degraded_segment_count += u64::from(missing_count > 0 || faults.has_final_loss);
+        report.unprotected_segment_count +=
+            u64::from((erasure_count..=missing_count).contains(&PARITY_COLUMN_COUNT));
         report.unreadable_segment_count += u64::from(erasure_count > PARITY_COLUMN_COUNT);
         report.rack_violation_segment_count += u64::from(faults.rack_excess != 0);
         let mut pending_columns = faults.lost | faults.draining | faults.colocated;
@@ -304,6 +306,7 @@ fn select_best_victims(
 #[cfg(test)]
 mod tests {
     use shinglefs_protocol::cluster::{ClusterMap, NodeLiveness};
+    use shinglefs_protocol::{DriveId, NodeId};
 
     use super::*;
     use crate::policy::test_fixture::{create_map, create_segment, set_liveness};
@@ -481,5 +484,32 @@ mod tests {
         assert_eq!(survey.rebuilds[0].0, SegmentId(8));
         assert_eq!(survey.urgent_rebuilds[0].0, SegmentId(9));
         assert!(survey.evacuations.is_empty() && survey.victims.is_empty());
+    }
+
+    #[test]
+    fn survey_counts_columns_on_one_node_as_one() {
+        for (moved_drives, is_draining, damaged_columns, unprotected_count) in [
+            (&[1][..], false, 0, 0),
+            (&[1], true, 0, 0),
+            (&[1], false, 0b10, 0),
+            (&[1], false, 0b100, 1),
+            (&[1, 2], false, 0, 1),
+            (&[1, 2, 3], true, 0, 1),
+        ] {
+            let (mut map, mut segment) = (create_map(12), create_segment(1, 10, 1.0));
+            segment.damaged_columns = damaged_columns;
+            for &drive in moved_drives {
+                let info = map.drives.get_mut(&DriveId(drive)).unwrap();
+                (info.node, info.is_draining) = (NodeId(0), is_draining);
+            }
+            let report = run_survey(&map, &[segment], |_| {}).report;
+            assert_eq!(
+                (
+                    report.degraded_segment_count,
+                    report.unprotected_segment_count
+                ),
+                (1, unprotected_count)
+            );
+        }
     }
 }

@@ -258,14 +258,19 @@ pub async fn run_maintenance(arguments: MaintenanceArguments) -> Result<()> {
         change_cluster(&cluster, action, false).await?;
         return print_line(format!("{node} is active."));
     }
-    change_cluster(&cluster, action, false).await?;
+    change_cluster(&cluster, action.clone(), false).await?;
     wait_for_completion(limit, async || {
         let groups = fetch_status(&cluster).await?.groups;
         let led_count = groups
             .iter()
             .filter(|group| group.leader == Some(node))
             .count();
-        Ok((led_count > 0).then(|| format!("{node} leads {led_count} groups")))
+        if led_count > 0 {
+            return Ok(Some(format!("{node} leads {led_count} groups")));
+        }
+        // Another node may have failed during the wait.
+        let check = change_cluster(&cluster, action.clone(), true).await;
+        Ok(check.err().map(|error| format!("{error:#}")))
     })
     .await?;
     print_line(format!("{node} is in maintenance, and may be stopped."))

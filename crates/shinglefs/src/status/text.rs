@@ -66,8 +66,9 @@ pub fn format_status(status: &ClusterStatus, repair_bytes_per_second: Option<f64
     if !status.unknown_shards.is_empty() {
         lines.truncate(3);
         lines.extend(
-            ["Space", "Metadata", "Trash", "Cleaner", "Repair"]
-                .map(|title| format!("{title:10}unknown while a shard has no leader")),
+            ["Space", "Metadata", "Trash", "Cleaner", "Repair"].map(|title| {
+                format!("{title:10}unknown until the leader of each shard has reported")
+            }),
         );
     }
     lines.join("\n") + &format_problems(&status.problems)

@@ -1,0 +1,25 @@
+# Columns on one node counted as independent
+
+## Found by
+
+A model-run review of the documents.
+
+## Symptom
+
+After drives had moved between nodes, `maintenance on` could permit a stop that made data unreadable: with three columns on the node, or two and one erasure elsewhere.
+
+## Cause
+
+Any number of shared nodes made a segment merely degraded, which the check takes as one missing column. A draining drive was not counted at all.
+
+## Fix
+
+The survey counts all intact columns of a node as one. Such a segment is then unprotected, and `maintenance on` is refused. The moved drive is still accepted, since its columns are better readable than lost.
+
+## Cost
+
+None.
+
+## Tests
+
+`survey_counts_columns_on_one_node_as_one`, with `maintenance_is_refused_while_segments_have_no_redundancy`.

@@ -93,6 +93,7 @@ fn is_change_urgent(old: &[DriveReport], new: &[DriveReport]) -> bool {
             report.is_failed,
             report.zone_count,
             report.stall_seconds,
+            report.unverified_start_id,
         )
     };
     old.len() != new.len()

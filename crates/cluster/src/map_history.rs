@@ -58,6 +58,7 @@ mod tests {
             zone_count: 1,
             is_failed: false,
             is_draining: false,
+            unverified_start_id: None,
         };
         let mut maps = vec![Arc::new(ClusterMap {
             version: 1,

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use shinglefs_cluster::ClusterClient;
 use shinglefs_metadata::MetadataService;
 use shinglefs_protocol::cluster::{MaintenanceReport, ShardReport};
+use shinglefs_protocol::drive::IoClass;
 use shinglefs_protocol::worker::{
     CleanSegment, DefragmentFile, GetScrubStatus, InspectColumns, RebuildColumn, ScrubBlocks,
     ScrubStatus, StartScrub,
@@ -143,7 +144,7 @@ impl MaintenanceService {
             let drive = service.storage.get_drive(request.drive)?;
             let mut results = Vec::new();
             for reference in request.columns {
-                results.push(inspect_column(&drive, reference).await?);
+                results.push(inspect_column(&drive, reference, IoClass::Scrub).await?);
             }
             Ok(results)
         });
@@ -228,14 +229,19 @@ impl MaintenanceService {
                 .lock()
                 .entry(drive.id())
                 .or_insert_with(|| {
-                    let scrubber = Arc::new(Scrubber::new(cluster.clone(), drive.clone()));
+                    let scrubber =
+                        Arc::new(Scrubber::new(cluster.clone(), self.node, drive.clone()));
                     let tasks = [
                         tokio::spawn(
                             scrubber
                                 .clone()
                                 .run_periodic_scrubs(self.config.scrub_period),
                         ),
-                        tokio::spawn(run_reconciliation(cluster.clone(), drive.clone())),
+                        tokio::spawn(run_reconciliation(
+                            cluster.clone(),
+                            self.node,
+                            drive.clone(),
+                        )),
                     ];
                     DriveChecks {
                         drive,

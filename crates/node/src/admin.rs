@@ -21,6 +21,10 @@ pub struct DriveDescription {
     pub drive: Result<DriveId, String>,
 }
 
+/// Lists the working data drives that may have old contents.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListUnverifiedDrives;
+
 /// Lists every zone of a data drive, except the label's.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetZoneMap {
@@ -68,6 +72,7 @@ define_requests! {
     804: ListZoneMaps => Vec<(DriveDescription, String)>, Admin, Bulk;
     805: CountUsedZones => usize, Admin, Control;
     806: SaveRevocation => (), Admin, Control;
+    809: ListUnverifiedDrives => Vec<DriveId>, Admin, Control;
 }
 
 pub(crate) fn register_query_routes(drives: Arc<StartedDrives>, router: &mut Router) {
@@ -87,6 +92,12 @@ pub(crate) fn register_query_routes(drives: Arc<StartedDrives>, router: &mut Rou
         Ok(zones
             .filter(|zone| matches!(zone.state, ZoneState::Open | ZoneState::Finished))
             .count())
+    });
+    add_route(&drives, router, |drives, _: ListUnverifiedDrives| {
+        Ok((drives.storage.list_reports().iter())
+            .filter(|report| !report.is_failed && report.unverified_start_id.is_some())
+            .map(|report| report.drive)
+            .collect())
     });
 }
 

@@ -242,8 +242,11 @@ impl DriveStarter {
         if self.storage.get_drive(label.drive).is_ok() {
             return Err(format!("another drive has the same label, {}", label.drive));
         }
-        let service =
-            run_with_timeout(DriveService::start(device, label, self.config.clone())).await?;
+        let config = DriveConfig {
+            start_id: self.environment.generate_u64(),
+            ..self.config.clone()
+        };
+        let service = run_with_timeout(DriveService::start(device, label, config)).await?;
         tracing::info!(name, drive = %label.drive, "serving a data drive");
         self.storage.add_drive(service);
         Ok(label.drive)

@@ -82,6 +82,9 @@ pub struct DriveInfo {
     /// Its node reports it dead or no longer has it. Cleared if the drive returns.
     pub is_failed: bool,
     pub is_draining: bool,
+    /// The `DriveReport::unverified_start_id` of the drive's first start since it was last verified.
+    #[serde(default)]
+    pub unverified_start_id: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -499,6 +502,21 @@ pub struct ClusterStatus {
     pub metadata_drive_faults: BTreeMap<NodeId, MetadataDriveFault>,
     /// The running or latest one since this map leader's election.
     pub last_rebuild: Option<RebuildProgress>,
+}
+
+impl ClusterStatus {
+    /// Lists the nodes with a readable drive that may have old contents, by the map or by a newer report.
+    pub fn list_unverified_nodes(&self) -> BTreeSet<NodeId> {
+        let recorded =
+            (self.map.drives.iter()).map(|(&drive, info)| (drive, info.unverified_start_id));
+        let reported =
+            (self.drives.iter()).map(|report| (report.drive, report.unverified_start_id));
+        recorded
+            .chain(reported)
+            .filter(|(drive, id)| id.is_some() && self.map.get_drive_health(*drive).is_readable())
+            .map(|(drive, _)| self.map.drives[&drive].node)
+            .collect()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -43,6 +43,8 @@ pub struct DriveConfig {
     pub hang_timeout: Duration,
     /// The fewest empty zones that mounts must leave to the cleaner and to repair.
     pub min_reserved_zone_count: u32,
+    /// Distinguishes this start of the drive from all earlier ones.
+    pub start_id: u64,
 }
 
 impl Default for DriveConfig {
@@ -52,6 +54,7 @@ impl Default for DriveConfig {
             max_repair_share: 0.3,
             hang_timeout: Duration::from_secs(90),
             min_reserved_zone_count: 2,
+            start_id: 0,
         }
     }
 }
@@ -62,6 +65,7 @@ pub struct DriveService {
     shared: Arc<SharedDrive>,
     cache: ReadCache,
     cache_owner: u32,
+    start_id: u64,
     _worker: AbortOnDropHandle<()>,
 }
 
@@ -93,6 +97,7 @@ impl DriveService {
             shared,
             cache_owner: config.read_cache.register_owner(),
             cache: config.read_cache,
+            start_id: config.start_id,
             _worker: AbortOnDropHandle::new(tokio::spawn(worker.run())),
         }))
     }
@@ -113,7 +118,9 @@ impl DriveService {
 
     pub fn get_report(&self) -> DriveReport {
         let statistics = self.device.get_statistics();
+        let state = self.shared.state.lock();
         DriveReport {
+            unverified_start_id: (!state.is_verified).then_some(self.start_id),
             zone_size_bytes: self.geometry().zone_size_bytes,
             rejected_write_count: statistics.rejected_write_count,
             max_open_zone_count: statistics.max_open_zone_count,
@@ -121,7 +128,7 @@ impl DriveService {
             read_bytes: statistics.read_bytes,
             written_bytes: statistics.written_bytes,
             busy_seconds: statistics.busy_time.as_secs_f64(),
-            ..self.shared.state.lock().create_report()
+            ..state.create_report()
         }
     }
 
@@ -140,6 +147,20 @@ impl DriveService {
     /// Returns the findings since the last call.
     pub fn take_findings(&self) -> DriveFindings {
         std::mem::take(&mut self.shared.state.lock().findings)
+    }
+
+    /// Makes the drive unverified, as a restart does.
+    pub fn require_verification(&self) {
+        self.shared.state.lock().require_verification();
+    }
+
+    /// Has no effect if the drive has restarted since the last [`Self::take_findings`].
+    pub fn finish_verification(&self) {
+        let mut state = self.shared.state.lock();
+        if !state.is_verified && !state.findings.has_restarted {
+            state.is_verified = true;
+            state.changed.send_replace(());
+        }
     }
 
     /// Lists every zone except the label's, in zone order.
@@ -494,7 +515,7 @@ impl DriveService {
         }
     }
 
-    async fn load_header_as(&self, zone: ZoneId, class: IoClass) -> Result<Option<ZoneHeader>> {
+    pub async fn load_header_as(&self, zone: ZoneId, class: IoClass) -> Result<Option<ZoneHeader>> {
         loop {
             let generation = {
                 let state = self.lock_state(self.id())?;

@@ -86,6 +86,8 @@ pub(crate) struct DriveState {
     pub failure_reason: Option<String>,
     stall_seconds: u32,
     pub findings: DriveFindings,
+    /// Whether the columns have been checked since the drive started or recovered.
+    pub is_verified: bool,
     pub read_error_count: u64,
     pub write_error_count: u64,
     pub corrupt_append_count: u64,
@@ -126,6 +128,7 @@ impl SharedDrive {
             failure_reason: None,
             stall_seconds: 0,
             findings: DriveFindings::default(),
+            is_verified: false,
             read_error_count: 0,
             write_error_count: 0,
             corrupt_append_count: 0,
@@ -171,8 +174,12 @@ impl DriveState {
     pub fn start_serving(&mut self, reports: &[ZoneReport]) {
         self.zones.load_reports(reports);
         self.failure_reason = None;
-        self.findings.has_restarted = true;
+        self.require_verification();
         self.changed.send_replace(());
+    }
+
+    pub fn require_verification(&mut self) {
+        (self.findings.has_restarted, self.is_verified) = (true, false);
     }
 
     /// A stall fails the queued reads, since other columns can replace them. Zones stay open.

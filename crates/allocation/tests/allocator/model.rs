@@ -85,6 +85,7 @@ impl Model {
                     zone_count,
                     is_failed: false,
                     is_draining: false,
+                    unverified_start_id: None,
                 },
             );
             reports.push(DriveReport {

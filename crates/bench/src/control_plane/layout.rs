@@ -128,6 +128,7 @@ impl Layout {
                 zone_count: ZONE_COUNT - 1,
                 is_failed: false,
                 is_draining: false,
+                unverified_start_id: None,
             };
             (map.drives).extend(self.list_drives(node).map(|drive| (drive, info)));
         }

@@ -240,8 +240,17 @@ fn check_stripe_tolerance(status: &ClusterStatus, node: NodeId) -> Result<()> {
     let stoppable_count = (status.map.nodes.iter())
         .filter(|(other, info)| **other != node && is_stoppable(info))
         .count();
-    if missing_count + stoppable_count < PARITY_COLUMN_COUNT {
+    let mut unverified_nodes = status.list_unverified_nodes();
+    unverified_nodes.retain(|other| *other != node && !is_stoppable(&status.map.nodes[other]));
+    let unverified_count = unverified_nodes.len();
+    if missing_count + stoppable_count + unverified_count < PARITY_COLUMN_COUNT {
         return Ok(());
+    }
+    if missing_count + stoppable_count < PARITY_COLUMN_COUNT {
+        let reason = format!(
+            "{unverified_count} nodes are still checking their drives; run `shinglefs wait-healthy`"
+        );
+        return Err(Error::Unavailable { reason });
     }
     Err(create_refusal(format!(
         "stopping {node} could make stripes unreadable: they lack up to {missing_count} columns, \

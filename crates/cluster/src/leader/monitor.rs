@@ -200,7 +200,14 @@ impl Monitor {
             }
         }
         let record = self.nodes.entry(node).or_default();
-        let get_info = |report: &DriveReport| (report.drive, report.zone_count, report.is_failed);
+        let get_info = |report: &DriveReport| {
+            (
+                report.drive,
+                report.zone_count,
+                report.is_failed,
+                report.unverified_start_id,
+            )
+        };
         *record = NodeRecord {
             are_drives_registered: record.are_drives_registered
                 && (record.drives.values().map(get_info)).eq(drives.values().map(get_info)),
@@ -437,6 +444,11 @@ impl Monitor {
                 zone_count: report.zone_count,
                 is_failed: report.is_failed,
                 is_draining: known.is_some_and(|drive| drive.is_draining),
+                unverified_start_id: (report.unverified_start_id).map(|id| {
+                    known
+                        .and_then(|drive| drive.unverified_start_id)
+                        .unwrap_or(id)
+                }),
             };
             if known != Some(&drive) {
                 changes.push(MapChange::RegisterDrive(id, drive));

@@ -434,6 +434,13 @@ impl HealthCheck<'_> {
         } else if self.has_recent_drive_failure() {
             problems.add_problem(Health::Degraded, "a drive has just failed", wait_action);
         }
+        for node in self.status.list_unverified_nodes() {
+            problems.add_problem(
+                Health::Degraded,
+                format!("{node} is checking that its drives have their latest contents"),
+                CHECK_ACTION,
+            );
+        }
         if let count @ 1.. = self.status.outdated_shards.len() {
             problems.add_problem(
                 Health::Degraded,

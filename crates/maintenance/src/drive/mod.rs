@@ -16,10 +16,15 @@ use shinglefs_erasure::{BlockAddress, check_block_versions, is_placeholder, veri
 use shinglefs_protocol::drive::{IoClass, ReadBlocks};
 use shinglefs_protocol::maintenance::ReportDamagedColumn;
 use shinglefs_protocol::worker::ColumnReference;
-use shinglefs_protocol::{BLOCK_SIZE_BYTES, Error, Result};
+use shinglefs_protocol::{BLOCK_SIZE_BYTES, Error, NodeId, Result};
 use shinglefs_storage::{DriveService, ZoneHeader};
 
 use crate::query::query_shard;
+
+/// Whether the map lists `drive` on `node`. A refused copy of a drive says nothing about its columns.
+fn is_drive_accepted(cluster: &ClusterClient, node: NodeId, drive: &DriveService) -> bool {
+    (cluster.get_map().drives.get(&drive.id())).is_some_and(|info| info.node == node)
+}
 
 fn create_header(reference: ColumnReference) -> ZoneHeader {
     let ColumnReference {
@@ -40,6 +45,7 @@ async fn read_intact_blocks(
     drive: &DriveService,
     reference: ColumnReference,
     blocks: Range<u32>,
+    class: IoClass,
 ) -> Result<Option<Bytes>> {
     let ColumnReference {
         segment,
@@ -52,7 +58,7 @@ async fn read_intact_blocks(
         location,
         first_block: blocks.start,
         block_count: blocks.len() as u32,
-        class: IoClass::Scrub,
+        class,
         slack: std::time::Duration::ZERO,
     };
     let data = match drive.read_blocks(request).await {
@@ -73,17 +79,20 @@ async fn read_intact_blocks(
 }
 
 /// Returns whether the zone's header and its last committed block are valid.
-pub async fn inspect_column(drive: &DriveService, reference: ColumnReference) -> Result<bool> {
+pub async fn inspect_column(
+    drive: &DriveService,
+    reference: ColumnReference,
+    class: IoClass,
+) -> Result<bool> {
     // The header is written with the first append.
     let Some(last_block) = reference.committed_block_count.checked_sub(1) else {
         return Ok(true);
     };
-    Ok(
-        drive.load_header(reference.location.zone).await? == Some(create_header(reference))
-            && read_intact_blocks(drive, reference, last_block..last_block + 1)
-                .await?
-                .is_some(),
-    )
+    Ok(drive.load_header_as(reference.location.zone, class).await?
+        == Some(create_header(reference))
+        && read_intact_blocks(drive, reference, last_block..last_block + 1, class)
+            .await?
+            .is_some())
 }
 
 async fn report_damage(cluster: &ClusterClient, reference: ColumnReference) -> Result<()> {

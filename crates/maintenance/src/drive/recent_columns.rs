@@ -26,7 +26,7 @@ pub fn select_recent_zones<'a>(
         *latest = binding.max(*latest);
         let age_seconds =
             *latest_seconds.get_or_insert(column.creation_seconds) - column.creation_seconds;
-        // The samples find a loss below later writes, if a restart interrupted its verification.
+        // The samples find a loss below later writes, if the map has missed the start before those.
         if age_seconds <= RECENT_SECONDS || rank.is_power_of_two() {
             zones.insert(location.zone);
         }

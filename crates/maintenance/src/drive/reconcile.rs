@@ -4,6 +4,8 @@
 //! - A zone with a header is reset only after its shard has declared it an orphan (I8).
 //! - A zone without a valid header is reset only if, after that was observed, every shard has
 //!   listed its columns and then its absent zones on the drive, and none is that zone.
+//! - A drive's verification starts only once the map records it. Repair removes the evidence of old
+//!   contents, so a start that finds an earlier start's record reads all columns.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -11,18 +13,19 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use shinglefs_cluster::ClusterClient;
-use shinglefs_protocol::drive::{ColumnLocation, FinishZone, ResetZone};
+use shinglefs_protocol::drive::{ColumnLocation, FinishZone, IoClass, ResetZone};
 use shinglefs_protocol::loss::ListAbsentZones;
 use shinglefs_protocol::maintenance::{FindOrphanZones, ListedColumn};
-use shinglefs_protocol::{Error, Result, ShardId, ZoneId};
+use shinglefs_protocol::{Error, NodeId, Result, ShardId, ZoneId};
 use shinglefs_storage::{DriveService, ZoneState, ZoneSummary};
 use tokio::time::{Instant, sleep};
 
 use super::recent_columns::select_recent_zones;
-use super::{create_header, inspect_column, report_damage};
+use super::{create_header, inspect_column, is_drive_accepted, report_damage};
 use crate::query::{find_segment, list_columns, query_shard, seal_open_segment};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const START_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 const MIN_PASS_INTERVAL: Duration = Duration::from_secs(10);
 /// About an hour for a 20 TB drive.
@@ -44,7 +47,8 @@ struct Reconciler {
     /// Zones that were written before the drive started or returned, and may thus be short.
     unverified_zones: BTreeSet<ZoneId>,
     partly_written_zones: BTreeSet<ZoneId>,
-    /// Whether one of the recent columns is damaged, so that all `unverified_zones` are read.
+    /// Whether one of the recent columns is damaged, or a verification was interrupted. All
+    /// `unverified_zones` are then read.
     has_lost_writes: bool,
     /// A shard that did not answer. Until it does, a retry asks no other.
     silent_shard: Option<ShardId>,
@@ -53,7 +57,7 @@ struct Reconciler {
 }
 
 /// Reconciles at once, whenever the drive or its node returns, after a medium error, and periodically.
-pub async fn run_reconciliation(cluster: ClusterClient, drive: Arc<DriveService>) {
+pub async fn run_reconciliation(cluster: ClusterClient, node: NodeId, drive: Arc<DriveService>) {
     let interval = MIN_PASS_INTERVAL.max(PASS_INTERVAL_PER_ZONE * drive.geometry().zone_count);
     let mut reconciler = Reconciler {
         cluster: cluster.clone(),
@@ -66,8 +70,15 @@ pub async fn run_reconciliation(cluster: ClusterClient, drive: Arc<DriveService>
     };
     let mut pass_time = Instant::now();
     loop {
+        if !is_drive_accepted(&cluster, node, &drive) {
+            // Another node's copy takes the writes meanwhile.
+            drive.require_verification();
+            sleep(START_POLL_INTERVAL).await;
+            continue;
+        }
         let findings = drive.take_findings();
         if findings.has_restarted {
+            reconciler.has_lost_writes |= !reconciler.unverified_zones.is_empty();
             reconciler.unverified_zones = (1..drive.geometry().zone_count).map(ZoneId).collect();
         }
         // Finishes and resets do not reach a drive that the shards consider down.
@@ -85,6 +96,14 @@ pub async fn run_reconciliation(cluster: ClusterClient, drive: Arc<DriveService>
             pass_time = pass_time.min(Instant::now() + RETRY_INTERVAL);
         }
         reconciler.damaged_zones.extend(findings.damaged_zones);
+        if let Some(start_id) = drive.get_report().unverified_start_id {
+            let info = cluster.get_map().drives.get(&drive.id()).copied();
+            let Some(first_start_id) = info.and_then(|info| info.unverified_start_id) else {
+                sleep(START_POLL_INTERVAL).await;
+                continue;
+            };
+            reconciler.has_lost_writes |= first_start_id != start_id;
+        }
         if !is_down && pass_time <= Instant::now() {
             let delay = match reconciler.reconcile_drive().await {
                 Ok(()) => {
@@ -124,9 +143,19 @@ impl Reconciler {
             .into_iter()
             .map(|summary| (summary.zone, summary))
             .collect();
+        // An old drive has many orphans, and each costs a seek, so the columns go first.
+        let result = self.check_columns(&zones, &mut listing).await;
         if listing.completeness.is_ok() {
             self.reset_orphans(&zones, &listing.columns).await?;
         }
+        result
+    }
+
+    async fn check_columns(
+        &mut self,
+        zones: &BTreeMap<ZoneId, ZoneSummary>,
+        listing: &mut Listing,
+    ) -> Result<()> {
         listing
             .columns
             .sort_by_key(|column| std::cmp::Reverse(column.creation_seconds));
@@ -155,7 +184,8 @@ impl Reconciler {
                 self.check_column(column, summary).await?;
             }
         }
-        listing.completeness?;
+        listing.completeness.clone()?;
+        self.drive.finish_verification();
         self.has_lost_writes = false;
         self.partly_written_zones.clear();
         self.unverified_zones.clear();
@@ -217,7 +247,7 @@ impl Reconciler {
                 report_damage(&self.cluster, reference).await?;
             }
         } else if (is_unverified || !may_have_header)
-            && !inspect_column(&self.drive, reference).await?
+            && !inspect_column(&self.drive, reference, IoClass::Repair).await?
         {
             report_damage(&self.cluster, reference).await?;
             let row = find_segment(&self.cluster, reference.segment).await?;

@@ -16,12 +16,12 @@ use shinglefs_erasure::{ColumnDigest, DIGEST_BYTES, find_wrong_parity};
 use shinglefs_protocol::drive::{ColumnLocation, IoClass};
 use shinglefs_protocol::segment::Segment;
 use shinglefs_protocol::worker::{MAX_SCRUB_BLOCK_COUNT, ScrubBlocks, ScrubStatus};
-use shinglefs_protocol::{AllocationId, Error, Result, ZoneId};
+use shinglefs_protocol::{AllocationId, Error, NodeId, Result, ZoneId};
 use shinglefs_storage::DriveService;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::{create_header, read_intact_blocks, report_damage};
+use super::{create_header, is_drive_accepted, read_intact_blocks, report_damage};
 use crate::query::find_segment;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -29,6 +29,7 @@ const PEER_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct Scrubber {
     cluster: ClusterClient,
+    node: NodeId,
     drive: Arc<DriveService>,
     state: Mutex<State>,
     requested: Notify,
@@ -45,7 +46,7 @@ struct State {
 }
 
 impl Scrubber {
-    pub fn new(cluster: ClusterClient, drive: Arc<DriveService>) -> Self {
+    pub fn new(cluster: ClusterClient, node: NodeId, drive: Arc<DriveService>) -> Self {
         let state = State {
             requested_zones: Vec::new(),
             verified_allocations: vec![
@@ -57,6 +58,7 @@ impl Scrubber {
         };
         Self {
             cluster,
+            node,
             drive,
             state: Mutex::new(state),
             requested: Notify::new(),
@@ -134,6 +136,9 @@ impl Scrubber {
     }
 
     async fn scrub_zone(&self, zone: ZoneId) {
+        if !is_drive_accepted(&self.cluster, self.node, &self.drive) {
+            return;
+        }
         while let Err(error) = self.verify_zone(zone).await {
             let drive = self.drive.id();
             if matches!(
@@ -245,7 +250,7 @@ impl Scrubber {
         let mut digest = ColumnDigest::new(seed);
         for first_block in blocks.clone().step_by(cell_block_count as usize) {
             let cell = first_block..blocks.end.min(first_block.saturating_add(cell_block_count));
-            let mut data = read_intact_blocks(&self.drive, reference, cell).await?;
+            let mut data = read_intact_blocks(&self.drive, reference, cell, IoClass::Scrub).await?;
             if data.is_some() && first_block == 0 {
                 let header = self.drive.read_header(zone, IoClass::Scrub).await?;
                 data = data.filter(|_| header == Some(create_header(reference)));

@@ -22,6 +22,7 @@ pub fn create_map(node_count: u32) -> ClusterMap {
             zone_count: 100,
             is_failed: false,
             is_draining: false,
+            unverified_start_id: None,
         };
         map.drives.insert(DriveId(node.0.into()), info);
     }

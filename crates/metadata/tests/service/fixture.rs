@@ -78,11 +78,13 @@ async fn start_node(
     let host = host.await.unwrap();
     let storage = StorageService::new();
     let (data_drive, label) = create_drive(DriveKind::Data).await;
-    storage.add_drive(
-        DriveService::start(data_drive, label, DriveConfig::default())
-            .await
-            .unwrap(),
-    );
+    let drive = DriveService::start(data_drive, label, DriveConfig::default())
+        .await
+        .unwrap();
+    // These nodes have no maintenance service, which verifies drives and surveys shards.
+    drive.take_findings();
+    drive.finish_verification();
+    storage.add_drive(drive);
     let config = ClusterConfig::new(PARAMETERS.cluster, node, address.clone(), list_seeds());
     let cluster = ClusterService::start(host.clone(), rpc, environment.clone(), config);
     let metadata =
@@ -101,7 +103,11 @@ async fn start_node(
             .1
             .list_led_shards()
             .iter()
-            .map(|leader| leader.get_report())
+            .map(|leader| {
+                let mut report = leader.get_report();
+                report.maintenance.map_version = Some(u64::MAX);
+                report
+            })
             .collect(),
     };
     cluster.start_heartbeats(create_report, storage.subscribe());

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, anyhow, ensure};
 use bytesize::ByteSize;
 use shinglefs_cluster::ClusterClient;
-use shinglefs_node::admin::ListDataDrives;
+use shinglefs_node::admin::{ListDataDrives, ListUnverifiedDrives};
 use shinglefs_protocol::cluster::{
     AdminAction, ClusterStatus, Health, NodeInfo, NodeLiveness, NodeMode,
 };
@@ -276,7 +276,7 @@ pub async fn run_maintenance(arguments: MaintenanceArguments) -> Result<()> {
     print_line(format!("{node} is in maintenance, and may be stopped."))
 }
 
-/// Returns `None` if `node` serves its drives and has caught up in its groups.
+/// Returns `None` if `node` has verified its drives and has caught up in its groups.
 async fn describe_absence(cluster: &ClusterClient, node: NodeId) -> Result<Option<String>> {
     // The map alone may still describe the process that was stopped a moment ago.
     let descriptions = match call_node(cluster, node, &ListDataDrives).await {
@@ -290,6 +290,25 @@ async fn describe_absence(cluster: &ClusterClient, node: NodeId) -> Result<Optio
         .flat_map(|description| &description.drive);
     if !is_up(node) || !drives.all(|drive| status.map.drives.contains_key(drive)) {
         return Ok(Some(format!("{node} has not reported to the map leader")));
+    }
+    let unverified_drives = match call_node(cluster, node, &ListUnverifiedDrives).await {
+        Ok(drives) => drives,
+        Err(error) => return Ok(Some(format!("{error:#}"))),
+    };
+    let is_accepted = |drive| {
+        status
+            .map
+            .drives
+            .get(drive)
+            .is_some_and(|info| info.node == node)
+    };
+    if unverified_drives.iter().any(is_accepted)
+        || status.list_unverified_nodes().contains(&node)
+        || !status.outdated_shards.is_empty()
+    {
+        return Ok(Some(format!(
+            "{node} is checking its drives against all shards"
+        )));
     }
     let lagging_group = status.groups.iter().find(|group| {
         let up_count = group.voters.iter().filter(|&&voter| is_up(voter)).count();

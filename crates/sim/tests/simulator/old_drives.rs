@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use shinglefs_protocol::cluster::Health;
 use shinglefs_protocol::drive::IoClass;
 use shinglefs_protocol::file::CommitWrites;
 use shinglefs_protocol::segment::Stream;
@@ -13,7 +14,7 @@ use shinglefs_sim::files::remove_path;
 use shinglefs_sim::{Cluster, ClusterOptions};
 use shinglefs_zone::{DeviceGeometry, ZonedDevice};
 
-use crate::fixture::{get_path, verify_files, write_files};
+use crate::fixture::{get_path, verify_files, wait_for_status, write_files};
 
 #[test]
 fn late_commit_is_refused_if_a_drive_has_lost_its_stripe() {
@@ -72,8 +73,8 @@ fn write_hourly_files(cluster: &mut Cluster, indexes: std::ops::Range<usize>) ->
     lengths
 }
 
-#[test]
-fn restart_reads_few_columns_unless_the_drive_has_old_contents() {
+/// Returns a cluster whose node 11 has just started with an old drive, and the files that it lacks.
+fn start_with_old_drive() -> (Cluster, Vec<usize>) {
     let data_geometry = DeviceGeometry {
         zone_count: 256,
         zone_size_bytes: 64 << 10,
@@ -110,13 +111,49 @@ fn restart_reads_few_columns_unless_the_drive_has_old_contents() {
     cluster.kill_process(11);
     drive.restore_snapshot(&snapshot);
     cluster.start_node(11);
+    (cluster, new_lengths)
+}
+
+#[test]
+fn restart_reads_few_columns_unless_the_drive_has_old_contents() {
+    let (mut cluster, new_lengths) = start_with_old_drive();
     cluster.run_for(Duration::from_secs(30));
     cluster.run_on_admin(|auditor| auditor.wait_until_repaired());
+    assert_full_redundancy(cluster, &new_lengths);
+}
+
+#[test]
+fn cluster_is_not_healthy_until_old_drive_is_verified_and_repaired() {
+    let (mut cluster, new_lengths) = start_with_old_drive();
+    cluster.run_for(Duration::from_millis(300));
+    wait_for_status(&mut cluster, |status| status.health == Health::Healthy);
+    assert_full_redundancy(cluster, &new_lengths);
+}
+
+#[test]
+fn restart_during_verification_repeats_it_in_full() {
+    let (mut cluster, mut new_lengths) = start_with_old_drive();
+    let observer = cluster.observer.clone();
+    cluster.wait_until("the first reports", || {
+        observer.get_event_count("ReportDamagedColumn") >= 24
+    });
+    cluster.kill_process(11);
+    cluster.run_for(Duration::from_secs(30));
+    new_lengths.extend(write_hourly_files(&mut cluster, 160..161));
+    let drive = cluster.hosts[11].drives[1].clone();
+    let initial_count = drive.emulator.get_statistics().read_count;
+    cluster.start_node(11);
+    cluster.run_for(Duration::from_secs(30));
+    assert!(drive.emulator.get_statistics().read_count > initial_count + 50);
+    assert_full_redundancy(cluster, &new_lengths);
+}
+
+fn assert_full_redundancy(mut cluster: Cluster, new_lengths: &[usize]) {
     let report = cluster.run_on_admin(|auditor| auditor.check_filesystem());
     assert!(report.errors.is_empty(), "{:?}", report.errors);
     assert_eq!(report.degraded_segment_count, 0);
     for node in [9, 10] {
         cluster.kill_process(node);
     }
-    verify_files(&mut cluster, &new_lengths);
+    verify_files(&mut cluster, new_lengths);
 }

@@ -280,7 +280,7 @@ async fn overwritten_label_is_replaced_by_headers_of_most_zones() {
     write_blocks(&drive, LABEL_ZONE, 0, &[0, 0]).await.unwrap();
     drive.finish_zone(LABEL_ZONE).await.unwrap();
     let id = shinglefs_protocol::DriveId(9);
-    let header = encode_record(ZONE_HEADER_MAGIC, &(CLUSTER, id, ZoneId(1), ()));
+    let header = record::encode_record(ZONE_HEADER_MAGIC, &(CLUSTER, id, ZoneId(1), ()));
     drive.write(ZoneId(1), 0, vec![header]).await.unwrap();
     assert_eq!(load_label(&drive).await.unwrap().drive, id);
     write_blocks(&drive, ZoneId(2), 0, &[1]).await.unwrap();

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use shinglefs_protocol::cluster::{AdminAction, ClusterStatus, NodeLiveness, NodeMode};
+use shinglefs_protocol::cluster::{AdminAction, ClusterStatus, Health, NodeLiveness, NodeMode};
 use shinglefs_protocol::drive::ColumnLocation;
 use shinglefs_protocol::segment::{Segment, SegmentLayout, SegmentState, Stream};
 use shinglefs_protocol::{AllocationId, DriveId, LeaseEpoch, NodeId, SegmentId, ZoneId};

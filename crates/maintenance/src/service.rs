@@ -10,8 +10,8 @@ use shinglefs_metadata::MetadataService;
 use shinglefs_protocol::cluster::{MaintenanceReport, ShardReport};
 use shinglefs_protocol::drive::IoClass;
 use shinglefs_protocol::worker::{
-    CleanSegment, DefragmentFile, GetScrubStatus, InspectColumns, RebuildColumn, ScrubBlocks,
-    ScrubStatus, StartScrub,
+    CleanSegment, DefragmentFile, GetScrubStatus, InspectColumns, RebuildColumn,
+    ReportSuspectBlocks, ScrubBlocks, ScrubStatus, StartScrub,
 };
 use shinglefs_protocol::{DriveId, Error, NodeId, Request, Result, ShardId};
 use shinglefs_rpc::Router;
@@ -62,7 +62,7 @@ struct RunningPlanner {
 struct DriveChecks {
     drive: Arc<DriveService>,
     scrubber: Arc<Scrubber>,
-    _tasks: [AbortOnDropHandle<()>; 2],
+    _tasks: [AbortOnDropHandle<()>; 3],
 }
 
 /// Dropping the service stops its background tasks.
@@ -73,6 +73,8 @@ pub struct MaintenanceService {
     config: MaintenanceConfig,
     /// The worker and the supervision task.
     attachment: OnceLock<(Worker, AbortOnDropHandle<()>)>,
+    /// See [`ScrubStatus::process_id`].
+    process_id: OnceLock<u64>,
     planners: Mutex<BTreeMap<ShardId, RunningPlanner>>,
     drive_checks: Mutex<BTreeMap<DriveId, DriveChecks>>,
 }
@@ -90,6 +92,7 @@ impl MaintenanceService {
             metadata,
             config,
             attachment: OnceLock::new(),
+            process_id: OnceLock::new(),
             planners: Mutex::default(),
             drive_checks: Mutex::default(),
         })
@@ -134,11 +137,12 @@ impl MaintenanceService {
         });
         self.add_route(router, |service, request: ScrubBlocks| async move {
             let drive = request.reference.location.drive;
-            let scrubber =
-                (service.drive_checks.lock().get(&drive)).map(|checks| checks.scrubber.clone());
-            let reason = format!("{} does not scrub it", service.node);
-            let scrubber = scrubber.ok_or(Error::DriveFailed { drive, reason })?;
-            scrubber.scrub_blocks(request).await
+            service.get_scrubber(drive)?.scrub_blocks(request).await
+        });
+        self.add_route(router, |service, request: ReportSuspectBlocks| async move {
+            service
+                .get_scrubber(request.drive)?
+                .queue_suspect_blocks(request)
         });
         self.add_route(router, |service, request: InspectColumns| async move {
             let drive = service.storage.get_drive(request.drive)?;
@@ -149,14 +153,18 @@ impl MaintenanceService {
             Ok(results)
         });
         self.add_route(router, |service, _: StartScrub| async move {
-            service.get_worker()?;
+            let environment = service.get_worker()?.cluster.environment();
+            service
+                .process_id
+                .get_or_init(|| environment.generate_u64());
+            let status = service.get_scrub_status();
             service.metadata.replica_host().request_scrub();
             service
                 .drive_checks
                 .lock()
                 .values()
                 .for_each(|checks| checks.scrubber.request_pass());
-            Ok(())
+            Ok(status)
         });
         self.add_route(router, |service, _: GetScrubStatus| async move {
             Ok(service.get_scrub_status())
@@ -165,6 +173,7 @@ impl MaintenanceService {
 
     pub fn get_scrub_status(&self) -> ScrubStatus {
         let mut status = self.metadata.replica_host().get_scrub_status();
+        status.process_id = self.process_id.get().copied();
         for checks in self.drive_checks.lock().values() {
             checks.scrubber.add_to_status(&mut status);
         }
@@ -178,6 +187,12 @@ impl MaintenanceService {
     ) {
         let service = self.clone();
         router.add(move |request: R| handler(service.clone(), request));
+    }
+
+    fn get_scrubber(&self, drive: DriveId) -> Result<Arc<Scrubber>> {
+        let scrubber = (self.drive_checks.lock().get(&drive)).map(|checks| checks.scrubber.clone());
+        let reason = format!("{} does not scrub it", self.node);
+        scrubber.ok_or(Error::DriveFailed { drive, reason })
     }
 
     fn get_worker(&self) -> Result<&Worker> {
@@ -232,6 +247,7 @@ impl MaintenanceService {
                     let scrubber =
                         Arc::new(Scrubber::new(cluster.clone(), self.node, drive.clone()));
                     let tasks = [
+                        tokio::spawn(scrubber.clone().run_suspect_checks()),
                         tokio::spawn(
                             scrubber
                                 .clone()

@@ -33,7 +33,7 @@ pub struct RebuildColumn {
     pub column: u8,
     pub block_count: u32,
     pub destination: ColumnLocation,
-    /// The column is then decoded, not copied, because wrong parity passes its CRC.
+    /// The column is then decoded, not copied. A parity column always is.
     pub is_damaged: bool,
     pub class: IoClass,
 }
@@ -80,12 +80,24 @@ pub struct ScrubBlocks {
     pub reference: ColumnReference,
     pub blocks: Range<u32>,
     pub seed: u64,
+    /// Whether `blocks` end a scrub of the whole column, which its drive may then skip once.
+    pub is_last: bool,
+}
+
+/// Asks a node to scrub `blocks` of all columns of a segment, because a read has found invalid bytes.
+/// It returns at once. Only what the nodes find themselves is marked as damaged.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportSuspectBlocks {
+    /// Any drive with a column of `segment`.
+    pub drive: DriveId,
+    pub segment: SegmentId,
+    pub blocks: Range<u32>,
 }
 
 /// 8 MiB, which a saturated drive serves to scrub within about 25 s.
 pub const MAX_SCRUB_BLOCK_COUNT: u32 = 2048;
 
-/// Starts an unpaced scrub of all drives of the node. It returns at once.
+/// Starts an unpaced scrub of all drives of the node. It returns the earlier status at once.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StartScrub;
 
@@ -95,6 +107,10 @@ pub struct GetScrubStatus;
 /// Counters restart with the node.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ScrubStatus {
+    /// Random, and different after a restart. `None` before the first [`StartScrub`].
+    pub process_id: Option<u64>,
+    /// Zones that requested passes could not verify, on drives that worked at their start.
+    pub skipped_zone_count: u64,
     /// Drives that have not finished the pass that the latest [`StartScrub`] asked for.
     pub pending_drive_count: u32,
     /// Parity columns that passed their CRCs, but did not match their data.
@@ -110,7 +126,8 @@ define_requests! {
     641: DefragmentFile => (), Node, Control;
     642: RebuildColumn => ColumnLoss, Node, Control;
     659: ScrubBlocks => Option<Bytes>, Node, Control;
+    648: ReportSuspectBlocks => (), Client, Control;
     643: InspectColumns => Vec<bool>, Admin, Control;
-    644: StartScrub => (), Admin, Control;
+    644: StartScrub => ScrubStatus, Admin, Control;
     645: GetScrubStatus => ScrubStatus, Admin, Control;
 }

@@ -13,6 +13,7 @@ mod grants;
 mod hedge_budget;
 mod reader;
 mod stripe_read;
+mod suspects;
 mod waits;
 mod writer;
 mod written;

@@ -23,6 +23,7 @@ use crate::drive_caller::DriveCaller;
 use crate::drive_delays::Delay;
 use crate::hedge_budget::HedgeBudget;
 use crate::stripe_read::{StripeRead, select_omitted_columns};
+use crate::suspects::SuspectReporter;
 
 /// How often a waiting read compares its drive with the alternative. About the time of one cell.
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
@@ -46,6 +47,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 pub struct SegmentReader {
     pub(crate) drives: Arc<DriveCaller>,
     bypass_budget: Arc<HedgeBudget>,
+    suspects: SuspectReporter,
 }
 
 /// Consecutive blocks of one column.
@@ -121,6 +123,7 @@ impl SegmentReader {
         Self {
             drives: Arc::new(DriveCaller::new(cluster)),
             bypass_budget: Arc::new(HedgeBudget::new(BYPASSES_PER_READ, MAX_BYPASS_BURST)),
+            suspects: SuspectReporter::default(),
         }
     }
 
@@ -363,7 +366,8 @@ impl SegmentReader {
                 biased;
                 result = self.fetch_blocks(layout, range.column, range) => match result.map(verify) {
                     Ok(Some(bytes)) => return Ok(bytes),
-                    Ok(None) | Err(FetchError::Erasure(_)) => {}
+                    Ok(None) => self.report_suspect(layout, range.column, range),
+                    Err(FetchError::Erasure(_)) => {}
                     Err(FetchError::UnknownVersion(error)) => return Err(error.into()),
                 },
                 result @ (Ok(_) | Err(DecodeFailure { error: Error::UnknownSegment { .. }, .. })) = hedge => {
@@ -372,6 +376,11 @@ impl SegmentReader {
             }
         }
         decode(range.slack).await
+    }
+
+    /// Has the node of `column`, which has just answered, verify `range` in all columns.
+    fn report_suspect(&self, layout: &SegmentLayout, column: u8, range: &ColumnRange) {
+        (self.suspects).report_blocks(&self.drives.cluster, layout, column, range.blocks.clone());
     }
 
     fn estimate_delay(&self, layout: &SegmentLayout, column: u8) -> Delay {
@@ -520,6 +529,7 @@ impl SegmentReader {
                     if let Ok(blocks) = reconstruct(&columns) {
                         return Ok(blocks);
                     }
+                    self.report_suspect(layout, column, range);
                 }
                 Some((column, Err(FetchError::Erasure(error)))) => {
                     let drive = layout.columns[usize::from(column)].drive;

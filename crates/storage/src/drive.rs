@@ -149,6 +149,15 @@ impl DriveService {
         std::mem::take(&mut self.shared.state.lock().findings)
     }
 
+    /// Adds `zone` to the damaged zones if it is written, and its header was read and is invalid.
+    pub fn record_invalid_header(&self, zone: ZoneId) {
+        let mut state = self.shared.state.lock();
+        let entry = state.zones.get_entry(zone);
+        if entry.state == ZoneState::Finished && entry.is_header_loaded && entry.header.is_none() {
+            state.findings.damaged_zones.insert(zone);
+        }
+    }
+
     /// Makes the drive unverified, as a restart does.
     pub fn require_verification(&self) {
         self.shared.state.lock().require_verification();

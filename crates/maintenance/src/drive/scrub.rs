@@ -4,7 +4,8 @@
 //! compares their digests. The other drives skip the segment once. So a period reads each block
 //! once, and sends 0.1% of the bytes over the network.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -15,7 +16,9 @@ use shinglefs_cluster::ClusterClient;
 use shinglefs_erasure::{ColumnDigest, DIGEST_BYTES, find_wrong_parity};
 use shinglefs_protocol::drive::{ColumnLocation, IoClass};
 use shinglefs_protocol::segment::Segment;
-use shinglefs_protocol::worker::{MAX_SCRUB_BLOCK_COUNT, ScrubBlocks, ScrubStatus};
+use shinglefs_protocol::worker::{
+    MAX_SCRUB_BLOCK_COUNT, ReportSuspectBlocks, ScrubBlocks, ScrubStatus,
+};
 use shinglefs_protocol::{AllocationId, Error, NodeId, Result, ZoneId};
 use shinglefs_storage::DriveService;
 use tokio::sync::Notify;
@@ -26,6 +29,7 @@ use crate::query::find_segment;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const PEER_TIMEOUT: Duration = Duration::from_secs(60);
+const MAX_SUSPECT_COUNT: usize = 1024;
 
 pub struct Scrubber {
     cluster: ClusterClient,
@@ -33,6 +37,7 @@ pub struct Scrubber {
     drive: Arc<DriveService>,
     state: Mutex<State>,
     requested: Notify,
+    suspect_queued: Notify,
 }
 
 struct State {
@@ -42,6 +47,8 @@ struct State {
     verified_allocations: Vec<AllocationId>,
     /// Keeps concurrent scrubs of one segment from counting its damage twice.
     damaged_allocations: BTreeMap<ZoneId, AllocationId>,
+    /// At most one for each segment.
+    suspects: VecDeque<ReportSuspectBlocks>,
     counters: ScrubStatus,
 }
 
@@ -54,6 +61,7 @@ impl Scrubber {
                 drive.geometry().zone_count as usize
             ],
             damaged_allocations: BTreeMap::new(),
+            suspects: VecDeque::new(),
             counters: ScrubStatus::default(),
         };
         Self {
@@ -62,6 +70,7 @@ impl Scrubber {
             drive,
             state: Mutex::new(state),
             requested: Notify::new(),
+            suspect_queued: Notify::new(),
         }
     }
 
@@ -70,7 +79,11 @@ impl Scrubber {
         self.drive.geometry().zone_count - 1
     }
 
+    /// Omits a failed drive, whose columns are rebuilt anyway.
     pub fn request_pass(&self) {
+        if self.drive.get_failure_reason().is_some() {
+            return;
+        }
         // In a common order, the drives of a segment would all reach it at the same time.
         let mut zones = Vec::from_iter((1..=self.count_data_zones()).map(ZoneId));
         zones.sort_by_cached_key(|_| self.cluster.environment().generate_u64());
@@ -83,6 +96,7 @@ impl Scrubber {
     pub fn add_to_status(&self, status: &mut ScrubStatus) {
         let state = self.state.lock();
         status.pending_drive_count += u32::from(!state.requested_zones.is_empty());
+        status.skipped_zone_count += state.counters.skipped_zone_count;
         status.verified_bytes += state.counters.verified_bytes;
         status.damaged_column_count += state.counters.damaged_column_count;
         status.wrong_parity_column_count += state.counters.wrong_parity_column_count;
@@ -130,14 +144,62 @@ impl Scrubber {
             let Some(&zone) = self.state.lock().requested_zones.last() else {
                 return;
             };
-            self.scrub_zone(zone).await;
-            (self.state.lock().requested_zones).pop_if(|last| *last == zone);
+            let is_skipped = !self.scrub_zone(zone).await;
+            let mut state = self.state.lock();
+            state.counters.skipped_zone_count += u64::from(is_skipped);
+            state.requested_zones.pop_if(|last| *last == zone);
         }
     }
 
-    async fn scrub_zone(&self, zone: ZoneId) {
+    pub fn queue_suspect_blocks(&self, request: ReportSuspectBlocks) -> Result<()> {
+        let suspects = &mut self.state.lock().suspects;
+        if let Some(queued) = suspects
+            .iter_mut()
+            .find(|queued| queued.segment == request.segment)
+        {
+            queued.blocks.start = queued.blocks.start.min(request.blocks.start);
+            queued.blocks.end = queued.blocks.end.max(request.blocks.end);
+        } else if suspects.len() < MAX_SUSPECT_COUNT {
+            suspects.push_back(request);
+            self.suspect_queued.notify_one();
+        } else {
+            let reason = format!("{} has {MAX_SUSPECT_COUNT} suspect segments", request.drive);
+            return Err(Error::Unavailable { reason });
+        }
+        Ok(())
+    }
+
+    pub async fn run_suspect_checks(self: Arc<Self>) {
+        loop {
+            let Some(suspect) = self.state.lock().suspects.pop_front() else {
+                self.suspect_queued.notified().await;
+                continue;
+            };
+            if self
+                .verify_suspect(&suspect)
+                .await
+                .is_err_and(|error| error.is_transient())
+            {
+                // If the queue is full, the next read reports the blocks again.
+                let _ = self.queue_suspect_blocks(suspect);
+                sleep(RETRY_INTERVAL).await;
+            }
+        }
+    }
+
+    async fn verify_suspect(&self, suspect: &ReportSuspectBlocks) -> Result<()> {
+        match find_segment(&self.cluster, suspect.segment).await? {
+            Some(segment) if is_drive_accepted(&self.cluster, self.node, &self.drive) => {
+                self.verify_segment(&segment, suspect.blocks.clone()).await
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns false if the zone may hold a column that it could not verify.
+    async fn scrub_zone(&self, zone: ZoneId) -> bool {
         if !is_drive_accepted(&self.cluster, self.node, &self.drive) {
-            return;
+            return true;
         }
         while let Err(error) = self.verify_zone(zone).await {
             let drive = self.drive.id();
@@ -146,19 +208,21 @@ impl Scrubber {
                 Error::InvalidRequest { .. } | Error::ZoneFailed { .. }
             ) {
                 tracing::error!(%drive, %zone, %error, "scrub refuses the zone");
-                return;
+                return false;
             }
             tracing::debug!(%drive, %zone, %error, "cannot scrub the zone");
             if !error.is_transient() {
-                return;
+                return false;
             }
             sleep(RETRY_INTERVAL).await;
         }
+        true
     }
 
     /// Leaves zones that are unreferenced or have no valid header to reconciliation.
     async fn verify_zone(&self, zone: ZoneId) -> Result<()> {
         let Some(header) = self.drive.load_header(zone).await? else {
+            self.drive.record_invalid_header(zone);
             return Ok(());
         };
         let take_mark =
@@ -174,7 +238,7 @@ impl Scrubber {
         if let Some(segment) = find_segment(&self.cluster, header.segment).await?
             && segment.layout.columns.contains(&location)
         {
-            let result = self.verify_segment(&segment).await;
+            let result = self.verify_segment(&segment, 0..u32::MAX).await;
             take_mark();
             result?;
         }
@@ -182,18 +246,18 @@ impl Scrubber {
     }
 
     /// Continues without a column that is damaged or does not answer, whose drive then gets no mark.
-    async fn verify_segment(&self, segment: &Segment) -> Result<()> {
+    async fn verify_segment(&self, segment: &Segment, range: Range<u32>) -> Result<()> {
         let mut columns = Vec::from_iter(segment.list_columns());
         let mut wrong_columns = BTreeSet::new();
         let seed = self.cluster.environment().generate_u64();
-        let end_block = segment.committed_block_count;
-        for first_block in (0..end_block).step_by(MAX_SCRUB_BLOCK_COUNT as usize) {
+        let end_block = range.end.min(segment.committed_block_count);
+        for first_block in (range.start..end_block).step_by(MAX_SCRUB_BLOCK_COUNT as usize) {
             let blocks = first_block..end_block.min(first_block + MAX_SCRUB_BLOCK_COUNT);
             let calls = columns.iter().map(|&reference| {
-                let blocks = blocks.clone();
                 self.fetch_digest(ScrubBlocks {
                     reference,
-                    blocks,
+                    blocks: blocks.clone(),
+                    is_last: range.start == 0 && blocks.end == segment.committed_block_count,
                     seed,
                 })
             });
@@ -237,6 +301,7 @@ impl Scrubber {
             reference,
             blocks,
             seed,
+            is_last,
         } = request;
         let ColumnLocation {
             zone, allocation, ..
@@ -269,7 +334,7 @@ impl Scrubber {
             digest.add_blocks(first_block, &data);
             self.state.lock().counters.verified_bytes += data.len() as u64;
         }
-        if blocks.end == reference.committed_block_count {
+        if is_last {
             self.state.lock().verified_allocations[zone.0 as usize] = allocation;
         }
         Ok(Some(digest.into_bytes()))

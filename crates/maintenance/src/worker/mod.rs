@@ -23,7 +23,7 @@ pub use salvage::retry_lost_blocks;
 const STEP_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct Worker {
-    cluster: ClusterClient,
+    pub cluster: ClusterClient,
     sessions: Sessions,
     reader: SegmentReader,
     /// The most live bytes that one copy task reads before it writes them.

@@ -28,6 +28,8 @@ impl Worker {
         } = request;
         let cell_block_count = self.cluster.get_map().parameters.max_cell_block_count();
         let source_count = usize::from(layout.data_column_count());
+        // Wrong parity passes its CRC, so parity is computed from the data and never copied.
+        let is_decoded = is_damaged || column >= layout.data_column_count();
         let append_cell = async |cell: Option<(u32, Bytes)>| {
             let Some((first_block, blocks)) = cell else {
                 return Ok(());
@@ -57,7 +59,7 @@ impl Worker {
                 .reserve_bytes((source_count + 1) * length_bytes)
                 .await;
             let range = first_block..first_block + block_count;
-            let read = self.salvage_column(&layout, column, range, class, is_damaged);
+            let read = self.salvage_column(&layout, column, range, class, is_decoded);
             let ((), (blocks, cell_loss)) =
                 try_join(append_cell(previous_cell.take()), read).await?;
             loss.append_loss(cell_loss);

@@ -34,13 +34,19 @@ async fn sum_progress(
     let mut total = ScrubStatus::default();
     for (status, (node, baseline)) in try_join_all(calls).await?.into_iter().zip(baselines) {
         anyhow::ensure!(
-            status.verified_bytes >= baseline.verified_bytes,
+            status.process_id == baseline.process_id,
             "{node} has restarted, which ended its scrub"
+        );
+        anyhow::ensure!(
+            status.skipped_zone_count <= baseline.skipped_zone_count,
+            "{node} could not verify all its zones; see `shinglefs status` and its log"
         );
         total.pending_drive_count += status.pending_drive_count;
         total.wrong_parity_column_count +=
             (status.wrong_parity_column_count).saturating_sub(baseline.wrong_parity_column_count);
-        total.verified_bytes += status.verified_bytes - baseline.verified_bytes;
+        total.verified_bytes += status
+            .verified_bytes
+            .saturating_sub(baseline.verified_bytes);
         total.damaged_column_count += status
             .damaged_column_count
             .saturating_sub(baseline.damaged_column_count);
@@ -58,8 +64,7 @@ pub async fn run_scrub(arguments: ScrubArguments) -> Result<()> {
         None => list_up_nodes(&cluster),
     };
     let baselines = try_join_all(nodes.into_iter().map(async |node| {
-        let baseline = call_node(&cluster, node, &GetScrubStatus).await?;
-        call_node(&cluster, node, &StartScrub).await?;
+        let baseline = call_node(&cluster, node, &StartScrub).await?;
         anyhow::Ok((node, baseline))
     }))
     .await?;

@@ -70,7 +70,7 @@ fn wrong_parity_with_valid_crc_is_found_and_repaired() {
 }
 
 #[test]
-fn wrong_parity_is_repaired_after_its_column_has_moved() {
+fn wrong_parity_is_repaired_by_a_move_of_its_column() {
     const FILE_BYTES: usize = 2_500_000;
     let mut cluster = Cluster::start(2, ClusterOptions::default());
     write_files(&mut cluster, &[FILE_BYTES]);
@@ -80,8 +80,6 @@ fn wrong_parity_is_repaired_after_its_column_has_moved() {
     cluster.run_for(Duration::from_secs(40));
     let columns = list_live_segments(&mut cluster).remove(0).layout.columns;
     assert_ne!(columns[9], location);
-    cluster.run_on_admin(async |auditor| auditor.scrub_drives().await);
-    cluster.run_for(Duration::from_secs(5));
     for &location in &columns[..2] {
         find_drive(&cluster, location).inject_fault(Fault::DeadDrive);
     }
@@ -120,4 +118,20 @@ fn period_verifies_each_column_once() {
         cluster.observer.get_event_count("ScrubBlocks") - start_count,
         2 * column_count * 9 / 10
     );
+}
+
+#[test]
+fn corruption_that_a_read_finds_is_repaired_without_a_scrub() {
+    const FILE_BYTES: usize = 2_500_000;
+    let mut cluster = Cluster::start(2, ClusterOptions::default());
+    write_files(&mut cluster, &[FILE_BYTES]);
+    let columns = list_live_segments(&mut cluster).remove(0).layout.columns;
+    for location in [columns[3], columns[8]] {
+        find_drive(&cluster, location).damage_written_block(location.zone, 2, Some(5));
+    }
+    verify_files(&mut cluster, &[FILE_BYTES]);
+    cluster.run_for(Duration::from_secs(5));
+    let repaired_columns = list_live_segments(&mut cluster).remove(0).layout.columns;
+    let moved_columns = (0..10).filter(|&column| repaired_columns[column] != columns[column]);
+    assert_eq!(Vec::from_iter(moved_columns), [3, 8]);
 }

@@ -4,16 +4,17 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use shinglefs_cluster::ClusterClient;
 use shinglefs_metadata::MetadataService;
 use shinglefs_protocol::cluster::{MaintenanceReport, ShardReport};
 use shinglefs_protocol::drive::IoClass;
 use shinglefs_protocol::worker::{
-    CleanSegment, DefragmentFile, GetScrubStatus, InspectColumns, RebuildColumn,
+    CleanSegment, DefragmentFile, FindTask, GetScrubStatus, InspectColumns, RebuildColumn,
     ReportSuspectBlocks, ScrubBlocks, ScrubStatus, StartScrub,
 };
-use shinglefs_protocol::{DriveId, Error, NodeId, Request, Result, ShardId};
+use shinglefs_protocol::{DriveId, Error, NodeId, Request, Result, ShardId, codec};
 use shinglefs_rpc::Router;
 use shinglefs_storage::{DriveService, StorageService};
 use tokio_util::task::AbortOnDropHandle;
@@ -75,6 +76,8 @@ pub struct MaintenanceService {
     attachment: OnceLock<(Worker, AbortOnDropHandle<()>)>,
     /// See [`ScrubStatus::process_id`].
     process_id: OnceLock<u64>,
+    /// The encoded requests of the worker's tasks.
+    running_tasks: Mutex<Vec<Weak<Bytes>>>,
     planners: Mutex<BTreeMap<ShardId, RunningPlanner>>,
     drive_checks: Mutex<BTreeMap<DriveId, DriveChecks>>,
 }
@@ -93,6 +96,7 @@ impl MaintenanceService {
             config,
             attachment: OnceLock::new(),
             process_id: OnceLock::new(),
+            running_tasks: Mutex::default(),
             planners: Mutex::default(),
             drive_checks: Mutex::default(),
         })
@@ -126,12 +130,22 @@ impl MaintenanceService {
 
     pub fn register_routes(self: &Arc<Self>, router: &mut Router) {
         self.add_route(router, |service, request: CleanSegment| async move {
+            let _task = service.register_task(&request);
             service.get_worker()?.clean_segment(request).await
         });
         self.add_route(router, |service, request: DefragmentFile| async move {
+            let _task = service.register_task(&request);
             service.get_worker()?.defragment_file(request).await
         });
+        self.add_route(router, |service, request: FindTask| async move {
+            let tasks = service.running_tasks.lock();
+            Ok(tasks
+                .iter()
+                .filter_map(Weak::upgrade)
+                .any(|task| *task == request.encoded_request))
+        });
         self.add_route(router, |service, request: RebuildColumn| async move {
+            let _task = service.register_task(&request);
             let drive = service.storage.get_drive(request.destination.drive)?;
             service.get_worker()?.rebuild_column(&drive, request).await
         });
@@ -187,6 +201,15 @@ impl MaintenanceService {
     ) {
         let service = self.clone();
         router.add(move |request: R| handler(service.clone(), request));
+    }
+
+    /// [`FindTask`] finds `request` until the result is dropped.
+    fn register_task(&self, request: &impl Request) -> Arc<Bytes> {
+        let task = Arc::new(Bytes::from(codec::encode(request)));
+        let mut tasks = self.running_tasks.lock();
+        tasks.retain(|task| task.strong_count() > 0);
+        tasks.push(Arc::downgrade(&task));
+        task
     }
 
     fn get_scrubber(&self, drive: DriveId) -> Result<Arc<Scrubber>> {

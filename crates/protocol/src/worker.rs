@@ -38,6 +38,12 @@ pub struct RebuildColumn {
     pub class: IoClass,
 }
 
+/// Returns whether the worker is executing the task whose request has this encoding.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindTask {
+    pub encoded_request: Bytes,
+}
+
 /// What a shard expects to find in one zone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ColumnReference {
@@ -125,6 +131,7 @@ define_requests! {
     640: CleanSegment => (), Node, Control;
     641: DefragmentFile => (), Node, Control;
     642: RebuildColumn => ColumnLoss, Node, Control;
+    649: FindTask => bool, Node, Control;
     659: ScrubBlocks => Option<Bytes>, Node, Control;
     648: ReportSuspectBlocks => (), Client, Control;
     643: InspectColumns => Vec<bool>, Admin, Control;

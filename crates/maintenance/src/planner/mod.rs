@@ -534,7 +534,15 @@ impl Planner {
                 TaskKind::Rebalancing(drive) => Some(drive),
                 _ => None,
             };
-            let task = task::rebuild_column(cluster, row, column, drive, class, preemption);
+            let task = task::rebuild_column(
+                cluster,
+                self.leader.clone(),
+                row,
+                column,
+                drive,
+                class,
+                preemption,
+            );
             self.tasks.start_task(kind, Subject::Segment(segment), task);
         }
     }

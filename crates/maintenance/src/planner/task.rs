@@ -2,23 +2,29 @@
 //!
 //! A task whose `preemption` token is cancelled stops waiting for its worker and returns `Ok`.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use shinglefs_cluster::ClusterClient;
+use shinglefs_metadata::ShardLeader;
 use shinglefs_protocol::cluster::{ClusterMap, NodeLiveness};
 use shinglefs_protocol::drive::IoClass;
 use shinglefs_protocol::maintenance::{AllocateColumn, ReplaceColumn};
 use shinglefs_protocol::segment::{OLDEST_GENERATION, Segment, SegmentState, Stream};
-use shinglefs_protocol::worker::{CleanSegment, RebuildColumn};
-use shinglefs_protocol::{DriveId, Error, NodeId, Request, Result};
-use tokio::time::timeout;
+use shinglefs_protocol::worker::{CleanSegment, FindTask, RebuildColumn};
+use shinglefs_protocol::{DriveId, Error, NodeId, Request, Result, codec};
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::DropGuard;
 
 use crate::policy::cleaning::select_generation;
 use crate::query::{query_shard, seal_segment};
 
-/// Only a lost reply reaches this, because a worker limits each step of a task.
-const TASK_TIMEOUT: Duration = Duration::from_secs(900);
+/// In effect none: a task takes as long as its budget requires, and its worker limits each step.
+const TASK_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
+/// How often a planner asks whether a task is still running, and renews its destination.
+const TASK_CHECK_INTERVAL: Duration = Duration::from_secs(60);
+/// After this many checks in a row without the task, its request or its reply is lost.
+const MAX_FAILED_CHECK_COUNT: u32 = 2;
 /// A move has no other destination, so it outlasts the pauses of a flapping node, as an append does.
 const MOVE_OUTAGE_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -30,7 +36,7 @@ pub async fn call_worker<R: Request>(
     outage_timeout: Duration,
 ) -> Result<R::Response> {
     let create_error = || Error::Unavailable {
-        reason: format!("the worker on {node} is down"),
+        reason: format!("the worker on {node} is down or has lost its task"),
     };
     let mut maps = cluster.watch_map();
     let address = cluster
@@ -50,10 +56,29 @@ pub async fn call_worker<R: Request>(
                 .is_ok_and(|result| result.is_ok())
         {}
     };
+    let loss = async {
+        let mut failed_count = 0;
+        while failed_count < MAX_FAILED_CHECK_COUNT {
+            sleep(TASK_CHECK_INTERVAL).await;
+            let check = FindTask {
+                encoded_request: codec::encode(&request).into(),
+            };
+            let result = cluster
+                .rpc()
+                .call(&address, &check, TASK_CHECK_INTERVAL)
+                .await;
+            failed_count = if result == Ok(true) {
+                0
+            } else {
+                failed_count + 1
+            };
+        }
+    };
     tokio::select! {
         biased;
         result = cluster.rpc().call(&address, &request, TASK_TIMEOUT) => result,
         () = failure => Err(create_error()),
+        () = loss => Err(create_error()),
     }
 }
 
@@ -83,6 +108,7 @@ pub async fn clean_segment(
 /// Without a `drive`, the map leader chooses the destination.
 pub async fn rebuild_column(
     cluster: ClusterClient,
+    leader: Arc<ShardLeader>,
     segment: Segment,
     column: u8,
     drive: Option<DriveId>,
@@ -114,7 +140,17 @@ pub async fn rebuild_column(
             };
             let outage_timeout = drive.map_or(Duration::ZERO, |_| MOVE_OUTAGE_TIMEOUT);
             let call = call_worker(&cluster, node, request, outage_timeout);
-            preemption.token().run_until_cancelled(call).await
+            let renewal = async {
+                loop {
+                    sleep(TASK_CHECK_INTERVAL).await;
+                    leader.renew_pending_column(destination);
+                }
+            };
+            tokio::select! {
+                biased;
+                result = preemption.token().run_until_cancelled(call) => result,
+                never = renewal => never,
+            }
         }
         None => Some(Err(Error::Unavailable {
             reason: format!("the cluster map lacks {}", destination.drive),

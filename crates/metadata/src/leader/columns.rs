@@ -20,7 +20,7 @@ use super::zones::BACKGROUND_DRIVE_TIMEOUT;
 use super::{SHARD_CALL_TIMEOUT, ShardLeader, SoftState};
 use crate::state::{Action, ShardState};
 
-/// Exceeds the time to rebuild a whole zone at the repair budget.
+/// Counts from the bind or the latest renewal.
 const PENDING_COLUMN_TIMEOUT: Duration = Duration::from_secs(600);
 const MAX_PENDING_COLUMN_COUNT: usize = 8192;
 const MAX_BIND_ATTEMPT_COUNT: u32 = 3;
@@ -258,6 +258,18 @@ impl ShardLeader {
             && (!is_move_optional(&map, row, column)
                 || self.cluster.get_usage().are_racks_full
                 || RackRule::new(&map).can_move_column(&row.layout, column, drive))
+    }
+
+    /// Keeps a zone pending whose rebuild is still running.
+    pub fn renew_pending_column(&self, location: ColumnLocation) {
+        if let Some(pending) = self
+            .soft_state
+            .lock()
+            .pending_columns
+            .get_mut(&location.allocation)
+        {
+            pending.deadline = Instant::now() + PENDING_COLUMN_TIMEOUT;
+        }
     }
 
     /// Resets an orphan zone in the background. Reconciliation covers a failure.

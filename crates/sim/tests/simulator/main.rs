@@ -24,6 +24,7 @@ mod scenarios;
 mod scrub;
 mod seeds;
 mod shard_capacity;
+mod slow_rebuild;
 mod status;
 mod step_crashes;
 mod stored_cluster;

@@ -265,7 +265,7 @@ pub struct MaintenanceReport {
 }
 
 /// The map leader's summary of space. It is soft state, at most about a second old.
-/// A mount's copy has empty `nodes`, `shards` and `move_destinations`.
+/// A mount's copy has empty `nodes`, `shards`, `move_destinations` and `underfilled_drives`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ClusterUsage {
     /// File bytes that the data drives could hold at full width, reserves included.
@@ -294,6 +294,8 @@ pub struct ClusterUsage {
     pub nodes: BTreeMap<NodeId, NodeSpace>,
     /// The drives that have too many empty zones.
     pub move_destinations: Vec<MoveDestination>,
+    /// Those, and the drives that one more empty zone would add to them. No move takes their columns.
+    pub underfilled_drives: BTreeSet<DriveId>,
     /// Indexed by [`ShardId`].
     pub shards: Vec<ShardReport>,
     /// Drives that are so slow that readers decode their columns instead.

@@ -119,6 +119,8 @@ pub struct TableChanges {
     pub nodes: BTreeMap<NodeId, Option<NodeSpace>>,
     pub shards: BTreeMap<ShardId, Option<ShardReport>>,
     pub move_destinations: BTreeMap<DriveId, Option<MoveDestination>>,
+    /// Whether each drive is now a member.
+    pub underfilled_drives: BTreeMap<DriveId, bool>,
 }
 
 impl TableChanges {
@@ -138,6 +140,12 @@ impl TableChanges {
         let destinations = &mut usage.move_destinations;
         destinations.retain(|destination| !self.move_destinations.contains_key(&destination.drive));
         destinations.extend(self.move_destinations.into_values().flatten());
+        for (drive, is_underfilled) in self.underfilled_drives {
+            match is_underfilled {
+                true => usage.underfilled_drives.insert(drive),
+                false => usage.underfilled_drives.remove(&drive),
+            };
+        }
     }
 }
 
@@ -148,6 +156,7 @@ impl ClusterUsage {
             nodes: BTreeMap::new(),
             shards: Vec::new(),
             move_destinations: Vec::new(),
+            underfilled_drives: Default::default(),
             slow_drives: self.slow_drives.clone(),
             ..*self
         }

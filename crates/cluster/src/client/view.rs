@@ -66,6 +66,7 @@ impl View {
                 new_usage.nodes.clone_from(&usage.nodes);
                 new_usage.shards.clone_from(&usage.shards);
                 (new_usage.move_destinations).clone_from(&usage.move_destinations);
+                (new_usage.underfilled_drives).clone_from(&usage.underfilled_drives);
             }
             *version = tables.version;
             tables.apply_to(new_usage);

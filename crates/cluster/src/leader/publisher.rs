@@ -104,6 +104,7 @@ pub(crate) struct UsagePublisher {
     nodes: Table<NodeId, NodeSpace>,
     shards: Table<ShardId, ShardReport>,
     move_destinations: Table<DriveId, MoveDestination>,
+    underfilled_drives: Table<DriveId, ()>,
 }
 
 impl UsagePublisher {
@@ -122,6 +123,7 @@ impl UsagePublisher {
             nodes: Table::new(),
             shards: Table::new(),
             move_destinations: Table::new(),
+            underfilled_drives: Table::new(),
         }
     }
 
@@ -139,6 +141,8 @@ impl UsagePublisher {
         );
         let destinations = usage.move_destinations.iter().map(|row| (row.drive, row));
         (self.move_destinations).set_rows(destinations, |old, new| old.shard != new.shard, clock);
+        let drives = usage.underfilled_drives.iter().map(|&drive| (drive, &()));
+        (self.underfilled_drives).set_rows(drives, |(), ()| false, clock);
         self.summary = Some(Arc::new(usage.omit_tables()));
     }
 
@@ -152,6 +156,12 @@ impl UsagePublisher {
                 nodes: self.nodes.list_changes(known_count),
                 shards: self.shards.list_changes(known_count),
                 move_destinations: self.move_destinations.list_changes(known_count),
+                underfilled_drives: (self
+                    .underfilled_drives
+                    .list_changes(known_count)
+                    .into_iter())
+                .map(|(drive, row)| (drive, row.is_some()))
+                .collect(),
             }
         });
         Some(UsageUpdate {

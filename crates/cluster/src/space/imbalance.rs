@@ -3,6 +3,7 @@
 //! Writers avoid slow nodes, so empty zones collect there. Moving a sealed column to such a node
 //! frees a zone elsewhere, needs no reserve, and delays no writer however long it takes (I13).
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use shinglefs_protocol::cluster::{ClusterUsage, MoveDestination, NodeSpace, ShardReport};
@@ -17,12 +18,12 @@ const MAX_FILL_DEFICIT: f64 = 0.15;
 /// How long one shard moves columns to a drive: several moves at the repair budget.
 const TURN_DURATION: Duration = Duration::from_secs(10);
 
-/// `elapsed` is the time since any fixed instant.
+/// Also returns `ClusterUsage::underfilled_drives`. `elapsed` is the time since any fixed instant.
 pub(super) fn list_move_destinations(
     space: &SpaceTracker,
     usage: &ClusterUsage,
     elapsed: Duration,
-) -> Vec<MoveDestination> {
+) -> (Vec<MoveDestination>, BTreeSet<DriveId>) {
     let list_counts = |get_count: fn(&NodeSpace) -> u32| {
         Vec::from_iter(usage.nodes.values().map(|node| u64::from(get_count(node))))
     };
@@ -33,7 +34,7 @@ pub(super) fn list_move_destinations(
     let max_usable_count = count_segments(&empty_counts, space.nodes.get_min_width(0)) + 1;
     let has_deficit = usage.writable_segment_count < usage.target_writable_segment_count;
     let turn = elapsed.as_secs() / TURN_DURATION.as_secs();
-    let mut destinations = Vec::new();
+    let (mut destinations, mut underfilled_drives) = (Vec::new(), BTreeSet::new());
     for (node, node_space) in &usage.nodes {
         let is_stranded = has_deficit
             && usage.count_available_zones(*node, AllocationClass::Repair) > 0
@@ -41,10 +42,16 @@ pub(super) fn list_move_destinations(
         let stranded_fraction = max_usable_count as f64 / f64::from(node_space.zone_count);
         for &drive in &space.nodes.drives[node] {
             let report = &space.reports[&drive];
-            let empty_fraction = f64::from(report.empty_zone_count) / f64::from(report.zone_count);
-            let is_underfilled = empty_fraction > mean_empty_fraction + MAX_FILL_DEFICIT
-                && !usage.slow_drives.contains(&drive);
-            if (is_underfilled || is_stranded && empty_fraction > stranded_fraction)
+            let is_destination = |empty_zone_count: u32| {
+                let empty_fraction = f64::from(empty_zone_count) / f64::from(report.zone_count);
+                let is_underfilled = empty_fraction > mean_empty_fraction + MAX_FILL_DEFICIT
+                    && !usage.slow_drives.contains(&drive);
+                is_underfilled || is_stranded && empty_fraction > stranded_fraction
+            };
+            if is_destination(report.empty_zone_count + 1) {
+                underfilled_drives.insert(drive);
+            }
+            if is_destination(report.empty_zone_count)
                 && let Some(shard) = choose_shard(&usage.shards, drive, turn)
             {
                 destinations.push(MoveDestination {
@@ -55,7 +62,7 @@ pub(super) fn list_move_destinations(
             }
         }
     }
-    destinations
+    (destinations, underfilled_drives)
 }
 
 /// Gives the shards turns in proportion to their sealed segments, by Fibonacci hashing.

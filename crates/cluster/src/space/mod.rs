@@ -139,7 +139,7 @@ impl SpaceTracker {
         usage.is_reserve_low = usage.writable_segment_count == 0
             && self.count_available_segments(&usage, AllocationClass::Clean)
                 < LOW_RESERVE_SEGMENT_COUNT;
-        usage.move_destinations =
+        (usage.move_destinations, usage.underfilled_drives) =
             imbalance::list_move_destinations(self, &usage, now - self.start_time);
         let has_faulty_node = self.nodes.absent_node_count > 0 || !usage.slow_drives.is_empty();
         usage.space_timeout =

@@ -27,6 +27,7 @@ pub fn select_move<'a>(
     for segment in segments.filter(is_movable) {
         for (column, drive) in (0..).zip(segment.layout.list_drives()) {
             if drive != destination.drive
+                && !usage.underfilled_drives.contains(&drive)
                 && !usage.slow_drives.contains(&drive)
                 && topology.can_receive_column(destination_node, segment, column)
                 && (may_exceed_rack_limit

@@ -205,6 +205,8 @@ pub struct DriveReport {
     pub corrupt_append_count: u64,
     /// How long the current command has taken, if that makes the drive refuse requests; else 0.
     pub stall_seconds: u32,
+    /// Whether the drive is a sparse file on a full filesystem. It then serves reads, and counts no empty zone.
+    pub is_filesystem_full: bool,
     /// The id of the drive's start, until its node has checked that it has its latest contents.
     pub unverified_start_id: Option<u64>,
 }

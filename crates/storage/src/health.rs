@@ -81,7 +81,7 @@ impl HealthMonitor {
             }
         }
         if let Some(zone) = empty_zone {
-            ignore_zone_failure(self.test_write(zone).await)?;
+            ignore_zone_failure(self.test_write(zone, BLOCK_SIZE_BYTES).await)?;
         }
         self.device.flush().await?;
         let reports = self.device.report_zones().await?;
@@ -89,11 +89,34 @@ impl HealthMonitor {
         Ok(())
     }
 
-    async fn test_write(&self, empty_zone: ZoneId) -> Result<(), ZoneError> {
-        let block = vec![0; BLOCK_SIZE_BYTES].into();
-        self.device.write(empty_zone, 0, vec![block]).await?;
+    async fn test_write(&self, empty_zone: ZoneId, length_bytes: usize) -> Result<(), ZoneError> {
+        let blocks = vec![0; length_bytes].into();
+        self.device.write(empty_zone, 0, vec![blocks]).await?;
         self.device.flush().await?;
         self.device.reset_zone(empty_zone).await
+    }
+
+    /// Ends `is_filesystem_full` if a whole transfer fits. No zone is bound meanwhile.
+    async fn probe_filesystem_space(&self) -> Result<(), ZoneError> {
+        let zone = {
+            let zones = &self.shared.state.lock().zones;
+            zones.find_empty_zone().filter(|_| zones.is_filesystem_full)
+        };
+        let Some(zone) = zone else { return Ok(()) };
+        let length_bytes =
+            (self.shared.max_transfer_bytes).min(self.shared.geometry.zone_size_bytes);
+        match self.test_write(zone, length_bytes as usize).await {
+            Ok(()) => self.set_filesystem_full(false),
+            Err(ZoneError::FilesystemFull { .. } | ZoneError::ZoneFailed { .. }) => {}
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+
+    fn set_filesystem_full(&self, is_full: bool) {
+        let mut state = self.shared.state.lock();
+        state.zones.is_filesystem_full = is_full;
+        state.changed.send_replace(());
     }
 
     pub async fn recover_drive(&mut self) -> Result<(), ZoneError> {
@@ -188,6 +211,7 @@ impl HealthMonitor {
                     state.fail_drive(format!("writes to {count} zones failed in a row; {error}"));
                 }
             }
+            Err(ZoneError::FilesystemFull { .. }) => self.set_filesystem_full(true),
             Err(_) => {}
         }
     }
@@ -233,6 +257,9 @@ impl HealthMonitor {
             self.urgent_scan_count = self.urgent_scan_count.saturating_sub(slice.len() as u32);
             self.next_scan_time = Instant::now() + IDLE_PROBE_INTERVAL;
             self.verify_zones(slice).await;
+            if !self.shared.is_failed() {
+                self.check_command(self.probe_filesystem_space()).await;
+            }
         }
         if std::mem::take(&mut self.is_probe_due) && !self.shared.is_failed() {
             self.check_command(probe_drive(&*self.device)).await;

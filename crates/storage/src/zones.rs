@@ -108,6 +108,8 @@ pub(crate) struct ZoneTable {
     min_reserved_zone_count: u32,
     recent_binds: VecDeque<(ZoneHeader, ZoneId)>,
     refused_bind_count: u64,
+    /// See `DriveReport::is_filesystem_full`.
+    pub is_filesystem_full: bool,
 }
 
 impl ZoneTable {
@@ -127,6 +129,7 @@ impl ZoneTable {
             min_reserved_zone_count,
             recent_binds: VecDeque::new(),
             refused_bind_count: 0,
+            is_filesystem_full: false,
         }
     }
 
@@ -188,9 +191,18 @@ impl ZoneTable {
         &mut self.entries[zone.0 as usize]
     }
 
+    /// Counts the empty zones that can be written.
+    fn count_empty_zones(&self) -> u32 {
+        self.empty_zones.len() as u32 * u32::from(!self.is_filesystem_full)
+    }
+
+    pub fn find_empty_zone(&self) -> Option<ZoneId> {
+        self.empty_zones.last().copied()
+    }
+
     /// Returns the empty zones beyond the reserve; negative if other drives hold part of it.
     pub fn count_spare_zones(&self, class: AllocationClass) -> i64 {
-        self.empty_zones.len() as i64 - i64::from(self.get_reserved_zone_count(class))
+        i64::from(self.count_empty_zones()) - i64::from(self.get_reserved_zone_count(class))
     }
 
     fn get_reserved_zone_count(&self, class: AllocationClass) -> u32 {
@@ -237,7 +249,7 @@ impl ZoneTable {
             }
             None => {}
         }
-        if self.empty_zones.is_empty()
+        if self.count_empty_zones() == 0
             || self.count_spare_zones(request.class) + other_spare_zone_count <= 0
         {
             return Err(Error::NoEmptyZone { drive });
@@ -311,7 +323,8 @@ impl ZoneTable {
             drive: self.drive,
             zone_count: self.usable_zone_count,
             failed_zone_count: self.entries.len() as u32 - 1 - self.usable_zone_count,
-            empty_zone_count: self.empty_zones.len() as u32,
+            empty_zone_count: self.count_empty_zones(),
+            is_filesystem_full: self.is_filesystem_full,
             reserved_zone_count: self.get_reserved_zone_count(AllocationClass::Foreground),
             open_zone_count: self.slot_holders.len() as u32,
             foreground_open_zone_limit: self.get_slot_limit(AllocationClass::Foreground),

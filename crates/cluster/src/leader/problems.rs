@@ -293,6 +293,16 @@ impl HealthCheck<'_> {
                 format!("Check the cable of {}. If it stays slow, retire it: `shinglefs drain --drive {:016x}`.", locate(), drive.0),
             );
         }
+        if report.is_filesystem_full {
+            problems.add_problem(
+                Health::Degraded,
+                format!(
+                    "{} takes no writes, because the filesystem that holds it is full",
+                    locate()
+                ),
+                format!("Free space in the filesystem that holds {}.", locate()),
+            );
+        }
         let error_count = report.read_error_count + report.write_error_count;
         if failed_zone_count > 0 || error_count > 0 {
             Problems(ProblemKind::Notice, problems.1).add_problem(

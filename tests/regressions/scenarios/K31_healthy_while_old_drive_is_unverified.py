@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Node 3 restarts with one drive that has old contents, while readers keep the drives busy.
 `wait-healthy` succeeds, and `status` stays healthy for 4 s. Two other nodes then lose their data
 drives.

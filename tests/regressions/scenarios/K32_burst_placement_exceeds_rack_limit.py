@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """20 nodes in 6 racks, nearly empty and without a fault. 16 ranks write checkpoints, and then one
 rack stops.
 

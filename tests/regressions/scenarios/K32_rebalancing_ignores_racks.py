@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """15 nodes in 5 racks. One drive is added to node 0, and then the three nodes of its rack stop.
 
 With --control no drive is added.

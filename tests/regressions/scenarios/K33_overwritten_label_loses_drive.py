@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """One misdirected write lands on zone 0 of a data drive. After scrub and repair the cluster is
 healthy. The node restarts, and two other nodes fail.
 

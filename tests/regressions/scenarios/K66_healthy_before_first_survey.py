@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """A drive is replaced, and its rebuild is slow. The cluster restarts several times, and `status` is
 polled.
 

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Fails three data drives, so that files are unreadable, and moves the shard's leadership while it
 polls the health.
 

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Puts a node in maintenance; two other nodes then fail; `maintenance on` is repeated before the
 stop.
 

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Corrupts one block, and restarts its node while `scrub --node --wait` runs.
 
 A stall of the drive stands for the hours that a scrub of a real drive takes. --control does not

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """12 nodes, 80% full. The host filesystem below the data drives of node 3 runs out of space.
 
 With --control that filesystem keeps its free space.

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """10 nodes and one shard, 60% full. Two drives are added to node 0, and the cluster is then idle.
 
 With --control only one drive is added.

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Node 5 starts with an additional drive, which is an old copy of a drive of node 3. The cluster
 refuses it.
 

@@ -1,6 +1,7 @@
 //! Reads a column from its drive, or decodes it from the segment's other columns.
 
 use std::borrow::Cow;
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -472,7 +473,8 @@ impl SegmentReader {
         let fetch =
             |column: u8| async move { (column, self.fetch_blocks(layout, column, range).await) };
         let ranking = self.rank_sources(layout, range);
-        let mut sources = ranking.iter().copied();
+        let (first_sources, spare_sources) = ranking.split_at(data_column_count.into());
+        let mut sources = VecDeque::from(spare_sources.to_vec());
         // The columns that have answered, or for which another one has been requested.
         let (mut is_settled, deadline) = (vec![false; ranking.len()], Instant::now() + range.slack);
         // A slow drive may be the only one that has not yet reset a freed segment's zone.
@@ -489,11 +491,7 @@ impl SegmentReader {
                 }
             }
         });
-        let mut fetches: FuturesUnordered<_> = sources
-            .by_ref()
-            .take(data_column_count.into())
-            .map(fetch)
-            .collect();
+        let mut fetches: FuturesUnordered<_> = first_sources.iter().copied().map(fetch).collect();
         let (mut silent_drives, mut has_media_error) = (Vec::new(), false);
         let (mut has_reset_zone, mut has_starting_node) = (false, false);
         loop {
@@ -501,15 +499,19 @@ impl SegmentReader {
                 biased;
                 next = fetches.next() => next,
                 () = sleep(CHECK_INTERVAL) => {
-                    for &column in &ranking[..ranking.len() - sources.len()] {
-                        if let Some(source) = sources.clone().next()
+                    // A spare that has turned slow since the ranking must not hide the one behind it.
+                    (sources.make_contiguous())
+                        .sort_by_cached_key(|&source| self.estimate_delay(layout, source) >= Delay::Slow);
+                    for &column in &ranking {
+                        if let Some(&source) = sources.front()
+                            && !sources.contains(&column)
                             && !is_settled[usize::from(column)]
                             && range.should_hedge(self.estimate_delay(layout, column), deadline, || {
                                 self.estimate_delay(layout, source)
                             })
                         {
                             is_settled[usize::from(column)] = true;
-                            fetches.extend(sources.next().map(fetch));
+                            fetches.extend(sources.pop_front().map(fetch));
                         }
                     }
                     continue;
@@ -550,7 +552,7 @@ impl SegmentReader {
                     });
                 }
             }
-            fetches.extend(sources.next().map(fetch));
+            fetches.extend(sources.pop_front().map(fetch));
         }
     }
 

@@ -20,8 +20,8 @@ Each command has a rules version, which is inferred for the two releases (docs/f
 A log of 8881a29 that 2004859 has continued must keep the results of 2004859. A replica cannot look ahead, since it may lag or have an uncommitted tail. So it keeps the
 state before the old commands, and applies them again if a command of 2004859 follows.
 
-The other inputs of `apply` were checked by reading the whole difference between the releases, and by the stored logs. Two more effects differed, both without harm:
-the quota mark of a file that is written without a link, and the trash's horizon. Both now depend on the version. The cluster map's commands did not differ.
+The other inputs of `apply` were checked by reading the whole difference between the releases, and by the stored logs. Three more effects differed, without harm:
+the quota mark of a file that is written without a link, the trash's horizon, and the trees in a vote. They now depend on the version. The cluster map's commands did not differ.
 
 Replicas that 2004859 had already made differ, because it replayed from different snapshots, each keep their own state. Nothing detects that on a running cluster.
 

@@ -25,6 +25,18 @@ impl DiscardedRanges {
         (owner == inode && end > range.start).then_some(start..end)
     }
 
+    /// Returns the parts of `range` that are not discarded.
+    pub fn list_gaps(&self, inode: InodeId, mut range: Range<u64>) -> Vec<Range<u64>> {
+        let mut gaps = Vec::new();
+        while let Some(overlap) = self.find_last_overlap(inode, &range) {
+            gaps.push(overlap.end..range.end);
+            range.end = overlap.start;
+        }
+        gaps.push(range);
+        gaps.retain(|gap| !gap.is_empty());
+        gaps
+    }
+
     pub fn insert_range(&mut self, inode: InodeId, range: Range<u64>) {
         self.remove_range(inode, range.clone());
         self.0.insert((inode, range.start), range.end);

@@ -48,6 +48,9 @@ impl ExtentLocation {
     }
 }
 
+/// The index of `length_bytes` in the columns of an extent.
+const LENGTH_COLUMN: usize = 2;
+
 impl Row<7> for ((InodeId, u64), ExtentLocation) {
     fn to_columns(&self) -> [u64; 7] {
         let ((inode, file_offset), location) = *self;
@@ -224,7 +227,7 @@ impl ShardState {
         self.update_totals(inode, totals);
     }
 
-    /// Hides the extents of `range`. It reads them only if the file keeps others.
+    /// Hides the extents of `range`. It reads their lengths only if the file keeps others.
     fn discard_range(&mut self, inode: InodeId, range: Range<u64>) {
         for offset in [range.start, range.end - 1] {
             let totals = self.clip_extents(inode, offset..offset + 1);
@@ -236,9 +239,13 @@ impl ShardState {
             totals.allocated_bytes -= file.allocated_bytes as i64;
             totals.extent_count -= file.extent_count as i32;
         } else {
-            for extent in self.list_extents(inode, range.clone()) {
-                totals.allocated_bytes -= i64::from(extent.length_bytes);
-                totals.extent_count -= 1;
+            for gap in self.discarded_ranges.list_gaps(inode, range.clone()) {
+                for (page, indexes) in
+                    (self.extents).list_page_ranges((inode, gap.start)..(inode, gap.end))
+                {
+                    totals.extent_count -= indexes.len() as i32;
+                    totals.allocated_bytes -= page.sum_column(LENGTH_COLUMN, indexes) as i64;
+                }
             }
         }
         self.update_totals(inode, totals);

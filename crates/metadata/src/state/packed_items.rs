@@ -4,6 +4,7 @@
 //! Neighboring extents have similar fields, so most columns take two bytes or none. A read decodes
 //! one item. Only an item that does not fit the columns makes the page be encoded again.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use super::paged_map::Items;
@@ -71,13 +72,29 @@ impl<const N: usize> PackedItems<N> {
     fn decode_item<R: Row<N>>(&self, index: usize) -> R {
         let mut offset = index * sum_widths(&self.widths_bytes);
         R::from_columns(std::array::from_fn(|column| {
-            let word = self.bytes[offset..]
-                .first_chunk()
-                .expect("the page is padded");
+            let word = self.read_word(offset);
             let width_bytes = self.widths_bytes[column];
             offset += usize::from(width_bytes);
-            self.minimums[column] + (u64::from_le_bytes(*word) & get_mask(width_bytes))
+            self.minimums[column] + (word & get_mask(width_bytes))
         }))
+    }
+
+    /// Sums one column of the items at `indexes`, without decoding the others.
+    pub fn sum_column(&self, column: usize, indexes: Range<usize>) -> u64 {
+        let (item_bytes, mask) = (
+            sum_widths(&self.widths_bytes),
+            get_mask(self.widths_bytes[column]),
+        );
+        let column_offset = sum_widths(&self.widths_bytes[..column]);
+        let words = indexes.map(|index| self.read_word(index * item_bytes + column_offset));
+        words
+            .map(|word| self.minimums[column] + (word & mask))
+            .sum()
+    }
+
+    fn read_word(&self, offset: usize) -> u64 {
+        let word = self.bytes[offset..].first_chunk();
+        u64::from_le_bytes(*word.expect("the page is padded"))
     }
 
     fn decode_items<R: Row<N>>(&self) -> Vec<R> {

@@ -7,6 +7,7 @@
 
 use std::marker::PhantomData;
 use std::ops::Bound::{Excluded, Unbounded};
+use std::ops::Range;
 use std::sync::Arc;
 
 use imbl::OrdMap;
@@ -198,6 +199,23 @@ impl<K: Ord + Copy + Default, V: Clone, P: Items<K, V>> PagedMap<K, V, P> {
             .chain(later_pages.map(|(_, page)| (page, 0)))
             .flat_map(|(page, first_index)| {
                 (first_index..page.count_items()).map(|index| page.get_item(index))
+            })
+    }
+
+    /// Iterates over the pages that overlap the non-empty `range`, with the indexes of their items in it.
+    pub fn list_page_ranges(&self, range: Range<K>) -> impl Iterator<Item = (&P, Range<usize>)> {
+        let [first_bound, last_bound] = [range.start, range.end].map(|key| *self.find_page(&key).0);
+        self.pages
+            .range(first_bound..=last_bound)
+            .map(move |(bound, page)| {
+                let mut indexes = 0..page.count_items();
+                if *bound == first_bound {
+                    indexes.start = page.count_leading_keys(|key| key < range.start);
+                }
+                if *bound == last_bound {
+                    indexes.end = page.count_leading_keys(|key| key < range.end);
+                }
+                (&**page, indexes)
             })
     }
 

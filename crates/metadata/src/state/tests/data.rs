@@ -365,3 +365,40 @@ fn random_locks_match_byte_model_and_end_with_their_session() {
     assert!(shard.state.locks.is_empty() && shard.state.results.is_empty());
     assert_eq!(shard.state.variable_bytes, 0);
 }
+
+#[test]
+fn partial_truncation_takes_less_time_than_listing_its_extents() {
+    const EXTENT_COUNT: u64 = 1_000_000;
+    let mut shard = TestShard::new(ShardId::ROOT);
+    let (inode, lease) = (shard.create_file("file"), shard.create_segment());
+    let state = &mut shard.state;
+    for index in 0..EXTENT_COUNT {
+        let length_bytes = 1 + index as u32 % 3;
+        state.map_extent(
+            inode,
+            build_extent(lease.segment, 0, 4 * index, length_bytes),
+        );
+    }
+    state.removal_budget = 0;
+    state.unmap_range(inode, 1001..9001);
+    // The shortest of several runs excludes preemptions.
+    let measure_duration = |run: &dyn Fn()| {
+        let durations = (0..20).map(|_| {
+            let start_time = std::time::Instant::now();
+            run();
+            start_time.elapsed()
+        });
+        durations.min().unwrap()
+    };
+    let listing = measure_duration(&|| assert!(state.list_extents(inode, 0..u64::MAX).count() > 0));
+    let truncation = measure_duration(&|| {
+        let mut state = state.clone();
+        state.unmap_range(inode, 5..u64::MAX);
+        let file = state.get_inode(inode).unwrap();
+        assert_eq!((file.extent_count, file.allocated_bytes), (2, 2));
+    });
+    assert!(
+        truncation * 2 < listing,
+        "{truncation:?} against {listing:?}"
+    );
+}

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use shinglefs_protocol::file::{
     Attributes, GetXattrs, MAX_FILE_SIZE_BYTES, MAX_XATTR_BYTES, SetAttributes, SetXattr,
+    clear_privilege_bits,
 };
 use shinglefs_protocol::{FileError, InodeId, Result};
 use shinglefs_session::LeasedAttributes;
@@ -62,6 +63,12 @@ impl Client {
             if let Some(file) = self.find_open_inode(inode) {
                 file.wait_for_commits().await?;
             }
+        }
+        // The commit of an earlier write could clear the new bits.
+        if (changes.mode).is_some_and(|mode| clear_privilege_bits(mode) != mode)
+            && let Some(file) = self.find_open_inode(inode)
+        {
+            file.wait_for_commits().await?;
         }
         let pending = self.sample_pending_writes(inode).await;
         // An archiver's `fchown` usually changes only the change time, which the writes' commit sets.
@@ -153,6 +160,9 @@ fn is_redundant_owner_change(changes: &SetAttributes, attributes: &Attributes) -
         gid: Some(attributes.gid),
         is_privilege_cleared: changes.is_privilege_cleared,
         required_owner: changes.required_owner.and(Some(attributes.uid)),
+        expected_permissions: changes
+            .expected_permissions
+            .and(Some(attributes.permissions())),
         ..SetAttributes::default()
     };
     *changes == redundant_change && attributes.mode & SETUID_AND_SETGID_BITS == 0

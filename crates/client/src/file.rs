@@ -128,6 +128,12 @@ impl File {
         self.inode.get_cached_attributes()
     }
 
+    /// Sets whether the next changes through this handle clear the setuid and setgid bits that the file
+    /// has at their commit.
+    pub fn set_unprivileged(&self, is_unprivileged: bool) {
+        self.buffer.set_unprivileged(is_unprivileged);
+    }
+
     /// Buffers `data`. Stalls while the write budget is used up.
     pub async fn write(&self, position: WritePosition, data: &[u8]) -> Result<()> {
         self.prepare_write(position, data.len() as u64).await?;
@@ -242,6 +248,7 @@ impl File {
             length_bytes,
             is_hole_punched,
             is_size_extended,
+            is_privilege_cleared: self.buffer.is_unprivileged(),
         };
         let attributes = self.inode.mutate_data(request).await?;
         // A request that changes no data sets only the change time, and returns an earlier version.

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use shinglefs_protocol::file::{
-    Attributes, CreateInode, CreateLink, CreatedEntry, FileKind, MAX_NAME_BYTES, MAX_SYMLINK_BYTES,
-    ReadSymlink, RemoveEntry, RenameEntry, RenameMode,
+    Attributes, Conditional, CreateInode, CreateLink, CreatedEntry, FileKind, MAX_NAME_BYTES,
+    MAX_SYMLINK_BYTES, ReadSymlink, RemoveEntry, RenameEntry, RenameMode,
 };
 use shinglefs_protocol::lease::CacheKey;
 use shinglefs_protocol::session::{Mutation, ShardRequest};
@@ -158,15 +158,18 @@ impl Client {
         Ok(self.record_created_entry(&created))
     }
 
-    pub async fn remove_entry(&self, request: RemoveEntry) -> Result<()> {
-        check_name(&request.name)?;
-        (self.leases()).refresh_parent(self.state.sessions.mutate(request).await?);
+    pub async fn remove_entry(&self, removal: impl Into<Conditional<RemoveEntry>>) -> Result<()> {
+        let removal = removal.into();
+        check_name(&removal.request.name)?;
+        (self.leases()).refresh_parent(self.state.sessions.mutate(removal).await?);
         Ok(())
     }
 
     /// Commits the buffered writes of the moved file or tree first, so the new name never shows an
     /// incomplete file (P2).
-    pub async fn rename_entry(&self, request: RenameEntry) -> Result<()> {
+    pub async fn rename_entry(&self, rename: impl Into<Conditional<RenameEntry>>) -> Result<()> {
+        let rename = rename.into();
+        let request = &rename.request;
         check_name(&request.source_name)?;
         check_name(&request.target_name)?;
         let source = (request.source_parent, &request.source_name);
@@ -183,7 +186,7 @@ impl Client {
         for parent in [source.0, target.0] {
             leases.wait_for_kernel(parent.shard()).await;
         }
-        leases.refresh_parent(self.state.sessions.mutate(request).await?);
+        leases.refresh_parent(self.state.sessions.mutate(rename).await?);
         Ok(())
     }
 

@@ -70,6 +70,7 @@ impl InodeAttributes {
             size_bytes: values.size,
             access_time: values.atime.map(to_timestamp),
             modification_time: values.mtime.map(to_timestamp),
+            expected_permissions: None,
             required_owner: change
                 .uid
                 .filter(|uid| is_for_owner && known_uid.is_none_or(|owner| owner == *uid)),

@@ -45,7 +45,7 @@ impl From<Error> for RequestError {
         };
         Self(match error {
             FileError::NotFound => Errno::ENOENT,
-            FileError::StaleInode => Errno::ESTALE,
+            FileError::StaleInode | FileError::PreconditionFailed => Errno::ESTALE,
             FileError::WriteConflict => {
                 tracing::warn!(%error, "request failed with ESTALE");
                 Errno::ESTALE

@@ -49,10 +49,12 @@ impl WriteRequest {
     }
 }
 
-/// Returns `caller` if its change clears a bit of the file's mode.
+/// Returns `caller` if its change clears a bit of the mode that this mount knows. The commit clears the
+/// bits that another mount has set since.
 fn filter_caller(
     open: &OpenFile, caller: Option<UnprivilegedCaller>,
 ) -> Option<UnprivilegedCaller> {
+    open.file.set_unprivileged(caller.is_some());
     caller.filter(|caller| {
         let attributes = open.file.get_cached_attributes();
         caller.get_cleared_mode(&attributes) != attributes.mode

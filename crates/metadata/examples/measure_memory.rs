@@ -76,6 +76,7 @@ impl Loader {
             is_placed_below_cap: false,
             last_scanned_tree: None,
             has_trash: false,
+            expected_entries: Vec::new(),
         })))
     }
 
@@ -145,6 +146,7 @@ impl Loader {
             is_append: false,
             is_exclusive: false,
             preconditions: Vec::new(),
+            is_privilege_cleared: false,
             modification_time: Default::default(),
         }];
         let request = CommitWrites {

@@ -7,7 +7,8 @@ use parking_lot::RwLock;
 use shinglefs_cluster::ClusterClient;
 use shinglefs_environment::Environment;
 use shinglefs_protocol::file::{
-    ChangeRange, CommitWrites, CreateInode, CreateLink, RemoveEntry, RenameEntry, SetXattr,
+    ChangeRange, CommitWrites, Conditional, CreateInode, CreateLink, RemoveEntry, RenameEntry,
+    SetXattr,
 };
 use shinglefs_protocol::session::{Mutation, RequestId, SessionRequest, ShardRequest};
 use shinglefs_protocol::{Error, GroupId, Result, ShardId};
@@ -128,7 +129,7 @@ impl MetadataService {
 
     fn add_operation<M: Mutation>(self: &Arc<Self>, router: &mut Router, wrap: fn(M) -> Operation) {
         self.add_mutation(router, move |leader, id, request| {
-            leader.change_namespace(id, wrap(request))
+            leader.change_namespace(id, wrap(request), Vec::new())
         });
     }
 
@@ -154,6 +155,14 @@ impl MetadataService {
         self.add_operation::<CreateLink>(router, Operation::Link);
         self.add_operation::<RemoveEntry>(router, Operation::Remove);
         self.add_operation::<RenameEntry>(router, Operation::Rename);
+        self.add_mutation(router, |leader, id, removal: Conditional<RemoveEntry>| {
+            let operation = Operation::Remove(removal.request);
+            leader.change_namespace(id, operation, removal.expected_entries)
+        });
+        self.add_mutation(router, |leader, id, rename: Conditional<RenameEntry>| {
+            let operation = Operation::Rename(rename.request);
+            leader.change_namespace(id, operation, rename.expected_entries)
+        });
         self.add_change(router, |request| Change::SetAttributes {
             request,
             is_lease_expired: true,

@@ -149,4 +149,6 @@ pub enum FileError {
     QuotaExceeded,
     #[error("the source and the target are in different quota trees")]
     CrossesQuotaTrees,
+    #[error("the entry or its permissions have changed since the caller checked them")]
+    PreconditionFailed,
 }

@@ -1,6 +1,7 @@
 //! Inodes, directory entries, and the requests that read and change them.
 //!
-//! The kernel of the mount's host checks permissions; a shard checks only structure and limits.
+//! The kernel of the mount's host checks permissions; a shard checks structure and limits, and that what
+//! the host has checked still holds.
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -98,6 +99,19 @@ impl Attributes {
     pub fn is_leased_with_entry(&self) -> bool {
         self.kind == FileKind::Directory || self.link_count == 1
     }
+
+    pub fn permissions(&self) -> Permissions {
+        let Self { mode, uid, gid, .. } = *self;
+        Permissions { mode, uid, gid }
+    }
+}
+
+/// The attributes that decide who may use an inode.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Permissions {
+    pub mode: u16,
+    pub uid: u32,
+    pub gid: u32,
 }
 
 /// What a directory entry names.
@@ -267,6 +281,31 @@ pub struct RenameEntry {
     pub mode: RenameMode,
 }
 
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ExpectedEntry {
+    pub parent: InodeId,
+    pub name: Bytes,
+    /// `None` if the name is absent.
+    pub inode: Option<InodeId>,
+}
+
+/// Fails with `PreconditionFailed` if `request` would remove, move or replace another inode than
+/// `expected_entries` has for that name.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Conditional<M> {
+    pub request: M,
+    pub expected_entries: Vec<ExpectedEntry>,
+}
+
+impl<M> From<M> for Conditional<M> {
+    fn from(request: M) -> Self {
+        Self {
+            request,
+            expected_entries: Vec::new(),
+        }
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SetAttributes {
     pub inode: InodeId,
@@ -278,9 +317,13 @@ pub struct SetAttributes {
     pub modification_time: Option<Timestamp>,
     /// Applies [`clear_privilege_bits`] to the current mode, unless `mode` is set.
     pub is_privilege_cleared: bool,
-    /// If set, the change fails with `NotPermitted` unless this user owns the inode.
+    /// If set, the change fails with `NotPermitted` unless this user owns the inode. Only the logs of
+    /// earlier releases have it.
     #[serde(default)]
     pub required_owner: Option<u32>,
+    /// If set, the change fails with `PreconditionFailed` unless the inode has them.
+    #[serde(default)]
+    pub expected_permissions: Option<Permissions>,
 }
 
 /// Returns `mode` without the bits that a write or a change of owner clears.
@@ -304,6 +347,9 @@ pub struct ChangeRange {
     pub is_hole_punched: bool,
     /// Whether the size rises to at least the end of the range.
     pub is_size_extended: bool,
+    /// Applies [`clear_privilege_bits`] to the current mode.
+    #[serde(default)]
+    pub is_privilege_cleared: bool,
 }
 
 /// Durable bytes of one file.
@@ -321,6 +367,9 @@ pub struct FileUpdate {
     /// Unless all of these hold, the same updates fail.
     #[serde(default)]
     pub preconditions: Vec<Precondition>,
+    /// Applies [`clear_privilege_bits`] to the current mode.
+    #[serde(default)]
+    pub is_privilege_cleared: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -465,6 +514,10 @@ define_mutations! {
     437: SetXattr => (), Client, |request| request.inode.shard(),
         vec![CacheKey::for_inode(request.inode)];
     438: SetLock => Option<Attributes>, Client, |request| request.inode.shard();
+    444: Conditional<RemoveEntry> => Attributes, Client, |removal| removal.request.shard(),
+        removal.request.list_changed_keys();
+    445: Conditional<RenameEntry> => Attributes, Client, |rename| rename.request.shard(),
+        rename.request.list_changed_keys();
 }
 
 #[cfg(test)]

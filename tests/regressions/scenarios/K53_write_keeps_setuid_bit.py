@@ -1,4 +1,3 @@
-# Expected: failure
 """An unprivileged write keeps a setuid bit that another mount set after the open."""
 
 import multiprocessing

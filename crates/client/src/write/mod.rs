@@ -180,6 +180,7 @@ struct Registration {
     inode: InodeId,
     /// Writes and flushes fail once the file has had more drops than this.
     drop_count: u64,
+    is_unprivileged: AtomicBool,
     /// The sequence number of the first chunk that is being merged.
     merge_sequence: AtomicU64,
     /// Later writes follow each change up to this data version.
@@ -225,6 +226,7 @@ impl FileBuffer {
             shard,
             inode,
             drop_count,
+            is_unprivileged: AtomicBool::new(false),
             merge_sequence: AtomicU64::new(0),
             known_version: AtomicU64::new(0),
         }))
@@ -237,6 +239,14 @@ impl FileBuffer {
             file.dropped_writes.drop_count()
         });
         Self::new(self.0.shard.clone(), self.0.inode, drop_count)
+    }
+
+    pub(crate) fn set_unprivileged(&self, is_unprivileged: bool) {
+        (self.0.is_unprivileged).store(is_unprivileged, Ordering::Relaxed);
+    }
+
+    pub(crate) fn is_unprivileged(&self) -> bool {
+        self.0.is_unprivileged.load(Ordering::Relaxed)
     }
 
     /// Buffers `data`. It waits while the mount's budget is used up.
@@ -480,10 +490,12 @@ impl FileBuffer {
         let shard = &self.0.shard;
         let time = shard.context.get_time();
         let chunk_bytes = shard.context.parameters.max_cell_payload_bytes();
+        let is_unprivileged = stores.is_none() && self.is_unprivileged();
         if data.is_empty() {
             Ok(())
         } else if stores.is_some() || data.len() < file_state::get_coalescing_limit(chunk_bytes) {
             shard.write_file(&self.0, |file| {
+                file.record_privilege(is_unprivileged);
                 if file.order_after_refusals(position, data.len(), stores.as_ref()) {
                     file.push_small_write(position, data, stores, time, permit, chunk_bytes);
                 }
@@ -491,6 +503,7 @@ impl FileBuffer {
         } else {
             let data = to_bytes();
             shard.write_file(&self.0, |file| {
+                file.record_privilege(is_unprivileged);
                 file.order_after_refusals(position, data.len(), None);
                 file.push_large_write(position, data, time, permit, chunk_bytes)
             })

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
+use shinglefs_protocol::file::ExpectedEntry;
 use shinglefs_protocol::session::RequestId;
 use shinglefs_protocol::{Error, FileError, InodeId, Result, ShardId, TreeId};
 use tokio::time::Instant;
@@ -86,6 +87,7 @@ impl ShardLeader {
         self: Arc<Self>,
         id: RequestId,
         mut operation: Operation,
+        expected_entries: Vec<ExpectedEntry>,
     ) -> Result<RequestResult> {
         let mut is_placed_below_cap = false;
         if let Operation::Create(request) = &mut operation {
@@ -114,6 +116,7 @@ impl ShardLeader {
                 has_trash: true,
                 is_placed_below_cap,
                 last_scanned_tree: Some(last_scanned_tree),
+                expected_entries: expected_entries.clone(),
             });
             let mut outcome = self.try_operation(id, change, &mut name_guard).await;
             if outcome == Err(FileError::CrossesQuotaTrees.into()) {

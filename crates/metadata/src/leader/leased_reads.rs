@@ -137,7 +137,7 @@ impl ShardLeader {
     ) -> Result<Leased<CreatedEntry>> {
         let CreateLeasedFile { holder, request } = mutation;
         let (parent, name) = (request.parent, request.name.clone());
-        let execution = (self.clone()).change_namespace(id, Operation::Create(request));
+        let execution = (self.clone()).change_namespace(id, Operation::Create(request), Vec::new());
         let entry: CreatedEntry = self.execute_mutation(id, execution).await?;
         // The mount counts the renewal from before this commit, and so from before any later term.
         self.read_and_grant(holder, |_, state| {

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shinglefs_protocol::drive::ColumnLocation;
 use shinglefs_protocol::file::{
-    ChangeRange, CommitWrites, CreateInode, CreateLink, EntryTarget, RemoveEntry, RenameEntry,
-    SetAttributes, SetLock, SetXattr, Timestamp,
+    ChangeRange, CommitWrites, CreateInode, CreateLink, EntryTarget, ExpectedEntry, RemoveEntry,
+    RenameEntry, SetAttributes, SetLock, SetXattr, Timestamp,
 };
 use shinglefs_protocol::loss::{ColumnLoss, MarkExtentsLost};
 use shinglefs_protocol::maintenance::{NamespaceRepair, RelocateExtents, ReportDamagedColumn};
@@ -158,6 +158,9 @@ pub struct NamespaceChange {
     /// The quota trees after this one may not have reached all of their inodes yet.
     #[serde(default)]
     pub last_scanned_tree: Option<TreeId>,
+    /// Those of a conditional request.
+    #[serde(default)]
+    pub expected_entries: Vec<ExpectedEntry>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

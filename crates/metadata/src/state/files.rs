@@ -60,9 +60,14 @@ impl ShardState {
         request: &SetAttributes,
         is_lease_expired: bool,
     ) -> Result<Attributes, Refusal> {
-        let owner = self.get_inode(request.inode)?.uid;
-        let is_permitted = request.required_owner.is_none_or(|uid| uid == owner);
+        let actual = self
+            .get_inode(request.inode)?
+            .to_attributes(request.inode)
+            .permissions();
+        let is_permitted = request.required_owner.is_none_or(|uid| uid == actual.uid);
         check_condition(is_permitted, FileError::NotPermitted)?;
+        let is_expected = (request.expected_permissions).is_none_or(|expected| expected == actual);
+        check_condition(is_expected, FileError::PreconditionFailed)?;
         if !is_lease_expired && self.is_lease_affected(request) {
             return Err(Refusal::Outdated);
         }
@@ -123,6 +128,9 @@ impl ShardState {
             self.unmap_range(request.inode, request.offset..end);
         }
         let file = self.touch_inode(request.inode, context.time);
+        if request.is_privilege_cleared {
+            file.mode = clear_privilege_bits(file.mode);
+        }
         if is_extended {
             file.size_bytes = end;
         }
@@ -250,6 +258,9 @@ impl ShardState {
             self.counters.user_bytes_written += u64::from(extent.length_bytes);
         }
         let file = self.touch_inode(update.inode, context.time);
+        if update.is_privilege_cleared {
+            file.mode = clear_privilege_bits(file.mode);
+        }
         file.size_bytes = size_bytes;
         file.data_version += 1;
         file.modification_time_ns = update.modification_time.to_nanoseconds();

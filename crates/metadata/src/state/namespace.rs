@@ -89,6 +89,24 @@ fn check_victim_kind(victim: EntryTarget, is_directory_expected: bool) -> Result
     }
 }
 
+fn check_expected_entries(change: &NamespaceChange, steps: &[Step]) -> Result<(), FileError> {
+    for step in steps {
+        if let Step::SetEntry {
+            parent,
+            name,
+            expected: Some(actual),
+            ..
+        } = step
+        {
+            let is_unexpected = change.expected_entries.iter().any(|entry| {
+                entry.parent == *parent && entry.name == name && entry.inode != Some(actual.inode)
+            });
+            check_condition(!is_unexpected, FileError::PreconditionFailed)?;
+        }
+    }
+    Ok(())
+}
+
 impl ShardState {
     /// Reads an entry in order to change it.
     pub fn read_entry(&self, parent: InodeId, name: &[u8]) -> Result<Option<EntryTarget>, Refusal> {
@@ -106,6 +124,7 @@ impl ShardState {
             Operation::Restore(request) => self.plan_restore(request)?,
             Operation::Rename(request) => self.plan_rename(change, request)?,
         };
+        check_expected_entries(change, &steps)?;
         let mut local_steps = Vec::new();
         let mut prepared_steps = BTreeMap::<_, Vec<_>>::new();
         for step in steps {

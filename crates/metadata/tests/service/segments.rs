@@ -86,6 +86,7 @@ async fn commit_stripe(mount: &Mount, request: &GrantStripe, stripe: &GrantedStr
         is_append: false,
         is_exclusive: false,
         preconditions: Vec::new(),
+        is_privilege_cleared: false,
         modification_time: Default::default(),
     };
     let lease = SegmentLease {

@@ -120,6 +120,7 @@ async fn consume_reserve(client: Client) {
             is_append: true,
             is_exclusive: false,
             preconditions: Vec::new(),
+            is_privilege_cleared: false,
             modification_time: Default::default(),
         };
         let commit = CommitWrites {

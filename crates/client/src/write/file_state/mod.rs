@@ -45,6 +45,8 @@ pub(super) struct FileState {
     /// Open buffers, chunks in batches, and commits that refer to this file.
     pub(super) reference_count: usize,
     pub(super) lifetime: Lifetime,
+    /// Whether a caller without `CAP_FSETID` has written since the file was last clean.
+    has_unprivileged_write: bool,
     pub(super) required_session: Option<SessionId>,
     pub(super) commit_count: u64,
     pub(super) local_versions: LocalVersions,
@@ -181,6 +183,12 @@ impl FileState {
                 order: WriteOrder::new(self.known_version),
             });
         }
+    }
+
+    /// Call it before a write is pushed.
+    pub(super) fn record_privilege(&mut self, is_unprivileged: bool) {
+        self.has_unprivileged_write =
+            is_unprivileged || self.has_unprivileged_write && !self.is_clean();
     }
 
     fn record_write(&mut self, position: WritePosition, length_bytes: usize) {
@@ -374,6 +382,7 @@ impl FileState {
                     modification_time: chunk.time,
                     is_exclusive: false,
                     preconditions: Vec::new(),
+                    is_privilege_cleared: self.has_unprivileged_write,
                 });
             }
             let update = updates.last_mut().expect("an update was pushed");

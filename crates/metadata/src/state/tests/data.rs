@@ -86,6 +86,7 @@ fn writes_holes_and_stale_relocations_match_byte_model() {
                         length_bytes: length.into(),
                         is_hole_punched: true,
                         is_size_extended: false,
+                        is_privilege_cleared: false,
                     };
                     shard
                         .mutate::<Attributes>(Change::ChangeRange(request))

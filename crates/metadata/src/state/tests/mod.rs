@@ -5,6 +5,7 @@ mod lifetimes;
 mod limits;
 mod longevity;
 mod namespace_model;
+mod preconditions;
 mod quotas;
 mod stored_logs;
 mod transactions;
@@ -156,6 +157,7 @@ impl TestShard {
             has_trash: true,
             is_placed_below_cap: false,
             last_scanned_tree: None,
+            expected_entries: Vec::new(),
         })
     }
 
@@ -264,6 +266,7 @@ impl TestShard {
             is_append,
             is_exclusive: false,
             preconditions: Vec::new(),
+            is_privilege_cleared: false,
             modification_time: self.time,
         };
         let request = CommitWrites {

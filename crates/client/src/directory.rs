@@ -5,8 +5,10 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use shinglefs_protocol::file::{DirectoryEntry, DirectoryPage, ReadDirectory};
+use shinglefs_protocol::maintenance::FindName;
 use shinglefs_protocol::{InodeId, Result};
 
 use crate::Client;
@@ -19,6 +21,31 @@ pub struct Directory {
 }
 
 impl Client {
+    /// Returns the parent and the name of `directory`, unless it is the root or has just left that parent.
+    pub async fn find_directory_entry(
+        &self,
+        directory: InodeId,
+    ) -> Result<Option<(InodeId, Bytes)>> {
+        let after_cookie = i64::MAX as u64;
+        let parent = self
+            .cluster()
+            .call_shard(&ReadDirectory {
+                directory,
+                after_cookie,
+            })
+            .await?
+            .parent;
+        let request = FindName {
+            parent,
+            inode: directory,
+        };
+        Ok(self
+            .cluster()
+            .call_shard(&request)
+            .await?
+            .map(|name| (parent, name)))
+    }
+
     pub fn open_directory(&self, inode: InodeId) -> Directory {
         Directory {
             client: self.clone(),

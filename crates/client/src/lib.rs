@@ -35,7 +35,7 @@ pub use file::{Access, File};
 pub use mapped_pages::{ChangeKind, PAGE_BYTES, RangeChange};
 pub use namespace::{Entry, NewInode};
 pub use read::{Fingerprint, SeekTarget};
-pub use shinglefs_session::{KernelRecall, LeasedAttributes, OpenHandle, RecallListener};
+pub use shinglefs_session::{LeasedAttributes, OpenHandle};
 pub use space::SpaceStatistics;
 pub use write::{ErrorReport, WritePosition};
 
@@ -148,11 +148,6 @@ impl Client {
 
     fn leases(&self) -> &Leases {
         self.state.sessions.leases()
-    }
-
-    /// Required of a caller that caches attributes until [`LeasedAttributes::lease_expiry`].
-    pub fn set_recall_listener(&self, listener: RecallListener) {
-        self.leases().set_listener(listener);
     }
 
     /// Adapts the prefetch budget to the buffered writes. Called before each read and write.

@@ -10,7 +10,6 @@ use shinglefs_protocol::file::{
 use shinglefs_protocol::lease::CacheKey;
 use shinglefs_protocol::session::{Mutation, ShardRequest};
 use shinglefs_protocol::{Error, FileError, InodeId, Result, SessionId, ShardId};
-use tokio::time::Instant;
 
 use crate::{Client, LeasedAttributes};
 
@@ -23,8 +22,6 @@ const SESSION_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 #[derive(Clone, Copy, Debug)]
 pub struct Entry {
     pub target: LeasedAttributes,
-    /// The time until which the caller may cache the name. It is set only for a directory in frequent use.
-    pub lease_expiry: Option<Instant>,
 }
 
 /// The name, mode and owner of an inode to create.
@@ -78,7 +75,7 @@ impl Client {
             (table.write_clock.get_time(), table.is_open_expected())
         };
         let found = (self.state.sessions.look_up(parent, name, is_open_expected)).await?;
-        let (inode, lease_expiry) = (found.target.inode, found.lease_expiry);
+        let inode = found.target.inode;
         // Buffered writes could not be sampled before the request, because the inode was unknown.
         let is_unwritten = found.target.kind != FileKind::Regular || {
             let table = self.state.open_inodes.lock();
@@ -94,10 +91,7 @@ impl Client {
                 result => result?,
             },
         };
-        Ok(Some(Entry {
-            target,
-            lease_expiry,
-        }))
+        Ok(Some(Entry { target }))
     }
 
     pub async fn create_directory(&self, new_inode: NewInode) -> Result<Attributes> {
@@ -182,10 +176,6 @@ impl Client {
         // The reply has the new times of the source's parent only.
         keys.extend((target.0 != source.0).then(|| CacheKey::for_inode(target.0)));
         let _guard = leases.begin_mutation(keys);
-        // The kernel would move a cached name together with the rest of its TTL.
-        for parent in [source.0, target.0] {
-            leases.wait_for_kernel(parent.shard()).await;
-        }
         leases.refresh_parent(self.state.sessions.mutate(rename).await?);
         Ok(())
     }

@@ -114,7 +114,8 @@ impl Client {
         join_all(refreshes).await.into_iter().collect()
     }
 
-    async fn find_entry_target(&self, parent: InodeId, name: &Bytes) -> Result<EntryTarget> {
+    /// Resolves a name without fetching the attributes of its inode.
+    pub async fn find_entry_target(&self, parent: InodeId, name: &Bytes) -> Result<EntryTarget> {
         match self.leases().find_target(parent, name) {
             Some(target) => Ok(target),
             None => Ok((self.state.sessions.look_up(parent, name, false).await?).target),

@@ -4,23 +4,24 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use fuser::{INodeNo, SetAttr, TimeOrNow};
-use shinglefs_client::{Client, LeasedAttributes};
+use shinglefs_client::Client;
 use shinglefs_protocol::file::{Attributes, SetAttributes};
-use shinglefs_protocol::{Error, FileError, InodeId};
+use shinglefs_protocol::{Error, FileError};
 
 use crate::convert::RequestResult;
+use crate::credentials::Requester;
 use crate::kernel_size::InodeLock;
 use crate::nodes::Nodes;
 use crate::page_cache::WHOLE_FILE;
-use crate::privileges::UnprivilegedCaller;
+use crate::privileges::{SETGID, UnprivilegedCaller};
 
 /// A `SETATTR` request.
 pub struct AttributeChange {
     pub node: INodeNo,
     pub values: SetAttr,
     pub is_privilege_cleared: bool,
-    /// `None` for root.
-    pub uid: Option<u32>,
+    pub has_handle: bool,
+    pub requester: Requester,
     pub caller: Option<UnprivilegedCaller>,
 }
 
@@ -32,19 +33,23 @@ pub struct InodeAttributes {
 impl InodeAttributes {
     pub async fn get_attributes(
         &self, node: INodeNo, inode_lock: InodeLock,
-    ) -> RequestResult<LeasedAttributes> {
-        let (request_time, inode) = (Instant::now(), self.nodes.resolve_alias(node));
-        let mut record = match self.client.get_attributes(inode).await {
-            Ok(record) => record,
-            Err(error) => self.find_removed_directory(inode, error)?.into(),
-        };
-        record
-            .lease_expiry
-            .take_if(|_| self.nodes.directories.read().has_alias(inode));
+    ) -> RequestResult<Attributes> {
+        let request_time = Instant::now();
+        let mut attributes = self.fetch_attributes(node).await?;
         self.nodes
-            .prepare_report(&mut record.attributes, request_time, inode_lock)
+            .prepare_report(&mut attributes, request_time, inode_lock)
             .await?;
-        Ok(record)
+        Ok(attributes)
+    }
+
+    /// Answers a `SETATTR` of the mount itself, which changes nothing.
+    pub async fn get_forced_attributes(&self, node: INodeNo) -> RequestResult<Attributes> {
+        let request_time = Instant::now();
+        let mut attributes = self.fetch_attributes(node).await?;
+        self.nodes
+            .prepare_unconditional_report(&mut attributes, request_time)
+            .await?;
+        Ok(attributes)
     }
 
     pub async fn set_attributes(&self, change: AttributeChange) -> RequestResult<Attributes> {
@@ -57,10 +62,6 @@ impl InodeAttributes {
             TimeOrNow::SpecificTime(time) => time.into(),
             TimeOrNow::Now => now,
         };
-        // For a call on a descriptor, the kernel has checked the owner that it last saw. If that is
-        // another user, the caller has a capability.
-        let is_for_owner = values.mode.is_some() || values.uid.or(values.gid).is_some();
-        let known_uid = self.nodes.access_node(inode, |node| node.uid).flatten();
         let changes = SetAttributes {
             inode,
             mode: values.mode.map(|mode| mode.bits()),
@@ -70,10 +71,7 @@ impl InodeAttributes {
             size_bytes: values.size,
             access_time: values.atime.map(to_timestamp),
             modification_time: values.mtime.map(to_timestamp),
-            expected_permissions: None,
-            required_owner: change
-                .uid
-                .filter(|uid| is_for_owner && known_uid.is_none_or(|owner| owner == *uid)),
+            ..SetAttributes::default()
         };
         // A later write-back of mapped pages would replace the modification time. The kernel
         // suspends write-back during a change of size, so waiting for it then would deadlock.
@@ -83,53 +81,115 @@ impl InodeAttributes {
         {
             cache.collect_stores(WHOLE_FILE).await?;
         }
-        let mut attributes = match self.commit_changes(changes.clone(), change.caller).await {
-            Ok(attributes) => attributes,
-            Err(error) => {
-                let old = self.find_removed_directory(inode, error)?;
-                Attributes {
-                    mode: changes.mode.unwrap_or(old.mode),
-                    uid: changes.uid.unwrap_or(old.uid),
-                    gid: changes.gid.unwrap_or(old.gid),
-                    access_time: changes.access_time.unwrap_or(old.access_time),
-                    modification_time: changes.modification_time.unwrap_or(old.modification_time),
-                    change_time: now,
-                    ..old
-                }
-            }
-        };
+        let mut attributes = self.commit_if_permitted(&change, changes).await?;
         self.nodes
             .prepare_unconditional_report(&mut attributes, request_time)
             .await?;
-        // The kernel applies this reply unconditionally.
-        self.nodes.access_node(InodeId(change.node.0), |node| {
-            node.uid = Some(attributes.uid)
-        });
         Ok(attributes)
+    }
+
+    /// For a call on a descriptor, the kernel has checked the permissions that it last saw. If the inode
+    /// has others, the mount checks those.
+    async fn commit_if_permitted(
+        &self, change: &AttributeChange, requested: SetAttributes,
+    ) -> RequestResult<Attributes> {
+        let AttributeChange {
+            node,
+            values,
+            has_handle,
+            ..
+        } = *change;
+        let checked = self
+            .nodes
+            .access_permissions(node, |state| state.get_applied())
+            .flatten();
+        // Only these changes are unsafe if a concurrent one precedes them.
+        let is_conditional = values.mode.is_some() || values.uid.or(values.gid).is_some();
+        let mut assumed = checked.filter(|_| is_conditional || values.size.is_some());
+        loop {
+            let mut changes = requested.clone();
+            let current = match assumed.take() {
+                Some(permissions) => permissions,
+                None => self.fetch_attributes(node).await?.permissions(),
+            };
+            let is_checked = checked == Some(current);
+            if !is_checked {
+                let mut credentials = change.requester.read_credentials();
+                if let Some(checked) = checked {
+                    credentials.infer_from_approval(checked, &values);
+                }
+                credentials.check_change(current, &values, has_handle)?;
+                if !credentials.may_set_setgid(current) {
+                    changes.mode = changes.mode.map(|mode| mode & !SETGID);
+                }
+            }
+            changes.expected_permissions = is_conditional.then_some(current);
+            let attributes = match self.commit_changes(changes.clone(), change.caller).await {
+                Ok(attributes) => attributes,
+                Err(Error::File(FileError::PreconditionFailed)) => continue,
+                Err(error) => {
+                    let old = self.find_removed_inode(node, error)?;
+                    Attributes {
+                        mode: changes.mode.unwrap_or(old.mode),
+                        uid: changes.uid.unwrap_or(old.uid),
+                        gid: changes.gid.unwrap_or(old.gid),
+                        access_time: changes.access_time.unwrap_or(old.access_time),
+                        modification_time: changes
+                            .modification_time
+                            .unwrap_or(old.modification_time),
+                        change_time: self.client.get_time(),
+                        ..old
+                    }
+                }
+            };
+            if is_conditional && is_checked {
+                // The kernel applies this reply before the call returns.
+                self.nodes.access_permissions(node, |state| {
+                    state.record_report(attributes.permissions());
+                    state.record_applied(attributes.permissions());
+                });
+            }
+            return Ok(attributes);
+        }
     }
 
     /// Commits a `SETATTR` or an `O_TRUNC`.
     pub async fn commit_changes(
-        &self, mut changes: SetAttributes, caller: Option<UnprivilegedCaller>,
+        &self, changes: SetAttributes, caller: Option<UnprivilegedCaller>,
     ) -> Result<Attributes, Error> {
         let (inode, size_bytes) = (changes.inode, changes.size_bytes);
-        if let Some(caller) = caller {
-            let mode = self.nodes.access_node(inode, |node| node.mode);
-            caller
-                .add_changes(&self.client, mode.unwrap_or(0), &mut changes)
-                .await?;
-        }
-        let attributes = self.client.set_attributes(changes).await?;
+        let mode = self
+            .nodes
+            .access_node(inode, |node| node.permissions.latest.mode);
+        let attributes = match caller {
+            Some(caller) => {
+                caller
+                    .set_attributes(&self.client, mode.unwrap_or(0), changes)
+                    .await?
+            }
+            None => self.client.set_attributes(changes).await?,
+        };
         if let Some(cache) = size_bytes.and_then(|_| self.nodes.find_cache(inode)) {
             cache.record_truncation(&attributes).await;
         }
         Ok(attributes)
     }
 
-    /// A shard deletes a directory at once, but descriptors and working directories still refer to it.
-    /// Returns `error` unless it means that.
-    fn find_removed_directory(&self, inode: InodeId, error: Error) -> Result<Attributes, Error> {
-        match (self.nodes.directories.read().find_attributes(inode), error) {
+    async fn fetch_attributes(&self, node: INodeNo) -> Result<Attributes, Error> {
+        match self
+            .client
+            .get_attributes(self.nodes.resolve_alias(node))
+            .await
+        {
+            Ok(record) => Ok(record.attributes),
+            Err(error) => self.find_removed_inode(node, error),
+        }
+    }
+
+    /// A shard keeps only regular files for their descriptors. Returns `error` unless it means that
+    /// another kind of inode has been deleted.
+    fn find_removed_inode(&self, node: INodeNo, error: Error) -> Result<Attributes, Error> {
+        match (self.nodes.find_attributes(node), error) {
             (Some(attributes), Error::File(FileError::StaleInode)) => Ok(Attributes {
                 link_count: 0,
                 ..attributes

@@ -4,7 +4,6 @@
 use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
-use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{Errno, FileAttr, FileType, INodeNo, LockType, Mode, OpenFlags, Owner};
@@ -12,7 +11,6 @@ use rustix::fs::OFlags;
 use shinglefs_client::NewInode;
 use shinglefs_protocol::file::{Attributes, FileKind, LockMode};
 use shinglefs_protocol::{Error, FileError, InodeId};
-use tokio::time::Instant;
 
 /// The largest read or write request. Also `st_blksize` of an empty file, by which writers size their buffers.
 pub const MAX_REQUEST_BYTES: u32 = 1 << 20;
@@ -104,13 +102,6 @@ pub fn to_new_inode(parent: InodeId, name: &OsStr, mode: Mode, owner: Owner) -> 
         uid: owner.uid,
         gid: owner.gid,
     }
-}
-
-/// Returns the rest of a lease.
-pub fn to_ttl(lease_expiry: Option<Instant>) -> Duration {
-    lease_expiry.map_or(Duration::ZERO, |expiry| {
-        expiry.saturating_duration_since(Instant::now())
-    })
 }
 
 pub fn to_file_attr(attributes: &Attributes) -> FileAttr {

@@ -11,20 +11,20 @@ use shinglefs_protocol::file::DirectoryEntry;
 use shinglefs_protocol::{Error, FileError, InodeId};
 
 use crate::convert::{RequestResult, to_entry_error};
-use crate::kernel::Kernel;
+use crate::nodes::Nodes;
 
 pub struct DirectoryHandles {
     client: Client,
-    kernel: Arc<Kernel>,
+    nodes: Arc<Nodes>,
     directories: Mutex<FxHashMap<u64, Arc<Directory>>>,
     next_handle: AtomicU64,
 }
 
 impl DirectoryHandles {
-    pub fn new(client: Client, kernel: Arc<Kernel>) -> Self {
+    pub fn new(client: Client, nodes: Arc<Nodes>) -> Self {
         Self {
             client,
-            kernel,
+            nodes,
             directories: Mutex::default(),
             next_handle: AtomicU64::new(0),
         }
@@ -33,14 +33,13 @@ impl DirectoryHandles {
     /// Refreshes the directory's times, by which an archiver detects a change during its listing.
     pub async fn open_directory(&self, node: INodeNo, inode: InodeId) -> RequestResult<FileHandle> {
         match self.client.refresh_directory(inode).await {
-            Ok(()) | Err(Error::File(FileError::StaleInode)) => {
-                self.kernel.invalidate_attributes(node)?
-            }
+            Ok(()) | Err(Error::File(FileError::StaleInode)) => {}
             Err(error) => return Err(error.into()),
         }
         let handle = self.next_handle.fetch_add(1, Ordering::Relaxed);
         let directory = Arc::new(self.client.open_directory(inode));
         self.directories.lock().insert(handle, directory);
+        self.nodes.directories.write().add_handle(node);
         Ok(FileHandle(handle))
     }
 
@@ -60,7 +59,8 @@ impl DirectoryHandles {
             .map_err(to_entry_error)
     }
 
-    pub fn release_directory(&self, handle: FileHandle) {
+    pub fn release_directory(&self, node: INodeNo, handle: FileHandle) {
+        self.nodes.directories.write().remove_handle(node);
         self.directories.lock().remove(&handle.0);
     }
 }

@@ -3,19 +3,20 @@
 //! The kernel allows one dentry per directory node. If a lookup returns a known node under another
 //! parent, it moves the old dentry, and fails with `ESTALE` if any cross-directory rename is in
 //! progress on the mount, including the caller's own. So a directory that another mount has moved
-//! gets an alias: a new node id for the same inode. The mount's root has the id 1, and every other
-//! node id is the inode id.
+//! gets an alias, a new node id for the same inode, unless the mount has moved its dentry first. The
+//! mount's root has the id 1, and every other node id is the inode id.
 //!
-//! Invariant: each node is returned under one parent only, until a rename on this mount moves it.
-//! The table holds only nodes that the kernel has not forgotten.
+//! Invariant: each node is returned under one parent only, until this mount moves it. The table holds
+//! only nodes that the kernel has not forgotten.
 
+use std::collections::hash_map::Entry;
 use std::ffi::OsStr;
-use std::hash::BuildHasher;
 use std::os::unix::ffi::OsStrExt;
+use std::path::PathBuf;
 
 use bytes::Bytes;
 use fuser::INodeNo;
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustc_hash::FxHashMap;
 use shinglefs_protocol::InodeId;
 use shinglefs_protocol::file::{Attributes, FileKind};
 
@@ -27,14 +28,8 @@ const ALIAS_BIT: u64 = 1 << 51;
 /// A parent node and a name.
 pub type Location = (INodeNo, Bytes);
 
-pub type LocationHash = u64;
-
-pub fn hash_location(location: &Location) -> LocationHash {
-    FxBuildHasher.hash_one(location)
-}
-
 struct Node {
-    /// The latest that the kernel was told.
+    /// Those of the first lookup.
     attributes: Attributes,
     location: Location,
     lookup_count: u64,
@@ -48,12 +43,8 @@ pub struct DirectoryNodes {
     nodes: FxHashMap<INodeNo, Node>,
     ids_by_inode: FxHashMap<InodeId, Vec<INodeNo>>,
     ids_by_location: FxHashMap<Location, INodeNo>,
+    handle_counts: FxHashMap<INodeNo, usize>,
     alias_count: u64,
-}
-
-fn allocate_alias(alias_count: &mut u64) -> INodeNo {
-    *alias_count += 1;
-    INodeNo(ALIAS_BIT | *alias_count)
 }
 
 impl DirectoryNodes {
@@ -83,50 +74,84 @@ impl DirectoryNodes {
             .map_or(InodeId(id.0), |node| node.attributes.inode)
     }
 
-    /// The kernel must not cache an aliased directory, because a change through one node does not
-    /// invalidate the others.
-    pub fn has_alias(&self, inode: InodeId) -> bool {
-        (self.ids_by_inode.get(&inode)).is_some_and(|ids| ids[..] != [self.root.get_node(inode)])
+    /// Lists the nodes of the directory `inode`.
+    pub fn list_nodes(&self, inode: InodeId) -> &[INodeNo] {
+        match inode == self.root.inode {
+            true => &[INodeNo::ROOT],
+            false => self.ids_by_inode.get(&inode).map_or(&[], Vec::as_slice),
+        }
     }
 
-    /// Counts one lookup that found `inode` at `location`, and returns the node id for the reply.
+    /// Returns the known node for a lookup that has found the directory `inode` at `location`.
+    pub fn select_node(&self, inode: InodeId, location: &Location) -> Option<INodeNo> {
+        let get_rank = |id: &INodeNo| (self.is_open(*id), self.find_node(location) == Some(*id));
+        (self.list_nodes(inode).iter().copied())
+            .filter(|id| {
+                self.find_location(*id)
+                    .is_some_and(|other| other.0 == location.0)
+            })
+            .max_by(|first, second| get_rank(first).cmp(&get_rank(second)))
+    }
+
+    /// Returns a node of `inode` with a handle at or below it, unless one is in the directory of `parent`.
+    pub fn find_moved_open_node(&self, inode: InodeId, parent: INodeNo) -> Option<INodeNo> {
+        let find_open_node = |is_moved| {
+            self.list_nodes(inode).iter().copied().find(|id| {
+                let is_match =
+                    |old: &Location| (self.get_inode(old.0) != self.get_inode(parent)) == is_moved;
+                self.find_location(*id).is_some_and(is_match) && self.is_open(*id)
+            })
+        };
+        find_open_node(true).filter(|_| find_open_node(false).is_none())
+    }
+
+    fn is_open(&self, id: INodeNo) -> bool {
+        (self.handle_counts.keys()).any(|open_id| {
+            self.list_ancestors(*open_id)
+                .any(|(other_id, _)| other_id == id)
+        })
+    }
+
+    pub fn add_handle(&mut self, id: INodeNo) {
+        *self.handle_counts.entry(id).or_default() += 1;
+    }
+
+    pub fn remove_handle(&mut self, id: INodeNo) {
+        if let Entry::Occupied(entry) = self.handle_counts.entry(id).and_modify(|count| *count -= 1)
+            && *entry.get() == 0
+        {
+            entry.remove();
+        }
+    }
+
+    /// Counts one lookup that found a directory at `location`, and returns the node id for the reply.
     pub fn add_lookup(&mut self, location: Location, attributes: Attributes) -> INodeNo {
-        let inode = attributes.inode;
-        let ids = self.ids_by_inode.entry(inode).or_default();
-        let known_id = ids
-            .iter()
-            .rfind(|id| self.nodes[id].location.0 == location.0 && !self.nodes[id].is_removed);
-        let id = known_id.copied().unwrap_or_else(|| {
-            let mut id = INodeNo(inode.0);
-            if ids.contains(&id) {
-                id = allocate_alias(&mut self.alias_count);
+        let own_id = INodeNo(attributes.inode.0);
+        match self.select_node(attributes.inode, &location) {
+            Some(id) => {
+                self.count_lookup(id);
+                self.move_node(id, location);
+                id
             }
-            ids.push(id);
-            id
-        });
-        let node = self.nodes.entry(id).or_insert_with(|| Node {
-            attributes,
-            location: location.clone(),
-            lookup_count: 0,
-            is_removed: false,
-        });
-        node.lookup_count += 1;
-        self.move_node(id, location);
-        id
+            None if self.nodes.contains_key(&own_id) => self.add_alias(location, attributes),
+            None => self.insert_node(own_id, location, attributes),
+        }
     }
 
     /// Counts one lookup under a new node id. The alias of a file serves only one system call.
     pub fn add_alias(&mut self, location: Location, attributes: Attributes) -> INodeNo {
-        let id = allocate_alias(&mut self.alias_count);
-        self.nodes.insert(
-            id,
-            Node {
-                attributes,
-                location: location.clone(),
-                lookup_count: 1,
-                is_removed: false,
-            },
-        );
+        self.alias_count += 1;
+        self.insert_node(INodeNo(ALIAS_BIT | self.alias_count), location, attributes)
+    }
+
+    fn insert_node(&mut self, id: INodeNo, location: Location, attributes: Attributes) -> INodeNo {
+        let node = Node {
+            attributes,
+            location: location.clone(),
+            lookup_count: 1,
+            is_removed: false,
+        };
+        self.nodes.insert(id, node);
         if attributes.kind == FileKind::Directory {
             self.ids_by_inode
                 .entry(attributes.inode)
@@ -137,81 +162,89 @@ impl DirectoryNodes {
         id
     }
 
-    pub fn record_attributes(&mut self, attributes: Attributes) {
-        for id in self
-            .ids_by_inode
-            .get(&attributes.inode)
-            .into_iter()
-            .flatten()
-        {
-            self.nodes.get_mut(id).expect("the node is held").attributes = attributes;
-        }
+    pub fn count_lookup(&mut self, id: INodeNo) {
+        self.nodes
+            .entry(id)
+            .and_modify(|node| node.lookup_count += 1);
     }
 
-    /// Returns `None` unless the kernel holds `inode` as a directory.
-    pub fn find_attributes(&self, inode: InodeId) -> Option<Attributes> {
-        Some(self.nodes[self.ids_by_inode.get(&inode)?.last()?].attributes)
-    }
-
+    /// Returns `None` for the root, and for a directory that this mount has removed.
     pub fn find_location(&self, id: INodeNo) -> Option<&Location> {
-        Some(&self.nodes.get(&id)?.location)
+        Some(
+            &self
+                .nodes
+                .get(&id)
+                .filter(|node| !node.is_removed)?
+                .location,
+        )
+    }
+
+    /// Returns `None` for a file, unless `id` is an alias.
+    pub fn find_entry(&self, id: INodeNo) -> Option<(Location, Attributes)> {
+        self.nodes
+            .get(&id)
+            .map(|node| (node.location.clone(), node.attributes))
+    }
+
+    /// Lists `id` and its ancestors, without the root.
+    fn list_ancestors(&self, id: INodeNo) -> impl Iterator<Item = (INodeNo, &Location)> {
+        let find_item = |id| Some((id, &self.nodes.get(&id)?.location));
+        std::iter::successors(find_item(id), move |(_, location)| find_item(location.0))
+            .take(self.nodes.len())
+    }
+
+    /// Returns the highest known ancestor of `id`, and the path from there.
+    fn join_names(&self, id: INodeNo) -> (INodeNo, PathBuf) {
+        let locations = Vec::from_iter(self.list_ancestors(id).map(|(_, location)| location));
+        let names = locations
+            .iter()
+            .rev()
+            .map(|(_, name)| OsStr::from_bytes(name));
+        (
+            locations.last().map_or(id, |location| location.0),
+            names.collect(),
+        )
+    }
+
+    /// Returns the path from the mount point at which the kernel holds the directory `id`.
+    pub fn find_path(&self, id: INodeNo) -> Option<PathBuf> {
+        let is_attached = self
+            .list_ancestors(id)
+            .all(|(id, location)| self.find_node(location) == Some(id));
+        let (ancestor, path) = self.join_names(id);
+        (is_attached && ancestor == INodeNo::ROOT).then_some(path)
     }
 
     /// Returns the path at which the kernel last found `directory`. An unknown part is `...`.
     pub fn format_path(&self, directory: InodeId) -> String {
-        let ids = self.ids_by_inode.get(&directory);
-        let mut id = ids
-            .and_then(|ids| ids.last().copied())
-            .unwrap_or(self.root.get_node(directory));
-        let mut names = Vec::new();
-        while let Some(node) = self
-            .nodes
-            .get(&id)
-            .filter(|_| names.len() < self.nodes.len())
-        {
-            names.push(OsStr::from_bytes(&node.location.1));
-            id = node.location.0;
-        }
-        let mut path = if id == INodeNo::ROOT {
-            self.root.path.clone()
-        } else {
-            "...".into()
+        let id = self.list_nodes(directory).last().copied();
+        let (ancestor, relative_path) = self.join_names(id.unwrap_or(INodeNo(0)));
+        let mut path = match ancestor == INodeNo::ROOT {
+            true => self.root.path.clone(),
+            false => "...".into(),
         };
-        path.extend(names.into_iter().rev());
+        path.extend(&relative_path);
         path.display().to_string()
     }
 
     /// Returns the directory that the kernel holds at `location`.
-    pub fn find_inode(&self, location: &Location) -> Option<InodeId> {
-        Some(self.get_inode(*self.ids_by_location.get(location)?))
+    pub fn find_node(&self, location: &Location) -> Option<INodeNo> {
+        self.ids_by_location.get(location).copied()
     }
 
-    /// Records that `location` does not name a directory.
-    pub fn clear_location(&mut self, location: &Location) {
-        self.ids_by_location.remove(location);
-    }
-
-    /// Records that this mount has removed or replaced the directory at `location`, if there is one.
-    pub fn record_removal(&mut self, location: &Location) {
-        if let Some(id) = self.ids_by_location.remove(location) {
-            self.nodes
-                .get_mut(&id)
-                .expect("the node is held")
-                .is_removed = true;
+    /// Records that `location` no longer names the directory `id`.
+    pub fn clear_location(&mut self, location: &Location, id: INodeNo) {
+        if self.find_node(location) == Some(id) {
+            self.ids_by_location.remove(location);
         }
     }
 
-    /// Follows the kernel, which moves its dentries after a successful rename.
-    pub fn record_rename(&mut self, source: Location, target: Location, is_exchange: bool) {
-        let moved_id = self.ids_by_location.remove(&source);
-        if !is_exchange {
-            self.record_removal(&target);
-        } else if let Some(id) = self.ids_by_location.remove(&target) {
-            self.move_node(id, source);
-        }
-        if let Some(id) = moved_id {
-            self.move_node(id, target);
-        }
+    /// Records that this mount has removed or replaced the directory `id`.
+    pub fn record_removal(&mut self, id: INodeNo) {
+        self.remove_location(id);
+        self.nodes
+            .entry(id)
+            .and_modify(|node| node.is_removed = true);
     }
 
     pub fn forget_lookups(&mut self, id: INodeNo, lookup_count: u64) {
@@ -231,16 +264,18 @@ impl DirectoryNodes {
         }
     }
 
-    fn move_node(&mut self, id: INodeNo, location: Location) {
+    /// Follows the kernel, which has moved the dentry of `id` or is about to.
+    pub fn move_node(&mut self, id: INodeNo, location: Location) {
         self.remove_location(id);
-        self.ids_by_location.insert(location.clone(), id);
-        self.nodes.get_mut(&id).expect("the node is held").location = location;
+        if let Some(node) = self.nodes.get_mut(&id) {
+            self.ids_by_location.insert(location.clone(), id);
+            node.location = location;
+        }
     }
 
     fn remove_location(&mut self, id: INodeNo) {
-        let location = &self.nodes[&id].location;
-        if self.ids_by_location.get(location) == Some(&id) {
-            self.ids_by_location.remove(location);
+        if let Some(location) = self.find_location(id).cloned() {
+            self.clear_location(&location, id);
         }
     }
 }
@@ -281,15 +316,15 @@ mod tests {
             nodes.add_lookup(create_location(1, "b"), attributes),
             INodeNo(7)
         );
-        nodes.record_rename(create_location(1, "b"), create_location(2, "c"), false);
+        nodes.move_node(INodeNo(7), create_location(2, "c"));
         assert_eq!(
             nodes.add_lookup(create_location(2, "c"), attributes),
             INodeNo(7)
         );
-        assert!(!nodes.has_alias(INODE));
+        assert_eq!(nodes.list_nodes(INODE), [INodeNo(7)]);
 
         let alias = nodes.add_lookup(create_location(3, "c"), attributes);
-        assert!(alias != INodeNo(7) && nodes.has_alias(INODE));
+        assert!(alias != INodeNo(7) && nodes.list_nodes(INODE) == [INodeNo(7), alias]);
         assert_eq!(nodes.get_inode(alias), INODE);
         nodes.forget_lookups(INodeNo(7), 3);
         nodes.forget_lookups(alias, 1);

@@ -16,7 +16,8 @@ use crate::attributes::InodeAttributes;
 use crate::cache_state::HandleMode;
 use crate::capabilities::KernelFeatures;
 use crate::convert::{RequestResult, has_flag, to_entry_error};
-use crate::directory_nodes::{Location, hash_location};
+use crate::credentials::Requester;
+use crate::directory_nodes::Location;
 use crate::entries::Entries;
 use crate::nodes::Nodes;
 use crate::open_file::OpenFile;
@@ -26,6 +27,7 @@ use crate::privileges::UnprivilegedCaller;
 #[derive(Clone, Copy)]
 pub struct OpenRequest {
     flags: OpenFlags,
+    requester: Requester,
     caller: Option<UnprivilegedCaller>,
     time: Instant,
 }
@@ -34,6 +36,7 @@ impl OpenRequest {
     pub fn new(request: &Request, flags: OpenFlags, is_unprivileged: bool) -> Self {
         Self {
             flags,
+            requester: Requester::from_request(request),
             caller: UnprivilegedCaller::from_request(request, is_unprivileged),
             time: Instant::now(),
         }
@@ -59,18 +62,16 @@ fn get_access(flags: OpenFlags) -> Access {
     }
 }
 
-/// Whether the mode permits the open whatever the caller's supplementary groups are.
-fn is_open_permitted(attributes: &Attributes, uid: u32, flags: OpenFlags) -> bool {
-    let mut required_bits = match flags.acc_mode() {
-        OpenAccMode::O_RDONLY => 0o4,
-        OpenAccMode::O_WRONLY => 0o2,
-        OpenAccMode::O_RDWR => 0o6,
-    };
-    if has_flag(flags, OFlags::TRUNC) {
-        required_bits |= 0o2;
+/// Returns the permissions that an open with `flags` needs.
+pub fn get_required_access(flags: OpenFlags) -> rustix::fs::Access {
+    use rustix::fs::Access;
+    const FMODE_EXEC: OFlags = OFlags::from_bits_retain(0x20);
+    match flags.acc_mode() {
+        _ if has_flag(flags, FMODE_EXEC) => Access::EXEC_OK,
+        OpenAccMode::O_RDONLY if !has_flag(flags, OFlags::TRUNC) => Access::READ_OK,
+        OpenAccMode::O_WRONLY => Access::WRITE_OK,
+        _ => Access::READ_OK | Access::WRITE_OK,
     }
-    required_bits *= if attributes.uid == uid { 0o100 } else { 0o011 };
-    uid == 0 || attributes.mode & required_bits == required_bits
 }
 
 impl FileHandles {
@@ -130,12 +131,15 @@ impl FileHandles {
             };
             // The kernel checks no permission on a file that it takes for new. `ESTALE` makes it
             // resolve the path again and decide by itself.
-            if existing.kind != FileKind::Regular
-                || !is_open_permitted(&existing, new_inode.uid, flags)
-            {
-                self.entries
-                    .stale_retries
-                    .expect_retry(hash_location(location));
+            let credentials = request.requester.read_credentials();
+            let is_permitted =
+                credentials.may_access(existing.permissions(), get_required_access(flags));
+            if existing.kind == FileKind::Directory {
+                return Err(Errno::EISDIR.into());
+            } else if !is_permitted && credentials.is_complete {
+                return Err(Errno::EACCES.into());
+            } else if !is_permitted || existing.kind != FileKind::Regular {
+                self.entries.expect_retry_at(location);
                 return Err(Errno::ESTALE.into());
             }
             let file = match self.open_and_truncate(existing.inode, request).await {

@@ -15,24 +15,26 @@ use fuser::{
     ReplyWrite, ReplyXattr, Request, RequestId, SecurityContext, SetAttr, Whence, WriteFlags,
     XattrFlags,
 };
-use rustix::fs::OFlags;
+use rustix::fs::{Access, OFlags};
 use shinglefs_client::{ChangeKind, SeekTarget};
 use shinglefs_protocol::InodeId;
 use shinglefs_protocol::activity::Operation;
-use shinglefs_protocol::file::{Attributes, FileLock, RemoveEntry, RenameMode};
+use shinglefs_protocol::file::{Attributes, FileLock, RenameMode};
 
 use crate::accounting::Call;
 use crate::attributes::AttributeChange;
 use crate::capabilities::{KernelFeatures, request_capabilities};
 use crate::convert::{
-    READ_BLOCK_BYTES, RequestResult, has_flag, to_bytes, to_entry_error, to_file_kind, to_new_inode,
+    READ_BLOCK_BYTES, RequestResult, has_flag, to_bytes, to_file_kind, to_new_inode,
 };
+use crate::credentials::Requester;
 use crate::dispatch::RequestKind::{Mutation, Repeatable};
 use crate::dispatch::poll_or_spawn;
 use crate::entries::NewContent;
-use crate::files::OpenRequest;
+use crate::files::{OpenRequest, get_required_access};
 use crate::kernel_size::InodeLock;
 use crate::locks::{create_flock, create_range_lock, send_conflict, set_lock};
+use crate::node_calls::NodeCall;
 use crate::privileges::UnprivilegedCaller;
 use crate::replies::{
     MIN_DIRECTORY_ENTRY_BYTES, send_attributes, send_buffers, send_created_file, send_empty,
@@ -129,29 +131,39 @@ impl FuseFilesystem {
         &self, request: &Request, parent: INodeNo, name: &OsStr, is_directory: bool,
         reply: ReplyEmpty,
     ) {
-        let removal = RemoveEntry {
-            parent: self.get_services().nodes.get_inode(parent),
-            name: to_bytes(name),
-            is_directory,
-        };
+        let (requester, location) = (Requester::from_request(request), (parent, to_bytes(name)));
         dispatch!(
             (self, request, Mutation, parent, reply),
             Call::start(request, Operation::Remove),
-            |services| {
-                let location = (parent, removal.name.clone());
-                (services.client.remove_entry(removal).await).map_err(to_entry_error)?;
-                if is_directory {
-                    services.nodes.directories.write().record_removal(&location);
-                }
-            },
+            |services| services
+                .entries
+                .remove_entry(requester, location, is_directory)
+                .await?,
             send_empty
         );
+    }
+
+    /// The mode applies only to the `user` namespace.
+    fn check_xattr_access(
+        &self, request: &Request, node: INodeNo, name: &OsStr, access: Access,
+    ) -> RequestResult<()> {
+        if !name.as_bytes().starts_with(b"user.") {
+            return Ok(());
+        }
+        (self.get_services().permissions).check_access(
+            Requester::from_request(request),
+            node,
+            access,
+        )
     }
 
     fn change_xattr(
         &self, request: &Request, node: INodeNo, name: &OsStr, value: Option<&[u8]>,
         flags: XattrFlags, reply: ReplyEmpty,
     ) {
+        if let Err(error) = self.check_xattr_access(request, node, name, Access::WRITE_OK) {
+            return reply.error(error.0);
+        }
         let (name, value) = (to_bytes(name), value.map(Bytes::copy_from_slice));
         dispatch!(
             (self, request, Mutation, node, reply),
@@ -196,10 +208,26 @@ impl Filesystem for FuseFilesystem {
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let Services { kernel, nodes, .. } = &**self.get_services();
-        if let Some(call) = kernel.loopback.find_call(request) {
-            return call.answer_lookup(nodes, parent, reply);
-        }
         let (thread_id, location) = (request.pid(), (parent, to_bytes(name)));
+        if let Some(call) = kernel.loopback.find_call(request) {
+            return match call.node_call {
+                Some(NodeCall::Directory(walk)) => walk.answer_lookup(nodes, location, reply),
+                Some(NodeCall::File(node)) if parent != INodeNo::ROOT => dispatch!(
+                    (self, request, Repeatable, parent, reply),
+                    Call::start(request, Operation::Lookup),
+                    |services| {
+                        let attributes = services
+                            .attributes
+                            .get_attributes(node, InodeLock::MayBeHeld)
+                            .await?;
+                        let is_held = services.nodes.count_lookup(node);
+                        is_held.then_some((node, attributes)).ok_or(Errno::ENOENT)?
+                    },
+                    send_entry
+                ),
+                _ => call.answer_lookup(nodes, parent, reply),
+            };
+        }
         dispatch!(
             (self, request, Repeatable, parent, reply),
             Call::start(request, Operation::Lookup),
@@ -216,23 +244,35 @@ impl Filesystem for FuseFilesystem {
         &self, request: &Request, node: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr,
     ) {
         let open = handle.and_then(|handle| self.get_services().files.find_file(handle));
-        if node != INodeNo::ROOT
-            && let Some(call) = self.get_services().kernel.loopback.find_call(request)
-        {
-            return call.answer_getattr(node, reply);
+        let Services { kernel, nodes, .. } = &**self.get_services();
+        let call = kernel.loopback.find_call(request);
+        if let Some(call) = &call {
+            match &call.node_call {
+                Some(NodeCall::Directory(walk)) => return walk.answer_getattr(nodes, node, reply),
+                Some(NodeCall::File(file)) if *file == node => {}
+                _ if node == INodeNo::ROOT => {}
+                _ => return call.answer_getattr(node, reply),
+            }
         }
-        self.get_services().entries.record_node_use(node);
+        // A request with a handle precedes no permission check.
+        let thread_id = (call.is_none() && handle.is_none()).then(|| request.pid());
         dispatch!(
             (self, request, Repeatable, node, reply),
             Call::start(request, Operation::Stat),
             |services| {
                 // `SEEK_END` sends a handle, and `stat` does not.
                 let inode_lock = handle.map_or(InodeLock::NotHeld, |_| InodeLock::MayBeHeld);
-                let record = services.attributes.get_attributes(node, inode_lock).await?;
+                let attributes = services.attributes.get_attributes(node, inode_lock).await?;
                 if let Some(open) = open {
-                    open.check_size(record.attributes.size_bytes)?;
+                    open.check_size(attributes.size_bytes)?;
                 }
-                record
+                if let Some(thread_id) = thread_id {
+                    services
+                        .entries
+                        .prepare_node_use(thread_id, node, &attributes)
+                        .await;
+                }
+                attributes
             },
             send_attributes
         );
@@ -242,6 +282,20 @@ impl Filesystem for FuseFilesystem {
         &self, request: &Request, node: INodeNo, values: SetAttr, handle: Option<FileHandle>,
         is_privilege_cleared: bool, reply: ReplyAttr,
     ) {
+        if self
+            .get_services()
+            .kernel
+            .loopback
+            .find_call(request)
+            .is_some()
+        {
+            return dispatch!(
+                (self, request, Repeatable, node, reply),
+                Call::start(request, Operation::Stat),
+                |services| services.attributes.get_forced_attributes(node).await?,
+                send_attributes
+            );
+        }
         let truncated_file = values
             .size
             .and(handle)
@@ -254,7 +308,8 @@ impl Filesystem for FuseFilesystem {
             node,
             values,
             is_privilege_cleared,
-            uid,
+            has_handle: handle.is_some(),
+            requester: Requester::from_request(request),
             caller,
         };
         dispatch!(
@@ -342,12 +397,13 @@ impl Filesystem for FuseFilesystem {
         };
         let source = (source_parent, to_bytes(source_name));
         let target = (target_parent, to_bytes(target_name));
+        let requester = Requester::from_request(request);
         dispatch!(
             (self, request, Mutation, source_parent, reply),
             Call::start(request, Operation::Rename),
             |services| services
                 .publisher
-                .rename_entry(source, target, mode)
+                .rename_entry(requester, [source, target], mode)
                 .await?,
             send_empty
         );
@@ -369,11 +425,18 @@ impl Filesystem for FuseFilesystem {
         if let Some(call) = self.get_services().kernel.loopback.find_call(request) {
             return call.answer_open(reply);
         }
+        let requester = Requester::from_request(request);
         let respond = |reply: ReplyOpen, (handle, flags)| reply.opened(handle, flags);
         dispatch!(
             (self, request, Repeatable, node, reply),
             Call::start(request, Operation::Open),
-            |services| services.files.open_file(InodeId(node.0), flags).await?,
+            |services| {
+                services
+                    .permissions
+                    .check_access(requester, node, get_required_access(flags))?;
+                services.entries.prepare_open(node).await;
+                services.files.open_file(InodeId(node.0), flags).await?
+            },
             respond
         );
     }
@@ -605,9 +668,11 @@ impl Filesystem for FuseFilesystem {
     }
 
     fn releasedir(
-        &self, _: &Request, _: INodeNo, handle: FileHandle, _: OpenFlags, reply: ReplyEmpty,
+        &self, _: &Request, node: INodeNo, handle: FileHandle, _: OpenFlags, reply: ReplyEmpty,
     ) {
-        self.get_services().directories.release_directory(handle);
+        self.get_services()
+            .directories
+            .release_directory(node, handle);
         reply.ok();
     }
 
@@ -648,6 +713,9 @@ impl Filesystem for FuseFilesystem {
         }
         if !is_xattr_supported(name.as_bytes()) {
             return reply.error(Errno::EOPNOTSUPP);
+        }
+        if let Err(error) = self.check_xattr_access(request, node, name, Access::READ_OK) {
+            return reply.error(error.0);
         }
         let name = to_bytes(name);
         let respond = move |reply, value| send_xattr(reply, value, capacity_bytes);

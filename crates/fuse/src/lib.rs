@@ -1,7 +1,7 @@
 //! Mounts a [`Client`] through FUSE.
 //!
-//! The kernel checks permissions. It caches directory entries and attributes only for the rest of
-//! their lease, and file data only while it is unchanged at each open. A result depends only on the
+//! The kernel checks permissions. It revalidates directory entries and attributes at each use, and
+//! keeps file data only while it is unchanged at each open. A result depends only on the
 //! request and on the cluster: the mount inspects no other process, and waits only for one that holds
 //! the lock of the same inode.
 
@@ -11,12 +11,15 @@ mod attributes;
 mod busy_poll;
 mod cache_state;
 mod cached_writes;
+mod callers;
 mod capabilities;
 mod convert;
+mod credentials;
 mod directories;
 mod directory_nodes;
 mod dispatch;
 mod entries;
+mod expiring_map;
 mod files;
 mod filesystem;
 mod kernel;
@@ -24,17 +27,19 @@ mod kernel_size;
 mod locks;
 mod loopback;
 mod mount_root;
+mod moved_directories;
+mod node_calls;
+mod node_limit;
 mod nodes;
 mod open_file;
 mod page_cache;
+mod permissions;
 mod privileges;
-mod recalls;
 mod recent_lookups;
 mod renames;
 mod replies;
 mod request_barrier;
 mod services;
-mod stale_retries;
 mod stalled_writes;
 mod watchdog;
 mod writes;
@@ -75,6 +80,8 @@ pub struct MountOptions {
     pub stalled_write_bytes: usize,
     /// Where such data waits above `stalled_write_bytes`, in unnamed files.
     pub spill_directory: PathBuf,
+    /// The memory for the inodes that the kernel caches.
+    pub node_bytes: u64,
     /// Whether setuid bits and device nodes take effect. Off, because whoever controls any mount
     /// can create them; turn it on if all hosts with a mount are trusted.
     pub is_privileged_content_allowed: bool,
@@ -97,6 +104,7 @@ impl Default for MountOptions {
             spill_directory: std::env::var_os("TMPDIR")
                 .unwrap_or("/var/tmp".into())
                 .into(),
+            node_bytes: 128 << 20,
             is_privileged_content_allowed: false,
             root: MountRoot::default(),
             is_read_only: false,

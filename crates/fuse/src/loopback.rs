@@ -21,6 +21,7 @@ use rustix::fs::{AtFlags, CWD, StatxFlags};
 
 use crate::convert::{RequestResult, to_file_attr};
 use crate::kernel::run_kernel_call;
+use crate::node_calls::NodeCall;
 use crate::nodes::Nodes;
 use crate::page_cache::PageCache;
 use crate::replies::GENERATION;
@@ -44,6 +45,17 @@ pub struct LoopbackCall {
     cache: Option<Arc<PageCache>>,
     /// Whether the replies lower the kernel's size. Otherwise the kernel ignores their attributes.
     is_lowering: bool,
+    /// If set, it determines the replies, except for those about the directory of this module.
+    pub node_call: Option<NodeCall>,
+}
+
+impl From<NodeCall> for LoopbackCall {
+    fn from(call: NodeCall) -> Self {
+        Self {
+            node_call: Some(call),
+            ..Self::default()
+        }
+    }
 }
 
 fn read_cached_size(path: &Path) -> io::Result<u64> {
@@ -87,6 +99,14 @@ impl Loopback {
         }
     }
 
+    pub fn get_mount_point(&self) -> &Path {
+        self.directory.parent().expect("the path ends in a name")
+    }
+
+    pub fn get_file_path(&self, node: INodeNo) -> PathBuf {
+        self.directory.join(node.0.to_string())
+    }
+
     /// Returns the call that has sent `request`, if the mount itself has.
     pub fn find_call(&self, request: &Request) -> Option<LoopbackCall> {
         self.calls.read().get(&request.pid()).cloned()
@@ -94,22 +114,25 @@ impl Loopback {
 
     /// Blocks the calling thread. Fails if the filesystem is no longer at its mount point.
     pub fn look_up_directory(&self) -> io::Result<()> {
-        self.run_call(LoopbackCall::default(), || {
+        self.run_call(Some(LoopbackCall::default()), || {
             read_cached_size(&self.directory).map(drop)
         })
     }
 
     /// Runs `function` on a thread without the process's descriptors. If the process is killed,
     /// `/dev/fuse` then closes although that thread waits for a reply, which ends the wait.
-    fn run_call<T: Send>(
-        &self, call: LoopbackCall, function: impl FnOnce() -> io::Result<T> + Send,
+    /// Without `call`, its requests are ordinary ones.
+    pub fn run_call<T: Send>(
+        &self, call: Option<LoopbackCall>, function: impl FnOnce() -> io::Result<T> + Send,
     ) -> io::Result<T> {
         let run_isolated = || {
             let (first, flags) = (libc::STDERR_FILENO + 1, libc::CLOSE_RANGE_UNSHARE);
             // SAFETY: other threads keep their descriptors, and `function` uses only those that it opens.
             check_result(unsafe { libc::syscall(libc::SYS_close_range, first, u32::MAX, flags) })?;
             let thread_id = rustix::thread::gettid().as_raw_pid() as u32;
-            self.calls.write().insert(thread_id, call.clone());
+            self.calls
+                .write()
+                .extend(call.clone().map(|call| (thread_id, call)));
             let result = function();
             self.calls.write().remove(&thread_id);
             result
@@ -209,8 +232,12 @@ impl LoopbackFile {
         &self, is_lowering: bool, function: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
     ) -> RequestResult<T> {
         let (kernel, cache) = (self.0.kernel.clone(), Some(self.0.clone()));
-        let path = kernel.loopback.directory.join(self.0.inode.0.to_string());
-        let call = LoopbackCall { cache, is_lowering };
+        let path = kernel.loopback.get_file_path(INodeNo(self.0.inode.0));
+        let call = Some(LoopbackCall {
+            cache,
+            is_lowering,
+            node_call: None,
+        });
         run_kernel_call(move || kernel.loopback.run_call(call, || function(&path))).await
     }
 }

@@ -3,7 +3,6 @@
 use std::io;
 use std::path::{Component, Path, PathBuf};
 
-use fuser::INodeNo;
 use shinglefs_client::Client;
 use shinglefs_protocol::InodeId;
 use shinglefs_protocol::file::FileKind;
@@ -46,13 +45,5 @@ impl MountRoot {
             root.inode = attributes.inode;
         }
         Ok(root)
-    }
-
-    /// Returns the node id of `directory`, aliases aside.
-    pub(crate) fn get_node(&self, directory: InodeId) -> INodeNo {
-        match directory == self.inode {
-            true => INodeNo::ROOT,
-            false => INodeNo(directory.0),
-        }
     }
 }

@@ -1,23 +1,28 @@
 //! The inodes that the kernel holds, and what it has been told about each.
 
 use std::collections::hash_map::Entry;
+use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::time::Instant;
 
 use fuser::INodeNo;
 use parking_lot::{Mutex, RwLock};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use shinglefs_client::Client;
 use shinglefs_protocol::InodeId;
 use shinglefs_protocol::file::{Attributes, FileKind};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::MountRoot;
+use crate::MountOptions;
 use crate::convert::RequestResult;
-use crate::directory_nodes::{DirectoryNodes, Location, LocationHash, hash_location};
-use crate::kernel::Kernel;
+use crate::directory_nodes::{DirectoryNodes, Location};
+use crate::kernel::{Kernel, run_kernel_call};
 use crate::kernel_size::InodeLock;
+use crate::node_limit::{NodeLimit, evict_nodes};
 use crate::page_cache::PageCache;
+use crate::permissions::KernelPermissions;
+
+pub type LocationHash = u64;
 
 pub struct Node {
     lookup_count: u64,
@@ -25,9 +30,13 @@ pub struct Node {
     pub parent: Option<InodeId>,
     /// Where the latest lookup found it.
     pub location: LocationHash,
-    /// `None` if the kernel may have either of two owners.
-    pub uid: Option<u32>,
-    pub mode: u16,
+    pub permissions: KernelPermissions,
+    /// The latest that the kernel was told, unless it is a regular file.
+    attributes: Option<Box<Attributes>>,
+    /// Where and when threads outside the mount's pid namespace have last found it.
+    pub anonymous_lookups: Vec<(Location, Instant)>,
+    /// No call has held the lock of this directory since before this time.
+    pub unlocked_time: Instant,
     /// It exists for a regular file.
     pub cache: Option<Arc<PageCache>>,
     /// A task that keeps the file alive on its shard.
@@ -40,24 +49,28 @@ impl Node {
     }
 
     fn record_attributes(&mut self, attributes: &Attributes) {
-        self.uid.take_if(|uid| *uid != attributes.uid);
-        self.mode = attributes.mode;
+        self.permissions.record_report(attributes.permissions());
+        if let Some(latest) = &mut self.attributes {
+            **latest = *attributes;
+        }
     }
 }
 
 pub struct Nodes {
     pub directories: RwLock<DirectoryNodes>,
-    /// It has no aliases.
+    /// By node id. It has no aliases of files.
     inodes: Mutex<FxHashMap<InodeId, Node>>,
+    limit: Mutex<NodeLimit>,
     client: Client,
     kernel: Arc<Kernel>,
 }
 
 impl Nodes {
-    pub fn new(client: Client, kernel: Arc<Kernel>, root: MountRoot) -> Self {
+    pub fn new(client: Client, kernel: Arc<Kernel>, options: &MountOptions) -> Self {
         Self {
-            directories: RwLock::new(DirectoryNodes::new(root)),
+            directories: RwLock::new(DirectoryNodes::new(options.root.clone())),
             inodes: Mutex::default(),
+            limit: NodeLimit::new(options.node_bytes).into(),
             client,
             kernel,
         }
@@ -80,9 +93,58 @@ impl Nodes {
         self.access_node(inode, |node| node.cache.clone())?
     }
 
-    /// Counts a reply that gives the kernel a reference to the inode.
-    pub fn add_lookup(&self, location: &Location, attributes: &Attributes) {
-        let (parent, location) = (self.get_inode(location.0), hash_location(location));
+    pub fn access_permissions<T>(
+        &self, node: INodeNo, access: impl FnOnce(&mut KernelPermissions) -> T,
+    ) -> Option<T> {
+        self.access_node(InodeId(node.0), |node| access(&mut node.permissions))
+    }
+
+    /// Returns the latest attributes that the kernel was told, unless `node` is a regular file.
+    pub fn find_attributes(&self, node: INodeNo) -> Option<Attributes> {
+        self.access_node(InodeId(node.0), |node| node.attributes.as_deref().copied())?
+    }
+
+    /// The result is the same for all nodes of the parent.
+    pub fn hash_location(&self, (parent, name): &Location) -> LocationHash {
+        FxBuildHasher.hash_one((self.get_inode(*parent), name))
+    }
+
+    /// Asks the shard, unless the name is leased.
+    pub async fn is_at_location(&self, inode: InodeId, (parent, name): &Location) -> bool {
+        let target = self
+            .client
+            .find_entry_target(self.get_inode(*parent), name)
+            .await;
+        target.is_ok_and(|target| target.inode == inode)
+    }
+
+    /// Counts a reply that gives the kernel a reference to the inode. Returns the node id for it.
+    pub fn add_lookup(&self, location: &Location, attributes: &Attributes) -> INodeNo {
+        let id = match attributes.kind {
+            FileKind::Directory => self
+                .directories
+                .write()
+                .add_lookup(location.clone(), *attributes),
+            _ => INodeNo(attributes.inode.0),
+        };
+        self.add_node_lookup(id, location, attributes);
+        id
+    }
+
+    /// Does the same under a new node id.
+    pub fn add_alias(&self, location: &Location, attributes: &Attributes) -> INodeNo {
+        let id = self
+            .directories
+            .write()
+            .add_alias(location.clone(), *attributes);
+        if attributes.kind == FileKind::Directory {
+            self.add_node_lookup(id, location, attributes);
+        }
+        id
+    }
+
+    fn add_node_lookup(&self, id: INodeNo, location: &Location, attributes: &Attributes) {
+        let (parent, location) = (self.get_inode(location.0), self.hash_location(location));
         let create_cache = || {
             Arc::new(PageCache::new(
                 self.client.clone(),
@@ -91,12 +153,19 @@ impl Nodes {
             ))
         };
         let mut inodes = self.inodes.lock();
-        let node = inodes.entry(attributes.inode).or_insert_with(|| Node {
+        if self.limit.lock().record_count(inodes.len()) {
+            let nodes = Vec::from_iter(inodes.keys().step_by(2).map(|id| INodeNo(id.0)));
+            let kernel = self.kernel.clone();
+            tokio::spawn(run_kernel_call(move || evict_nodes(&kernel, &nodes)));
+        }
+        let node = inodes.entry(InodeId(id.0)).or_insert_with(|| Node {
             lookup_count: 0,
             parent: Some(parent),
             location,
-            uid: Some(attributes.uid),
-            mode: attributes.mode,
+            permissions: KernelPermissions::new(attributes.permissions()),
+            attributes: (attributes.kind != FileKind::Regular).then(|| Box::new(*attributes)),
+            anonymous_lookups: Vec::new(),
+            unlocked_time: Instant::now(),
             cache: (attributes.kind == FileKind::Regular).then(create_cache),
             hold: None,
         });
@@ -110,13 +179,17 @@ impl Nodes {
         }
     }
 
-    /// Counts a further reference to a node that the kernel holds.
-    pub fn count_lookup(&self, node: INodeNo) {
-        self.access_node(InodeId(node.0), |node| node.lookup_count += 1);
+    /// Counts a further reference to `node`. Returns `false` unless the kernel holds it.
+    pub fn count_lookup(&self, node: INodeNo) -> bool {
+        let mut directories = self.directories.write();
+        directories.count_lookup(node);
+        self.access_node(InodeId(node.0), |node| node.lookup_count += 1)
+            .is_some()
     }
 
     pub fn forget_lookups(&self, node: INodeNo, lookup_count: u64) {
-        self.directories.write().forget_lookups(node, lookup_count);
+        let mut directories = self.directories.write();
+        directories.forget_lookups(node, lookup_count);
         if let Entry::Occupied(mut entry) = self.inodes.lock().entry(InodeId(node.0)) {
             let node = entry.get_mut();
             node.lookup_count = node.lookup_count.saturating_sub(lookup_count);
@@ -143,7 +216,18 @@ impl Nodes {
         &self, attributes: &mut Attributes, request_time: Instant, inode_lock: InodeLock,
     ) -> RequestResult<()> {
         if attributes.kind == FileKind::Directory {
-            self.directories.write().record_attributes(*attributes);
+            // No lookup returns the root.
+            if attributes.inode == self.get_inode(INodeNo::ROOT) {
+                self.add_node_lookup(
+                    INodeNo::ROOT,
+                    &(INodeNo::ROOT, Default::default()),
+                    attributes,
+                );
+            }
+            for id in self.directories.read().list_nodes(attributes.inode) {
+                self.access_node(InodeId(id.0), |node| node.record_attributes(attributes));
+            }
+            return Ok(());
         }
         let cache = self.access_node(attributes.inode, |node| {
             node.record_attributes(attributes);

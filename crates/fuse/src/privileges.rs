@@ -3,9 +3,9 @@
 use fuser::Request;
 use shinglefs_client::Client;
 use shinglefs_protocol::file::{Attributes, SetAttributes, clear_privilege_bits};
-use shinglefs_protocol::{InodeId, Result};
+use shinglefs_protocol::{Error, FileError, InodeId, Result};
 
-const SETGID: u16 = 0o2000;
+pub const SETGID: u16 = 0o2000;
 
 /// A caller without `CAP_FSETID`. A request names only its primary group.
 #[derive(Clone, Copy)]
@@ -29,7 +29,7 @@ impl UnprivilegedCaller {
     }
 
     /// Makes `changes` clear the bits of a file whose mode was `known_mode` when the kernel last saw it.
-    pub async fn add_changes(
+    async fn add_changes(
         self, client: &Client, known_mode: u16, changes: &mut SetAttributes,
     ) -> Result<()> {
         changes.is_privilege_cleared = true;
@@ -38,16 +38,38 @@ impl UnprivilegedCaller {
             let attributes = client.get_attributes(changes.inode).await?.attributes;
             changes.mode = Some(self.get_cleared_mode(&attributes))
                 .filter(|mode| *mode != clear_privilege_bits(attributes.mode));
+            if changes.mode.is_some() {
+                // It must not undo a concurrent change of the mode.
+                changes
+                    .expected_permissions
+                    .get_or_insert(attributes.permissions());
+            }
         }
         Ok(())
     }
 
     pub async fn clear_bits(self, client: &Client, inode: InodeId, known_mode: u16) -> Result<()> {
-        let mut changes = SetAttributes {
+        let changes = SetAttributes {
             inode,
             ..SetAttributes::default()
         };
-        self.add_changes(client, known_mode, &mut changes).await?;
-        client.set_attributes(changes).await.map(drop)
+        self.set_attributes(client, known_mode, changes)
+            .await
+            .map(drop)
+    }
+
+    /// Commits `requested`, and clears the bits.
+    pub async fn set_attributes(
+        self, client: &Client, known_mode: u16, requested: SetAttributes,
+    ) -> Result<Attributes> {
+        loop {
+            let mut changes = requested.clone();
+            self.add_changes(client, known_mode, &mut changes).await?;
+            match client.set_attributes(changes).await {
+                Err(Error::File(FileError::PreconditionFailed))
+                    if requested.expected_permissions.is_none() => {}
+                result => return result,
+            }
+        }
     }
 }

@@ -10,23 +10,26 @@ use std::time::Instant;
 use fuser::INodeNo;
 use shinglefs_client::Client;
 use shinglefs_protocol::InodeId;
-use shinglefs_protocol::file::{CreateLink, RenameEntry, RenameMode};
+use shinglefs_protocol::file::{Conditional, CreateLink, RenameEntry, RenameMode};
 
 use crate::convert::{RequestResult, to_entry_error};
-use crate::directory_nodes::{Location, hash_location};
+use crate::credentials::Requester;
+use crate::directory_nodes::Location;
 use crate::entries::{Entries, NodeEntry};
 use crate::nodes::Nodes;
 use crate::page_cache::WHOLE_FILE;
+use crate::permissions::PermissionChecker;
 
 pub struct Publisher {
     pub client: Client,
     pub nodes: Arc<Nodes>,
     pub entries: Arc<Entries>,
+    pub permissions: Arc<PermissionChecker>,
 }
 
 impl Publisher {
     pub async fn create_link(&self, node: INodeNo, location: Location) -> RequestResult<NodeEntry> {
-        let (request_time, inode) = (Instant::now(), self.nodes.get_inode(node));
+        let (request_time, inode) = (Instant::now(), self.nodes.resolve_alias(node));
         let link = CreateLink {
             parent: self.nodes.get_inode(location.0),
             name: location.1.clone(),
@@ -37,19 +40,18 @@ impl Publisher {
         self.nodes
             .prepare_unconditional_report(&mut attributes, request_time)
             .await?;
-        // After an unlink of the old name, the new one must not pass for a move.
-        self.entries.recent_lookups.forget_inode(inode);
-        Ok(self.entries.add_new_entry(location, attributes))
+        Ok((self.nodes.add_lookup(&location, &attributes), attributes))
     }
 
     pub async fn rename_entry(
-        &self, source: Location, target: Location, mode: RenameMode,
+        &self, requester: Requester, locations: [Location; 2], mode: RenameMode,
     ) -> RequestResult<()> {
         let is_exchange = mode == RenameMode::Exchange;
-        for (parent, name) in [&source, &target]
-            .into_iter()
-            .take(1 + usize::from(is_exchange))
-        {
+        let [source, target] = &locations;
+        // A concurrent lookup can see the rename, and change the table, before the reply arrives.
+        let [source_node, target_node] =
+            [source, target].map(|location| self.nodes.directories.read().find_node(location));
+        for (parent, name) in &locations[..1 + usize::from(is_exchange)] {
             let entry = (self.nodes.get_inode(*parent), name);
             let files = self
                 .client
@@ -64,19 +66,32 @@ impl Publisher {
             target_name: target.1.clone(),
             mode,
         };
-        self.client
-            .rename_entry(rename)
-            .await
-            .map_err(to_entry_error)?;
-        for location in [&source, &target] {
-            self.entries
-                .recent_lookups
-                .forget_location(hash_location(location));
+        let send_rename = |expected_entries| {
+            self.client.rename_entry(Conditional {
+                request: rename.clone(),
+                expected_entries,
+            })
+        };
+        let changed_locations = &locations[..1 + usize::from(mode != RenameMode::NoReplace)];
+        self.permissions
+            .change_entries(requester, changed_locations, send_rename)
+            .await?;
+        if let Some(node) = target_node.filter(|_| !is_exchange && source_node.is_some()) {
+            self.nodes.directories.write().record_removal(node);
         }
-        self.nodes
-            .directories
-            .write()
-            .record_rename(source, target, is_exchange);
+        let exchanged_node = target_node.filter(|_| is_exchange);
+        for (node, old, new) in [
+            (source_node, source, target),
+            (exchanged_node, target, source),
+        ] {
+            self.entries
+                .rename_detector
+                .record_lock_release(old.0, Instant::now());
+            if let Some(node) = node {
+                self.nodes.directories.write().move_node(node, new.clone());
+                self.entries.record_former_node(old.clone(), node);
+            }
+        }
         Ok(())
     }
 

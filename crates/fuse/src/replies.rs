@@ -10,15 +10,18 @@ use fuser::{
     Errno, FileAttr, FileHandle, FileType, FopenFlags, Generation, INodeNo, ReplyAttr, ReplyCreate,
     ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyStatfs, ReplyXattr,
 };
-use shinglefs_client::{LeasedAttributes, SpaceStatistics};
+use shinglefs_client::SpaceStatistics;
 use shinglefs_protocol::file::{Attributes, DirectoryEntry, MAX_NAME_BYTES};
 use shinglefs_protocol::{BLOCK_SIZE_BYTES, InodeId};
 
-use crate::convert::{to_file_attr, to_file_type, to_ttl};
+use crate::convert::{to_file_attr, to_file_type};
 use crate::entries::NodeEntry;
 
 /// The size of the shortest entry in a `READDIR` reply.
 pub const MIN_DIRECTORY_ENTRY_BYTES: usize = 32;
+/// The kernel would count a TTL from when the caller next runs, which no lease can cover. The mount also
+/// relies on a `GETATTR` before each step of a path.
+const TTL: Duration = Duration::ZERO;
 /// Inode ids are never reused.
 pub const GENERATION: Generation = Generation(0);
 /// Inodes are limited by the shards' memory, not by a count.
@@ -28,15 +31,13 @@ pub fn send_empty(reply: ReplyEmpty, (): ()) {
     reply.ok();
 }
 
-/// fuser sends the node id as the inode number too. The attributes of an alias expire at once, so
-/// `stat` gets the true number from a `GETATTR`.
-pub fn send_entry(reply: ReplyEntry, (ino, entry): NodeEntry) {
-    let ttls = [entry.target.lease_expiry, entry.lease_expiry].map(to_ttl);
+/// fuser sends the node id as the inode number too. `stat` gets the true number from a `GETATTR`.
+pub fn send_entry(reply: ReplyEntry, (ino, attributes): NodeEntry) {
     let file_attr = FileAttr {
         ino,
-        ..to_file_attr(&entry.target.attributes)
+        ..to_file_attr(&attributes)
     };
-    reply.entry_with_ttls(&ttls[0], &ttls[1], &file_attr, GENERATION);
+    reply.entry(&TTL, &file_attr, GENERATION);
 }
 
 pub fn send_buffers(reply: ReplyData, buffers: Vec<Bytes>) {
@@ -78,12 +79,8 @@ pub fn send_listing(
     reply.ok();
 }
 
-pub fn send_attributes(reply: ReplyAttr, record: impl Into<LeasedAttributes>) {
-    let record = record.into();
-    reply.attr(
-        &to_ttl(record.lease_expiry),
-        &to_file_attr(&record.attributes),
-    );
+pub fn send_attributes(reply: ReplyAttr, attributes: Attributes) {
+    reply.attr(&TTL, &to_file_attr(&attributes));
 }
 
 pub fn send_statistics(reply: ReplyStatfs, statistics: SpaceStatistics) {
@@ -107,11 +104,5 @@ pub fn send_statistics(reply: ReplyStatfs, statistics: SpaceStatistics) {
 pub fn send_created_file(
     reply: ReplyCreate, (attributes, (handle, flags)): (Attributes, (FileHandle, FopenFlags)),
 ) {
-    reply.created(
-        &Duration::ZERO,
-        &to_file_attr(&attributes),
-        GENERATION,
-        handle,
-        flags,
-    );
+    reply.created(&TTL, &to_file_attr(&attributes), GENERATION, handle, flags);
 }

@@ -13,8 +13,9 @@ use crate::dispatch::Dispatcher;
 use crate::entries::Entries;
 use crate::files::FileHandles;
 use crate::kernel::Kernel;
+use crate::node_calls::NodeCalls;
 use crate::nodes::Nodes;
-use crate::recalls::create_recall_listener;
+use crate::permissions::PermissionChecker;
 use crate::renames::Publisher;
 use crate::stalled_writes::StalledWrites;
 use crate::writes::FileWriter;
@@ -26,6 +27,7 @@ pub struct Services {
     pub dispatcher: Arc<Dispatcher>,
     pub nodes: Arc<Nodes>,
     pub entries: Arc<Entries>,
+    pub permissions: Arc<PermissionChecker>,
     pub attributes: Arc<InodeAttributes>,
     pub files: FileHandles,
     pub directories: DirectoryHandles,
@@ -38,22 +40,16 @@ impl Services {
         client: Client, kernel: Arc<Kernel>, options: &MountOptions, runtime: Handle,
     ) -> Self {
         client.set_spill_directory(options.spill_directory.clone());
-        client.set_recall_listener(create_recall_listener(
-            &kernel,
-            options.root.clone(),
-            runtime.clone(),
-        ));
-        let nodes = Arc::new(Nodes::new(
-            client.clone(),
-            kernel.clone(),
-            options.root.clone(),
-        ));
-        let entries = Arc::new(Entries {
+        let nodes = Arc::new(Nodes::new(client.clone(), kernel.clone(), options));
+        let permissions = Arc::new(PermissionChecker {
             client: client.clone(),
             nodes: nodes.clone(),
-            recent_lookups: Default::default(),
-            stale_retries: Default::default(),
+            calls: NodeCalls {
+                kernel: kernel.clone(),
+                nodes: nodes.clone(),
+            },
         });
+        let entries = Arc::new(Entries::new(permissions.clone()));
         let attributes = Arc::new(InodeAttributes {
             client: client.clone(),
             nodes: nodes.clone(),
@@ -71,7 +67,7 @@ impl Services {
                 files: Default::default(),
                 storing_handles: Default::default(),
             },
-            directories: DirectoryHandles::new(client.clone(), kernel.clone()),
+            directories: DirectoryHandles::new(client.clone(), nodes.clone()),
             writer: FileWriter {
                 client: client.clone(),
                 stalled_writes: StalledWrites::new(
@@ -83,11 +79,13 @@ impl Services {
                 client: client.clone(),
                 nodes: nodes.clone(),
                 entries: entries.clone(),
+                permissions: permissions.clone(),
             },
             client,
             kernel,
             nodes,
             entries,
+            permissions,
             attributes,
         }
     }

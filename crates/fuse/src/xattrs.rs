@@ -14,7 +14,8 @@ use crate::nodes::Nodes;
 pub struct Xattrs<'a> {
     client: &'a Client,
     inode: InodeId,
-    is_directory: bool,
+    /// A shard keeps only regular files for their descriptors.
+    may_be_deleted: bool,
 }
 
 /// Returns the NUL-terminated names that the caller may see.
@@ -29,11 +30,11 @@ fn join_xattr_names(xattrs: &[(Bytes, Bytes)], is_root: bool) -> Vec<u8> {
 impl<'a> Xattrs<'a> {
     pub fn new(client: &'a Client, nodes: &Nodes, node: fuser::INodeNo) -> Self {
         let inode = nodes.resolve_alias(node);
-        let is_directory = nodes.directories.read().find_attributes(inode).is_some();
+        let may_be_deleted = nodes.find_attributes(node).is_some();
         Self {
             client,
             inode,
-            is_directory,
+            may_be_deleted,
         }
     }
 
@@ -74,10 +75,10 @@ impl<'a> Xattrs<'a> {
         Ok(join_xattr_names(&self.fetch_xattrs().await?, is_root).into())
     }
 
-    /// A removed directory has none.
+    /// A deleted inode has none.
     async fn fetch_xattrs(&self) -> Result<Vec<(Bytes, Bytes)>, Error> {
         match self.client.get_xattrs(self.inode).await {
-            Err(Error::File(FileError::StaleInode)) if self.is_directory => Ok(Vec::new()),
+            Err(Error::File(FileError::StaleInode)) if self.may_be_deleted => Ok(Vec::new()),
             result => result,
         }
     }

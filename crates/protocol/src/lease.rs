@@ -15,11 +15,11 @@ pub const RENEWAL_DURATION: Duration = Duration::from_millis(50);
 /// The same for the names and attributes of directories. Every path walk needs those near the root,
 /// so their renewals would load one shard, and no change of a file waits for them.
 pub const DIRECTORY_RENEWAL_DURATION: Duration = Duration::from_millis(400);
-/// How long a kernel may use the name or the attributes of a directory after its mount has.
-pub const KERNEL_CACHE_DURATION: Duration = Duration::from_millis(60);
+/// How much longer a shard waits for a silent holder of such a lease, whose replies may be on their way.
+pub const DIRECTORY_LEASE_MARGIN: Duration = Duration::from_millis(60);
 /// How long [`WaitForRecalls`] waits. An isolated renewal thus causes one poll.
 pub const POLL_HOLD_TIME: Duration =
-    DIRECTORY_RENEWAL_DURATION.saturating_add(KERNEL_CACHE_DURATION);
+    DIRECTORY_RENEWAL_DURATION.saturating_add(DIRECTORY_LEASE_MARGIN);
 
 /// The hash of what a lease covers. A collision causes a needless recall, and nothing worse.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -165,7 +165,7 @@ define_queries! {
     603: ListSegments => Vec<Segment>, Admin, |request| request.shard;
     609: ListColumns => Vec<ListedColumn>, Admin, |request| request.shard;
     604: ListInodes => Vec<Attributes>, Admin, |request| request.shard;
-    621: FindName => Option<Bytes>, Admin, |request| request.parent.shard();
+    621: FindName => Option<Bytes>, Client, |request| request.parent.shard();
     620: RepairNamespace => (), Admin, |request| request.shard;
     605: FindOrphanZones => Vec<ColumnLocation>, Node, |request| request.shard;
     606: ReportDamagedColumn => (), Node, |request| request.segment.shard();

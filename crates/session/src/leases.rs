@@ -16,9 +16,9 @@ use shinglefs_protocol::lease::{
 use shinglefs_protocol::{FileError, InodeId, Result, SessionId, ShardId};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
-use crate::lease_cache::{KernelCopy, Lease, LeaseCache, LeasedAttributes, RecallListener};
+use crate::lease_cache::{Lease, LeaseCache, LeasedAttributes};
 use crate::{OpenHandle, PendingHandle};
 
 /// The result of a lookup.
@@ -27,8 +27,6 @@ pub struct FoundEntry {
     pub target: EntryTarget,
     /// `None` if they need a query of their own.
     pub attributes: Option<LeasedAttributes>,
-    /// Until then the caller may cache the name of a directory.
-    pub lease_expiry: Option<Instant>,
 }
 
 pub struct Leases {
@@ -71,22 +69,10 @@ impl Leases {
         }
     }
 
-    pub fn set_listener(&self, listener: RecallListener) {
-        self.holder.cache.lock().listener = listener;
-    }
-
     pub fn begin_mutation(&self, keys: Vec<CacheKey>) -> MutationGuard {
         let cache = self.holder.cache.clone();
         cache.lock().begin_mutation(&keys);
         MutationGuard { cache, keys }
-    }
-
-    /// Waits until the kernel uses no name of `shard` that is no longer leased.
-    pub async fn wait_for_kernel(&self, shard: ShardId) {
-        let find_copy = || self.holder.cache.lock().find_kernel_copy(shard);
-        while let Some(copy) = find_copy() {
-            copy.wait_for_end().await;
-        }
     }
 
     /// Records the attributes that a mutation returned for its parent.
@@ -106,14 +92,8 @@ impl Leases {
             return Some(Err(FileError::NotFound.into()));
         };
         let attributes = cache.find_attributes(target.inode);
-        (attributes.is_some() || target.inode.shard() != parent.shard()).then(|| {
-            Ok(describe_entry(
-                &mut cache,
-                (parent, name),
-                target,
-                attributes,
-            ))
-        })
+        (attributes.is_some() || target.inode.shard() != parent.shard())
+            .then_some(Ok(FoundEntry { target, attributes }))
     }
 
     /// Asks the shard. With `handle`, it also opens a small file for [`Self::take_opened_file`].
@@ -150,7 +130,7 @@ impl Leases {
             let target = response.target.ok_or(FileError::NotFound)?;
             let attributes =
                 (response.attributes).map(|attributes| prefer_cached(cache, attributes));
-            Ok(describe_entry(cache, (parent, name), target, attributes))
+            Ok(FoundEntry { target, attributes })
         })
         .await?
     }
@@ -227,7 +207,7 @@ impl Leases {
         insert_value: impl FnOnce(&mut LeaseCache, Option<Lease>, T) -> R,
     ) -> Result<R> {
         let request = self.holder.cache.lock().begin_request(shard);
-        let reply = send_request(self.holder.acknowledge_recalls(shard).0).await?;
+        let reply = send_request(self.holder.acknowledge_recalls(shard)).await?;
         let mut cache = self.holder.cache.lock();
         let lease = cache.apply_renewal(request, &reply);
         let output = insert_value(&mut cache, lease, reply.value);
@@ -245,17 +225,11 @@ impl Leases {
 }
 
 impl Holder {
-    /// Also returns a copy that must end before further recalls are acknowledged.
-    fn acknowledge_recalls(&self, shard: ShardId) -> (LeaseHolder, Option<KernelCopy>) {
-        let (acknowledged, copy) = self.cache.lock().acknowledge_recalls(shard);
-        let mount_id = self.mount_id;
-        (
-            LeaseHolder {
-                mount_id,
-                acknowledged,
-            },
-            copy,
-        )
+    fn acknowledge_recalls(&self, shard: ShardId) -> LeaseHolder {
+        LeaseHolder {
+            mount_id: self.mount_id,
+            acknowledged: self.cache.lock().get_recall_cursor(shard),
+        }
     }
 
     /// Polls only while a change may wait for this mount, so an idle mount sends nothing.
@@ -265,11 +239,7 @@ impl Holder {
                 renewed.notified().await;
                 continue;
             }
-            let (holder, copy) = self.acknowledge_recalls(shard);
-            if let Some(copy) = copy {
-                copy.wait_for_end().await;
-                continue;
-            }
+            let holder = self.acknowledge_recalls(shard);
             let request = WaitForRecalls { shard, holder };
             match self
                 .cluster
@@ -293,20 +263,4 @@ fn prefer_cached(cache: &mut LeaseCache, attributes: Attributes) -> LeasedAttrib
         .then(|| cache.find_attributes(attributes.inode))
         .flatten())
     .unwrap_or(attributes.into())
-}
-
-fn describe_entry(
-    cache: &mut LeaseCache,
-    (parent, name): (InodeId, &[u8]),
-    target: EntryTarget,
-    attributes: Option<LeasedAttributes>,
-) -> FoundEntry {
-    let is_directory = target.kind == FileKind::Directory;
-    FoundEntry {
-        target,
-        attributes,
-        lease_expiry: is_directory
-            .then(|| cache.count_lookup(parent, name, target))
-            .flatten(),
-    }
 }

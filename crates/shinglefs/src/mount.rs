@@ -138,17 +138,21 @@ pub async fn connect_client(config: &MountConfig, timeout: Period) -> Result<Cli
     tokio::spawn(follow_revocations(cluster.clone(), connector.network));
 
     let settings = &config.mount_settings;
-    let (zone_size, scale) = (config.cluster.zone_size, config.cluster.scale);
-    let budgets = match settings.memory {
-        Some(memory) => Budgets::with_mount_memory(zone_size, scale, memory),
-        None => Budgets::new(zone_size, scale),
-    };
+    let budgets = get_budgets(config);
     let client_config = ClientConfig {
         write_buffer_bytes: budgets.write_buffer.resolve_bytes(settings.write_buffer) as usize,
         read_buffer_bytes: budgets.read_buffer.resolve_bytes(settings.read_buffer) as usize,
     };
     tokio::spawn(limit_free_memory(client_config.get_total_bytes()));
     Ok(Client::new(cluster, client_config))
+}
+
+fn get_budgets(config: &MountConfig) -> Budgets {
+    let (zone_size, scale) = (config.cluster.zone_size, config.cluster.scale);
+    match config.mount_settings.memory {
+        Some(memory) => Budgets::with_mount_memory(zone_size, scale, memory),
+        None => Budgets::new(zone_size, scale),
+    }
 }
 
 async fn serve_mount(
@@ -169,6 +173,7 @@ async fn serve_mount(
     options.is_privileged_content_allowed =
         settings.allow_setuid == Some(true) && !arguments.flags.is_privileged_content_denied;
     options.is_page_cache_bypassed = settings.direct_io == Some(true);
+    options.node_bytes = get_budgets(config).inode_table_bytes;
     options.is_read_only = arguments.flags.is_read_only;
     options.is_execution_denied = arguments.flags.is_execution_denied;
     options.source = arguments.source.clone();

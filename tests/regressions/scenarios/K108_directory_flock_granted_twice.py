@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """After another mount renames a directory, two processes on one mount both hold its exclusive
 flock.
 """

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """On a mount in its own pid namespace, opens below a directory that another mount has renamed fail
 with ESTALE.
 """

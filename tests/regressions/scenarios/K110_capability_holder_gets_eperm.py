@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """A user with CAP_FOWNER and CAP_CHOWN gets EPERM after another mount's chown. Needs root and
 setpriv.
 """

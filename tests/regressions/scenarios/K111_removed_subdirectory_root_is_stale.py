@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Calls on the removed root directory of a subdir mount fail with ESTALE."""
 
 import os

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """A mount is paused for 32 s between the kernel's two lookups of a rename. Another mount does the
 same rename meanwhile, and both succeed. The control pauses for 5 s.
 """

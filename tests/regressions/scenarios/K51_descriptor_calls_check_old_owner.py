@@ -1,4 +1,3 @@
-# Expected: failure
 """After another mount's chown, fchmod and futimens are checked against the old owner and group."""
 
 import os

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """After another mount's chmod of a directory, an idle mount decides the first access by the old
 mode.
 """

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """After another mount's chmod or chown of a file that is being written, permissions follow the old
 values.
 """

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """In a sticky directory, a rename on one mount replaces a file that another user creates on
 another.
 """

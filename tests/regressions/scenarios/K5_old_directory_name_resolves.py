@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """A thread that gets little CPU looks a directory up while another mount renames it. The old name
 then resolves after the rename has returned. The control does not starve that thread.
 """

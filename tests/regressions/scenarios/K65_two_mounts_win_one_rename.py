@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Two mounts rename one name at once on a healthy cluster, and both calls succeed. The cases: the
 file has a second hard link; it is a FIFO; it is a plain file whose target exists and is polled. The
 control has none of these.

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Two mounts rename one name at once, and both succeed, without any delay between the kernel's
 lookups.
 """

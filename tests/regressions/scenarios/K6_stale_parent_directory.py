@@ -1,4 +1,3 @@
-# Expected: failure
 """After another mount moves the working directory, ".." is the old parent, so a relative path
 changes the wrong file. The control moves the directory on the same mount.
 """

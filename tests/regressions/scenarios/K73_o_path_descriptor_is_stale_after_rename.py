@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """An O_PATH descriptor of an existing file cannot be reopened if another mount has just renamed
 that file.
 """

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """A thread that has seen a file under its old name opens the new name with O_PATH, after another
 mount's rename. The descriptor cannot be reopened or linked: ESTALE. The control does not look the
 old name up.

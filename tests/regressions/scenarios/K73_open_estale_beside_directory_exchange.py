@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """One mount exchanges the directories "current" and "standby". A process on another mount opens the
 file in each, which always exists, and gets ESTALE. The control reads on the mount that exchanges.
 """

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """open(O_CREAT) of a group-writable file fails with ESTALE while a user on another mount creates
 and removes it.
 """

@@ -1,4 +1,3 @@
-# Expected: failure
 """An open FIFO fails with ESTALE half a second after its unlink.
 
 With --control, the FIFO keeps its name.

@@ -6,7 +6,7 @@ use futures::FutureExt;
 use futures::future::join_all;
 use shinglefs_protocol::file::{CreateLink, SetAttributes};
 use shinglefs_protocol::lease::{
-    DIRECTORY_RENEWAL_DURATION, KERNEL_CACHE_DURATION, RENEWAL_DURATION,
+    DIRECTORY_LEASE_MARGIN, DIRECTORY_RENEWAL_DURATION, RENEWAL_DURATION,
 };
 use shinglefs_protocol::{InodeId, ShardId};
 use shinglefs_zone::TimingModel;
@@ -16,7 +16,7 @@ use crate::fixture::{Mount, TestCluster, convert_name};
 
 const ROOT: InodeId = InodeId::ROOT;
 const DIRECTORY_DURATION: Duration =
-    DIRECTORY_RENEWAL_DURATION.saturating_add(KERNEL_CACHE_DURATION);
+    DIRECTORY_RENEWAL_DURATION.saturating_add(DIRECTORY_LEASE_MARGIN);
 const FILE_CHANGES: [&str; 7] = [
     "chmod", "remove", "rename", "move", "replace", "create", "link",
 ];

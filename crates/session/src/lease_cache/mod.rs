@@ -7,9 +7,6 @@
 //! - A shard does not wait for the leases that a mutation implies to its own sender. So a local
 //!   mutation removes them, and no reply that overlapped it is cached.
 //! - A file's attributes are cached only while the entry is with which they were leased.
-//! - A recall is acknowledged only once the kernel's copy has ended too.
-
-mod kernel_names;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,36 +16,28 @@ use rustc_hash::FxHashMap;
 use shinglefs_environment::Environment;
 use shinglefs_protocol::file::{Attributes, DirectoryPage, EntryTarget, ExtentPage, FileKind};
 use shinglefs_protocol::lease::{
-    CacheKey, DIRECTORY_RENEWAL_DURATION, KERNEL_CACHE_DURATION, Leased, RENEWAL_DURATION,
-    RecallCursor, Recalls,
+    CacheKey, DIRECTORY_RENEWAL_DURATION, Leased, POLL_HOLD_TIME, RENEWAL_DURATION, RecallCursor,
+    Recalls,
 };
 use shinglefs_protocol::{InodeId, ShardId};
 use tokio::time::Instant;
 
 use crate::OpenHandle;
 use crate::change_clock::{ChangeClock, LogicalTime};
-pub(crate) use kernel_names::KernelCopy;
-use kernel_names::NameUse;
-pub use kernel_names::{KernelRecall, RecallListener};
 
 /// The most records and entries of listings together, about 20 MB. A full cache is cleared.
 const MAX_WEIGHT: usize = 96 * 1024;
-/// No lease covers a directory's times and link count. With the kernel's copy they are at most 1 s old.
+/// No lease covers a directory's times and link count. This keeps them under 1 s old.
 const MAX_DIRECTORY_AGE: Duration = Duration::from_millis(880);
 
 #[derive(Clone, Copy, Debug)]
 pub struct LeasedAttributes {
     pub attributes: Attributes,
-    /// Until then the caller may cache the attributes of a directory, unless the listener is told.
-    pub lease_expiry: Option<Instant>,
 }
 
 impl From<Attributes> for LeasedAttributes {
     fn from(attributes: Attributes) -> Self {
-        Self {
-            attributes,
-            lease_expiry: None,
-        }
+        Self { attributes }
     }
 }
 
@@ -71,7 +60,6 @@ enum Value {
     Entry {
         location: (InodeId, Bytes),
         target: Option<EntryTarget>,
-        usage: Option<Box<NameUse>>,
     },
     Inode(Attributes),
     Listing(InodeId, Arc<DirectoryPage>),
@@ -111,17 +99,13 @@ struct Record {
 #[derive(Default)]
 struct ShardLeases {
     applied: RecallCursor,
-    acknowledged: RecallCursor,
     renewal_time: Option<Instant>,
-    /// Of names whose records were removed.
-    kernel_copies: Vec<((InodeId, Bytes), KernelCopy)>,
     /// Handles and extents that came with leased attributes, and the time of their request.
     opened_files: FxHashMap<InodeId, (OpenHandle, ExtentPage, Instant)>,
 }
 
 pub(crate) struct LeaseCache {
     environment: Environment,
-    pub listener: RecallListener,
     clock: ChangeClock,
     shards: FxHashMap<ShardId, ShardLeases>,
     records: FxHashMap<CacheKey, Record>,
@@ -132,7 +116,6 @@ impl LeaseCache {
     pub fn new(environment: Environment) -> Self {
         Self {
             environment,
-            listener: Box::new(drop),
             clock: ChangeClock::default(),
             shards: FxHashMap::default(),
             records: FxHashMap::default(),
@@ -152,24 +135,9 @@ impl LeaseCache {
         }
     }
 
-    /// Returns one of the kernel's names of `shard` that are no longer leased.
-    pub fn find_kernel_copy(&mut self, shard: ShardId) -> Option<KernelCopy> {
-        let copies = &mut self.get_shard(shard).kernel_copies;
-        copies.retain(|(_, copy)| !copy.has_ended());
-        copies.first().map(|(_, copy)| copy.clone())
-    }
-
-    /// Returns the position to acknowledge, and a copy that prevents a later one.
-    pub fn acknowledge_recalls(&mut self, shard: ShardId) -> (RecallCursor, Option<KernelCopy>) {
-        let copy = self.find_kernel_copy(shard);
-        let leases = self.get_shard(shard);
-        if copy.is_none() {
-            leases.acknowledged = leases.applied;
-        }
-        (
-            leases.acknowledged,
-            copy.filter(|_| leases.acknowledged != leases.applied),
-        )
+    /// Returns the position to acknowledge.
+    pub fn get_recall_cursor(&mut self, shard: ShardId) -> RecallCursor {
+        self.get_shard(shard).applied
     }
 
     pub fn apply_recalls(&mut self, shard: ShardId, recalls: &Recalls) {
@@ -177,7 +145,6 @@ impl LeaseCache {
         if applied >= end {
             return;
         }
-        let copy_count = self.get_shard(shard).kernel_copies.len();
         if applied < recalls.start {
             self.remove_records(|record| record.shard == shard);
         } else {
@@ -185,9 +152,6 @@ impl LeaseCache {
             (recalls.keys[applied_count..].iter()).for_each(|key| self.remove_record(*key));
         }
         self.get_shard(shard).applied = end;
-        for (location, copy) in &self.shards[&shard].kernel_copies[copy_count..] {
-            (self.listener)(copy.create_recall(location.clone()));
-        }
     }
 
     pub fn apply_renewal<T>(&mut self, request: LeaseRequest, reply: &Leased<T>) -> Option<Lease> {
@@ -206,9 +170,7 @@ impl LeaseCache {
     /// Closes the handles that no open has taken. Returns whether a change may wait for this mount.
     pub fn maintain_shard(&mut self, shard: ShardId) -> bool {
         let leases = self.get_shard(shard);
-        let is_active = (leases.renewal_time).is_some_and(|time| {
-            time.elapsed() < DIRECTORY_RENEWAL_DURATION + KERNEL_CACHE_DURATION
-        });
+        let is_active = (leases.renewal_time).is_some_and(|time| time.elapsed() < POLL_HOLD_TIME);
         (leases.opened_files).retain(|_, (.., time)| time.elapsed() < RENEWAL_DURATION);
         is_active
     }
@@ -239,28 +201,16 @@ impl LeaseCache {
         let leases = self.get_shard(record.shard);
         match record.value {
             Value::Entry {
-                location,
                 target: Some(target),
-                usage,
-            } => {
-                let copy = usage
-                    .and_then(|usage| usage.copy)
-                    .filter(|copy| !copy.has_ended());
-                leases
-                    .kernel_copies
-                    .extend(copy.map(|copy| (location, copy)));
-                self.remove_record(CacheKey::for_inode(target.inode));
-            }
-            Value::Inode(attributes) if attributes.kind == FileKind::Directory => {
-                (self.listener)(KernelRecall::Attributes(attributes.inode));
-            }
+                ..
+            } => self.remove_record(CacheKey::for_inode(target.inode)),
             Value::Inode(attributes) => drop(leases.opened_files.remove(&attributes.inode)),
             Value::Entry { .. } | Value::Listing(..) => {}
         }
     }
 
-    /// Returns a value that may be used now, and until when.
-    fn find_value(&mut self, key: CacheKey) -> Option<(&mut Value, Instant)> {
+    /// Returns a value that may be used now.
+    fn find_value(&mut self, key: CacheKey) -> Option<&mut Value> {
         let record = self.records.get_mut(&key)?;
         let renewal_time = self.shards.get(&record.shard)?.renewal_time?;
         let renewal_duration = record.value.get_renewal_duration();
@@ -270,11 +220,10 @@ impl LeaseCache {
             && self
                 .environment
                 .is_lease_valid(record.start_time, record.duration);
-        let expiry = (renewal_time + renewal_duration).min(record.start_time + record.duration);
-        is_valid.then_some((&mut record.value, expiry))
+        is_valid.then_some(&mut record.value)
     }
 
-    /// Replaces a record. If `is_continued` accepts the old value, the kernel's copies stay valid.
+    /// Replaces a record. If `is_continued` accepts the old value, the records that depend on it stay.
     fn insert_record(
         &mut self,
         key: CacheKey,
@@ -302,32 +251,10 @@ impl LeaseCache {
 
     /// Returns `Some(None)` if the name is known to be absent.
     pub fn find_entry(&mut self, parent: InodeId, name: &[u8]) -> Option<Option<EntryTarget>> {
-        match self.find_value(CacheKey::for_entry(parent, name))?.0 {
+        match self.find_value(CacheKey::for_entry(parent, name))? {
             Value::Entry {
                 location, target, ..
             } if location.0 == parent && location.1 == name => Some(*target),
-            _ => None,
-        }
-    }
-
-    /// Counts a lookup that found `directory`. Returns until when the kernel may cache the name.
-    pub fn count_lookup(
-        &mut self,
-        parent: InodeId,
-        name: &[u8],
-        directory: EntryTarget,
-    ) -> Option<Instant> {
-        let change_time = match self.records.get(&CacheKey::for_inode(directory.inode)) {
-            Some(Record {
-                value: Value::Inode(attributes),
-                ..
-            }) => Some(attributes.change_time),
-            _ => None,
-        };
-        match self.find_value(CacheKey::for_entry(parent, name))? {
-            (Value::Entry { target, usage, .. }, expiry) if *target == Some(directory) => usage
-                .get_or_insert_default()
-                .count_lookup(change_time, expiry),
             _ => None,
         }
     }
@@ -347,24 +274,9 @@ impl LeaseCache {
         {
             return;
         }
-        let value = Value::Entry {
-            location,
-            target,
-            usage: None,
-        };
-        self.insert_record(key, lease, value, |old, new| match (old, new) {
-            (
-                Value::Entry {
-                    target: old_target,
-                    usage: old_usage,
-                    ..
-                },
-                Value::Entry { usage, .. },
-            ) if *old_target == target => {
-                usage.clone_from(old_usage);
-                true
-            }
-            _ => false,
+        let value = Value::Entry { location, target };
+        self.insert_record(key, lease, value, |old, _| {
+            matches!(old, Value::Entry { target: old_target, .. } if *old_target == target)
         });
         if let Some(attributes) = attributes {
             self.insert_attributes(lease, attributes);
@@ -373,12 +285,7 @@ impl LeaseCache {
 
     pub fn find_attributes(&mut self, inode: InodeId) -> Option<LeasedAttributes> {
         match self.find_value(CacheKey::for_inode(inode))? {
-            (&mut Value::Inode(attributes), expiry) if attributes.inode == inode => {
-                Some(LeasedAttributes {
-                    attributes,
-                    lease_expiry: (attributes.kind == FileKind::Directory).then_some(expiry),
-                })
-            }
+            &mut Value::Inode(attributes) if attributes.inode == inode => Some(attributes.into()),
             _ => None,
         }
     }
@@ -440,7 +347,7 @@ impl LeaseCache {
     }
 
     pub fn find_listing(&mut self, directory: InodeId) -> Option<Arc<DirectoryPage>> {
-        match self.find_value(CacheKey::for_listing(directory))?.0 {
+        match self.find_value(CacheKey::for_listing(directory))? {
             Value::Listing(inode, page) if *inode == directory => Some(page.clone()),
             _ => None,
         }

@@ -1,7 +1,6 @@
 use shinglefs_protocol::file::Timestamp;
 use tokio::time::advance;
 
-use super::kernel_names::MIN_LOOKUP_COUNT;
 use super::*;
 
 const NAME: Bytes = Bytes::from_static(b"name");
@@ -141,44 +140,6 @@ async fn reply_is_not_cached_if_request_overlapped_mutation() {
         assert!(!apply_reply(&mut cache, request, create_recalls(1, 0, 0)));
     }
     lease_entry(&mut cache);
-}
-
-#[tokio::test(start_paused = true)]
-async fn kernel_gets_only_the_name_of_an_unchanged_directory_in_frequent_use() {
-    let mut cache = create_cache();
-    lease_entry(&mut cache);
-    for change_seconds in [1, 2] {
-        cache.refresh_parent(create_attributes(0, change_seconds));
-        let count = (1..).find(|_| cache.count_lookup(ROOT, &NAME, CHILD).is_some());
-        assert_eq!(count, Some(MIN_LOOKUP_COUNT));
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn recall_is_acknowledged_once_the_kernels_name_is_invalidated_or_has_expired() {
-    for is_invalidated in [true, false] {
-        let (mut cache, (sender, receiver)) = (create_cache(), std::sync::mpsc::channel());
-        cache.listener = Box::new(move |recall| sender.send(recall).unwrap());
-        lease_entry(&mut cache);
-        let ttl_end = (0..MIN_LOOKUP_COUNT).find_map(|_| cache.count_lookup(ROOT, &NAME, CHILD));
-        let recalls = create_recalls(1, 0, 1);
-        cache.apply_recalls(SHARD, &recalls);
-        let [
-            KernelRecall::Attributes(inode),
-            KernelRecall::Name { copy, .. },
-        ] = &Vec::from_iter(receiver.try_iter())[..]
-        else {
-            panic!("expected a recall of the attributes and of the name");
-        };
-        assert_eq!(*inode, CHILD.inode);
-        tokio::time::sleep_until(ttl_end.unwrap()).await;
-        assert!(cache.acknowledge_recalls(SHARD).0 < recalls.get_end());
-        match is_invalidated {
-            true => copy.cancel(),
-            false => advance(KERNEL_CACHE_DURATION).await,
-        }
-        assert_eq!(cache.acknowledge_recalls(SHARD).0, recalls.get_end());
-    }
 }
 
 #[tokio::test(start_paused = true)]

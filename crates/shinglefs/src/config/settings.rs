@@ -225,6 +225,8 @@ pub struct Budgets {
     pub repair_memory: Budget,
     pub write_buffer: Budget,
     pub read_buffer: Budget,
+    /// For the inodes that a mount's kernel caches.
+    pub inode_table_bytes: u64,
 }
 
 impl Budgets {
@@ -262,6 +264,7 @@ impl Budgets {
             repair_memory: create_budget(maintenance.repair_memory_bytes as u64, 4 * stripe_bytes),
             write_buffer: create_mount_budget(client.write_buffer_bytes, 2 * stripe_bytes),
             read_buffer: create_mount_budget(client.read_buffer_bytes, stripe_bytes),
+            inode_table_bytes: mount_memory.0 / 8,
         }
     }
 

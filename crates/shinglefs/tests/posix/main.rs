@@ -11,8 +11,10 @@ mod locks;
 mod mappings;
 mod model;
 mod mount;
+mod moves;
 mod namespace;
 mod page_cache;
+mod permissions;
 mod renames;
 mod scheduling;
 mod stalls;
@@ -98,6 +100,7 @@ fn main() -> ExitCode {
             directory_rename_leaves_other_files_buffered,
             rename_and_link_publish_stores_to_mapping,
             concurrent_renames_of_one_name_have_one_winner,
+            concurrent_renames_of_hard_link_have_one_winner,
             calls_work_on_file_that_other_mount_moved,
         ],
         writes: [
@@ -126,6 +129,16 @@ fn main() -> ExitCode {
             attributes_and_byte_names_reach_other_mount,
             permissions_apply_on_other_mount,
         ],
+        permissions: [
+            change_of_mode_applies_beside_writers,
+            descriptor_calls_follow_change_of_owner,
+            capabilities_apply_after_change_of_owner,
+            unprivileged_changes_clear_bits_that_other_mount_set,
+        ],
+        moves: [
+            parent_and_lock_follow_moved_directory,
+            path_descriptor_of_moved_file_can_be_reopened,
+        ],
         model: [random_operations_match_local_filesystem],
         locks: [
             locks_conflict_across_mounts,
@@ -151,7 +164,8 @@ fn main() -> ExitCode {
                 .map_err(|error| format!("{error:?}").into())
         })
         .with_ignored_flag(
-            ROOT_TESTS.contains(&name) && !rustix::process::geteuid().is_root()
+            (ROOT_TESTS.contains(&name) || name.starts_with("permissions::"))
+                && !rustix::process::geteuid().is_root()
                 || name.starts_with("stalls::") && std::env::var_os(CLUSTER_VARIABLE).is_some(),
         )
     });

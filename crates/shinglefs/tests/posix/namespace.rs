@@ -11,10 +11,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use rustix::fs::{AtFlags, CWD, Dir, FileType, Gid, Mode, OFlags, RenameFlags, Uid, XattrFlags};
+use rustix::fs::{AtFlags, CWD, Dir, FileType, Mode, OFlags, RenameFlags, XattrFlags};
 use rustix::io::Errno;
 
 use crate::fixture::{MOUNT_COUNT, Workspace, get_errno, run_threads};
+use crate::permissions::{GROUP_ID, USER_ID, run_as_user};
 
 /// Mount 0 replaces a file and mounts 0 and 1 read it, until `run_disturbance` returns.
 fn read_during_rename_over(
@@ -255,19 +256,8 @@ pub fn attributes_and_byte_names_reach_other_mount(workspace: &Workspace) -> Res
 }
 
 pub fn permissions_apply_on_other_mount(workspace: &Workspace) -> Result<()> {
-    const USER_ID: u32 = 4321;
-    const GROUP_ID: u32 = 77;
     let set_mode =
         |name, mode| fs::set_permissions(workspace.get_path(0, name), Permissions::from_mode(mode));
-    // Linux keeps credentials per thread.
-    let run_as_user = |run_operation: &(dyn Fn() -> std::io::Result<()> + Sync)| -> Result<_> {
-        let errnos = run_threads(1, |_| {
-            rustix::thread::set_thread_gid(Gid::from_raw(USER_ID))?;
-            rustix::thread::set_thread_uid(Uid::from_raw(USER_ID))?;
-            Ok(get_errno(run_operation()))
-        });
-        Ok(errnos?[0])
-    };
     let get_path = |name| workspace.get_path(1, name);
     chown(workspace.get_path(0, "a"), None, Some(GROUP_ID))?;
     set_mode("a", 0o3777)?;

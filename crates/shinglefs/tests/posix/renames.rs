@@ -145,13 +145,29 @@ pub fn rename_and_link_publish_stores_to_mapping(workspace: &Workspace) -> Resul
 
 /// A change of the file ends its leases for a while, so that a rename can pass another's lookup.
 pub fn concurrent_renames_of_one_name_have_one_winner(workspace: &Workspace) -> Result<()> {
+    race_renames(workspace, |source, _| fs::write(source, "x"))
+}
+
+pub fn concurrent_renames_of_hard_link_have_one_winner(workspace: &Workspace) -> Result<()> {
+    race_renames(workspace, |source, target| {
+        fs::write(target, "")?;
+        fs::write(source, "")?;
+        fs::hard_link(source, source.with_extension("link"))
+    })
+}
+
+fn race_renames(
+    workspace: &Workspace,
+    create_files: fn(&Path, &Path) -> io::Result<()>,
+) -> Result<()> {
     const ROUND_COUNT: usize = 150;
     let barrier = Barrier::new(MOUNT_COUNT);
     let results = run_threads(MOUNT_COUNT, |mount| {
         let run_round = |round| {
             let get_path = |name| workspace.get_path(mount, format!("a/{name}{round}"));
             if mount == 0 {
-                fs::write(get_path("source"), "x").expect("the source is created");
+                create_files(&get_path("source"), &get_path("target"))
+                    .expect("the source is created");
             }
             barrier.wait();
             // Spreads the lookups over the duration of the winner's rename.

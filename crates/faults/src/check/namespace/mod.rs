@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use self::model::Step;
 use self::search::{Verdict, search_linearization};
 use super::{Report, Rule};
-use crate::history::{Action, NameAction, Operation, Outcome, RenameMode, Time};
+use crate::history::{Action, NameAction, Operation, Outcome, Time};
 
 /// Bounds the memory of the search for one group, at about 2 GB.
 const MAX_SEARCH_NODE_COUNT: usize = 10_000_000;
@@ -23,18 +23,7 @@ fn get_name_action(operation: &Operation) -> &NameAction {
     }
 }
 
-fn may_move_inode_to(operation: &Operation, path: &str) -> bool {
-    (operation.outcome == Outcome::Done || operation.has_unknown_outcome())
-        && match get_name_action(operation) {
-            NameAction::Link(_) => operation.path == path,
-            NameAction::Rename { target, mode } => {
-                target == path || (*mode == RenameMode::Exchange && operation.path == path)
-            }
-            _ => false,
-        }
-}
-
-fn create_steps<'a>(operations: &[&'a Operation], clock_skew: Time) -> Vec<Step<'a>> {
+fn create_steps<'a>(operations: &[&'a Operation]) -> Vec<Step<'a>> {
     let paths: BTreeSet<_> = (operations.iter().map(|operation| &*operation.path)).collect();
     let created_numbers: BTreeSet<_> = (operations.iter())
         .filter_map(
@@ -46,18 +35,11 @@ fn create_steps<'a>(operations: &[&'a Operation], clock_skew: Time) -> Vec<Step<
         .collect();
     let create_step = |(index, &operation): (usize, &&'a Operation)| {
         let action = get_name_action(operation);
-        let (mut target_directory, mut has_concurrent_target_change) = (None, false);
-        if let NameAction::Rename { target, mode } = action {
+        let mut target_directory = None;
+        if let NameAction::Rename { target, .. } = action {
             target_directory = (target.rsplit_once('/'))
                 .filter(|(directory, _)| paths.contains(directory))
                 .map(|(directory, _)| directory.to_owned());
-            has_concurrent_target_change = *mode != RenameMode::NoReplace
-                && operations.iter().any(|other| {
-                    !operation.happens_before(other, clock_skew)
-                        && !other.happens_before(operation, clock_skew)
-                        && other.mount != operation.mount
-                        && may_move_inode_to(other, target)
-                });
         }
         Step {
             operation,
@@ -65,7 +47,6 @@ fn create_steps<'a>(operations: &[&'a Operation], clock_skew: Time) -> Vec<Step<
             outcome: (!operation.has_unknown_outcome()).then(|| operation.outcome.clone()),
             action: action.clone(),
             target_directory,
-            has_concurrent_target_change,
             is_number_unclaimed: !matches!(&operation.outcome, Outcome::Number(number)
                 if created_numbers.contains(number)),
         }
@@ -84,7 +65,7 @@ pub fn check_group(group: &str, operations: &[&Operation], clock_skew: Time, rep
         .filter(is_issued)
         .filter(can_be_observed)
         .collect();
-    let steps = create_steps(&operations, clock_skew);
+    let steps = create_steps(&operations);
     let (problem, time) = match search_linearization(&steps, clock_skew, MAX_SEARCH_NODE_COUNT) {
         Verdict::Linearizable => return,
         Verdict::NotLinearizable(time) => ("not linearizable".to_owned(), time),

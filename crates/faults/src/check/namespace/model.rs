@@ -1,9 +1,4 @@
 //! The sequential model of a group of names: a map from paths to inodes.
-//!
-//! One result is ambiguous, so a step can have two successors: Linux looks up the two paths of a
-//! `rename` one after the other, and returns success without calling the filesystem if both lookups
-//! found the same inode. That can happen whenever another mount moves an inode to the target
-//! between the lookups.
 
 use std::collections::BTreeMap;
 
@@ -27,8 +22,6 @@ pub struct Step<'a> {
     pub outcome: Option<Outcome>,
     /// The directory of a rename's target, if that is itself one of the group's paths.
     pub target_directory: Option<String>,
-    /// This rename may replace its target, and another mount may have moved an inode there during it.
-    pub has_concurrent_target_change: bool,
     /// The returned inode number is not one that an acknowledged create returned.
     pub is_number_unclaimed: bool,
 }
@@ -116,23 +109,14 @@ impl Step<'_> {
         }
     }
 
-    pub fn list_successors(&self, names: &Names) -> Vec<Names> {
+    pub fn find_successor(&self, names: &Names) -> Option<Names> {
         let errors = self.list_errors(names);
-        let mut successors = Vec::new();
         match &self.outcome {
             Some(error @ (Outcome::NotFound | Outcome::Exists | Outcome::Loop)) => {
-                successors.extend(errors.contains(error).then(|| names.clone()));
-                return successors;
+                errors.contains(error).then(|| names.clone())
             }
-            _ if errors.is_empty() => successors.extend(self.apply_effect(names.clone())),
-            _ => {}
+            _ if errors.is_empty() => self.apply_effect(names.clone()),
+            _ => None,
         }
-        let may_be_elided = matches!(&self.action, NameAction::Rename { target, .. }
-            if names.contains_key(target))
-            && self.has_concurrent_target_change;
-        if may_be_elided {
-            successors.push(names.clone());
-        }
-        successors
     }
 }

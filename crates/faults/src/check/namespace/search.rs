@@ -130,7 +130,7 @@ impl<'a> Search<'a> {
         };
         let mut successors = Vec::new();
         for &(chain_index, step) in next_steps.iter().filter(|(_, step)| is_enabled(step)) {
-            for next_names in step.list_successors(&names) {
+            if let Some(next_names) = step.find_successor(&names) {
                 let positions = increment_count(&node.positions, chain_index);
                 if step.is_read_only() {
                     return self.add_node(positions, next_names, node.used_counts.clone());
@@ -140,11 +140,11 @@ impl<'a> Search<'a> {
         }
         for (class_index, class) in self.classes.iter().enumerate() {
             let used_count = node.used_counts[class_index] as usize;
-            if (class.iter().filter(|step| is_enabled(step)).nth(used_count)).is_some() {
-                for next_names in class[used_count].list_successors(&names) {
-                    let used_counts = increment_count(&node.used_counts, class_index);
-                    successors.push((node.positions.clone(), next_names, used_counts));
-                }
+            if (class.iter().filter(|step| is_enabled(step)).nth(used_count)).is_some()
+                && let Some(next_names) = class[used_count].find_successor(&names)
+            {
+                let used_counts = increment_count(&node.used_counts, class_index);
+                successors.push((node.positions.clone(), next_names, used_counts));
             }
         }
         for (positions, names, used_counts) in successors.into_iter().rev() {

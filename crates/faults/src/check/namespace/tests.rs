@@ -8,6 +8,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::model::Names;
 use super::*;
+use crate::history::RenameMode;
 
 struct Shape {
     client_count: usize,
@@ -114,13 +115,13 @@ fn has_linearization(steps: &[&Step], names: &Names, clock_skew: Time) -> bool {
         || steps.iter().enumerate().any(|(index, step)| {
             let others = [&steps[..index], &steps[index + 1..]].concat();
             !(others.iter()).any(|other| other.operation.happens_before(step.operation, clock_skew))
-                && (step.list_successors(names).iter())
+                && (step.find_successor(names).iter())
                     .any(|names| has_linearization(&others, names, clock_skew))
         })
 }
 
-fn create_all_steps(operations: &[Operation], clock_skew: Time) -> Vec<Step<'_>> {
-    create_steps(&operations.iter().collect::<Vec<_>>(), clock_skew)
+fn create_all_steps(operations: &[Operation]) -> Vec<Step<'_>> {
+    create_steps(&operations.iter().collect::<Vec<_>>())
 }
 
 #[test]
@@ -141,7 +142,7 @@ fn search_agrees_with_an_enumeration_of_all_orders() {
             let index = random.random_range(0..operations.len());
             operations[index].path = random.random_range(0..2).to_string();
         }
-        let steps = create_all_steps(&operations, shape.clock_skew);
+        let steps = create_all_steps(&operations);
         let all_steps: Vec<_> = steps.iter().collect();
         let expected = has_linearization(&all_steps, &Names::new(), shape.clock_skew);
         let verdict = search_linearization(&steps, shape.clock_skew, usize::MAX);
@@ -173,7 +174,7 @@ fn search_is_small_with_a_clock_skew_of_100_ms() {
         };
         let mut operations = generate_history(&mut random, &shape);
         let search = |operations: &[Operation], max_node_count| {
-            let steps = create_all_steps(operations, shape.clock_skew);
+            let steps = create_all_steps(operations);
             search_linearization(&steps, shape.clock_skew, max_node_count)
         };
         assert_eq!(search(&operations, 200_000), Verdict::Linearizable);
@@ -210,7 +211,7 @@ fn search_is_small_for_a_long_history_with_failed_operations() {
         failure_probability: 0.005,
     };
     let operations = generate_history(&mut ChaCha8Rng::seed_from_u64(3), &shape);
-    let steps = create_all_steps(&operations, shape.clock_skew);
+    let steps = create_all_steps(&operations);
     let verdict = search_linearization(&steps, shape.clock_skew, 2_000_000);
     assert_eq!(verdict, Verdict::Linearizable);
 }

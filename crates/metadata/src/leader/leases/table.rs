@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use shinglefs_protocol::lease::{
-    CacheKey, DIRECTORY_RENEWAL_DURATION, KERNEL_CACHE_DURATION, LeaseHolder, RENEWAL_DURATION,
+    CacheKey, DIRECTORY_LEASE_MARGIN, DIRECTORY_RENEWAL_DURATION, LeaseHolder, RENEWAL_DURATION,
     RecallCursor, Recalls,
 };
 use shinglefs_protocol::{Error, Result};
@@ -34,14 +34,14 @@ fn add_clock_margin(duration: Duration) -> Duration {
 
 /// Returns how much longer than another lease a host may use that of a directory.
 fn get_extension(is_directory: bool) -> Duration {
-    let duration = DIRECTORY_RENEWAL_DURATION + KERNEL_CACHE_DURATION - RENEWAL_DURATION;
+    let duration = DIRECTORY_RENEWAL_DURATION + DIRECTORY_LEASE_MARGIN - RENEWAL_DURATION;
     add_clock_margin(duration) * u32::from(is_directory)
 }
 
 #[derive(Clone, Copy)]
 pub struct Grant {
     pub key: CacheKey,
-    /// Whether it is the name or the attributes of a directory, which a kernel may cache too.
+    /// Whether it is the name or the attributes of a directory.
     pub is_directory: bool,
 }
 

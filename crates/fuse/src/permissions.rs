@@ -1,0 +1,183 @@
+//! Makes the kernel's permission checks use the current mode, owner and group.
+//!
+//! The kernel requests the attributes before a check, but ignores a reply that overlaps a write or
+//! another reply, and then checks its old copy.
+//!
+//! Invariant: a reply with changed permissions waits until the mount has read them back from the
+//! kernel. If that fails, the mount repeats the check.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use fuser::{Errno, INodeNo};
+use rustix::fs::Access;
+use shinglefs_client::Client;
+use shinglefs_protocol::file::{ExpectedEntry, FileKind, Permissions};
+use shinglefs_protocol::{Error, FileError};
+
+use crate::convert::{RequestResult, to_entry_error};
+use crate::credentials::Requester;
+use crate::directory_nodes::Location;
+use crate::node_calls::NodeCalls;
+use crate::nodes::Nodes;
+
+const STICKY_BIT: u16 = 0o1000;
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(1);
+
+/// What the kernel knows of one node's permissions.
+#[derive(Clone, Copy)]
+pub struct KernelPermissions {
+    /// Those of the latest reply.
+    pub latest: Permissions,
+    is_applied: bool,
+    /// The start of the `SETATTR` that is waiting for the inode's lock to apply them.
+    forced_time: Option<Instant>,
+}
+
+impl KernelPermissions {
+    pub fn new(latest: Permissions) -> Self {
+        Self {
+            latest,
+            is_applied: true,
+            forced_time: None,
+        }
+    }
+
+    pub fn record_report(&mut self, permissions: Permissions) {
+        self.is_applied &= std::mem::replace(&mut self.latest, permissions) == permissions;
+    }
+
+    /// Records that the kernel has `permissions`.
+    pub fn record_applied(&mut self, permissions: Permissions) {
+        self.is_applied |= self.latest == permissions;
+    }
+
+    /// Returns `None` if the kernel may have older permissions than the latest.
+    pub fn get_applied(&self) -> Option<Permissions> {
+        self.is_applied.then_some(self.latest)
+    }
+}
+
+pub struct PermissionChecker {
+    pub client: Client,
+    pub nodes: Arc<Nodes>,
+    pub calls: NodeCalls,
+}
+
+impl PermissionChecker {
+    fn find_unapplied(&self, node: INodeNo) -> Option<KernelPermissions> {
+        (self.nodes.access_permissions(node, |state| *state)).filter(|state| !state.is_applied)
+    }
+
+    /// Call it before a reply to `LOOKUP` or `GETATTR`.
+    pub async fn update_kernel(&self, node: INodeNo, kind: FileKind, timeout: Duration) {
+        let Some(state) = self.find_unapplied(node) else {
+            return;
+        };
+        let update = async {
+            let mut retry_delay = MIN_RETRY_DELAY;
+            while let Some(actual) = self.calls.refresh_permissions(node, kind).await {
+                (self.nodes).access_permissions(node, |state| state.record_applied(actual));
+                if self.find_unapplied(node).is_none() {
+                    break;
+                } else if kind == FileKind::Regular {
+                    self.force_update(node);
+                }
+                tokio::time::sleep(retry_delay).await;
+                retry_delay *= 2;
+            }
+        };
+        // A stalled write delays the callers of its file only once.
+        let deadline = state.forced_time.unwrap_or_else(Instant::now) + timeout;
+        let _ = tokio::time::timeout_at(deadline.into(), Box::pin(update)).await;
+    }
+
+    /// It does not wait, because the caller of the request may hold the inode's lock.
+    fn force_update(&self, node: INodeNo) {
+        let begin_call = |state: &mut KernelPermissions| {
+            let is_first = state.forced_time.is_none();
+            state.forced_time.get_or_insert_with(Instant::now);
+            is_first
+        };
+        if self.nodes.access_permissions(node, begin_call) == Some(true) {
+            let (calls, nodes) = (self.calls.clone(), self.nodes.clone());
+            tokio::spawn(async move {
+                calls.force_attributes(node).await;
+                nodes.access_permissions(node, |state| state.forced_time = None);
+            });
+        }
+    }
+
+    /// Repeats the kernel's check if that may have used old permissions.
+    pub fn check_access(
+        &self, requester: Requester, node: INodeNo, access: Access,
+    ) -> RequestResult<()> {
+        match self.find_unapplied(node) {
+            Some(state)
+                if !requester
+                    .read_credentials()
+                    .may_access(state.latest, access) =>
+            {
+                Err(Errno::EACCES.into())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Runs `send_change`, which removes, moves or replaces the entries at `locations`. The kernel has
+    /// applied the rule of sticky directories to the inodes that it found there, which can change.
+    pub async fn change_entries<F: Future<Output = Result<(), Error>>>(
+        &self, requester: Requester, locations: &[Location],
+        send_change: impl Fn(Vec<ExpectedEntry>) -> F,
+    ) -> RequestResult<()> {
+        loop {
+            let mut expected_entries = Vec::new();
+            for location in locations {
+                let entry = self.check_sticky_entry(requester, location).await;
+                expected_entries.extend(entry.map_err(to_entry_error)?);
+            }
+            match send_change(expected_entries).await {
+                Err(Error::File(FileError::PreconditionFailed)) => {}
+                result => return result.map_err(to_entry_error),
+            }
+        }
+    }
+
+    /// Returns `None` if `requester` may remove any inode at `location`.
+    async fn check_sticky_entry(
+        &self, requester: Requester, location: &Location,
+    ) -> Result<Option<ExpectedEntry>, Error> {
+        let directory = self
+            .nodes
+            .access_permissions(location.0, |state| state.latest);
+        if directory.is_none_or(|found| found.mode & STICKY_BIT == 0 || found.uid == requester.uid)
+        {
+            return Ok(None);
+        }
+        let (parent, name) = (self.nodes.get_inode(location.0), location.1.clone());
+        let target = match self.client.look_up(parent, name.clone()).await {
+            Err(Error::File(FileError::NotFound)) => None,
+            result => Some(result?.target.attributes),
+        };
+        if let Some(target) = target.filter(|target| target.uid != requester.uid) {
+            let (credentials, permissions) = (requester.read_credentials(), target.permissions());
+            // If the kernel has permitted it for this inode, the caller has the capability.
+            let checked = (self.nodes).access_node(target.inode, |node| {
+                (node.location, node.permissions.get_applied())
+            });
+            let is_checked =
+                checked == Some((self.nodes.hash_location(location), Some(permissions)));
+            if !(credentials.may_act_as_owner(permissions)
+                || !credentials.is_complete && is_checked)
+            {
+                return Err(FileError::NotPermitted.into());
+            }
+        }
+        let inode = target.map(|target| target.inode);
+        Ok(Some(ExpectedEntry {
+            parent,
+            name,
+            inode,
+        }))
+    }
+}

@@ -1,0 +1,146 @@
+//! Permissions after a change by mount 2. Only mount 0 can inspect its callers.
+
+use std::fs::{self, File, Permissions};
+use std::io::{self, Write};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, chown};
+use std::time::UNIX_EPOCH;
+
+use anyhow::Result;
+use rustix::fs::{Access, AtFlags, CWD, FallocateFlags, Gid, Uid};
+use rustix::io::Errno;
+use rustix::thread::{CapabilitySet, CapabilitySets};
+
+use crate::fixture::{Workspace, get_errno, repeat_during, run_threads};
+
+pub const USER_ID: u32 = 4321;
+pub const GROUP_ID: u32 = 77;
+const SUPPLEMENTARY_GROUP_ID: u32 = 78;
+
+type Operation<'a> = &'a (dyn Fn() -> io::Result<()> + Sync);
+
+pub fn run_as_user(run_operation: Operation) -> Result<Option<Errno>> {
+    run_with_capabilities(CapabilitySet::empty(), run_operation)
+}
+
+/// Linux keeps credentials per thread.
+fn run_with_capabilities(
+    effective: CapabilitySet,
+    run_operation: Operation,
+) -> Result<Option<Errno>> {
+    let errnos = run_threads(1, |_| {
+        rustix::thread::set_keep_capabilities(true)?;
+        rustix::thread::set_thread_groups(&[Gid::from_raw(SUPPLEMENTARY_GROUP_ID)])?;
+        rustix::thread::set_thread_gid(Gid::from_raw(USER_ID))?;
+        rustix::thread::set_thread_uid(Uid::from_raw(USER_ID))?;
+        let sets = CapabilitySets {
+            effective,
+            permitted: effective,
+            inheritable: CapabilitySet::empty(),
+        };
+        rustix::thread::set_capabilities(None, sets)?;
+        Ok(get_errno(run_operation()))
+    });
+    Ok(errnos?[0])
+}
+
+pub fn change_of_mode_applies_beside_writers(workspace: &Workspace) -> Result<()> {
+    for (mount, is_readable) in [(0, false), (0, true), (1, false), (1, true)] {
+        let [path, remote_path] = [mount, 2].map(|mount| workspace.get_path(mount, "a/file"));
+        File::create(&remote_path)?;
+        chown(&remote_path, None, Some(SUPPLEMENTARY_GROUP_ID))?;
+        let mut file = File::options().read(is_readable).write(true).open(&path)?;
+        let open = || File::open(&path).map(drop);
+        let access = || {
+            Ok(rustix::fs::accessat(
+                CWD,
+                &path,
+                Access::READ_OK,
+                AtFlags::empty(),
+            )?)
+        };
+        repeat_during(
+            || Ok(file.write_all(b"x")?),
+            || {
+                for operation in [&open as Operation, &access].repeat(5) {
+                    for (mode, expected) in [(0o640, None), (0o604, Some(Errno::ACCESS))] {
+                        fs::set_permissions(&remote_path, Permissions::from_mode(mode))?;
+                        assert_eq!(run_as_user(operation)?, expected, "mount {mount}");
+                    }
+                }
+                Ok(())
+            },
+        )?;
+    }
+    Ok(())
+}
+
+pub fn descriptor_calls_follow_change_of_owner(workspace: &Workspace) -> Result<()> {
+    let remote_path = workspace.get_path(2, "a/file");
+    for mount in [0, 1] {
+        let file = workspace.open_writable(mount, "a/file")?;
+        std::os::unix::fs::fchown(&file, Some(USER_ID), Some(SUPPLEMENTARY_GROUP_ID))?;
+        let set_setgid = || file.set_permissions(Permissions::from_mode(0o2755));
+        for (group, expected) in [(SUPPLEMENTARY_GROUP_ID, 0o2755), (GROUP_ID, 0o755)] {
+            chown(&remote_path, None, Some(group))?;
+            fs::set_permissions(&remote_path, Permissions::from_mode(0o600))?;
+            assert_eq!(run_as_user(&set_setgid)?, None);
+            assert_eq!(fs::metadata(&remote_path)?.mode() & 0o7777, expected);
+        }
+        chown(&remote_path, Some(0), None)?;
+        assert_eq!(
+            run_as_user(&|| file.set_modified(UNIX_EPOCH))?,
+            Some(Errno::PERM)
+        );
+    }
+    Ok(())
+}
+
+pub fn capabilities_apply_after_change_of_owner(workspace: &Workspace) -> Result<()> {
+    fs::set_permissions(workspace.get_path(2, "a"), Permissions::from_mode(0o1777))?;
+    for mount in [0, 1] {
+        let path = workspace.get_path(mount, "a/file");
+        File::create(&path)?;
+        chown(workspace.get_path(2, "a/file"), Some(1), Some(1))?;
+        let change_and_remove = || {
+            fs::set_permissions(&path, Permissions::from_mode(0o600))?;
+            chown(&path, Some(2), None)?;
+            fs::remove_file(&path)
+        };
+        let capabilities = CapabilitySet::FOWNER | CapabilitySet::CHOWN;
+        assert_eq!(
+            run_with_capabilities(capabilities, &change_and_remove)?,
+            None
+        );
+    }
+    Ok(())
+}
+
+pub fn unprivileged_changes_clear_bits_that_other_mount_set(workspace: &Workspace) -> Result<()> {
+    let (file, remote_path) = (
+        workspace.open_writable(1, "a/file")?,
+        workspace.get_path(2, "a/file"),
+    );
+    let write = || file.write_all_at(b"x", 0);
+    let allocate = || {
+        Ok(rustix::fs::fallocate(
+            &file,
+            FallocateFlags::empty(),
+            0,
+            100,
+        )?)
+    };
+    let write_and_set_bits =
+        || write().and_then(|()| file.set_permissions(Permissions::from_mode(0o4755)));
+    std::os::unix::fs::fchown(&file, Some(USER_ID), None)?;
+    for (operation, expected) in [
+        (&write as Operation, 0o755),
+        (&allocate, 0o755),
+        (&write_and_set_bits, 0o4755),
+    ] {
+        fs::set_permissions(&remote_path, Permissions::from_mode(0o6755))?;
+        assert_eq!(run_as_user(operation)?, None);
+        file.sync_all()?;
+        assert_eq!(file.metadata()?.mode() & 0o7777, expected);
+    }
+    Ok(())
+}

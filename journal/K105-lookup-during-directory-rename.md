@@ -1,0 +1,25 @@
+# K105: a lookup during a directory's move broke `getcwd` and a later rename
+
+## Found by
+
+A model-run test of the clients.
+
+## Symptom
+
+Beside a poller of the old name, `getcwd` failed in the moved directory, and a rename of its new parent published an incomplete file.
+
+## Cause
+
+The poller's lookup removed the directory's location from the mount's table before the rename recorded the move. The kernel also invalidates the dentry of a failed revalidation after a rename has moved it.
+
+## Fix
+
+A rename takes its nodes from the table before its request. When the kernel repeats a failed lookup, the mount restores the invalidated dentry. The files that a rename publishes [come from the shards](K40-rename-publishes-dropped-writes.md).
+
+## Cost
+
+One loopback call after such a lookup.
+
+## Tests
+
+`K105_stat_during_directory_rename.py`.

@@ -1,0 +1,25 @@
+# K5: a renamed directory resolved under its old name
+
+## Found by
+
+A documented limit, which a model-run test reproduced.
+
+## Symptom
+
+The old name resolved after another mount's rename had returned, if a thread had got no CPU during its lookup.
+
+## Cause
+
+The kernel counts a name's TTL from when that thread resumes, which also undoes an earlier invalidation.
+
+## Fix
+
+All TTLs are zero. The mount answers from its leases, and recalls no longer involve the kernel.
+
+## Cost
+
+Each directory of a path costs a `LOOKUP` and a `GETATTR` to the mount, but no further RPC. A rename of a busy directory no longer waits for the kernel's copies.
+
+## Tests
+
+`K5_old_directory_name_resolves.py`.

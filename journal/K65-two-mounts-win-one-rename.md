@@ -1,0 +1,27 @@
+# K65: two mounts both won one rename
+
+## Found by
+
+A model-run test of the mount.
+
+## Symptom
+
+Both renames succeeded in a tenth of the races, given a hard link, a FIFO or a poller of the target.
+
+## Cause
+
+The kernel reports success without a request if both of its lookups return one node. The mount kept one location for each inode, which other threads replaced. It could not tell a rename from a later call, so it spared hard links and FIFOs the alias.
+
+## Fix
+
+Without [TTLs](K5-old-directory-name-resolves.md), a `GETATTR` of the parent precedes every lookup, except the second of a rename. So the mount records each thread's lookups since its last `GETATTR`, and returns an alias only inside a rename, for any kind of file.
+
+Callers outside its pid namespace have no thread id. But a rename holds its source directory's lock. So before such a caller gets an inode under a new name, a loopback lookup passes through the lock of the old name's directory. If that does not end in time, the reply is an alias. If the mount cannot reach that directory, it returns the node.
+
+## Cost
+
+For such callers, a rename or removal of a file that another mount has just moved can wait 100 ms; that of a FIFO or socket 2 s.
+
+## Tests
+
+The two `K65_*.py` scenarios, and `concurrent_renames_of_hard_link_have_one_winner`, which includes a mount in its own pid namespace. The fault test's model no longer accepts two winners.

@@ -1,0 +1,27 @@
+# K73: valid calls failed with `ESTALE`
+
+## Found by
+
+A model-run test of the mount.
+
+## Symptom
+
+It hit a reopened `O_PATH` descriptor after a rename, opens beside an exchange of directories, `O_CREAT` of a group's lock file, and `fstat` of an unlinked FIFO.
+
+## Cause
+
+Any lookup of a moved file could return an alias, which cannot be opened. A create that lost a race ignored the caller's groups. Only directories kept their attributes after their deletion.
+
+## Fix
+
+Aliases of files are [limited to renames](K65-two-mounts-win-one-rename.md). The create checks the caller's credentials. The mount keeps the last attributes of every inode that is no regular file.
+
+A caller outside the mount's pid namespace that needs a supplementary group still gets `ESTALE` if its create loses twice.
+
+## Cost
+
+None.
+
+## Tests
+
+The five `K73_*.py` scenarios and `path_descriptor_of_moved_file_can_be_reopened`.

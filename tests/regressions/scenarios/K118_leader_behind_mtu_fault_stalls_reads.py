@@ -49,7 +49,7 @@ def check_cluster(cluster):
             status["shards"][0]["leader"],
             [reader.result() for reader in readers if reader.done()],
         )
-        if waits[-1] >= 70:
+        if waits[-1] >= 30:
             return (
                 f"a loader has waited for {waits[-1]} s; status:"
                 f" {[problem['description'] for problem in status['problems']]}"

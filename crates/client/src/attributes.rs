@@ -7,11 +7,11 @@
 //!   that are older than a size that the application has seen.
 
 use bytes::Bytes;
-use futures::FutureExt;
 use shinglefs_protocol::file::{
     Attributes, GetXattrs, MAX_FILE_SIZE_BYTES, MAX_XATTR_BYTES, SetAttributes, SetXattr,
     clear_privilege_bits,
 };
+use shinglefs_protocol::session::Mutation;
 use shinglefs_protocol::{FileError, InodeId, Result};
 use shinglefs_session::LeasedAttributes;
 
@@ -55,9 +55,7 @@ impl Client {
                 && let Some(file) = self.find_open_inode(inode)
                 && file.buffer.set_modification_time(time)
             {
-                // The commit starts now, so it overlaps the `fchown` and `fchmod` of an archiver.
-                file.confirm_locks().await?;
-                file.flush().now_or_never().transpose()?;
+                file.flush().await?;
                 return Ok(self.get_attributes(inode).await?.attributes);
             }
             if let Some(file) = self.find_open_inode(inode) {
@@ -87,7 +85,7 @@ impl Client {
                     .record_version(attributes.data_version, attributes.size_bytes..u64::MAX);
                 attributes
             }
-            None => self.state.sessions.mutate(changes).await?,
+            None => self.mutate_inode(inode, changes).await?,
         };
         if let Some(size_bytes) = size_bytes {
             (self.state.pipeline).access_dropped_writes(inode, |record| {
@@ -107,7 +105,15 @@ impl Client {
         if request.name.len() + request.value.as_ref().map_or(0, Bytes::len) > MAX_XATTR_BYTES {
             return Err(FileError::AttributeTooLarge.into());
         }
-        self.state.sessions.mutate(request).await
+        self.mutate_inode(request.inode, request).await
+    }
+
+    /// Fails if this mount has lost a lock on `inode`.
+    async fn mutate_inode<M: Mutation>(&self, inode: InodeId, mutation: M) -> Result<M::Response> {
+        match self.find_open_inode(inode) {
+            Some(inode) => inode.mutate_data(mutation).await,
+            None => self.state.sessions.mutate(mutation).await,
+        }
     }
 
     /// Commits the buffered writes of `inode`, if it is open.

@@ -82,7 +82,7 @@ impl OpenInode {
         (!sessions.is_current(self.id.shard(), session)).then_some(session)
     }
 
-    /// Changes the inode's data. While a lock is held, only the session that holds it can do so.
+    /// Changes the inode. While a lock is held, only the session that holds it can do so.
     pub(crate) async fn mutate_data<M: Mutation>(&self, mutation: M) -> Result<M::Response> {
         let (sessions, session) = (&self.client.state.sessions, self.locks.held.lock().session);
         match session {
@@ -230,6 +230,16 @@ impl File {
         let held = self.inode.locks.held.lock();
         let holder = held.holders.get(&(lock.is_flock, lock.owner));
         holder.is_some_and(|holder| !holder.ranges.is_empty())
+    }
+
+    /// Whether this mount holds a lock on the inode under a session that may have expired.
+    pub fn has_unconfirmed_locks(&self) -> bool {
+        self.inode.find_unconfirmed_session().is_some()
+    }
+
+    /// Waits while that is so, and fails if the session has expired.
+    pub async fn confirm_locks(&self) -> Result<()> {
+        self.inode.confirm_locks().await
     }
 
     /// Whether [`File::close`] would release a lock.

@@ -1,42 +1,93 @@
-//! Orders the requests of one asynchronous append.
+//! Orders the requests of one asynchronous or direct append.
 //!
 //! The kernel sends all of them at once, and the FUSE threads take them in any order. The first one
 //! starts at the kernel's size, and each later one at the end of its predecessor.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
+use fuser::Errno;
 use parking_lot::Mutex;
 
+use crate::convert::RequestResult;
+use crate::kernel::run_kernel_call;
 use crate::page_cache::PageCache;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
-/// After this many polls without a predecessor, the offset is taken for the kernel's size.
-const MAX_POLL_COUNT: usize = 500;
+/// The time for a predecessor to arrive, on a mount that has been moved and so has no barrier.
+const ARRIVAL_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// The offsets of a handle's appends that have arrived and are not buffered yet.
 #[derive(Default)]
-pub struct AppendOrder(Mutex<BTreeSet<u64>>);
+struct State {
+    /// Of the requests that have arrived and are not buffered yet.
+    offsets: BTreeSet<u64>,
+    /// The end of the latest request, if that has failed.
+    failed_end_offset: Option<u64>,
+}
+
+/// The appends of one handle.
+#[derive(Clone, Default)]
+pub struct AppendOrder(Arc<Mutex<State>>);
+
+/// A request whose successors wait until this is dropped.
+pub struct QueuedAppend {
+    order: AppendOrder,
+    offset: u64,
+}
 
 impl AppendOrder {
     /// Whether the append at `offset` may be buffered now.
     pub fn is_next(&self, cache: &PageCache, offset: u64) -> bool {
-        !self.has_predecessor(offset) && !cache.state.lock().may_exceed_size(offset)
+        !self.has_predecessor(offset) && cache.state.lock().is_next_append(offset)
     }
 
-    /// Waits for the predecessors of the append at `offset`. Its successors wait until the result is dropped.
-    pub async fn wait_for_predecessors(&self, cache: &PageCache, offset: u64) -> impl Drop {
-        self.0.lock().insert(offset);
-        let guard = scopeguard::guard((), move |()| _ = self.0.lock().remove(&offset));
-        let mut poll_count = 0;
-        while !self.is_next(cache, offset) && poll_count < MAX_POLL_COUNT {
-            tokio::time::sleep(POLL_INTERVAL).await;
-            poll_count += usize::from(!self.has_predecessor(offset));
+    /// Call it on the FUSE thread that has received the request.
+    pub fn add_request(&self, offset: u64) -> QueuedAppend {
+        self.0.lock().offsets.insert(offset);
+        QueuedAppend {
+            order: self.clone(),
+            offset,
         }
-        guard
+    }
+
+    pub fn record_failure(&self, end_offset: u64) {
+        self.0.lock().failed_end_offset = Some(end_offset);
     }
 
     fn has_predecessor(&self, offset: u64) -> bool {
-        self.0.lock().first().is_some_and(|first| *first < offset)
+        self.0
+            .lock()
+            .offsets
+            .first()
+            .is_some_and(|first| *first < offset)
+    }
+}
+
+impl QueuedAppend {
+    /// Fails if a predecessor has. The call returns the error of that one.
+    pub async fn wait_for_predecessors(&self, cache: &PageCache) -> RequestResult<()> {
+        let may_be_first = || cache.state.lock().may_have_size(self.offset);
+        if !cache.state.lock().is_next_append(self.offset) {
+            let kernel = cache.kernel.clone();
+            let result = run_kernel_call(move || kernel.barrier.wait_for_requests()).await;
+            if result.is_err() && !may_be_first() {
+                tokio::time::sleep(ARRIVAL_TIMEOUT).await;
+            }
+        }
+        while self.order.has_predecessor(self.offset) {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        let failed_end_offset = self.order.0.lock().failed_end_offset.take();
+        match failed_end_offset == Some(self.offset) && !may_be_first() {
+            true => Err(Errno::EIO.into()),
+            false => Ok(()),
+        }
+    }
+}
+
+impl Drop for QueuedAppend {
+    fn drop(&mut self) {
+        self.order.0.lock().offsets.remove(&self.offset);
     }
 }

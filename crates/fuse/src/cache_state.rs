@@ -342,14 +342,36 @@ impl CacheState {
         }
     }
 
-    /// Whether an append at `offset` starts above every size that the kernel is likely to have.
-    pub fn may_exceed_size(&self, offset: u64) -> bool {
-        offset != self.written_size_bytes
-            && !self.reported_sizes.contains(&offset)
-            && self
-                .reported_sizes
-                .iter()
-                .any(|size_bytes| *size_bytes < offset)
+    /// Whether the kernel may have `size_bytes`, or may have had it when it built a recent request.
+    pub fn may_have_size(&self, size_bytes: u64) -> bool {
+        [
+            self.written_size_bytes,
+            self.max_size_bytes,
+            self.padding_offset,
+        ]
+        .contains(&size_bytes)
+            || self.reported_sizes.contains(&size_bytes)
+    }
+
+    /// Whether a write at `offset` may be a part of an append.
+    pub fn may_be_append(&self, offset: u64) -> bool {
+        offset >= self.padding_offset || self.may_have_size(offset)
+    }
+
+    /// Whether a write of `range` extends the kernel's size, so that its thread waits for the reply.
+    pub fn is_extended_by(&self, range: &Range<u64>) -> bool {
+        range.end > self.max_size_bytes
+            || [self.written_size_bytes, self.padding_offset] == [range.start; 2]
+    }
+
+    /// Whether the call of an append at `offset` cannot have an unanswered request at a lower one.
+    pub fn is_next_append(&self, offset: u64) -> bool {
+        offset <= self.padding_offset
+            && (offset == self.written_size_bytes
+                || self
+                    .reported_sizes
+                    .iter()
+                    .all(|size_bytes| *size_bytes >= offset))
     }
 
     fn add_reported_size(&mut self, size_bytes: u64, data_version: u64) {

@@ -1,13 +1,36 @@
 //! What `/proc` says about the thread that has sent a request.
 //!
-//! A thread outside the mount's pid namespace is unknown.
+//! A thread outside the mount's pid namespace is unknown. So is the system call of a thread that the
+//! mount may not trace.
 
-use std::fs;
+use std::cell::RefCell;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
 use std::sync::LazyLock;
+use std::task::Poll;
+use std::time::Duration;
 
 use fuser::Request;
 use procfs::FromRead;
 use procfs::process::Status;
+
+/// A request can arrive before its thread has gone to sleep.
+const MAX_YIELD_COUNT: usize = 16;
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// How long a thread that waits for a reply may need to get a CPU and go to sleep.
+pub const SLEEP_TIMEOUT: Duration = Duration::from_secs(30);
+/// The default action of each other signal ends the process.
+const HARMLESS_SIGNALS: [i32; 8] = [
+    libc::SIGCHLD,
+    libc::SIGCONT,
+    libc::SIGSTOP,
+    libc::SIGTSTP,
+    libc::SIGTTIN,
+    libc::SIGTTOU,
+    libc::SIGURG,
+    libc::SIGWINCH,
+];
 
 /// Whether `/proc` has the ids of this process's pid namespace, as requests do.
 static IS_PROC_USABLE: LazyLock<bool> = LazyLock::new(|| {
@@ -15,9 +38,21 @@ static IS_PROC_USABLE: LazyLock<bool> = LazyLock::new(|| {
     status.is_ok_and(|status| status.nspid.is_none_or(|ids| ids.len() == 1))
 });
 
+thread_local! {
+    /// The latest caller's `syscall` file, whose open costs more than its read.
+    static SYSCALL_FILE: RefCell<Option<(Caller, File)>> = const { RefCell::new(None) };
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Caller {
     thread_id: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SystemCall {
+    pub caller: Caller,
+    pub number: libc::c_long,
+    pub arguments: [u64; 6],
 }
 
 impl Caller {
@@ -34,5 +69,131 @@ impl Caller {
         let bytes = fs::read(format!("/proc/{}/status", self.thread_id)).ok()?;
         // The name of a thread need not be UTF-8.
         Status::from_read(String::from_utf8_lossy(&bytes).as_bytes()).ok()
+    }
+
+    /// Lists the id of the thread's process, and then those of its ancestors.
+    pub fn list_process_ids(self) -> impl Iterator<Item = i32> {
+        let read_parent = |status: &Status| Self::from_thread_id(status.ppid as u32)?.read_status();
+        std::iter::successors(self.read_status(), read_parent).map(|status| status.tgid)
+    }
+
+    /// Whether a signal is pending that ends the process. It stays pending during the exit.
+    pub fn is_killed(self) -> bool {
+        let harmless_mask: u64 = HARMLESS_SIGNALS
+            .iter()
+            .map(|signal| 1 << (signal - 1))
+            .sum();
+        self.read_status().is_some_and(|status| {
+            let survived_mask = harmless_mask | status.sigblk | status.sigign | status.sigcgt;
+            (status.sigpnd | status.shdpnd) & !survived_mask != 0
+        })
+    }
+
+    /// Returns the call in which the thread sleeps, or is pending while it runs. It blocks while the
+    /// process is in `execve`, which a thread that waits for a reply prevents.
+    pub fn poll_system_call(self) -> Poll<Option<SystemCall>> {
+        let mut buffer = [0; 256];
+        for _ in 0..MAX_YIELD_COUNT {
+            let length_bytes = self.read_syscall_file(&mut buffer).unwrap_or(0);
+            match str::from_utf8(&buffer[..length_bytes]).unwrap_or_default() {
+                "running\n" => std::thread::yield_now(),
+                line => return Poll::Ready(self.parse_system_call(line)),
+            }
+        }
+        Poll::Pending
+    }
+
+    /// Does the same for any thread, and waits up to `timeout` until it sleeps.
+    pub async fn read_system_call(self, timeout: Duration) -> Option<SystemCall> {
+        for _ in 0..timeout.div_duration_f64(POLL_INTERVAL) as u64 {
+            let poll = tokio::task::spawn_blocking(move || self.poll_system_call());
+            if let Poll::Ready(call) = poll.await.ok()? {
+                return call;
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        None
+    }
+
+    fn read_syscall_file(self, buffer: &mut [u8]) -> io::Result<usize> {
+        SYSCALL_FILE.with_borrow_mut(|entry| {
+            // The read fails if the file belongs to an earlier thread with this id.
+            if let Some((_, file)) = entry.as_ref().filter(|(caller, _)| *caller == self)
+                && let Ok(length_bytes) = file.read_at(buffer, 0)
+            {
+                return Ok(length_bytes);
+            }
+            let file = File::open(format!("/proc/{}/syscall", self.thread_id))?;
+            entry.insert((self, file)).1.read_at(buffer, 0)
+        })
+    }
+
+    fn parse_system_call(self, line: &str) -> Option<SystemCall> {
+        let (number, registers) = line.trim_end().split_once(' ')?;
+        let parse_register = |text: &str| u64::from_str_radix(text.strip_prefix("0x")?, 16).ok();
+        let registers: Vec<u64> = registers
+            .split(' ')
+            .map(parse_register)
+            .collect::<Option<_>>()?;
+        // A worker of `io_uring` shows the call of its creator, with a program counter of 0.
+        let (&arguments, &[_, 1..=u64::MAX]) = registers.split_first_chunk()? else {
+            return None;
+        };
+        Some(SystemCall {
+            caller: self,
+            number: number.parse().ok()?,
+            arguments,
+        })
+    }
+
+    /// Returns the content of `buffers`, each an address and a length. It blocks.
+    pub fn read_memory(self, buffers: &[[usize; 2]]) -> Option<Vec<u8>> {
+        let mut content = vec![0_u8; buffers.iter().map(|[_, length_bytes]| length_bytes).sum()];
+        let to_vector = |&[address, iov_len]: &[usize; 2]| libc::iovec {
+            iov_base: address as *mut _,
+            iov_len,
+        };
+        let local = to_vector(&[content.as_mut_ptr() as usize, content.len()]);
+        let remote = Vec::from_iter(buffers.iter().map(to_vector));
+        // SAFETY: the kernel writes only to `content`, and checks each remote address.
+        let length_bytes = unsafe {
+            libc::process_vm_readv(
+                self.thread_id as _,
+                &local,
+                1,
+                remote.as_ptr(),
+                remote.len() as _,
+                0,
+            )
+        };
+        (length_bytes == content.len() as isize).then_some(content)
+    }
+
+    /// Whether the kernel may shorten the thread's writes at an `RLIMIT_FSIZE` below `size_bytes`.
+    pub fn has_size_limit_below(self, size_bytes: u64) -> bool {
+        let limits = procfs::process::Limits::from_file(format!("/proc/{}/limits", self.thread_id));
+        limits.ok().is_none_or(|limits| {
+            matches!(limits.max_file_size.soft_limit, procfs::process::LimitValue::Value(limit) if limit < size_bytes)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn call_of_io_uring_worker_is_unknown() {
+        let actual = [
+            "1 0x4 0x5 0x6 0x7 0x8 0x10 0x7ffc 0x7f28\n",
+            "1 0x4 0x5 0x6 0x7 0x8 0x10 0x0 0x0\n",
+            "-1 0x7ffc 0x7f28\n",
+        ]
+        .map(|line| {
+            Caller { thread_id: 1 }
+                .parse_system_call(line)
+                .map(|call| (call.number, call.arguments))
+        });
+        assert_eq!(actual, [Some((1, [4, 5, 6, 7, 8, 16])), None, None]);
     }
 }

@@ -1,24 +1,26 @@
-//! Runs requests, and abandons those whose caller has received a signal.
+//! Runs requests, and abandons those whose caller has been killed.
 //!
 //! Invariant: a FUSE thread never waits for the cluster or for another request. It polls a request
 //! once, which answers whatever is cached or queues its RPC, and otherwise leaves it to the runtime.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::pin::pin;
 use std::time::Duration;
 
 use fuser::{Errno, RequestId};
 use futures::FutureExt;
-use shinglefs_protocol::session::SESSION_TIMEOUT;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
+use crate::callers::Caller;
 use crate::convert::RequestResult;
 
-/// The kernel does not say whether a signal is fatal. So a request outlasts it by the time after which
-/// the cluster, too, gives up on a mount that it cannot reach.
-const INTERRUPT_TIMEOUT: Duration = SESSION_TIMEOUT;
+/// The kernel interrupts a request only for its first signal, and does not say whether that is fatal.
+/// So a waiting request checks its caller at this interval.
+const KILL_POLL_INTERVAL: Duration = Duration::from_secs(2);
+/// An interrupt can arrive before its request has begun to wait for it.
+const INTERRUPT_RETENTION: Duration = Duration::from_secs(60);
 
 /// Whether the caller may repeat a request that was abandoned.
 #[derive(Clone, Copy)]
@@ -27,6 +29,8 @@ pub enum RequestKind {
     Repeatable,
     /// It may still take effect, and fails with `EIO`.
     Mutation,
+    /// The same, for a request that only completes earlier changes.
+    Commit,
 }
 
 /// Polls `task` once on this thread, and spawns it unless that completes it.
@@ -51,35 +55,44 @@ impl Dispatcher {
         }
     }
 
-    pub fn run_request<T>(
-        self: &Arc<Self>, id: RequestId, kind: RequestKind,
+    pub fn run_request<T: Send>(
+        &self, caller: Option<Caller>, kind: RequestKind,
         operation: impl Future<Output = RequestResult<T>> + Send + 'static,
         respond: impl FnOnce(RequestResult<T>) + Send + 'static,
     ) {
-        let (_context, dispatcher) = (self.runtime.enter(), self.clone());
+        let _context = self.runtime.enter();
         let errno = match kind {
             RequestKind::Repeatable => Errno::EINTR,
-            RequestKind::Mutation => Errno::EIO,
+            RequestKind::Mutation | RequestKind::Commit => Errno::EIO,
         };
         poll_or_spawn(async move {
             let abandonment = async {
-                // Keeps all shorter requests away from the shared table.
-                sleep(INTERRUPT_TIMEOUT).await;
-                let interrupt_time = dispatcher.wait_for_interrupt(id).await;
-                sleep(INTERRUPT_TIMEOUT.saturating_sub(interrupt_time.elapsed())).await;
+                sleep(KILL_POLL_INTERVAL).await;
+                while !caller.is_some_and(Caller::is_killed) {
+                    sleep(KILL_POLL_INTERVAL).await;
+                }
             };
-            respond(tokio::select! {
+            let mut operation = pin!(Some(operation));
+            let result = tokio::select! {
                 biased;
-                result = operation => result,
-                () = abandonment => Err(errno.into()),
-            });
+                result = operation.as_mut().as_pin_mut().expect("it was just set") => Some(result),
+                () = abandonment => None,
+            };
+            // A `FLUSH` must still release its owner's locks.
+            if result.is_some() || !matches!(kind, RequestKind::Commit) {
+                operation.set(None);
+            }
+            respond(result.unwrap_or(Err(errno.into())));
+            if let Some(operation) = operation.as_pin_mut() {
+                let _ = operation.await;
+            }
         });
     }
 
     pub fn record_interrupt(&self, id: RequestId) {
         self.interrupt_times.send_modify(|times| {
             while let Some(oldest) = times.first_entry()
-                && oldest.get().elapsed() > 2 * INTERRUPT_TIMEOUT
+                && oldest.get().elapsed() > INTERRUPT_RETENTION
             {
                 oldest.remove();
             }
@@ -92,37 +105,5 @@ impl Dispatcher {
         let mut receiver = self.interrupt_times.subscribe();
         let times = receiver.wait_for(|times| times.contains_key(&id.0)).await;
         times.expect("self has the sender")[&id.0]
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[tokio::test(start_paused = true)]
-    async fn request_is_abandoned_one_timeout_after_its_interrupt() {
-        let dispatcher = Arc::new(Dispatcher::new(Handle::current()));
-        for (id, kind, delay, expected) in [
-            (
-                2,
-                RequestKind::Repeatable,
-                INTERRUPT_TIMEOUT / 2,
-                Errno::EINTR,
-            ),
-            (4, RequestKind::Mutation, INTERRUPT_TIMEOUT * 9, Errno::EIO),
-        ] {
-            let (sender, receiver) = tokio::sync::oneshot::channel::<RequestResult<()>>();
-            let respond = |result| sender.send(result).unwrap();
-            dispatcher.run_request(RequestId(id), kind, std::future::pending(), respond);
-            sleep(delay).await;
-            let interrupt_time = Instant::now();
-            dispatcher.record_interrupt(RequestId(id));
-            let errno = receiver.await.unwrap().unwrap_err().0;
-            assert_eq!(
-                (errno, interrupt_time.elapsed()),
-                (expected, INTERRUPT_TIMEOUT)
-            );
-        }
-        assert_eq!(dispatcher.interrupt_times.borrow().len(), 1);
     }
 }

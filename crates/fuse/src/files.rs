@@ -1,6 +1,7 @@
 //! Opens and creates regular files, and holds their handles.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use fuser::{Errno, FileHandle, FopenFlags, INodeNo, OpenAccMode, OpenFlags, Request};
@@ -14,6 +15,7 @@ use shinglefs_protocol::{Error, FileError, InodeId};
 
 use crate::attributes::InodeAttributes;
 use crate::cache_state::HandleMode;
+use crate::callers::Caller;
 use crate::capabilities::KernelFeatures;
 use crate::convert::{RequestResult, has_flag, to_entry_error};
 use crate::credentials::Requester;
@@ -77,6 +79,12 @@ pub fn get_required_access(flags: OpenFlags) -> rustix::fs::Access {
 impl FileHandles {
     pub fn find_file(&self, handle: FileHandle) -> Option<Arc<OpenFile>> {
         self.files.read().get(&handle.0).cloned()
+    }
+
+    pub fn record_opener(&self, handle: FileHandle, thread: Option<Caller>) {
+        if let Some((open, thread)) = self.find_file(handle).zip(thread) {
+            open.opener.get_or_init(|| thread);
+        }
     }
 
     pub fn remove_file(&self, handle: FileHandle) -> Option<Arc<OpenFile>> {
@@ -212,6 +220,7 @@ impl FileHandles {
             file.enable_small_read_cache();
         }
         let open = OpenFile::new(file, cache, mode);
+        (open.may_undo_write).store(has_flag(flags, OFlags::DIRECT), Ordering::Relaxed);
         open.revalidate_cache().await?;
         let mut reply_flags = FopenFlags::empty();
         reply_flags.set(

@@ -5,6 +5,7 @@ use std::io;
 use std::os::fd::AsFd;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
+use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -23,16 +24,18 @@ use shinglefs_protocol::file::{Attributes, FileLock, RenameMode};
 
 use crate::accounting::Call;
 use crate::attributes::AttributeChange;
+use crate::callers::Caller;
 use crate::capabilities::{KernelFeatures, request_capabilities};
 use crate::convert::{
     READ_BLOCK_BYTES, RequestResult, has_flag, to_bytes, to_file_kind, to_new_inode,
 };
 use crate::credentials::Requester;
-use crate::dispatch::RequestKind::{Mutation, Repeatable};
+use crate::dispatch::RequestKind::{Commit, Mutation, Repeatable};
 use crate::dispatch::poll_or_spawn;
 use crate::entries::NewContent;
 use crate::files::{OpenRequest, get_required_access};
 use crate::kernel_size::InodeLock;
+use crate::lock_holders::Sender;
 use crate::locks::{create_flock, create_range_lock, send_conflict, set_lock};
 use crate::node_calls::NodeCall;
 use crate::privileges::UnprivilegedCaller;
@@ -62,12 +65,20 @@ macro_rules! dispatch {
     (($self:ident, $request:ident, $kind:expr, $node:expr, $reply:ident), $call:expr, |$services:ident| $operation:expr, $respond:expr, $count_bytes:expr) => {{
         let $services = $self.get_services().clone();
         let (entries, call) = ($services.entries.clone(), $call);
+        let (requester, lock_holders) = (
+            Sender::from_request($request),
+            $services.lock_holders.clone(),
+        );
         $self.get_services().dispatcher.run_request(
-            $request.request_id(),
+            requester.caller,
             $kind,
             async move {
-                let value = $operation;
-                RequestResult::Ok(value)
+                let operation = async move {
+                    let value = $operation;
+                    RequestResult::Ok(value)
+                };
+                let requester = matches!($kind, Mutation).then_some(requester);
+                lock_holders.run_fenced(requester, pin!(operation)).await
             },
             move |result| match result {
                 Ok(value) => {
@@ -180,15 +191,19 @@ impl FuseFilesystem {
         is_blocking: bool, reply: ReplyEmpty,
     ) {
         let (open, id) = (find_file!(self, handle, reply), request.request_id());
+        let holder = Sender::from_request(request);
         dispatch!(
             (self, request, Repeatable, node, reply),
             Call::start(request, Operation::Lock),
-            |services| set_lock(
-                &open,
-                lock,
-                is_blocking.then(|| services.dispatcher.wait_for_interrupt(id))
-            )
-            .await?,
+            |services| {
+                set_lock(
+                    &open,
+                    lock,
+                    is_blocking.then(|| services.dispatcher.wait_for_interrupt(id)),
+                )
+                .await?;
+                services.lock_holders.add_lock(&open, holder, lock.mode);
+            },
             send_empty
         );
     }
@@ -264,6 +279,7 @@ impl Filesystem for FuseFilesystem {
                 let inode_lock = handle.map_or(InodeLock::NotHeld, |_| InodeLock::MayBeHeld);
                 let attributes = services.attributes.get_attributes(node, inode_lock).await?;
                 if let Some(open) = open {
+                    open.file.confirm_locks().await?;
                     open.check_size(attributes.size_bytes)?;
                 }
                 if let Some(thread_id) = thread_id {
@@ -296,6 +312,7 @@ impl Filesystem for FuseFilesystem {
                 send_attributes
             );
         }
+        let (thread, size_bytes) = (Caller::from_request(request), values.size);
         let truncated_file = values
             .size
             .and(handle)
@@ -316,10 +333,15 @@ impl Filesystem for FuseFilesystem {
             (self, request, Mutation, node, reply),
             Call::start(request, Operation::Other),
             |services| {
-                if let Some(open) = truncated_file {
-                    open.check_truncation(&services.client).await?;
+                if let Some((open, size_bytes)) = truncated_file.zip(size_bytes)
+                    && let Some(attributes) = open
+                        .check_truncation(&services.client, thread, size_bytes)
+                        .await?
+                {
+                    attributes
+                } else {
+                    services.attributes.set_attributes(change).await?
                 }
-                services.attributes.set_attributes(change).await?
             },
             send_attributes
         );
@@ -426,6 +448,7 @@ impl Filesystem for FuseFilesystem {
             return call.answer_open(reply);
         }
         let requester = Requester::from_request(request);
+        let thread = Caller::from_request(request);
         let respond = |reply: ReplyOpen, (handle, flags)| reply.opened(handle, flags);
         dispatch!(
             (self, request, Repeatable, node, reply),
@@ -435,7 +458,9 @@ impl Filesystem for FuseFilesystem {
                     .permissions
                     .check_access(requester, node, get_required_access(flags))?;
                 services.entries.prepare_open(node).await;
-                services.files.open_file(InodeId(node.0), flags).await?
+                let handle = services.files.open_file(InodeId(node.0), flags).await?;
+                services.files.record_opener(handle.0, thread);
+                handle
             },
             respond
         );
@@ -453,10 +478,16 @@ impl Filesystem for FuseFilesystem {
             owner,
         );
         let open = OpenRequest::new(request, flags, is_unprivileged);
+        let thread = Caller::from_request(request);
         dispatch!(
             (self, request, Mutation, parent, reply),
             Call::start(request, Operation::Create),
-            |services| services.files.create_file(parent, new_inode, open).await?,
+            |services| {
+                let (attributes, handle) =
+                    services.files.create_file(parent, new_inode, open).await?;
+                services.files.record_opener(handle.0, thread);
+                (attributes, handle)
+            },
             send_created_file
         );
     }
@@ -547,7 +578,7 @@ impl Filesystem for FuseFilesystem {
                 writer.stalled_writes.hold_data(data),
             );
             return dispatch!(
-                (self, request, Mutation, node, reply),
+                (self, request, Commit, node, reply),
                 call,
                 |services| services
                     .writer
@@ -558,7 +589,13 @@ impl Filesystem for FuseFilesystem {
             );
         }
         let is_unprivileged = write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID);
+        let requester = Sender::from_request(request);
         let write = WriteRequest {
+            thread: requester.caller,
+            is_fenced: (self.get_services().lock_holders)
+                .find_unconfirmed_lock(requester)
+                .is_some(),
+            is_direct: has_flag(flags, OFlags::DIRECT),
             id: request.request_id(),
             range,
             is_append: has_flag(flags, OFlags::APPEND),
@@ -588,7 +625,7 @@ impl Filesystem for FuseFilesystem {
         let open = find_file!(self, handle, reply);
         let call = Call::start(request, Operation::Close);
         dispatch!(
-            (self, request, Mutation, node, reply),
+            (self, request, Commit, node, reply),
             call,
             |services| call
                 .record_flush(&services, &open, open.flush_descriptor(owner))
@@ -603,6 +640,7 @@ impl Filesystem for FuseFilesystem {
         _: bool, reply: ReplyEmpty,
     ) {
         let services = self.get_services();
+        services.lock_holders.remove_handle(handle.0);
         let open = services.files.remove_file(handle);
         reply.ok();
         if let Some(open) = open {

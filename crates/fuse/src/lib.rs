@@ -1,9 +1,8 @@
 //! Mounts a [`Client`] through FUSE.
 //!
 //! The kernel checks permissions. It revalidates directory entries and attributes at each use, and
-//! keeps file data only while it is unchanged at each open. A result depends only on the
-//! request and on the cluster: the mount inspects no other process, and waits only for one that holds
-//! the lock of the same inode.
+//! keeps file data only while it is unchanged at each open. The mount inspects the
+//! caller of a request where it can, and waits only for a process that holds the lock of the same inode.
 
 mod accounting;
 mod append_order;
@@ -24,6 +23,7 @@ mod files;
 mod filesystem;
 mod kernel;
 mod kernel_size;
+mod lock_holders;
 mod locks;
 mod loopback;
 mod mount_root;
@@ -42,6 +42,7 @@ mod request_barrier;
 mod services;
 mod stalled_writes;
 mod watchdog;
+mod write_calls;
 mod writes;
 mod xattrs;
 
@@ -54,6 +55,7 @@ use std::sync::{Arc, Weak};
 use fuser::{Config, MountOption, Session, SessionACL, SessionUnmounter};
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, CWD, StatxFlags};
+use rustix::mount::UnmountFlags;
 use shinglefs_client::Client;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, SetOnce};
@@ -90,6 +92,8 @@ pub struct MountOptions {
     pub is_execution_denied: bool,
     /// The first field of the mount's line in `/proc/mounts`.
     pub source: String,
+    /// If set, the filesystem is mounted here, and the caller moves it to its mount point. It needs root.
+    pub staging_directory: Option<PathBuf>,
 }
 
 impl Default for MountOptions {
@@ -110,14 +114,18 @@ impl Default for MountOptions {
             is_read_only: false,
             is_execution_denied: false,
             source: "shinglefs".into(),
+            staging_directory: None,
         }
     }
 }
 
-/// A mounted filesystem. Dropping it unmounts the filesystem, unless it is busy.
+/// A mounted filesystem. Dropping it unmounts the filesystem.
 pub struct Mount {
     services: Weak<Services>,
-    unmounter: Mutex<SessionUnmounter>,
+    mount_point: PathBuf,
+    device: (u32, u32),
+    /// `None` after a move.
+    unmounter: Option<Mutex<SessionUnmounter>>,
     session_result: Arc<SetOnce<io::Result<()>>>,
 }
 
@@ -159,9 +167,10 @@ pub fn mount(
 
     let absolute_path = mount_point.canonicalize()?;
     let loopback = Loopback::new(&absolute_path);
-    let barrier = RequestBarrier::new(absolute_path, options.thread_count);
+    let barrier = RequestBarrier::new(absolute_path.clone(), options.thread_count);
     let filesystem = FuseFilesystem::default();
-    let mut session = Session::new(filesystem.clone(), mount_point, &config)?;
+    let first_path = options.staging_directory.as_deref().unwrap_or(mount_point);
+    let mut session = Session::new(filesystem.clone(), first_path, &config)?;
     let kernel = Arc::new(Kernel {
         features: *filesystem
             .features
@@ -176,19 +185,16 @@ pub fn mount(
     let services = filesystem
         .services
         .get_or_init(|| Arc::new(Services::new(client, kernel.clone(), &options, runtime)));
+    let device @ (major, minor) = read_device(first_path)?;
     let mount = Mount {
+        mount_point: absolute_path,
+        device,
         services: Arc::downgrade(services),
-        unmounter: Mutex::new(session.unmount_callable()),
+        unmounter: (options.staging_directory.is_none())
+            .then(|| Mutex::new(session.unmount_callable())),
         session_result: Arc::new(SetOnce::new()),
     };
     let session_result = mount.session_result.clone();
-    let status = rustix::fs::statx(
-        CWD,
-        mount_point,
-        AtFlags::STATX_DONT_SYNC,
-        StatxFlags::empty(),
-    )?;
-    let (major, minor) = (status.stx_dev_major, status.stx_dev_minor);
     let run_session = move || {
         let path = format!("/sys/fs/fuse/connections/{minor}/abort");
         match File::options()
@@ -217,7 +223,20 @@ pub fn mount(
     Ok(mount)
 }
 
+/// Returns the major and minor number of the filesystem at `path`, without a request to it.
+pub fn read_device(path: &Path) -> rustix::io::Result<(u32, u32)> {
+    let status = rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
+    Ok((status.stx_dev_major, status.stx_dev_minor))
+}
+
 impl Mount {
+    /// Whether the mount point still leads to this filesystem, and not to a later one.
+    pub fn is_attached(&self) -> bool {
+        // The device number of an ended session is reused.
+        !self.session_result.initialized()
+            && read_device(&self.mount_point).is_ok_and(|device| device == self.device)
+    }
+
     /// Waits until the filesystem has been unmounted, by this process or by another.
     pub async fn wait(&self) -> io::Result<()> {
         match self.session_result.wait().await {
@@ -238,17 +257,22 @@ impl Mount {
         result.map_err(|error| io::Error::from_raw_os_error(error.0.code()))
     }
 
-    /// Fails with `EBUSY` while the filesystem is in use. Does not need the cluster.
+    /// Open files keep using the filesystem. It does not need the cluster.
     pub fn unmount(&self) -> io::Result<()> {
-        self.unmounter.lock().unmount()
+        match &self.unmounter {
+            _ if !self.is_attached() => Ok(()),
+            Some(unmounter) => unmounter.lock().unmount(),
+            None => Ok(rustix::mount::unmount(
+                &self.mount_point,
+                UnmountFlags::DETACH,
+            )?),
+        }
     }
 }
 
 impl Drop for Mount {
     fn drop(&mut self) {
-        if !self.session_result.initialized()
-            && let Err(error) = self.unmount()
-        {
+        if let Err(error) = self.unmount() {
             tracing::warn!(%error, "cannot unmount");
         }
     }

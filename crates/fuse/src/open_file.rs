@@ -1,21 +1,25 @@
 //! One handle of a regular file, and the requests that read or commit through it.
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use bytes::Bytes;
 use fuser::{Errno, LockOwner};
 use shinglefs_client::{Access, Client, ErrorReport, File, SeekTarget};
+use shinglefs_protocol::file::Attributes;
 
 use crate::accounting::UnflushedWrites;
 use crate::append_order::AppendOrder;
 use crate::cache_state::HandleMode;
+use crate::callers::{Caller, SLEEP_TIMEOUT};
 use crate::capabilities::KernelFeatures;
 use crate::convert::RequestResult;
+use crate::dispatch::poll_or_spawn;
 use crate::kernel_size::InodeLock;
 use crate::page_cache::{PageCache, WHOLE_FILE};
+use crate::write_calls::{WholeAppends, WriteCall};
 
 pub struct OpenFile {
     pub file: File,
@@ -23,9 +27,11 @@ pub struct OpenFile {
     pub mode: HandleMode,
     pub append_order: AppendOrder,
     pub unflushed_writes: UnflushedWrites,
-    /// Whether a write has failed since the last truncation through this handle.
-    pub has_failed_write: AtomicBool,
-    /// The data version at the handle's open, or at its latest lock or refused truncation.
+    pub whole_appends: WholeAppends,
+    pub opener: OnceLock<Caller>,
+    /// Whether the open or any write has had `O_DIRECT`, or a write that bypasses the cache has failed.
+    pub may_undo_write: AtomicBool,
+    /// The data version at the handle's open, or at its latest lock or correction of the kernel's size.
     known_version: AtomicU64,
 }
 
@@ -39,7 +45,9 @@ impl OpenFile {
             mode,
             append_order: AppendOrder::default(),
             unflushed_writes: UnflushedWrites::default(),
-            has_failed_write: AtomicBool::new(false),
+            whole_appends: WholeAppends::default(),
+            opener: OnceLock::new(),
+            may_undo_write: AtomicBool::new(false),
         }
     }
 
@@ -123,21 +131,66 @@ impl OpenFile {
         Ok(self.file.seek(offset, target).await?)
     }
 
-    /// After an asynchronous write has failed, the kernel truncates the file to its own size. That
-    /// request is the same as for `ftruncate`, so it fails if it could undo another mount's change.
-    pub async fn check_truncation(&self, client: &Client) -> RequestResult<()> {
-        if self.has_failed_write.swap(false, Ordering::Relaxed) {
-            let version = client
-                .get_attributes(self.cache.inode)
-                .await?
-                .attributes
-                .data_version;
-            let known_version = self.known_version.swap(version, Ordering::Relaxed);
-            if !self.file.is_local_change(known_version, version).await {
-                self.file.flush().await?;
-                return Err(Errno::ESTALE.into());
+    /// After a direct write has failed, the kernel truncates the file to its own size, which may lack
+    /// other mounts' changes. That request is the same as for `ftruncate`, and its result is ignored.
+    ///
+    /// Returns the attributes if the truncation must be answered without being performed.
+    pub async fn check_truncation(
+        self: &Arc<Self>, client: &Client, thread: Option<Caller>, size_bytes: u64,
+    ) -> RequestResult<Option<Attributes>> {
+        let is_ambiguous = self.may_undo_write.load(Ordering::Relaxed)
+            && self.cache.state.lock().may_have_size(size_bytes);
+        if let Some(thread) = thread
+            && let Some(call) = thread.read_system_call(SLEEP_TIMEOUT).await
+        {
+            if call.number == libc::SYS_ftruncate {
+                return Ok(None);
+            } else if matches!(call.number, libc::SYS_io_submit | libc::SYS_io_uring_enter)
+                || WriteCall::new(call).is_some()
+            {
+                return Err(Errno::ECANCELED.into());
             }
         }
+        if !is_ambiguous {
+            return Ok(None);
+        }
+        let request_time = Instant::now();
+        let attributes = client.get_attributes(self.cache.inode).await?.attributes;
+        let known_version = self.known_version.load(Ordering::Relaxed);
+        if attributes.size_bytes == size_bytes {
+            self.cache.record_truncation(&attributes).await;
+            Ok(Some(attributes))
+        } else if self
+            .file
+            .is_local_change(known_version, attributes.data_version)
+            .await
+        {
+            Ok(None)
+        } else {
+            self.correct_kernel_size(&attributes, request_time).await?;
+            Err(Errno::ESTALE.into())
+        }
+    }
+
+    /// Makes a repetition of a refused truncation unambiguous. Until the reply, the kernel accepts no
+    /// lower size and writes back no page.
+    async fn correct_kernel_size(
+        self: &Arc<Self>, attributes: &Attributes, request_time: Instant,
+    ) -> RequestResult<()> {
+        if self.cache.may_have_stores() {
+            return Ok(());
+        }
+        self.cache
+            .raise_size(attributes, request_time, InodeLock::MayBeHeld)
+            .await?;
+        let (open, data_version) = (self.clone(), attributes.data_version);
+        let is_lower = attributes.size_bytes < self.cache.state.lock().get_max_size();
+        poll_or_spawn(async move {
+            if !is_lower || matches!(open.cache.lower_size().await, Ok(true)) {
+                open.known_version
+                    .fetch_max(data_version, Ordering::Relaxed);
+            }
+        });
         Ok(())
     }
 
@@ -145,7 +198,11 @@ impl OpenFile {
     pub async fn flush_descriptor(&self, owner: LockOwner) -> RequestResult<()> {
         let flush_result = match self.file.access() {
             Access::ReadWrite => self.file.flush().await,
-            Access::ReadOnly => self.file.flush_stores().await,
+            Access::ReadOnly => self
+                .file
+                .confirm_locks()
+                .await
+                .and(self.file.flush_stores().await),
         };
         if flush_result.is_err() {
             self.file.record_error_report(ErrorReport::Close);

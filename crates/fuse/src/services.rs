@@ -13,6 +13,7 @@ use crate::dispatch::Dispatcher;
 use crate::entries::Entries;
 use crate::files::FileHandles;
 use crate::kernel::Kernel;
+use crate::lock_holders::LockHolders;
 use crate::node_calls::NodeCalls;
 use crate::nodes::Nodes;
 use crate::permissions::PermissionChecker;
@@ -25,6 +26,7 @@ pub struct Services {
     pub kernel: Arc<Kernel>,
     pub busy_poller: BusyPoller,
     pub dispatcher: Arc<Dispatcher>,
+    pub lock_holders: Arc<LockHolders>,
     pub nodes: Arc<Nodes>,
     pub entries: Arc<Entries>,
     pub permissions: Arc<PermissionChecker>,
@@ -55,6 +57,7 @@ impl Services {
             nodes: nodes.clone(),
         });
         Self {
+            lock_holders: Arc::new(LockHolders::new(client.clone())),
             busy_poller: BusyPoller::default(),
             dispatcher: Arc::new(Dispatcher::new(runtime)),
             files: FileHandles {

@@ -1,20 +1,28 @@
 //! `WRITE` and `FALLOCATE`.
 //!
-//! A write appends if its descriptor has `O_APPEND`, and each request is one record.
+//! A write appends if its descriptor has `O_APPEND`, unless the flags of its call say otherwise.
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::task::Poll;
+use std::time::Duration;
 
 use fuser::{FallocateFlags, RequestId};
 use shinglefs_client::{ChangeKind, Client, ErrorReport, RangeChange, WritePosition};
 use shinglefs_protocol::Error;
 
+use crate::append_order::QueuedAppend;
 use crate::cached_writes::CachedWrite;
+use crate::callers::{Caller, SLEEP_TIMEOUT};
 use crate::convert::RequestResult;
 use crate::open_file::OpenFile;
 use crate::privileges::UnprivilegedCaller;
 use crate::stalled_writes::{StalledData, StalledWrites};
+use crate::write_calls::WriteCall;
+
+/// The thread of an asynchronous write need not sleep, unless the write extends the file.
+const ASYNCHRONOUS_SLEEP_TIMEOUT: Duration = Duration::from_millis(20);
 
 pub struct WriteRequest {
     pub id: RequestId,
@@ -22,6 +30,11 @@ pub struct WriteRequest {
     pub range: Range<u64>,
     pub is_append: bool,
     pub is_synchronous: bool,
+    /// Whether the descriptor has `O_DIRECT`, with which the kernel may send a call's requests at once.
+    pub is_direct: bool,
+    /// Whether the write must wait for the confirmation of its process's locks.
+    pub is_fenced: bool,
+    pub thread: Option<Caller>,
     /// Whether the kernel has copied the data into its pages, of which it may have locked one.
     pub is_cached: bool,
     pub caller: Option<UnprivilegedCaller>,
@@ -31,6 +44,8 @@ pub struct WriteRequest {
 pub struct UnfinishedWrite {
     request: WriteRequest,
     change: RangeChange,
+    call: Poll<Option<WriteCall>>,
+    queued_append: Option<QueuedAppend>,
     /// `None` if the data is in the write buffer.
     data: RequestResult<Option<StalledData>>,
 }
@@ -41,6 +56,55 @@ pub struct FileWriter {
 }
 
 impl WriteRequest {
+    /// Whether the thread certainly stays in its call until the reply.
+    fn is_awaited(&self, open: &OpenFile) -> bool {
+        self.is_cached || self.is_append || open.cache.state.lock().is_extended_by(&self.range)
+    }
+
+    /// The call of any other thread is pending, because its read can block.
+    fn poll_call(&self, open: &OpenFile) -> Poll<Option<WriteCall>> {
+        match self.thread {
+            Some(thread) if self.is_awaited(open) => {
+                thread.poll_system_call().map(|call| WriteCall::new(call?))
+            }
+            Some(_) if open.cache.state.lock().may_be_append(self.range.start) => Poll::Pending,
+            _ => Poll::Ready(None),
+        }
+    }
+
+    async fn read_call(&self, is_awaited: bool) -> Option<WriteCall> {
+        let timeout = match is_awaited {
+            true => SLEEP_TIMEOUT,
+            false => ASYNCHRONOUS_SLEEP_TIMEOUT,
+        };
+        WriteCall::new(self.thread?.read_system_call(timeout).await?)
+    }
+
+    /// Whether the kernel sends each request of `call` after the reply to the previous one.
+    fn is_serial(&self, call: Option<WriteCall>) -> bool {
+        self.is_cached || call.is_some() && !self.is_direct
+    }
+
+    /// Returns whether that changes `is_append`.
+    fn apply_flags(&mut self, call: Option<WriteCall>) -> bool {
+        let is_append = call.and_then(|call| call.get_append_override());
+        is_append
+            .is_some_and(|is_append| std::mem::replace(&mut self.is_append, is_append) != is_append)
+    }
+
+    fn begin_change(&self, open: &OpenFile) -> RangeChange {
+        match (self.is_cached, self.is_append) {
+            (true, _) => open
+                .file
+                .begin_change(ChangeKind::Cached, self.range.clone()),
+            (false, false) => open
+                .file
+                .begin_change(ChangeKind::Direct, self.range.clone()),
+            // It replaces no byte. Another mount may have written at the kernel's size.
+            (false, true) => open.file.begin_change(ChangeKind::Direct, 0..0),
+        }
+    }
+
     fn get_position(&self) -> WritePosition {
         match self.is_append {
             true => WritePosition::Append,
@@ -68,17 +132,25 @@ impl FileWriter {
     ) -> Option<UnfinishedWrite> {
         open.cache.state.lock().unapplied_reply = None;
         request.caller = filter_caller(open, request.caller);
-        let range = &request.range;
-        let change = match (request.is_cached, request.is_append) {
-            (true, _) => open.file.begin_change(ChangeKind::Cached, range.clone()),
-            (false, false) => open.file.begin_change(ChangeKind::Direct, range.clone()),
-            // It replaces no byte. Another mount may have written at the kernel's size.
-            (false, true) => open.file.begin_change(ChangeKind::Direct, 0..0),
-        };
+        open.may_undo_write
+            .fetch_or(request.is_direct, Ordering::Relaxed);
+        let call = request.poll_call(open);
+        let is_placed = call.map(|call| {
+            request.apply_flags(call);
+            let is_next = || {
+                request.is_serial(call)
+                    || open.append_order.is_next(&open.cache, request.range.start)
+            };
+            !request.is_append
+                || call.is_none_or(|call| !call.may_exceed_request(data.len())) && is_next()
+        });
+        let (range, change) = (&request.range, request.begin_change(open));
         let is_ready = request.caller.is_none()
             && !change.has_predecessor()
             && !request.is_cached
-            && (!request.is_append || open.append_order.is_next(&open.cache, range.start));
+            && !request.is_fenced
+            && is_placed == Poll::Ready(true)
+            && !open.whole_appends.has_buffered_remainder();
         let attempt = is_ready.then(|| open.file.try_write(request.get_position(), data));
         let data = match attempt.flatten() {
             Some(Ok(())) => {
@@ -94,9 +166,13 @@ impl FileWriter {
             Some(Err(error)) => Err(error.into()),
             None => self.stalled_writes.hold_data(data).map(Some),
         };
+        let queued_append = (request.is_append || call.is_pending())
+            .then(|| open.append_order.add_request(range.start));
         Some(UnfinishedWrite {
             request,
             change,
+            call,
+            queued_append,
             data,
         })
     }
@@ -119,29 +195,56 @@ impl FileWriter {
         &self, open: &OpenFile, write: UnfinishedWrite, cached_write: Option<&CachedWrite<'_>>,
     ) -> RequestResult<()> {
         let UnfinishedWrite {
-            request,
-            change,
+            mut request,
+            mut change,
+            call,
+            queued_append,
             data,
         } = write;
-        let (range, cache) = (&request.range, &open.cache);
+        let (range, cache) = (&request.range.clone(), &open.cache);
         let failure_guard = scopeguard::guard((), |()| {
-            open.has_failed_write.store(true, Ordering::Relaxed);
+            open.whole_appends.end_call();
+            open.append_order.record_failure(range.end);
+            open.may_undo_write
+                .fetch_or(!open.mode.is_cached, Ordering::Relaxed);
             open.file.record_error_report(ErrorReport::Explicit);
         });
         if let Some(data) = data? {
-            let _append_guard = match request.is_append {
-                true => Some(
-                    open.append_order
-                        .wait_for_predecessors(cache, range.start)
-                        .await,
-                ),
-                false => None,
+            let is_awaited = call.is_ready() || request.is_awaited(open);
+            let mut call = match call {
+                Poll::Ready(call) => call,
+                Poll::Pending => request.read_call(is_awaited).await,
             };
+            let append_override = call.and_then(|call| call.get_append_override());
+            if let Some(append) = &queued_append
+                && append_override.unwrap_or(request.is_append)
+                && !request.is_serial(call)
+            {
+                append.wait_for_predecessors(cache).await?;
+            }
             self.prepare_change(open, &change, request.caller).await?;
             let (mut data, _permit) = data.load_data().await?;
+            if let Some(candidate) = call.filter(|_| !is_awaited && append_override.is_some())
+                && !candidate.has_prefix(&data).await
+            {
+                call = None;
+            }
+            if request.apply_flags(call) && !request.is_cached {
+                change = request.begin_change(open);
+                change.wait_for_predecessors().await;
+            }
+            let record = match request.thread.filter(|_| request.is_append) {
+                Some(thread) => Some(
+                    open.whole_appends
+                        .select_data(thread, call, range.start, data.clone())
+                        .await,
+                ),
+                None => None,
+            };
             if let Some(cached_write) = cached_write {
                 data = cached_write.prepare_data(request.id, data);
             }
+            let (data, _record_permit) = record.unwrap_or((data, None));
             open.file.write_owned(request.get_position(), data).await?;
             change.mark_visible();
             cache

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures::FutureExt;
 use shinglefs_client::{Client, ClientConfig};
-use shinglefs_fuse::{MountOptions, MountRoot};
+use shinglefs_fuse::{Mount, MountOptions, MountRoot, read_device};
 use shinglefs_protocol::Role;
 use shinglefs_protocol::activity::MountIdentity;
 use tokio::runtime::Handle;
@@ -18,7 +18,9 @@ use tokio::time::{Instant, timeout, timeout_at};
 use crate::admin::Connector;
 use crate::config::{Budgets, ConfigFile, MountConfig, Period, format_hex_id};
 use crate::credential_updates::{follow_renewals, follow_revocations};
-use crate::mount_point::{check_fuse_device, detach_mount, is_mounted};
+use crate::mount_point::{
+    check_fuse_device, detach_mount, is_dead_mount, is_mounted, replace_dead_mount,
+};
 use crate::process::{count_cores, limit_free_memory, run_on_workers, watch_termination};
 
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(20);
@@ -106,20 +108,39 @@ fn is_fuse_mount(path: &Path) -> bool {
     is_mounted(path) && rustix::fs::statfs(path).is_ok_and(|stats| stats.f_type == FUSE_SUPER_MAGIC)
 }
 
-/// Detaches the mount that a killed process has left at `path`.
+/// Also accepts the mount that a killed process has left at `path`.
 pub fn resolve_mount_point(path: &Path) -> Result<PathBuf> {
-    if rustix::fs::statfs(path).is_err_and(|errno| errno == rustix::io::Errno::NOTCONN) {
-        detach_mount(path)?;
-    }
+    // A final slash would need the attributes of a dead mount's root.
+    let path = &PathBuf::from_iter(path.components());
     let resolved = path
         .canonicalize()
         .with_context(|| format!("cannot mount at {}", path.display()))?;
     ensure!(
-        resolved.is_dir(),
+        is_dead_mount(&resolved) || resolved.is_dir(),
         "cannot mount at {}: not a directory",
         path.display()
     );
     Ok(resolved)
+}
+
+/// A dead mount stays until now, so that programs get errors instead of the directory below it.
+fn attach_mount(client: Client, mount_point: &Path, mut options: MountOptions) -> Result<Mount> {
+    let start_session =
+        |options| shinglefs_fuse::mount(client, mount_point, options, Handle::current());
+    if !is_dead_mount(mount_point) {
+        return Ok(start_session(options)?);
+    } else if !rustix::process::geteuid().is_root() {
+        // `fusermount3` can neither move a mount nor cover a dead one.
+        detach_mount(mount_point)?;
+        return Ok(start_session(options)?);
+    }
+    // A `TempDir` would be removed recursively, even with the filesystem on it.
+    let directory = tempfile::tempdir()?.keep();
+    options.staging_directory = Some(directory.clone());
+    let result = (start_session(options).map_err(Into::into))
+        .and_then(|mount| replace_dead_mount(&directory, mount_point).map(|()| mount));
+    let _ = std::fs::remove_dir(directory);
+    result
 }
 
 pub fn count_workers(config: &MountConfig) -> usize {
@@ -189,19 +210,16 @@ async fn serve_mount(
         process_id: std::process::id(),
     };
 
+    let dead_device = is_dead_mount(mount_point).then(|| read_device(mount_point));
     let termination = watch_termination()?;
-    let mount = shinglefs_fuse::mount(client.clone(), mount_point, options, Handle::current())
+    let mount = attach_mount(client.clone(), mount_point, options)
         .with_context(|| format!("cannot mount at {}", mount_point.display()))?;
     tracing::info!(mount_point = %mount_point.display(), id = format_hex_id(identity.mount_id), "mounted");
     sd_notify::notify(&[sd_notify::NotifyState::Ready]).context("cannot notify systemd")?;
     let mut maps = client.cluster().watch_map();
-    let mut is_busy = false;
-    let mut unmount_result = tokio::select! {
+    let session_result = tokio::select! {
         result = mount.wait() => result.context("the FUSE session failed"),
-        () = termination => {
-            is_busy = mount.unmount().is_err();
-            Ok(())
-        }
+        () = termination => Ok(()),
         never = client.activity().send_reports(&identity) => match never {},
         true = maps.wait_for(|map| map.evicted_mounts.contains(&identity.mount_id)).map(|result| result.is_ok()) => {
             // Without an unmount, programs get errors instead of the directory below the mount point.
@@ -213,8 +231,9 @@ async fn serve_mount(
     let deadline = Instant::now() + FLUSH_TIMEOUT;
     // Before Linux 6.16, this needs the mount point.
     let collection_result = timeout_at(deadline, mount.collect_stores()).await;
-    if is_busy {
-        unmount_result = detach_mount(mount_point);
+    let unmount_result = session_result.and(mount.unmount().or_else(|_| detach_mount(mount_point)));
+    if dead_device == Some(read_device(mount_point)) {
+        while is_dead_mount(mount_point) && detach_mount(mount_point).is_ok() {}
     }
     // A detached mount still serves its open descriptors.
     client.refuse_writes();

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use crate::config::create_directory;
 use crate::local::Daemon;
 use crate::mount::{MountFlags, resolve_mount_point};
-use crate::mount_point::is_mounted;
+use crate::mount_point::{is_dead_mount, is_mounted};
 
 pub const PROGRAM_NAME: &str = "mount.shinglefs";
 /// What mount(8) returns for a mount failure.
@@ -45,8 +45,9 @@ pub async fn run_mount_helper(arguments: MountHelperArguments) -> Result<()> {
     let config_path =
         config_path.with_context(|| format!("cannot read {}", arguments.config.display()))?;
     let mount_point = resolve_mount_point(&arguments.mount_point)?;
+    let is_served = || !is_dead_mount(&mount_point) && is_mounted(&mount_point);
     ensure!(
-        !is_mounted(&mount_point),
+        !is_served(),
         "{} is already a mount point",
         mount_point.display()
     );
@@ -75,7 +76,7 @@ pub async fn run_mount_helper(arguments: MountHelperArguments) -> Result<()> {
     );
     let mut daemon = Daemon::with_paths("the mount".to_owned(), command_line, pid_path, log_path);
     daemon.start(true)?;
-    while !is_mounted(&mount_point) {
+    while !is_served() {
         daemon.check_child()?;
         tokio::time::sleep(POLL_INTERVAL).await;
     }

@@ -5,9 +5,10 @@ use std::path::Path;
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
-use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+use rustix::fs::CWD;
 use rustix::io::Errno;
-use rustix::mount::{UnmountFlags, unmount};
+use rustix::mount::{MoveMountFlags, OpenTreeFlags, UnmountFlags, move_mount, open_tree, unmount};
+use shinglefs_fuse::read_device;
 
 const FUSE_DEVICE_PATH: &str = "/dev/fuse";
 
@@ -26,15 +27,30 @@ pub fn check_fuse_device() -> Result<()> {
 
 /// Whether a filesystem, alive or dead, is mounted at `path`.
 pub fn is_mounted(path: &Path) -> bool {
-    let get_device = |path: &Path| {
-        let status = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::empty());
-        status.map(|status| (status.stx_dev_major, status.stx_dev_minor))
-    };
-    match get_device(path) {
+    match read_device(path) {
         Ok(device) => path
             .parent()
-            .is_some_and(|parent| get_device(parent) != Ok(device)),
+            .is_some_and(|parent| read_device(parent) != Ok(device)),
         Err(errno) => errno == Errno::NOTCONN,
+    }
+}
+
+/// Whether the process of the mount at `path` has died. A living one receives a request.
+pub fn is_dead_mount(path: &Path) -> bool {
+    rustix::fs::statfs(path).is_err_and(|errno| errno == Errno::NOTCONN)
+}
+
+/// Moves the mount at `source` to the dead mount at `path`, and never uncovers the directory below that.
+/// Before Linux 6.5, the dead mount stays below the new one.
+pub fn replace_dead_mount(source: &Path, path: &Path) -> Result<()> {
+    const BENEATH: MoveMountFlags = MoveMountFlags::from_bits_retain(0x200);
+    let flags = OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC;
+    let tree = open_tree(CWD, source, flags);
+    detach_mount(source)?;
+    let (tree, flags) = (tree?, MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH);
+    match move_mount(&tree, "", CWD, path, flags | BENEATH) {
+        Ok(()) => detach_mount(path),
+        Err(_) => Ok(move_mount(&tree, "", CWD, path, flags)?),
     }
 }
 

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """A mount that has lost SQLite's lock still writes the journal, which rolls back another mount's
 commits.
 """

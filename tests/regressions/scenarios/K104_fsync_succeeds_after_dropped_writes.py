@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """`program >> log && sync log` succeeds although the mount has dropped the program's writes."""
 
 import os

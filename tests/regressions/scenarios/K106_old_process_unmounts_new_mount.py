@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """SIGTERM to the process of an earlier mount unmounts its successor, so checkpoints go to the
 host's own filesystem.
 """

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """A mount with buffered writes reports the end of a committed write that another mount has
 truncated.
 """

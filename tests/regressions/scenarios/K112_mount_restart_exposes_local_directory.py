@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Kills a mount under a checkpoint writer, and restarts it after 2 s, as `shinglefs-mount@.service`
 does.
 

@@ -1,4 +1,3 @@
-# Expected: failure
 """ftruncate after a write that failed with EDQUOT gives ESTALE if another mount has appended to the
 file. The control omits that append.
 """

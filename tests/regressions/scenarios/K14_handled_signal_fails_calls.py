@@ -1,4 +1,3 @@
-# Expected: failure
 """During an outage of 40 s, one handled SA_RESTART signal makes fsync, close and mkdir fail,
 and a killed process stays for 30 s. The control sends no signal."""
 
@@ -19,11 +18,13 @@ def run_client(mount, name, barrier, results):
     signal.siginterrupt(signal.SIGUSR1, False)
     descriptor = os.open(f"{mount}/{name}", os.O_CREAT | os.O_WRONLY)
     os.write(descriptor, b"first")
+    # No signal ends the kernel's wait for the lock of a directory that another call holds.
+    os.mkdir(parent := f"{mount}/{name}.parent")
     barrier.wait()
     barrier.wait()
     os.write(descriptor, b"second")
     code = (
-        libc.mkdir(f"{mount}/{name}.directory".encode(), 0o755)
+        libc.mkdir(f"{parent}/directory".encode(), 0o755)
         if name in ("mkdir", "killed")
         else getattr(libc, name)(descriptor)
     )

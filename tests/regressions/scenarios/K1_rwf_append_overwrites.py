@@ -1,4 +1,3 @@
-# Expected: failure
 """pwritev2(RWF_APPEND) overwrites another mount's fsynced append, and RWF_NOAPPEND is ignored.
 The control sets or clears O_APPEND instead."""
 

@@ -1,4 +1,3 @@
-# Expected: failure
 """A failed io_submit write truncates the file, and destroys bytes that another mount
 has fsynced.
 """

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """After another mount's truncation, the 1 MiB parts of one io_submit append reach the file in the
 wrong order.
 """

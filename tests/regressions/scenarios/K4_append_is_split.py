@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Another mount's appends land inside one O_APPEND write of 2 MiB, or one writev of 300 buffers
 (3,000 bytes). The control uses 1000 KiB and 100 buffers.
 """

@@ -1,4 +1,3 @@
-# Expected: failure
 """A mount is cut off for 36 s, and another mount takes its lock and changes the file. The old
 holder then still reads old bytes, and overwrites the new holder's mode and extended attribute,
 without EIO. The control cuts it off for 5 s.

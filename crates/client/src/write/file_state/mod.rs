@@ -443,9 +443,8 @@ impl FileState {
         }
         self.first_sequence += std::mem::take(&mut self.committing_count) as u64;
         self.commit_count += 1;
-        if self.is_clean() {
-            self.end_offset = 0;
-        }
+        let writes = self.list_ranges().filter(|(_, stores)| stores.is_none());
+        self.end_offset = writes.map(|(range, _)| range.end).max().unwrap_or(0);
     }
 
     /// Queues the chunks in `lost_segments` for another write.

@@ -69,8 +69,8 @@ mod tests {
                 Duration::from_hours(24),
             );
             assert_eq!(
-                Duration::from_nanos(actual),
-                expected + Duration::from_secs(1),
+                Duration::from_nanos(actual).saturating_sub(Duration::from_secs(1)),
+                expected,
                 "elapsed={elapsed:?}"
             );
         }

@@ -69,7 +69,7 @@ pub async fn create_cluster(
     let seeds = voters.into_iter().map(|(_, address)| address).collect();
     // The environment only varies the retry delays and the order of the seeds.
     let environment = Environment::from_seed(parameters.cluster.0);
-    let client = ClusterClient::create_detached(rpc.clone(), seeds, environment);
+    let client = ClusterClient::create_detached(rpc.clone(), None, seeds, environment);
     let request = InitializeMap {
         parameters,
         nodes: identities,

@@ -18,6 +18,8 @@ use crate::service::Context;
 const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(25);
 /// A smaller fraction of a drive's available zones waits for the next periodic heartbeat.
 const SPACE_CHANGE_DIVISOR: u32 = 64;
+/// A shorter use of a relay may follow a restart or an overload, and is not reported.
+const MIN_RELAY_DURATION: Duration = Duration::from_secs(3);
 const REFUSAL_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub(crate) async fn send_heartbeats(
@@ -126,6 +128,8 @@ fn create_heartbeat(context: &Context, report: NodeReport) -> Heartbeat {
         led_groups: led_groups.collect(),
         metadata_drive_fault: context.host.find_drive_fault(),
         delay_cause: context.host.find_delay_cause(),
+        is_unreachable: context.host.is_unreachable(),
+        relayed_addresses: (context.client.rpc()).list_relayed_addresses(MIN_RELAY_DURATION),
     }
 }
 

@@ -13,6 +13,7 @@ mod leader;
 mod map_history;
 mod messages;
 mod racks;
+mod reachability;
 mod service;
 mod space;
 mod state;

@@ -39,6 +39,10 @@ pub(crate) struct Heartbeat {
     pub led_groups: Vec<GroupReport>,
     pub metadata_drive_fault: Option<MetadataDriveFault>,
     pub delay_cause: Option<DelayCause>,
+    /// Whether other nodes cannot call this one.
+    pub is_unreachable: bool,
+    /// The nodes that this one can call only through a relay.
+    pub relayed_addresses: Vec<Address>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

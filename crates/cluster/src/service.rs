@@ -26,7 +26,7 @@ use crate::messages::{
     NodeInspection, NodeReport,
 };
 use crate::state::MapState;
-use crate::{ClusterClient, ClusterConfig, heartbeat};
+use crate::{ClusterClient, ClusterConfig, heartbeat, reachability};
 
 /// A node that has not heard from the map leader for this long sends its mounts to other nodes.
 const STALE_VIEW_TIMEOUT: Duration = Duration::from_secs(3);
@@ -143,7 +143,12 @@ impl ClusterService {
     ) -> Arc<Self> {
         let context = Arc::new(Context {
             groups: host.serve_groups(|group| group == GroupId::ClusterMap),
-            client: ClusterClient::create_detached(rpc, config.seeds.clone(), environment),
+            client: ClusterClient::create_detached(
+                rpc,
+                Some(config.address.clone()),
+                config.seeds.clone(),
+                environment,
+            ),
             config,
             host,
             last_reply_time: Mutex::default(),
@@ -167,7 +172,9 @@ impl ClusterService {
         changed: watch::Receiver<()>,
     ) {
         let heartbeats = heartbeat::send_heartbeats(self.context.clone(), source, changed);
-        self.tasks.lock().spawn(heartbeats);
+        let mut tasks = self.tasks.lock();
+        tasks.spawn(heartbeats);
+        tasks.spawn(reachability::monitor_reachability(self.context.clone()));
     }
 
     /// Returns the node's client, whose map has version 0 until the first one has arrived.

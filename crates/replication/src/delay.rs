@@ -2,7 +2,7 @@
 //!
 //! Queueing behind the node's own work does not count, because it would follow the leadership.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -74,6 +74,8 @@ pub(crate) struct DelayMonitor {
     pause_estimate: Mutex<DelayEstimate>,
     link_estimate: Mutex<DelayEstimate>,
     fault_time: Mutex<Option<Instant>>,
+    /// Whether other processes cannot call this node, although its own calls may work.
+    is_unreachable: AtomicBool,
 }
 
 impl DelayMonitor {
@@ -87,6 +89,7 @@ impl DelayMonitor {
             pause_estimate: Mutex::default(),
             link_estimate: Mutex::default(),
             fault_time: Mutex::default(),
+            is_unreachable: AtomicBool::new(false),
         }
     }
 
@@ -157,6 +160,16 @@ impl DelayMonitor {
     /// Starts the penalty.
     pub fn record_fault(&self) {
         *self.fault_time.lock() = Some(Instant::now());
+    }
+
+    pub fn set_unreachable(&self, is_unreachable: bool) {
+        if self.is_unreachable.swap(is_unreachable, Ordering::Relaxed) {
+            self.record_fault();
+        }
+    }
+
+    pub fn is_unreachable(&self) -> bool {
+        self.is_unreachable.load(Ordering::Relaxed)
     }
 
     pub fn has_penalty(&self) -> bool {

@@ -133,6 +133,11 @@ impl<S: StateMachine> Group<S> {
         self.replica.group
     }
 
+    /// See [`crate::ReplicaHost::set_unreachable`].
+    pub fn is_unreachable(&self) -> bool {
+        self.replica.context.delays.is_unreachable()
+    }
+
     /// Runs `operation` with the current term. Fails when this replica does not lead or stops leading.
     async fn run_as_leader<T, F: Future<Output = Result<T>>>(
         &self,

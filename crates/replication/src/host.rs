@@ -252,6 +252,15 @@ impl ReplicaHost {
             .record_round_trip(round_trip, elapsed);
     }
 
+    /// While other processes cannot call this node, it hands over every group that it leads.
+    pub fn set_unreachable(&self, is_unreachable: bool) {
+        self.context.read().delays.set_unreachable(is_unreachable);
+    }
+
+    pub fn is_unreachable(&self) -> bool {
+        self.context.read().delays.is_unreachable()
+    }
+
     pub fn find_delay_cause(&self) -> Option<DelayCause> {
         self.context.read().delays.find_cause()
     }

@@ -51,6 +51,8 @@ pub(crate) enum Readiness {
     OutOfSpace,
     /// Its node was recently slow, paused, cut off or deposed.
     Unreliable,
+    /// Its node accepts no new connections, or no large packets.
+    Unreachable,
 }
 
 /// The serializable form of [`AppendResult`].

@@ -1,4 +1,5 @@
-//! The transfer of leadership: on request, and away from a leader that is slow or whose drive is full.
+//! The transfer of leadership: on request, and away from a leader that is slow or unreachable, or
+//! whose drive is full.
 //!
 //! Invariant: a leader hands over by itself only to a voter that is better in the same respect, so
 //! leadership settles when all nodes are slow or all drives are full.
@@ -29,6 +30,8 @@ impl Replica {
             Readiness::OutOfSpace
         } else if self.floor.lock().is_some() {
             Readiness::Recovering
+        } else if self.context.delays.is_unreachable() {
+            Readiness::Unreachable
         } else if self.context.delays.has_penalty() {
             Readiness::Unreliable
         } else {
@@ -74,7 +77,7 @@ impl Replica {
             Readiness::Ready => true,
             Readiness::Unreliable => is_leaving,
             Readiness::OutOfSpace => self.get_readiness() == Readiness::OutOfSpace,
-            Readiness::Recovering => false,
+            Readiness::Recovering | Readiness::Unreachable => false,
         };
         let target = (self.list_followers()?.into_iter())
             .filter(|(voter, report)| {
@@ -154,6 +157,9 @@ impl Replica {
         let Some((voter, _)) = followers.first().cloned() else {
             return Ok(None);
         };
+        if context.delays.is_unreachable() {
+            return Ok(Some((voter, "other nodes cannot reach it")));
+        }
         if self.get_readiness() == Readiness::OutOfSpace
             && followers.len() > self.list_voters()?.len() / 2
         {

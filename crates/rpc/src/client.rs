@@ -66,22 +66,36 @@ impl RpcClient {
         }
     }
 
-    /// Returns a handle to the same pool whose calls of `Role::Client` survive a partial partition.
+    /// Returns a handle to the same pool whose calls survive a partial partition.
     /// `list_candidates` returns a few servers that may relay to its argument; see
     /// [`crate::Router::add_relay`].
     pub fn with_relays(
         &self,
         list_candidates: impl Fn(&Address) -> Vec<Address> + Send + Sync + 'static,
     ) -> Self {
-        let direct = Self {
-            relays: None,
-            ..self.clone()
-        };
+        let direct = self.without_relays();
         let relays = RelayTable::new(direct.clone(), Box::new(list_candidates));
         Self {
             relays: Some(Arc::new(relays)),
             ..direct
         }
+    }
+
+    pub(crate) fn without_relays(&self) -> Self {
+        Self {
+            relays: None,
+            ..self.clone()
+        }
+    }
+
+    /// Returns a client of the same network that shares no connection with this one.
+    pub(crate) fn with_new_pool(&self) -> Self {
+        Self::new(self.network.clone())
+    }
+
+    /// Lists the addresses whose calls have been relayed for at least `min_duration`.
+    pub fn list_relayed_addresses(&self, min_duration: Duration) -> Vec<Address> {
+        (self.relays.as_ref()).map_or(Vec::new(), |relays| relays.list_targets(min_duration))
     }
 
     /// Calls `address`. After `Timeout` or `Unreachable` the request may have been executed.
@@ -105,7 +119,7 @@ impl RpcClient {
         payload: Vec<Bytes>,
         timeout: Duration,
     ) -> Result<(R::Response, Bytes)> {
-        let relays = self.relays.as_deref().filter(|_| R::ROLE == Role::Client);
+        let relays = self.relays.as_deref();
         let relay = relays.and_then(|relays| relays.get_relay(address));
         let channel = self.get_channel(relay.as_ref().unwrap_or(address), R::TRAFFIC_CLASS);
         let exchange = async {

@@ -11,6 +11,7 @@ mod frame;
 mod link;
 mod memory;
 mod network;
+mod ping;
 mod read_buffer;
 mod relay;
 mod router;

@@ -1,13 +1,14 @@
 //! Calls a server through another one while a partial partition blocks the direct path.
 //!
-//! The cluster map lists a node as down only if the map leader cannot hear it. So a caller whose
-//! call stalls or fails pings the server, both directly and through other servers.
+//! A caller whose call stalls or fails pings the server, both directly and through other servers.
 //!
 //! Invariants:
-//! - A relay is used only while it returns a ping that the direct path does not. A server that is
+//! - A relay is used only while it returns pings that the direct path does not. A server that is
 //!   slow or down, and a caller that is isolated, get none.
-//! - A relay forwards only the methods of `Role::Client`, only to the servers that it knows, and
-//!   never through a further relay.
+//! - A relay forwards only the methods that its caller's role permits, only to the servers that it
+//!   knows, and never through a further relay.
+//! - Pings slow down in an overload: a target has at most one direct ping in flight, and a caller
+//!   searches for at most `MAX_SEARCH_COUNT` relays at once, however many of its calls are late.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -19,25 +20,33 @@ use futures::stream::FuturesUnordered;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use shinglefs_protocol::{Address, Error, Request, Role, TrafficClass, codec, define_requests};
-use tokio::time::sleep;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::client::{Channel, Reply};
 use crate::frame::{Frame, FrameKind};
+use crate::ping::Ping;
 use crate::{Router, RpcClient};
 
 const PING_INTERVAL: Duration = Duration::from_secs(1);
-/// Longer than a retransmission. A blocked path then costs about as much as a failover.
-const DIRECT_PING_TIMEOUT: Duration = Duration::from_millis(390);
-/// Relayed pings start and end well within the direct one, so that a server which returns or fails
-/// meanwhile cannot answer only them.
+/// An abandoned ping replaces its connection, and a busy server must not get a handshake for each.
+const DIRECT_PING_TIMEOUT: Duration = Duration::from_secs(5);
+const DIRECT_PING_RETRY_DELAY: Duration = Duration::from_millis(150);
+/// A working direct path answers sooner, and so costs no relayed ping.
 const RELAYED_PING_DELAY: Duration = Duration::from_millis(40);
 const RELAYED_PING_TIMEOUT: Duration = Duration::from_millis(300);
+/// A relay returns this many pings in succession, which a chance delay of the direct one does not explain.
+const RELAYED_PING_COUNT: usize = 3;
+/// How long the direct ping may trail the relayed ones. It exceeds a retransmission and
+/// `DIRECT_PING_RETRY_DELAY`. A blocked path then costs about as much as a failover.
+const MAX_DIRECT_PING_LAG: Duration = Duration::from_millis(350);
+const MAX_SEARCH_COUNT: usize = 2;
+/// The searches for the relay of a silent target. The pause between them grows by `PING_INTERVAL`.
+const SEARCH_ATTEMPT_COUNT: u32 = 3;
 
-#[derive(Serialize, Deserialize)]
-struct Ping;
-
-/// The payloads of the request and of the response pass through unchanged.
+/// The payloads of the request and of the response pass through unchanged. The caller sends it on
+/// the connection of `traffic_class`.
 #[derive(Serialize, Deserialize)]
 struct RelayCall {
     target: Address,
@@ -47,10 +56,19 @@ struct RelayCall {
     timeout: Duration,
 }
 
+/// Each role has its own method, so that the server checks the caller's role as for any request.
+#[derive(Serialize, Deserialize)]
+#[serde(transparent)]
+struct RelayRequest<const ROLE: u8>(RelayCall);
+
+type ClientRelayRequest = RelayRequest<{ Role::Client as u8 }>;
+type AdminRelayRequest = RelayRequest<{ Role::Admin as u8 }>;
+type NodeRelayRequest = RelayRequest<{ Role::Node as u8 }>;
+
 define_requests! {
-    900: Ping => (), Client, Control;
-    // The caller sends it on the connection of `traffic_class`.
-    901: RelayCall => Bytes, Client, Bulk;
+    901: ClientRelayRequest => Bytes, Client, Bulk;
+    902: AdminRelayRequest => Bytes, Admin, Bulk;
+    903: NodeRelayRequest => Bytes, Node, Bulk;
 }
 
 type ListCandidates = dyn Fn(&Address) -> Vec<Address> + Send + Sync;
@@ -65,8 +83,9 @@ struct RelayFinder {
     /// Uses no relays itself.
     rpc: RpcClient,
     list_candidates: Box<ListCandidates>,
-    /// The relay of each target that has one.
-    relays: RwLock<BTreeMap<Address, Address>>,
+    /// The relay of each target that has one, and since when the target has had any.
+    relays: RwLock<BTreeMap<Address, (Address, Instant)>>,
+    search_permits: Semaphore,
 }
 
 impl RelayTable {
@@ -76,13 +95,22 @@ impl RelayTable {
                 rpc,
                 list_candidates,
                 relays: RwLock::default(),
+                search_permits: Semaphore::new(MAX_SEARCH_COUNT),
             }),
             tasks: Mutex::default(),
         }
     }
 
     pub fn get_relay(&self, target: &Address) -> Option<Address> {
-        self.finder.relays.read().get(target).cloned()
+        Some(self.finder.relays.read().get(target)?.0.clone())
+    }
+
+    /// Lists the targets that have had a relay for at least `min_duration`.
+    pub fn list_targets(&self, min_duration: Duration) -> Vec<Address> {
+        (self.finder.relays.read().iter())
+            .filter(|(_, (_, start_time))| start_time.elapsed() >= min_duration)
+            .map(|(target, _)| target.clone())
+            .collect()
     }
 
     /// Starts to ping `target`, unless that is in progress.
@@ -99,45 +127,72 @@ impl RelayTable {
 impl RelayFinder {
     /// Returns once `target` answers directly, or on no path.
     async fn maintain_relay(self: Arc<Self>, target: Address) {
-        loop {
-            let interval = sleep(PING_INTERVAL);
-            let Some(relay) = self.find_relay(&target).await else {
-                if self.relays.write().remove(&target).is_some() {
-                    tracing::info!(%target, "stopped relaying calls");
-                }
-                return interval.await;
-            };
-            let previous = self.relays.write().insert(target.clone(), relay.clone());
-            if previous.is_none() {
-                tracing::warn!(%target, %relay, "relaying calls because the direct path is blocked");
+        let relay = tokio::select! {
+            biased;
+            () = self.wait_for_direct_reply(&target, Ping::default()) => None,
+            relay = self.search_for_relay(&target) => relay,
+        };
+        if let Some(relay) = relay {
+            tracing::warn!(%target, %relay, "relaying calls because the direct path is blocked");
+            tokio::select! {
+                biased;
+                // A path that drops only large packets would stall the next large call.
+                () = self.wait_for_direct_reply(&target, Ping::with_padding()) => {}
+                () = self.use_relay(&target, relay) => {}
             }
-            interval.await;
+            self.relays.write().remove(&target);
+            tracing::info!(%target, "stopped relaying calls");
+        }
+        sleep(PING_INTERVAL).await;
+    }
+
+    async fn search_for_relay(&self, target: &Address) -> Option<Address> {
+        for attempt in 0..SEARCH_ATTEMPT_COUNT {
+            sleep(RELAYED_PING_DELAY.max(PING_INTERVAL * attempt)).await;
+            let permit = self.search_permits.acquire().await;
+            let relay = (self.find_relay(target, (self.list_candidates)(target))).await;
+            drop(permit);
+            if relay.is_some() {
+                sleep(MAX_DIRECT_PING_LAG).await;
+                return relay;
+            }
+        }
+        None
+    }
+
+    /// Publishes `relay`, and replaces it when it fails. Returns when no relay reaches `target`.
+    async fn use_relay(&self, target: &Address, relay: Address) {
+        let (start_time, mut next_relay) = (Instant::now(), Some(relay));
+        while let Some(relay) = next_relay {
+            (self.relays.write()).insert(target.clone(), (relay.clone(), start_time));
+            sleep(PING_INTERVAL).await;
+            next_relay = self.find_relay(target, vec![relay.clone()]).await;
+            if next_relay.is_none() {
+                let candidates = [(self.list_candidates)(target), vec![relay]].concat();
+                next_relay = self.find_relay(target, candidates).await;
+            }
         }
     }
 
-    async fn find_relay(&self, target: &Address) -> Option<Address> {
-        let current = self.relays.read().get(target).cloned();
-        let candidates =
-            current.map_or_else(|| (self.list_candidates)(target), |relay| vec![relay]);
+    /// Returns the first of `candidates` through which `target` answers.
+    async fn find_relay(&self, target: &Address, candidates: Vec<Address>) -> Option<Address> {
         let ping_through = |relay: Address| async move {
-            sleep(RELAYED_PING_DELAY).await;
             let channel = self.rpc.get_channel(&relay, Ping::TRAFFIC_CLASS);
-            let ping = relay_call(&channel, target, &Ping, Vec::new(), RELAYED_PING_TIMEOUT);
-            ping.await.is_ok().then_some(relay)
+            let ping = Ping::default();
+            for _ in 0..RELAYED_PING_COUNT {
+                let call = relay_call(&channel, target, &ping, Vec::new(), RELAYED_PING_TIMEOUT);
+                call.await.ok()?;
+            }
+            Some(relay)
         };
         let pings = FuturesUnordered::from_iter(candidates.into_iter().map(ping_through));
-        let mut relays = pings.filter_map(std::future::ready);
-        tokio::select! {
-            biased;
-            () = self.wait_for_direct_reply(target) => None,
-            (relay, ()) = futures::future::join(relays.next(), sleep(DIRECT_PING_TIMEOUT)) => relay,
-        }
+        pings.filter_map(std::future::ready).next().await
     }
 
-    /// Repeats the ping, because a server that is starting refuses connections.
-    async fn wait_for_direct_reply(&self, target: &Address) {
-        while (self.rpc.call(target, &Ping, DIRECT_PING_TIMEOUT).await).is_err() {
-            sleep(RELAYED_PING_DELAY).await;
+    /// Repeats `ping`, because a server that is starting refuses connections.
+    async fn wait_for_direct_reply(&self, target: &Address, ping: Ping) {
+        while (self.rpc.call(target, &ping, DIRECT_PING_TIMEOUT).await).is_err() {
+            sleep(DIRECT_PING_RETRY_DELAY).await;
         }
     }
 }
@@ -157,7 +212,12 @@ pub(crate) async fn relay_call<R: Request>(
         body: codec::encode(request).into(),
         timeout,
     };
-    let frame = Frame::encode(RelayCall::METHOD, FrameKind::Request, &call, payload)?;
+    let method = match R::ROLE {
+        Role::Client => ClientRelayRequest::METHOD,
+        Role::Admin => AdminRelayRequest::METHOD,
+        Role::Node => NodeRelayRequest::METHOD,
+    };
+    let frame = Frame::encode(method, FrameKind::Request, &call, payload)?;
     let (body, payload) = channel.exchange_frames(frame, false, timeout).await?;
     Ok((codec::decode(&body)?, payload))
 }
@@ -167,13 +227,29 @@ impl Router {
     pub fn add_relay(
         &mut self,
         rpc: RpcClient,
-        is_known: impl Fn(&Address) -> bool + Send + Sync + 'static,
+        is_known: impl Fn(&Address) -> bool + Clone + Send + Sync + 'static,
     ) {
-        self.add(|Ping| async { Ok(()) });
-        let methods: BTreeSet<u16> = (self.routes.keys().copied())
-            .filter(|&method| self.authorize_call(method, Role::Client).is_ok())
+        self.add_ping_routes(rpc.clone());
+        let methods = Vec::from_iter(self.routes.keys().copied());
+        self.add_relay_route::<{ Role::Client as u8 }>(&methods, rpc.clone(), is_known.clone());
+        self.add_relay_route::<{ Role::Admin as u8 }>(&methods, rpc.clone(), is_known.clone());
+        self.add_relay_route::<{ Role::Node as u8 }>(&methods, rpc, is_known);
+    }
+
+    /// Forwards those of `methods` that `ROLE` permits.
+    fn add_relay_route<const ROLE: u8>(
+        &mut self,
+        methods: &[u16],
+        rpc: RpcClient,
+        is_known: impl Fn(&Address) -> bool + Send + Sync + 'static,
+    ) where
+        RelayRequest<ROLE>: Request<Response = Bytes>,
+    {
+        let role = RelayRequest::<ROLE>::ROLE;
+        let methods: BTreeSet<u16> = (methods.iter().copied())
+            .filter(|&method| self.authorize_call(method, role).is_ok())
             .collect();
-        self.add_with_payload(move |call: RelayCall, payload| {
+        self.add_with_payload(move |RelayRequest::<ROLE>(call), payload| {
             let RelayCall { target, method, .. } = &call;
             let channel = match methods.contains(method) && is_known(target) {
                 true => Ok(rpc.get_channel(target, call.traffic_class)),

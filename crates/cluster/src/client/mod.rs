@@ -53,37 +53,24 @@ impl ClusterClient {
             environment.clone(),
         )));
         view.wait_for_shards().await;
-        Self::new(rpc, seeds, environment, view, Some(poll_task))
+        Self::new(rpc, None, seeds, environment, view, Some(poll_task))
     }
 
     /// Returns a client whose view changes only when its owner updates it.
     pub(crate) fn create_detached(
         rpc: RpcClient,
+        own_address: Option<Address>,
         seeds: Vec<Address>,
         environment: Environment,
     ) -> Self {
-        Self::new(rpc, seeds, environment, Arc::default(), None)
+        Self::new(rpc, own_address, seeds, environment, Arc::default(), None)
     }
 
     /// Returns a client with its own connections and routes, which shares this one's map and summary
-    /// while this one exists. It uses no relays.
+    /// while this one exists.
     pub fn with_rpc(&self, rpc: RpcClient) -> Self {
         let (environment, view) = (self.environment().clone(), self.shared.view.clone());
-        let router = LeaderRouter::new(
-            rpc.clone(),
-            environment.clone(),
-            Vec::new(),
-            view.map.subscribe(),
-        );
-        Self {
-            shared: Arc::new(Shared {
-                rpc,
-                environment,
-                view,
-                router,
-                _poll_task: None,
-            }),
-        }
+        Self::new(rpc, None, Vec::new(), environment, view, None)
     }
 
     pub(crate) fn view(&self) -> &View {
@@ -96,14 +83,19 @@ impl ClusterClient {
 
     fn new(
         rpc: RpcClient,
+        own_address: Option<Address>,
         seeds: Vec<Address>,
         environment: Environment,
         view: Arc<View>,
         poll_task: Option<AbortOnDropHandle<()>>,
     ) -> Self {
         let rpc = rpc.with_relays({
-            let (view, environment) = (view.clone(), environment.clone());
-            move |target| choose_relay_candidates(&view.get_map(), target, &environment)
+            let (view, seeds, environment) = (view.clone(), seeds.clone(), environment.clone());
+            move |target| {
+                let is_eligible =
+                    |address: &_| address != target && Some(address) != own_address.as_ref();
+                choose_relay_candidates(&view.get_map(), &seeds, is_eligible, &environment)
+            }
         });
         let router = LeaderRouter::new(
             rpc.clone(),
@@ -265,13 +257,18 @@ impl ClusterClient {
     }
 }
 
+/// A node without a map uses its `seeds`, since it may need a relay to get one.
 fn choose_relay_candidates(
     map: &ClusterMap,
-    target: &Address,
+    seeds: &[Address],
+    is_eligible: impl Fn(&Address) -> bool,
     environment: &Environment,
 ) -> Vec<Address> {
     (map.nodes.values())
-        .filter(|node| node.liveness == NodeLiveness::Up && node.address != *target)
-        .map(|node| node.address.clone())
+        .filter(|node| node.liveness == NodeLiveness::Up)
+        .map(|node| &node.address)
+        .chain(seeds.iter().filter(|_| map.version == 0))
+        .filter(|address| is_eligible(address))
+        .cloned()
         .choose_multiple(&mut environment.create_generator(), RELAY_CANDIDATE_COUNT)
 }

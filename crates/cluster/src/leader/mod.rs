@@ -98,8 +98,10 @@ async fn lead_map(context: &Context, group: &Group<MapState>, term: u64) {
 async fn run_tick(context: &Context, group: &Group<MapState>) -> Result<()> {
     // A leader that is cut off from its quorum must not count the nodes' silence.
     group.confirm_leadership().await?;
-    let changes =
-        context.with_monitor(|monitor, now| Ok(monitor.advance_time(TICK_INTERVAL, now)))?;
+    let changes = context.with_monitor(|monitor, now| {
+        let tick = TICK_INTERVAL * u32::from(monitor.has_recent_heartbeat());
+        Ok(monitor.advance_time(tick, now))
+    })?;
     if changes.is_empty() {
         return Ok(());
     }

@@ -1,7 +1,7 @@
 //! The map leader's record of heartbeats, and the map changes that follow from it. It does no I/O.
 //!
-//! Silence is counted in ticks, not read from a clock. So a leader that is new, paused or cut off
-//! from its quorum never declares a node down early.
+//! Silence is counted in ticks, not read from a clock. So a leader that is new, paused, unreachable or
+//! cut off from its quorum never declares a node down early.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -47,7 +47,10 @@ const BALANCE_QUIET_PERIOD: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(super) struct NodeRecord {
+    /// The heartbeats of a node that `is_unreachable` do not end it.
     pub silence: Duration,
+    pub is_unreachable: bool,
+    pub relayed_addresses: Vec<Address>,
     pub outages: OutageSeries,
     pub delay_cause: Option<DelayCause>,
     /// `None` until the node's first heartbeat to this leader.
@@ -199,6 +202,7 @@ impl Monitor {
                 drives.insert(report.drive, report);
             }
         }
+        let is_silent = heartbeat.is_unreachable && self.can_avoid_unreachable_nodes();
         let record = self.nodes.entry(node).or_default();
         let get_info = |report: &DriveReport| {
             (
@@ -211,7 +215,9 @@ impl Monitor {
         *record = NodeRecord {
             are_drives_registered: record.are_drives_registered
                 && (record.drives.values().map(get_info)).eq(drives.values().map(get_info)),
-            silence: Duration::ZERO,
+            silence: record.silence * u32::from(is_silent),
+            is_unreachable: heartbeat.is_unreachable,
+            relayed_addresses: heartbeat.relayed_addresses,
             outages: record.outages,
             delay_cause: heartbeat.delay_cause,
             identity: Some(heartbeat.identity),
@@ -247,6 +253,20 @@ impl Monitor {
                 .filter(|eviction| eviction.leader == node)
                 .map(|eviction| eviction.node),
         })
+    }
+
+    /// If many nodes accept no new connection, their established ones are all that serves callers.
+    fn can_avoid_unreachable_nodes(&self) -> bool {
+        let records = self.nodes.values().filter(|record| record.is_unreachable);
+        self.map.can_avoid_nodes(records.count())
+    }
+
+    /// Whether another node's heartbeat has arrived recently. A leader with a quorum has running
+    /// peers, so if it hears none, the fault is its own.
+    pub fn has_recent_heartbeat(&self) -> bool {
+        let max_silence = self.config.down_timeout / 2;
+        (self.nodes.iter())
+            .any(|(&node, record)| node != self.config.node && record.silence < max_silence)
     }
 
     /// Withholds whole maps and tables beyond a rate. After a power cut all nodes need them at once, and

@@ -134,6 +134,17 @@ impl HealthCheck<'_> {
         let (address, id) = (&info.address, node.0);
         let start_action = format!("Start {node} at {address}.");
         match (info.liveness, info.mode) {
+            _ if self
+                .nodes
+                .get(&node)
+                .is_some_and(|record| record.is_unreachable) =>
+            {
+                problems.add_problem(
+                    Health::Degraded,
+                    format!("{node} at {address} is unreachable for other nodes"),
+                    format!("Check the process, the firewall and the MTU of {node} at {address}."),
+                )
+            }
             (NodeLiveness::Up, _) => {}
             (NodeLiveness::Down, NodeMode::Maintenance) => problems.add_problem(
                 Health::Degraded,
@@ -176,6 +187,18 @@ impl HealthCheck<'_> {
                 format!("{node} at {address} has not reported yet"),
                 log_action(),
             );
+        }
+        for peer_address in &record.relayed_addresses {
+            let mut nodes = self.status.map.nodes.iter();
+            if info.liveness == NodeLiveness::Up
+                && let Some((peer, _)) = nodes.find(|(_, peer)| peer.address == *peer_address)
+            {
+                problems.add_problem(
+                    Health::Degraded,
+                    format!("{node} reaches {peer} only through a relay"),
+                    format!("Check the network path from {address} to {peer_address}."),
+                );
+            }
         }
         if let Some(cause) = record.outages.find_cause(self.now) {
             let action = match (cause, record.drive_slots.first()) {

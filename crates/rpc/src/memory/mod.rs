@@ -46,6 +46,8 @@ struct NetworkState {
     endpoints: BTreeMap<Address, Endpoint>,
     blocked_directions: BTreeSet<Direction>,
     isolated_hosts: BTreeSet<HostName>,
+    blocked_servers: BTreeSet<HostName>,
+    max_packet_bytes: BTreeMap<HostName, usize>,
     pipes: BTreeMap<Direction, Vec<Weak<Mutex<Pipe>>>>,
 }
 
@@ -76,8 +78,24 @@ impl NetworkState {
         (is_isolated && source != destination) || self.blocked_directions.contains(direction)
     }
 
-    fn create_pipe(&mut self, direction: Direction) -> Arc<Mutex<Pipe>> {
-        let pipe = Arc::default();
+    fn is_port_blocked(&self, (client, server): &Direction) -> bool {
+        client != server && self.blocked_servers.contains(server)
+    }
+
+    fn apply_faults(&self, direction: &Direction, pipe: &mut Pipe) {
+        pipe.set_held(
+            self.is_blocked(direction) || (pipe.is_to_server && self.is_port_blocked(direction)),
+        );
+        let limits = (self.max_packet_bytes.iter())
+            .filter(|(host, _)| direction.0 != direction.1 && involves_host(direction, host));
+        pipe.set_max_packet_bytes(limits.map(|(_, limit)| *limit).min());
+    }
+
+    fn create_pipe(&mut self, direction: Direction, is_to_server: bool) -> Arc<Mutex<Pipe>> {
+        let mut pipe = Pipe::default();
+        pipe.is_to_server = is_to_server;
+        self.apply_faults(&direction, &mut pipe);
+        let pipe = Arc::new(Mutex::new(pipe));
         let pipes = self.pipes.entry(direction).or_default();
         pipes.retain(|pipe| pipe.strong_count() > 0);
         pipes.push(Arc::downgrade(&pipe));
@@ -154,10 +172,26 @@ impl MemoryNetwork {
         });
     }
 
+    /// Holds the traffic from other hosts to the listeners of `host`. Its own connections work.
+    pub fn block_ports(&self, host: &str) {
+        self.update_partitions(|state| {
+            state.blocked_servers.insert(host.into());
+        });
+    }
+
+    /// Stalls each connection of `host` at its first write of over `max_packet_bytes`, like a wrong MTU.
+    pub fn limit_packet_size(&self, host: &str, max_packet_bytes: usize) {
+        self.update_partitions(|state| {
+            state.max_packet_bytes.insert(host.into(), max_packet_bytes);
+        });
+    }
+
     /// Ends the isolation of `host` and every partition that names it.
     pub fn heal_host(&self, host: &str) {
         self.update_partitions(|state| {
             state.isolated_hosts.remove(host);
+            state.blocked_servers.remove(host);
+            state.max_packet_bytes.remove(host);
             state
                 .blocked_directions
                 .retain(|direction| !involves_host(direction, host));
@@ -168,6 +202,8 @@ impl MemoryNetwork {
     pub fn heal_partitions(&self) {
         self.update_partitions(|state| {
             state.isolated_hosts.clear();
+            state.blocked_servers.clear();
+            state.max_packet_bytes.clear();
             state.blocked_directions.clear();
         });
     }
@@ -184,7 +220,7 @@ impl MemoryNetwork {
     fn update_partitions(&self, update: impl FnOnce(&mut NetworkState)) {
         let mut state = self.state.lock();
         update(&mut state);
-        state.visit_pipes(|direction, pipe| pipe.set_held(state.is_blocked(direction)));
+        state.visit_pipes(|direction, pipe| state.apply_faults(direction, pipe));
         self.partitions_changed.notify_waiters();
     }
 }
@@ -211,11 +247,17 @@ impl MemoryHost {
         let (server_identity, queue) = (endpoint.identity, endpoint.queue.clone());
         let outbound = (self.name.clone(), endpoint.host.clone());
         let inbound = (endpoint.host.clone(), self.name.clone());
-        if state.is_blocked(&outbound) || state.is_blocked(&inbound) {
+        if state.is_blocked(&outbound)
+            || state.is_blocked(&inbound)
+            || state.is_port_blocked(&outbound)
+        {
             return Ok(None);
         }
         let (client, server) = outbound.clone();
-        let (outbound, inbound) = (state.create_pipe(outbound), state.create_pipe(inbound));
+        let (outbound, inbound) = (
+            state.create_pipe(outbound, true),
+            state.create_pipe(inbound, false),
+        );
         let create_end = |host, incoming, outgoing, peer| Connection {
             link: crate::Link::default(),
             stream: Box::new(MemoryStream::new(

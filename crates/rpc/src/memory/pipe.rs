@@ -22,6 +22,10 @@ pub(super) struct Pipe {
     /// Non-empty chunks in sending order, each with its earliest delivery time.
     chunks: VecDeque<(Instant, Bytes)>,
     queued_bytes: usize,
+    /// Whether it leads to the end that accepted the connection.
+    pub is_to_server: bool,
+    /// A longer write is held, with all later ones.
+    max_packet_bytes: Option<usize>,
     is_held: bool,
     is_reset: bool,
     is_writer_closed: bool,
@@ -32,6 +36,12 @@ pub(super) struct Pipe {
 impl Pipe {
     pub fn set_held(&mut self, is_held: bool) {
         if std::mem::replace(&mut self.is_held, is_held) && !is_held {
+            wake_task(&mut self.reader_waker);
+        }
+    }
+
+    pub fn set_max_packet_bytes(&mut self, max_packet_bytes: Option<usize>) {
+        if std::mem::replace(&mut self.max_packet_bytes, max_packet_bytes) != max_packet_bytes {
             wake_task(&mut self.reader_waker);
         }
     }
@@ -104,6 +114,9 @@ impl AsyncRead for MemoryStream {
             return Poll::Pending;
         }
         if let Some((delivery_time, chunk)) = pipe.chunks.front_mut() {
+            if chunk.len() > pipe.max_packet_bytes.unwrap_or(usize::MAX) {
+                return Poll::Pending;
+            }
             if *delivery_time > Instant::now() {
                 stream.delivery_timer.as_mut().reset(*delivery_time);
                 ready!(stream.delivery_timer.as_mut().poll(context));

@@ -1,5 +1,7 @@
 //! Calls through another server during a partial partition.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,8 +16,12 @@ use crate::fixture::*;
 #[derive(Serialize, Deserialize)]
 struct RelayCall(Address, u16, TrafficClass, Bytes, Duration);
 
+#[derive(Serialize, Deserialize)]
+struct NodeRelayCall(RelayCall);
+
 define_requests! {
     901: RelayCall => Bytes, Client, Bulk;
+    903: NodeRelayCall => Bytes, Node, Bulk;
 }
 
 const DETECTION_TIME: Duration = Duration::from_secs(3);
@@ -99,4 +105,52 @@ async fn relay_refuses_higher_roles_further_relays_and_unknown_targets() {
         let message = relay(target, method).await.unwrap_err().to_string();
         assert!(message.contains("does not relay"), "{message}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_node_has_the_methods_of_nodes_relayed() {
+    let (network, _client, _servers) = start_servers().await;
+    for role in [Role::Client, Role::Admin, Role::Node] {
+        let client = RpcClient::new(network.create_host("caller", role));
+        let (target, body) = ("server".into(), codec::encode(&Vote).into());
+        let call = RelayCall(target, Vote::METHOD, TrafficClass::Control, body, TIMEOUT);
+        match (
+            role,
+            (client.call(&"relay-0".into(), &NodeRelayCall(call), TIMEOUT)).await,
+        ) {
+            (Role::Node, result) => assert!(result.is_ok(), "{result:?}"),
+            (_, result) => assert!(matches!(result, Err(Error::Unauthorized { .. }))),
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn searches_for_relays_do_not_grow_with_the_number_of_slow_servers() {
+    let (network, mut servers) = (MemoryNetwork::new(1), Vec::new());
+    let addresses = Vec::from_iter((0..80).map(|index| Address::from(format!("server-{index}"))));
+    for address in &addresses {
+        let host = network.create_host(address, Role::Node);
+        let mut router = create_router(RecordedValues::default());
+        router.add_relay(RpcClient::new(host.clone()), |_| true);
+        servers.push(RpcServer::start(
+            host.listen(address).await.unwrap(),
+            router,
+        ));
+        network.set_host_delay(address, Duration::from_secs(2));
+    }
+    let search_count = Arc::new(AtomicUsize::new(0));
+    let client = RpcClient::new(network.create_host("client", Role::Client)).with_relays({
+        let (search_count, candidates) = (search_count.clone(), addresses[..2].to_vec());
+        move |_| {
+            search_count.fetch_add(1, Ordering::Relaxed);
+            candidates.clone()
+        }
+    });
+    let calls = (addresses.iter()).map(|address| client.call(address, &PointRead(6000), TIMEOUT));
+    futures::future::try_join_all(calls).await.unwrap();
+    let search_count = search_count.load(Ordering::Relaxed);
+    assert!(
+        search_count < addresses.len(),
+        "search_count={search_count}"
+    );
 }

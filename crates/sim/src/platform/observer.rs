@@ -119,7 +119,7 @@ impl Visit for EventFields {
     fn record_str(&mut self, field: &Field, value: &str) {
         if field.name() == "request_type" {
             let name = value.rsplit("::").next().unwrap_or(value);
-            self.name = name.trim_end_matches('>').to_owned();
+            self.name = name.split(['<', '>']).next().unwrap_or(name).to_owned();
         } else {
             self.record_debug(field, &value);
         }

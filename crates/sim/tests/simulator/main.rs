@@ -1,3 +1,4 @@
+mod broken_links;
 mod checkpoint_faults;
 mod cleaner;
 mod cleaner_reserve;

@@ -106,10 +106,13 @@ fn client_is_relayed_to_a_leader_and_to_drives_until_its_partition_ends() {
     assert_no_operation_stalls(&mut cluster);
     cluster.network.heal_partitions();
     cluster.run_for(Duration::from_secs(2));
-    let relayed_count = cluster.observer.get_event_count("RelayCall");
+    let relayed_count = cluster.observer.get_event_count("RelayRequest");
     assert_no_operation_stalls(&mut cluster);
     assert!(relayed_count > 0);
-    assert_eq!(cluster.observer.get_event_count("RelayCall"), relayed_count);
+    assert_eq!(
+        cluster.observer.get_event_count("RelayRequest"),
+        relayed_count
+    );
 }
 
 #[test]

@@ -47,6 +47,8 @@ struct Route {
     address: Address,
     term: u64,
     state: RouteState,
+    /// Whether `address` has answered `NotLeader` since the last probe. It may be about to lead.
+    has_refused: bool,
 }
 
 impl Route {
@@ -68,6 +70,7 @@ impl Route {
             address: hint.address,
             term: hint.term,
             state: RouteState::Confirmed,
+            has_refused: false,
         };
         !is_same_leader
     }
@@ -89,6 +92,7 @@ impl Route {
             Error::Unavailable { .. } => false,
             _ => {
                 self.state = RouteState::Invalid;
+                self.has_refused = matches!(error, Error::NotLeader { .. });
                 false
             }
         }
@@ -254,7 +258,14 @@ impl LeaderRouter {
             |cursor| cursor.wrapping_add(1),
         );
         probes.voter_cursor = Some(cursor);
-        for address in self.list_probe_targets(group, cursor as usize) {
+        let mut targets = self.list_probe_targets(group, cursor as usize);
+        group_route.route.send_if_modified(|route| {
+            if std::mem::take(&mut route.has_refused) {
+                targets.push(route.address.clone());
+            }
+            false
+        });
+        for address in targets {
             let (rpc, route) = (self.rpc.clone(), group_route.route.clone());
             probes.tasks.spawn(async move {
                 let reply = rpc

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shinglefs_protocol::{Address, Error, Request, Role, TrafficClass, codec, define_requests};
+use shinglefs_protocol::{
+    Address, Error, FileError, Request, Role, TrafficClass, codec, define_requests,
+};
 use shinglefs_rpc::{MemoryNetwork, Network, RpcClient, RpcServer};
 use tokio::time::{Instant, sleep};
 
@@ -118,7 +120,7 @@ async fn only_a_node_has_the_methods_of_nodes_relayed() {
             role,
             (client.call(&"relay-0".into(), &NodeRelayCall(call), TIMEOUT)).await,
         ) {
-            (Role::Node, result) => assert!(result.is_ok(), "{result:?}"),
+            (Role::Node, result) => assert_eq!(result, Err(FileError::NotFound.into())),
             (_, result) => assert!(matches!(result, Err(Error::Unauthorized { .. }))),
         }
     }

@@ -149,11 +149,11 @@ fn nodes_without_a_link_to_the_map_leader_stay_up_and_can_restart() {
     let mut cluster = Cluster::start(2, options);
     let leader = list_voters(&mut cluster, GroupId::ClusterMap)[0];
     let peers = &list_nodes_without_voter(&mut cluster, GroupId::ClusterMap)[..3];
+    cluster.kill_process(peers[0]);
+    cluster.start_node(peers[0]);
     for &peer in peers {
         partition_nodes(&cluster, leader, peer);
     }
-    cluster.kill_process(peers[0]);
-    cluster.start_node(peers[0]);
     cluster.run_for(Duration::from_secs(20));
     let status = fetch_status(&mut cluster);
     assert!(

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """One link fails, between the leader of shard 0 and a node that leads nothing and is no voter of
 that leader's groups. Checkpoints are replaced on a cluster that is 3% full. The control breaks the
 link of two nodes that lead nothing.

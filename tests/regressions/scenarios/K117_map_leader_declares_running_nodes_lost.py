@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """The map leader loses its links to three nodes that lead nothing, on a cluster that is 75% full.
 All other links work. The control kills the map leader instead.
 """

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """The switch port of a shard's leader drops packets over 1,500 bytes, as after the loss of its
 jumbo frame setting. Sixteen loaders list a directory and read its files. The control drops all
 packets of that node.

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """One node cannot reach the shard's leader, and a head of one of its drives fails. The control has
 no partition.
 """

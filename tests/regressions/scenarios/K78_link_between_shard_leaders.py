@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """One broken link between the leaders of two shards blocks their transactions until the link
 returns.
 

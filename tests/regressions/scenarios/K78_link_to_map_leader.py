@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """One broken link between a shard's leader and the map leader stops writes on a half-empty cluster.
 
 With --control, the link between the map leader and a node that leads no group is cut instead.

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """A shard leader whose port is blocked for incoming traffic keeps leading, and expires all
 sessions.
 

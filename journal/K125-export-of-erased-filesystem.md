@@ -10,10 +10,13 @@ A model-run test of the operator's procedures, which formatted and created a clu
 The cluster id survives `format` and `create`, and sources were compared only by log position.
 
 ## Fix
-Drive ids do not survive them. An export is refused if its map names none of the present data drives, while any replica or copy exists. That also works for exports of earlier releases.
+The map records its creation time. An export is refused if that differs from the time in the nodes' map, or if the two maps share no drive.
+
+## Failed attempts
+Comparing only the drives: `format --force` keeps the label of a drive without data. That check remains for filesystems that earlier releases created.
 
 ## Cost
-An export without a readable `cluster-map` file is not checked.
+The map has a new field and a new command. An export without a readable `cluster-map` file is not checked.
 
 ## Tests
 The regression scenario `K125`.

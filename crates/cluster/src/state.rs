@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use shinglefs_protocol::cluster::{
     AdminAction, ClusterMap, DriveInfo, NodeInfo, NodeLiveness, NodeMode, ShardInfo,
 };
+use shinglefs_protocol::file::Timestamp;
 use shinglefs_protocol::{DriveId, GroupId, NodeId, Result, ShardId, codec};
 use shinglefs_replication::{Member, StateMachine};
 
@@ -34,6 +35,8 @@ pub(crate) enum MapChange {
     PublishShard(ShardId),
     Administer(AdminAction),
     SetMinTerm(GroupId, u64),
+    /// Has an effect only in the first command.
+    SetCreationTime(Timestamp),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -56,7 +59,8 @@ impl MapState {
                 }
                 self.target_shard_count = request.shard_count;
             }
-            MapChange::Initialize(_) => {}
+            MapChange::SetCreationTime(time) if map.version == 0 => map.creation_time = time,
+            MapChange::Initialize(_) | MapChange::SetCreationTime(_) => {}
             MapChange::RegisterNode(identity) => register_node(map, identity),
             MapChange::SetLiveness(node, liveness) => {
                 map.nodes

@@ -129,6 +129,9 @@ pub struct ClusterMap {
     /// A term of each group that was restored or planned again. It fences the earlier replicas.
     #[serde(default)]
     pub min_terms: BTreeMap<GroupId, u64>,
+    /// Distinguishes filesystems with one cluster id. Zero if 8881a29 or 2004859 has created it.
+    #[serde(default)]
+    pub creation_time: crate::file::Timestamp,
 }
 
 /// A decode costs k reads, so at most one in this many parts of a large cluster is avoided.

@@ -16,6 +16,7 @@ use crate::archive::{ArchiveHeader, ArchiveReader};
 use crate::copy_store::{CopyStore, StoredCopy};
 use crate::export::download_from_leader;
 use crate::messages::{CALL_TIMEOUT, DRIVE_SCAN_TIMEOUT, RefreshCopies, ScanDataDrives};
+use crate::retry::is_damage;
 
 /// The copies of a full shard then take 5 MB/s of its leader's link and of the cluster's drives.
 pub const DEFAULT_COPY_PERIOD: Duration = Duration::from_secs(3600);
@@ -114,6 +115,31 @@ impl CopyKeeper {
                 .await?;
         }
         Ok(())
+    }
+
+    /// See [`crate::ScrubCopies`].
+    pub async fn scrub_copies(&self) -> Result<u64> {
+        let guard = self.refresh_lock.lock().await;
+        let mut damaged_count = 0;
+        for copy in self.store.scan_drives().await?.0 {
+            let read_copy = async {
+                let (_, mut reader) = ArchiveReader::open(copy.into_bytes()).await?;
+                while reader.read_chunk().await?.is_some() {}
+                Ok(())
+            };
+            match read_copy.await {
+                Err(error) if is_damage(&error) => {
+                    tracing::warn!(%error, "a metadata copy is damaged");
+                    damaged_count += 1;
+                }
+                result => result?,
+            }
+        }
+        drop(guard);
+        if damaged_count > 0 {
+            self.refresh_copies().await?;
+        }
+        Ok(damaged_count)
     }
 
     /// Tries every group, and returns the first error.

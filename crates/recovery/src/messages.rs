@@ -67,6 +67,14 @@ pub(crate) struct ListShardZones {
 #[derive(Serialize, Deserialize)]
 pub struct RefreshCopies;
 
+/// Verifies every block of the node's copies, and replaces them if any is damaged. Returns the number
+/// of damaged ones. It continues if the caller stops waiting.
+#[derive(Serialize, Deserialize)]
+pub struct ScrubCopies {
+    /// If false, it returns 0 at once.
+    pub is_waiting: bool,
+}
+
 /// Starts the transfer of an archive.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum OpenExport {
@@ -115,4 +123,5 @@ define_requests! {
     858: StartRestoredReplica => (), Admin, Control;
     859: SetDisplayedPlan => (), Admin, Control;
     860: ListShardZones => Vec<(ZoneId, ZoneHeader)>, Admin, Bulk;
+    861: ScrubCopies => u64, Admin, Control;
 }

@@ -145,6 +145,7 @@ pub async fn plan_recovery(
         survey,
         files: &files,
     };
+    planner.check_export().await?;
     let map_choice = planner.find_map().await?;
     let Some(mut map) = map_choice.map.as_deref().cloned() else {
         return Err(map_choice.create_absence_error(GroupId::ClusterMap, "supply an export"));
@@ -203,9 +204,6 @@ async fn read_file_headers(
     for path in paths.unwrap_or_default() {
         let problem = match ArchiveReader::open(read_file(path.clone())?).await {
             Ok((header, _)) if header.cluster == survey.cluster => {
-                if header.group == GroupId::ClusterMap {
-                    check_exported_map(survey, Source::File(path.clone(), header)).await?;
-                }
                 files.push((path, header));
                 continue;
             }
@@ -217,23 +215,6 @@ async fn read_file_headers(
         return Err(create_refusal(format!("{} {problem}", path.display())));
     }
     Ok(files)
-}
-
-/// The cluster's id survives `format` and another `create`, but no drive's id does.
-async fn check_exported_map(survey: &Survey, source: Source) -> Result<()> {
-    let map = match source.verify_archive(survey, GroupId::ClusterMap).await {
-        Err(error) if is_damage(&error) => None,
-        result => result?,
-    };
-    let mut drives = survey.nodes.values().flat_map(|(_, scan)| &scan.drives);
-    if map.is_some_and(|map| !drives.any(|drive| map.drives.contains_key(drive)))
-        && !survey.list_groups().is_empty()
-    {
-        return Err(create_refusal(format!(
-            "{source} belongs to an earlier filesystem: it names none of the present data drives"
-        )));
-    }
-    Ok(())
 }
 
 #[derive(Clone)]
@@ -331,6 +312,35 @@ impl Planner<'_> {
             }
         }
         Ok(choice)
+    }
+
+    /// Refuses an export of an erased filesystem. The cluster's id survives `format` and `create`.
+    async fn check_export(&self) -> Result<()> {
+        let (survey, group) = (self.survey, GroupId::ClusterMap);
+        let Some((path, header)) = self.files.iter().find(|(_, header)| header.group == group)
+        else {
+            return Ok(());
+        };
+        let source = Source::File(path.clone(), *header);
+        let exported_map = match source.verify_archive(survey, group).await {
+            Err(error) if is_damage(&error) => None,
+            result => result?,
+        };
+        let stored_map = Planner { survey, files: &[] }.find_map().await?.map;
+        // Without creation times, only the ids of the erased drives differ.
+        if let Some((exported, stored)) = exported_map.zip(stored_map)
+            && (exported.creation_time != stored.creation_time
+                || !exported
+                    .drives
+                    .keys()
+                    .any(|drive| stored.drives.contains_key(drive)))
+        {
+            return Err(create_refusal(format!(
+                "{source} belongs to another filesystem of {}",
+                survey.cluster
+            )));
+        }
+        Ok(())
     }
 
     /// Adds the shards that are newer than `map`, and updates the voters of all.

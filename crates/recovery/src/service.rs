@@ -22,8 +22,8 @@ use crate::create_refusal;
 use crate::export::refresh_map;
 use crate::messages::{
     BeginRestore, InspectReplicas, ListShardZones, OpenExport, ReadExport, RefreshCopies,
-    ReplicaInspection, RestoreChunk, ScanDataDrives, SetDisplayedPlan, StartRestoredReplica,
-    StoreRestoredReplica,
+    ReplicaInspection, RestoreChunk, ScanDataDrives, ScrubCopies, SetDisplayedPlan,
+    StartRestoredReplica, StoreRestoredReplica,
 };
 use crate::transfer_table::TransferTable;
 
@@ -144,6 +144,15 @@ impl RecoveryService {
             // The caller may know of a drain that this node does not.
             refresh_map(&service.copies.store.cluster).await?;
             service.copies.refresh_copies().await
+        });
+        self.add_route(router, |service, ScrubCopies { is_waiting }| async move {
+            let copies = service.copies.clone();
+            let task = tokio::spawn(async move { copies.scrub_copies().await });
+            if !is_waiting {
+                return Ok(0);
+            }
+            task.await
+                .map_err(|error| create_refusal(error.to_string()))?
         });
 
         self.add_route(router, |service, request: OpenExport| async move {

@@ -6,8 +6,9 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use shinglefs_client::{Client, ClientConfig};
 use shinglefs_node::admin::ListDataDrives;
-use shinglefs_protocol::file::SetAttributes;
-use shinglefs_protocol::{Address, InodeId, NodeId};
+use shinglefs_protocol::file::{SetAttributes, Timestamp};
+use shinglefs_protocol::maintenance::ListInodes;
+use shinglefs_protocol::{Address, Error, InodeId, NodeId, ShardId};
 use tokio::time::{Instant, sleep};
 
 use crate::admin::{AdminArguments, CALL_TIMEOUT, Connector, load_admin_config};
@@ -84,8 +85,27 @@ pub async fn create_cluster(connector: &Connector, creation: &Creation) -> Resul
         creation.shards,
     )
     .await;
-    result.context("cannot create the cluster")?;
+    // An interrupted command leaves a cluster that the map leader completes, except for the last step.
+    if let Err(error) = result
+        && !(matches!(error, Error::InvalidRequest { .. })
+            && is_root_unassigned(connector).await.unwrap_or(false))
+    {
+        return Err(error).context("cannot create the cluster");
+    }
     assign_root_directory(connector).await
+}
+
+/// Whether the seeds have a filesystem whose root directory has never been changed.
+async fn is_root_unassigned(connector: &Connector) -> Result<bool> {
+    let cluster = connector.connect(CALL_TIMEOUT).await?;
+    let request = ListInodes {
+        shard: ShardId::ROOT,
+        after: None,
+    };
+    let inodes = cluster
+        .call_shard_with_timeout(&request, CALL_TIMEOUT)
+        .await?;
+    Ok(matches!(&inodes[..], [root] if root.change_time == Timestamp::default()))
 }
 
 /// Gives the root directory to the calling user, who could otherwise not write to a mount.

@@ -102,15 +102,23 @@ pub async fn run_format(arguments: FormatArguments) -> Result<()> {
     Ok(())
 }
 
+/// Resolves the longest prefix of `path` that exists.
+fn normalize_path(path: &Path) -> Option<PathBuf> {
+    let path = std::path::absolute(path).ok()?;
+    path.ancestors().find_map(|ancestor| {
+        Some(
+            ancestor
+                .canonicalize()
+                .ok()?
+                .join(path.strip_prefix(ancestor).ok()?),
+        )
+    })
+}
+
 fn select_drives<'a>(
     config: &'a NodeConfig,
     selected: &[PathBuf],
 ) -> Result<Vec<(&'a Path, DriveKind)>> {
-    let normalize_path = |path: &Path| {
-        path.canonicalize()
-            .or_else(|_| std::path::absolute(path))
-            .ok()
-    };
     let is_same = |left: &Path, right: &Path| normalize_path(left) == normalize_path(right);
     let mut listed_paths = BTreeMap::new();
     for (path, _) in config.node.list_drives() {

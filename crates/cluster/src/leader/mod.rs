@@ -161,7 +161,12 @@ pub(crate) async fn initialize_map(context: Arc<Context>, request: InitializeMap
     group.confirm_leadership().await?;
     let map = group.read(|state| state.map.clone());
     if map.version == 0 {
-        group.propose(vec![MapChange::Initialize(request)]).await?;
+        let time = context.client.environment().get_wall_time().into();
+        let changes = vec![
+            MapChange::Initialize(request),
+            MapChange::SetCreationTime(time),
+        ];
+        group.propose(changes).await?;
     } else if map.parameters != request.parameters {
         return Err(create_refusal(format!(
             "the nodes already have a cluster map with {:?}",

@@ -13,7 +13,7 @@ Copies were replaced only periodically.
 A node with a copy on a draining drive asks the new holders to make theirs, and retries until they have. They fetch the current map first.
 
 ## Cost
-`drain --wait` does not wait for it. The copy starts with the drain, and is far smaller than a drive.
+`drain --wait` also waits for those copies.
 
 ## Tests
 The regression scenario `K127`.

@@ -69,18 +69,9 @@ impl CopyKeeper {
         let mut maps = self.store.cluster.watch_map();
         let mut handled_drives = BTreeSet::new();
         while maps.changed().await.is_ok() {
-            let map = self.store.cluster.get_map();
-            let drives = self
-                .store
-                .storage
-                .list_drives()
-                .into_iter()
-                .map(|drive| drive.id());
-            let drives = BTreeSet::from_iter(
-                drives.filter(|&drive| map.get_drive_health(drive) == DriveHealth::Draining),
-            );
+            let drives = self.list_draining_drives();
             if !drives.is_subset(&handled_drives)
-                && let Err(error) = self.hand_over_copies(&map, &drives).await
+                && let Err(error) = self.hand_over_copies().await
             {
                 tracing::warn!(%error, "cannot move the metadata copies off a draining drive");
                 tokio::time::sleep(HAND_OVER_RETRY_DELAY).await;
@@ -91,7 +82,18 @@ impl CopyKeeper {
         }
     }
 
-    async fn hand_over_copies(&self, map: &ClusterMap, drives: &BTreeSet<DriveId>) -> Result<()> {
+    fn list_draining_drives(&self) -> BTreeSet<DriveId> {
+        let (map, drives) = (
+            self.store.cluster.get_map(),
+            self.store.storage.list_drives(),
+        );
+        let ids = drives.iter().map(|drive| drive.id());
+        ids.filter(|&id| map.get_drive_health(id) == DriveHealth::Draining)
+            .collect()
+    }
+
+    pub async fn hand_over_copies(&self) -> Result<()> {
+        let (map, drives) = (&self.store.cluster.get_map(), self.list_draining_drives());
         let guard = self.refresh_lock.lock().await;
         let (copies, _) = self.store.scan_drives().await?;
         drop(guard);
@@ -114,7 +116,8 @@ impl CopyKeeper {
                 .call(address, &RefreshCopies, DRIVE_SCAN_TIMEOUT)
                 .await?;
         }
-        Ok(())
+        let _guard = self.refresh_lock.lock().await;
+        self.delete_superseded_copies(map).await
     }
 
     /// See [`crate::ScrubCopies`].

@@ -22,7 +22,7 @@ pub use acceptance::{check_accepted_loss, record_displayed_plans};
 pub use archive::ArchiveHeader;
 pub use copy_schedule::DEFAULT_COPY_PERIOD;
 pub use export::export_metadata;
-pub use messages::{DRIVE_SCAN_TIMEOUT, RefreshCopies, ScrubCopies};
+pub use messages::{DRIVE_SCAN_TIMEOUT, HandOverCopies, RefreshCopies, ScrubCopies};
 pub use plan::{GroupPlan, RecoveryOptions, Source, plan_recovery};
 pub use restore::restore_groups;
 pub use service::RecoveryService;

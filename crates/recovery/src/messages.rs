@@ -75,6 +75,10 @@ pub struct ScrubCopies {
     pub is_waiting: bool,
 }
 
+/// Returns once the copies on the node's draining drives have successors elsewhere.
+#[derive(Serialize, Deserialize)]
+pub struct HandOverCopies;
+
 /// Starts the transfer of an archive.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum OpenExport {
@@ -124,4 +128,5 @@ define_requests! {
     859: SetDisplayedPlan => (), Admin, Control;
     860: ListShardZones => Vec<(ZoneId, ZoneHeader)>, Admin, Bulk;
     861: ScrubCopies => u64, Admin, Control;
+    862: HandOverCopies => (), Admin, Control;
 }

@@ -21,8 +21,8 @@ use crate::copy_store::{CopyStore, StoredCopy, load_headers};
 use crate::create_refusal;
 use crate::export::refresh_map;
 use crate::messages::{
-    BeginRestore, InspectReplicas, ListShardZones, OpenExport, ReadExport, RefreshCopies,
-    ReplicaInspection, RestoreChunk, ScanDataDrives, ScrubCopies, SetDisplayedPlan,
+    BeginRestore, HandOverCopies, InspectReplicas, ListShardZones, OpenExport, ReadExport,
+    RefreshCopies, ReplicaInspection, RestoreChunk, ScanDataDrives, ScrubCopies, SetDisplayedPlan,
     StartRestoredReplica, StoreRestoredReplica,
 };
 use crate::transfer_table::TransferTable;
@@ -144,6 +144,10 @@ impl RecoveryService {
             // The caller may know of a drain that this node does not.
             refresh_map(&service.copies.store.cluster).await?;
             service.copies.refresh_copies().await
+        });
+        self.add_route(router, |service, _: HandOverCopies| async move {
+            refresh_map(&service.copies.store.cluster).await?;
+            service.copies.hand_over_copies().await
         });
         self.add_route(router, |service, ScrubCopies { is_waiting }| async move {
             let copies = service.copies.clone();

@@ -193,6 +193,15 @@ pub async fn call_node<R: Request>(
     node: NodeId,
     request: &R,
 ) -> Result<R::Response> {
+    call_node_with_timeout(cluster, node, request, CALL_TIMEOUT).await
+}
+
+pub async fn call_node_with_timeout<R: Request>(
+    cluster: &ClusterClient,
+    node: NodeId,
+    request: &R,
+    limit: Duration,
+) -> Result<R::Response> {
     let map = cluster.get_map();
     let info = map
         .nodes
@@ -200,11 +209,7 @@ pub async fn call_node<R: Request>(
         .with_context(|| format!("the cluster has no {node}"))?;
     let deadline = Instant::now() + CALL_TIMEOUT;
     loop {
-        match cluster
-            .rpc()
-            .call(&info.address, request, CALL_TIMEOUT)
-            .await
-        {
+        match cluster.rpc().call(&info.address, request, limit).await {
             Err(Error::NodeStarting { .. }) if Instant::now() < deadline => {
                 sleep(RETRY_INTERVAL).await
             }

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Renames a file to another shard after a metadata copy, recovers the source's shard, and writes
 the old name again.
 

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Recovers shard 0 while a program writes in a directory of shard 1 whose name the recovery loses.
 
 --control stops the writer before the recovery.
@@ -35,9 +34,12 @@ def check_cluster(cluster):
     if IS_CONTROL:
         is_stopped.set()
     cluster.replace_metadata_drives(re.search(r"shard 0 +yes +(\S+)", listing)[1].split(","))
-    cluster.check_admin("metadata recover --accept-loss")
+    exit_status, output = cluster.log_admin("metadata recover --accept-loss")
     is_stopped.set()
     writer.result(60)
+    if exit_status != 0:
+        assert not IS_CONTROL and "stop the applications" in output, output
+        cluster.check_admin("metadata recover --accept-loss")
     os.close(descriptor)
     cluster.stop_processes(["mount-0"])
     cluster.start_mount()

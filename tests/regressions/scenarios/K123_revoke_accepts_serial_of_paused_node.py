@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Revokes, without --force, the certificate of a running node that is paused.
 
 --control does not pause the node.

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Runs `metadata recover` while the three metadata drives with a shard's latest changes have a
 temporary fault.
 

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Recovers twice from one export, and creates a directory after each recovery.
 
 --control also writes file data after each recovery, which leaves the term in a zone header.

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Drains and removes the three nodes that hold the copies of shard 0.
 
 --control runs `metadata copy` after the drains have started.

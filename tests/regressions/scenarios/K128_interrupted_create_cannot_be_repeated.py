@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Interrupts an unprivileged `create` after it has initialized the map, and repeats it.
 
 --control does not interrupt it.

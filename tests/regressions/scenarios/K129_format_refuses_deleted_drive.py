@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Deletes and formats a drive of a `local up` cluster, as docs/operations/drives.md says.
 
 --control spells the path with `..`, as the configuration file does.

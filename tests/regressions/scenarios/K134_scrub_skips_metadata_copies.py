@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Flips one bit in each metadata copy, scrubs, and plans a recovery from the copies.
 
 --control flips no bit.

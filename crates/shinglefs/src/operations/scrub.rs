@@ -6,9 +6,10 @@ use futures::future::try_join_all;
 use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::NodeId;
 use shinglefs_protocol::worker::{GetScrubStatus, ScrubStatus, StartScrub};
+use shinglefs_recovery::{DRIVE_SCAN_TIMEOUT, ScrubCopies};
 
 use super::{list_up_nodes, wait_for_completion};
-use crate::admin::{AdminArguments, call_node};
+use crate::admin::{AdminArguments, call_node, call_node_with_timeout};
 use crate::process::print_line;
 
 #[derive(clap::Args)]
@@ -69,6 +70,17 @@ pub async fn run_scrub(arguments: ScrubArguments) -> Result<()> {
     }))
     .await?;
     print_line(format!("Started a scrub on {} nodes.", baselines.len()))?;
+    let request = ScrubCopies {
+        is_waiting: arguments.is_waiting,
+    };
+    let calls = (baselines.iter())
+        .map(|(node, _)| call_node_with_timeout(&cluster, *node, &request, DRIVE_SCAN_TIMEOUT));
+    let copy_count: u64 = try_join_all(calls).await?.into_iter().sum();
+    if copy_count > 0 {
+        print_line(format!(
+            "Found {copy_count} damaged copies of the metadata, and replaced them."
+        ))?;
+    }
     if !arguments.is_waiting {
         return Ok(());
     }

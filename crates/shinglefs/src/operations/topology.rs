@@ -9,6 +9,7 @@ use shinglefs_protocol::cluster::{
 };
 use shinglefs_protocol::maintenance::ListColumns;
 use shinglefs_protocol::{DriveId, NodeId};
+use shinglefs_recovery::{DRIVE_SCAN_TIMEOUT, HandOverCopies};
 
 use super::{Switch, change_cluster, fetch_status, query_shard, wait_for_completion};
 use crate::admin::{AdminArguments, call_node};
@@ -116,12 +117,30 @@ pub async fn run_drain(arguments: DrainArguments) -> Result<()> {
         print_line(format!("{target} is not draining."))
     } else if arguments.is_waiting {
         wait_for_completion(None, async || describe_remainder(&cluster, target).await).await?;
+        wait_for_copies(&cluster, target).await?;
         print_line(format!("{target} is drained."))
     } else {
         print_line(
             "The drain has started. The same command with --wait returns when it is complete.",
         )
     }
+}
+
+/// Waits until other drives have the metadata copies of `target`, if its node is up.
+async fn wait_for_copies(cluster: &ClusterClient, target: Target) -> Result<()> {
+    let map = fetch_status(cluster).await?.map;
+    let info = match target {
+        Target::Drive(drive) => map.find_drive_node(drive).map(|(_, info)| info),
+        Target::Node(node) => map.nodes.get(&node),
+    };
+    if let Some(info) = info.filter(|info| info.liveness == NodeLiveness::Up) {
+        let result = cluster
+            .rpc()
+            .call(&info.address, &HandOverCopies, DRIVE_SCAN_TIMEOUT)
+            .await;
+        result.context("cannot move the metadata copies; run this command again")?;
+    }
+    Ok(())
 }
 
 /// Returns `None` if `target` holds no column and no voter.

@@ -272,11 +272,13 @@ impl File {
     /// Flushes a writable handle, and releases the locks that were last set through this handle.
     pub async fn close(&self) -> Result<()> {
         self.is_closed.store(true, Ordering::Relaxed);
-        let flush_result = match self.access {
-            Access::ReadWrite => self.flush().await,
-            Access::ReadOnly => self.flush_stores().await,
+        let flush = async {
+            match self.access {
+                Access::ReadWrite => self.flush().await,
+                Access::ReadOnly => self.flush_stores().await,
+            }
         };
-        flush_result.and(self.release_handle_locks().await)
+        self.release_handle_locks(Box::pin(flush)).await
     }
 
     pub(crate) async fn prepare_write(

@@ -32,6 +32,7 @@ use shinglefs_session::{Leases, Sessions};
 pub use activity::{ActivityRecorder, CompletedFlush};
 pub use directory::Directory;
 pub use file::{Access, File};
+pub use locks::LockRequest;
 pub use mapped_pages::{ChangeKind, PAGE_BYTES, RangeChange};
 pub use namespace::{Entry, NewInode};
 pub use read::{Fingerprint, SeekTarget};

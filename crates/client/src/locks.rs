@@ -3,23 +3,39 @@
 //! Invariants:
 //! - Buffered writes are committed before a lock is released or downgraded, and the reply that
 //!   grants a lock carries the data version. So data passes from each holder to the next.
-//! - An owner is recorded before its request is sent, so closing the file also releases a lock
-//!   whose request was cancelled.
+//! - A request that fails or is cancelled leaves its owner no lock that it did not have.
 //! - I/O waits while the session that holds a lock is in doubt. Once that session has ended, I/O
 //!   fails until the inode's last handle is closed.
 
-use std::collections::BTreeMap;
-use std::pin::pin;
-use std::sync::atomic::Ordering;
+mod requests;
 
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::FutureExt;
 use parking_lot::Mutex;
-use rangemap::RangeInclusiveSet;
-use shinglefs_protocol::file::{FileLock, FindLockConflict, LockMode, LockWait, SetLock};
+use rangemap::RangeInclusiveMap;
+use shinglefs_protocol::file::{
+    AnnounceClose, FileLock, FindLockConflict, LockMode, LockWait, SetLock,
+};
 use shinglefs_protocol::session::Mutation;
 use shinglefs_protocol::{Error, FileError, Result, SessionId};
+use tokio::sync::OwnedMutexGuard;
+use tokio::time::timeout;
+
+pub use requests::LockRequest;
 
 use crate::File;
 use crate::open_inodes::OpenInode;
+
+/// How long a cancelled request still tries to take a lock that is free.
+const CANCELLED_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+/// An outage delays a `close` without writes for this long.
+const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// `is_flock` and `owner` of a [`FileLock`].
 type OwnerKey = (bool, u64);
@@ -31,12 +47,18 @@ const fn create_full_unlock((is_flock, owner): OwnerKey) -> FileLock {
     FileLock::for_whole_file(is_flock, owner, LockMode::Unlocked)
 }
 
-#[derive(Default)]
-struct Holder {
-    /// The handle through which the owner last asked for a lock.
-    file_id: u64,
-    /// Adjacent ranges are merged, so the shard's limit on an inode's locks also bounds this set.
-    ranges: RangeInclusiveSet<u64>,
+/// The mode of each range of one owner, and the handle through which it was last set. The kernel
+/// derives the owner of an open file description lock from an address, which a later handle can reuse.
+type Holder = RangeInclusiveMap<u64, (LockMode, u64)>;
+
+fn create_range_request(key: OwnerKey, mode: LockMode, range: RangeInclusive<u64>) -> FileLock {
+    let (first_offset, last_offset) = range.into_inner();
+    FileLock {
+        mode,
+        first_offset,
+        last_offset,
+        ..create_full_unlock(key)
+    }
 }
 
 #[derive(Default)]
@@ -50,27 +72,68 @@ struct HeldLocks {
 pub(crate) struct LockState {
     held: Mutex<HeldLocks>,
     /// Held across each `SetLock` request, so that `held` changes in the shard's order.
-    request_order: tokio::sync::Mutex<()>,
+    request_order: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl HeldLocks {
     /// Applies a request that the shard has accepted.
-    fn apply_lock(&mut self, lock: &FileLock, session: SessionId) {
+    fn apply_lock(&mut self, lock: &FileLock, file_id: u64, session: SessionId) {
         let key = (lock.is_flock, lock.owner);
-        let ranges = &mut self.holders.entry(key).or_default().ranges;
+        let ranges = self.holders.entry(key).or_default();
         let range = lock.first_offset..=lock.last_offset;
         match lock.mode {
             LockMode::Unlocked => ranges.remove(range),
-            LockMode::Shared | LockMode::Exclusive => ranges.insert(range),
+            LockMode::Shared | LockMode::Exclusive => ranges.insert(range, (lock.mode, file_id)),
         }
         if ranges.is_empty() {
             self.holders.remove(&key);
         }
-        let has_range = self
-            .holders
-            .values()
-            .any(|holder| !holder.ranges.is_empty());
-        self.session = has_range.then_some(session);
+        self.session = (!self.holders.is_empty()).then_some(session);
+    }
+
+    /// Returns the requests, with their handles, that give up what `lock` would add.
+    fn list_undo_requests(&self, lock: &FileLock) -> Vec<(FileLock, u64)> {
+        let (key, range) = (
+            (lock.is_flock, lock.owner),
+            lock.first_offset..=lock.last_offset,
+        );
+        if lock.mode == LockMode::Unlocked || range.is_empty() {
+            return Vec::new();
+        }
+        let mut old_ranges = Holder::from([(range.clone(), (LockMode::Unlocked, 0))]);
+        let holder = self.holders.get(&key).into_iter();
+        for (held, state) in holder.flat_map(|ranges| ranges.overlapping(&range)) {
+            old_ranges.insert(
+                *held.start().max(range.start())..=*held.end().min(range.end()),
+                *state,
+            );
+        }
+        let create_request = |(range, (mode, file_id))| {
+            let request = create_range_request(key, mode, range);
+            (
+                FileLock {
+                    pid: lock.pid,
+                    ..request
+                },
+                file_id,
+            )
+        };
+        (old_ranges.into_iter())
+            .filter(|(_, (mode, _))| ![LockMode::Exclusive, lock.mode].contains(mode))
+            .map(create_request)
+            .collect()
+    }
+
+    /// Returns the requests that release the ranges of the handle `file_id`.
+    fn list_handle_unlocks(&self, file_id: u64) -> Vec<FileLock> {
+        let list_unlocks =
+            |(key, ranges): (&OwnerKey, &Holder)| {
+                let ranges = ranges.iter().filter(|(_, state)| state.1 == file_id);
+                Vec::from_iter(ranges.map(|(range, _)| {
+                    create_range_request(*key, LockMode::Unlocked, range.clone())
+                }))
+            };
+        self.holders.iter().flat_map(list_unlocks).collect()
     }
 }
 
@@ -109,7 +172,7 @@ impl OpenInode {
     }
 
     /// The caller holds `request_order`.
-    async fn send_lock(&self, lock: FileLock) -> Result<()> {
+    async fn send_lock(self: Arc<Self>, lock: FileLock, file_id: u64) -> Result<()> {
         let sessions = &self.client.state.sessions;
         let held_session = self.locks.held.lock().session;
         loop {
@@ -129,26 +192,12 @@ impl OpenInode {
                         self.extent_cache.lock().observe_attributes(attributes);
                     }
                     let mut held = self.locks.held.lock();
-                    held.apply_lock(&lock, session);
+                    held.apply_lock(&lock, file_id, session);
                     self.buffer.require_session(held.session);
                     return Ok(());
                 }
             }
         }
-    }
-
-    /// The caller holds `request_order`. The lock is released even if the flush fails.
-    async fn unlock(&self, lock: FileLock) -> Result<()> {
-        let key = (lock.is_flock, lock.owner);
-        if !self.locks.held.lock().holders.contains_key(&key) {
-            return Ok(());
-        }
-        let flush_result = self.confirm_locks().await.and(self.buffer.flush().await);
-        flush_result.and(self.send_lock(lock).await)
-    }
-
-    async fn unlock_owner(&self, key: OwnerKey) -> Result<()> {
-        self.unlock(create_full_unlock(key)).await
     }
 }
 
@@ -160,45 +209,48 @@ impl File {
         lock: FileLock,
         cancellation: impl Future<Output = ()>,
     ) -> Result<()> {
-        self.change_lock(lock, LockWait::Queued, cancellation).await
+        let request = self
+            .change_lock(lock, LockWait::Queued, cancellation)
+            .await?;
+        request.into_iter().for_each(LockRequest::keep_lock);
+        Ok(())
     }
 
-    /// Does what [`File::set_lock`] does, but neither joins the queue of waiters nor waits for it.
-    pub async fn set_lock_unqueued(
-        &self,
-        lock: FileLock,
-        cancellation: impl Future<Output = ()>,
-    ) -> Result<()> {
-        self.change_lock(lock, LockWait::Unqueued, cancellation)
-            .await
-    }
-
-    async fn change_lock(
+    /// Does what [`File::set_lock`] does, but returns the request unless it is an unlock. Without
+    /// [`LockWait::Queued`], it neither joins the queue of waiters nor waits for it, and `cancellation`
+    /// ends only the wait for a conflicting lock.
+    pub async fn change_lock(
         &self,
         lock: FileLock,
         wait: LockWait,
         cancellation: impl Future<Output = ()>,
-    ) -> Result<()> {
+    ) -> Result<Option<LockRequest>> {
         if lock.mode == LockMode::Unlocked {
-            let _order = self.inode.locks.request_order.lock().await;
-            let flush_result = match self.is_lock_holder(&lock) {
-                true => self.flush().await,
-                false => Ok(()),
-            };
-            // The next holder must not work without the stores, which a later flush would still commit.
-            let has_refused_stores = !self
-                .inode
-                .buffer
-                .access_refused_stores(|stores| stores.is_empty());
-            if flush_result.is_err() && has_refused_stores {
-                return flush_result;
-            }
-            return flush_result.and(self.inode.unlock(lock).await);
+            return self.release_lock(lock).await.map(|()| None);
         }
+        let cancellation = cancellation.shared();
+        let mut request = pin!(self.take_lock(lock, wait, cancellation.clone()));
+        let result = tokio::select! {
+            biased;
+            result = &mut request => result,
+            () = cancellation, if wait == LockWait::Queued => {
+                let result = timeout(CANCELLED_REQUEST_TIMEOUT, request).await;
+                result.unwrap_or(Err(FileError::LockConflict.into()))
+            }
+        };
+        result.map(Some)
+    }
+
+    async fn take_lock(
+        &self,
+        lock: FileLock,
+        wait: LockWait,
+        cancellation: impl Future<Output = ()>,
+    ) -> Result<LockRequest> {
         // A failed `flock` conversion must give up its lock before it waits.
         let is_queue_skipped = wait != LockWait::Queued || self.is_lock_holder(&lock);
-        if is_queue_skipped && self.try_lock(lock).await? {
-            return Ok(());
+        if is_queue_skipped && let Some(request) = self.try_lock(lock).await? {
+            return Ok(request);
         }
         let mut cancellation = pin!(cancellation);
         loop {
@@ -212,15 +264,31 @@ impl File {
                 result = wait_for_release => result.map(|()| false)?,
             };
             // A signal does not fail a request for a lock that is free.
-            if !(is_cancelled && is_queue_skipped) && self.try_lock(lock).await? {
-                return Ok(());
+            if !(is_cancelled && is_queue_skipped)
+                && let Some(request) = self.try_lock(lock).await?
+            {
+                return Ok(request);
             } else if is_cancelled {
                 return Err(FileError::LockConflict.into());
             }
         }
     }
 
-    /// Returns a lock of another owner that conflicts with `lock`.
+    async fn release_lock(&self, lock: FileLock) -> Result<()> {
+        // The requests of other owners can be slow.
+        if !self.is_lock_holder(&lock) {
+            return Ok(());
+        }
+        let order = self.wait_for_order().await;
+        let flush_result = self.flush().await;
+        // The next holder must not work without the stores, which a later flush would still commit.
+        if flush_result.is_err() {
+            (self.inode.buffer).access_refused_stores(|stores| stores.check_empty())?;
+        }
+        flush_result.and(self.send_unlock(&order, lock).await)
+    }
+
+    /// Returns a lock of another owner that conflicts with `lock`, once the announced closes have ended.
     pub async fn find_lock_conflict(&self, lock: FileLock) -> Result<Option<FileLock>> {
         self.query_conflict(lock, LockWait::None).await
     }
@@ -228,8 +296,7 @@ impl File {
     /// Whether the owner of `lock` holds a lock of that type on the inode.
     pub fn is_lock_holder(&self, lock: &FileLock) -> bool {
         let held = self.inode.locks.held.lock();
-        let holder = held.holders.get(&(lock.is_flock, lock.owner));
-        holder.is_some_and(|holder| !holder.ranges.is_empty())
+        held.holders.contains_key(&(lock.is_flock, lock.owner))
     }
 
     /// Whether this mount holds a lock on the inode under a session that may have expired.
@@ -245,60 +312,80 @@ impl File {
     /// Whether [`File::close`] would release a lock.
     pub fn has_locks(&self) -> bool {
         let held = self.inode.locks.held.lock();
-        held.holders
-            .values()
-            .any(|holder| holder.file_id == self.id)
+        !held.list_handle_unlocks(self.id).is_empty()
+    }
+
+    /// Tells the shard whether this handle's locks may be about to end. A failure only loses that hint.
+    pub async fn announce_close(&self, is_closing: bool) {
+        let (client, inode) = (&self.inode.client, self.inode.id);
+        let create_request = |session| AnnounceClose {
+            session,
+            inode,
+            file_id: self.id,
+            is_closing,
+        };
+        let call = client.call_in_session(inode.shard(), create_request);
+        let _ = timeout(ANNOUNCEMENT_TIMEOUT, call).await;
     }
 
     /// Releases all `fcntl` locks of `owner` on the inode, as closing any descriptor must.
     pub async fn release_owner_locks(&self, owner: u64) -> Result<()> {
-        let locks = &self.inode.locks;
-        // The requests of other owners can be slow.
-        if !locks.held.lock().holders.contains_key(&(false, owner)) {
-            return Ok(());
+        let lock = create_full_unlock((false, owner));
+        match self.is_lock_holder(&lock) {
+            true => self.send_unlock(&self.wait_for_order().await, lock).await,
+            false => Ok(()),
         }
-        let _order = self.inode.locks.request_order.lock().await;
-        self.inode.unlock_owner((false, owner)).await
     }
 
-    pub(crate) async fn release_handle_locks(&self) -> Result<()> {
-        let _order = self.inode.locks.request_order.lock().await;
-        let keys: Vec<OwnerKey> = (self.inode.locks.held.lock().holders.iter())
-            .filter_map(|(key, holder)| (holder.file_id == self.id).then_some(*key))
-            .collect();
-        let mut result = Ok(());
-        for key in keys {
-            result = result.and(self.inode.unlock_owner(key).await);
+    /// Runs `flush` first. Later lock requests of this mount wait for both, if the handle has locks.
+    pub(crate) async fn release_handle_locks(
+        &self,
+        flush: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        let (order, mut result);
+        match self.has_locks() {
+            true => (order, result) = (self.wait_for_order().await, flush.await),
+            false => (result, order) = (flush.await, self.wait_for_order().await),
+        }
+        let locks = self.inode.locks.held.lock().list_handle_unlocks(self.id);
+        for lock in locks {
+            let request = LockRequest::send(&self.inode, &order, lock, self.id);
+            result = result.and(request.await.map(LockRequest::keep_lock));
         }
         result
     }
 
-    /// Returns `false` on a conflict.
-    async fn try_lock(&self, lock: FileLock) -> Result<bool> {
-        let inode = &self.inode;
-        let _order = inode.locks.request_order.lock().await;
+    async fn wait_for_order(&self) -> Arc<OwnedMutexGuard<()>> {
+        Arc::new(self.inode.locks.request_order.clone().lock_owned().await)
+    }
+
+    /// The lock is released even if the flush fails.
+    async fn send_unlock(&self, order: &Arc<OwnedMutexGuard<()>>, lock: FileLock) -> Result<()> {
+        let flush_result = (self.inode.confirm_locks().await).and(self.inode.buffer.flush().await);
+        let request = LockRequest::send(&self.inode, order, lock, self.id);
+        flush_result.and(request.await.map(LockRequest::keep_lock))
+    }
+
+    /// Returns `None` on a conflict.
+    async fn try_lock(&self, lock: FileLock) -> Result<Option<LockRequest>> {
+        let order = self.wait_for_order().await;
         if self.is_closed.load(Ordering::Relaxed) {
             return Err(FileError::InvalidArgument.into());
         }
-        let key = (lock.is_flock, lock.owner);
-        let is_holder = {
-            let mut held = inode.locks.held.lock();
-            let holder = held.holders.entry(key).or_default();
-            holder.file_id = self.id;
-            !holder.ranges.is_empty()
-        };
+        let is_holder = self.is_lock_holder(&lock);
         if is_holder && lock.mode == LockMode::Shared {
             self.flush().await?;
         }
-        match inode.send_lock(lock).await {
+        match LockRequest::send(&self.inode, &order, lock, self.id).await {
             Err(Error::File(FileError::LockConflict)) => {
                 // As on Linux, a conversion gives up its `flock` lock, or two upgrades deadlock.
                 if is_holder && lock.is_flock {
-                    inode.unlock_owner(key).await?;
+                    self.send_unlock(&order, create_full_unlock((true, lock.owner)))
+                        .await?;
                 }
-                Ok(false)
+                Ok(None)
             }
-            result => result.map(|()| true),
+            result => result.map(Some),
         }
     }
 
@@ -333,17 +420,47 @@ mod tests {
     fn adjacent_ranges_are_merged() {
         let mut held = HeldLocks::default();
         for offset in (0..100).chain([u64::MAX, u64::MAX - 1]) {
-            held.apply_lock(&create_lock(LockMode::Shared, offset, offset), SessionId(3));
+            held.apply_lock(
+                &create_lock(LockMode::Shared, offset, offset),
+                1,
+                SessionId(3),
+            );
         }
-        let ranges = Vec::from_iter(held.holders[&(false, OWNER)].ranges.clone());
+        let ranges = Vec::from_iter(
+            held.holders[&(false, OWNER)]
+                .iter()
+                .map(|(range, _)| range.clone()),
+        );
         assert_eq!(ranges, [0..=99, u64::MAX - 1..=u64::MAX]);
+    }
+
+    #[test]
+    fn owner_that_two_handles_share_is_released_and_restored_by_range() {
+        let mut held = HeldLocks::default();
+        held.apply_lock(&create_lock(LockMode::Exclusive, 0, 9), 1, SessionId(3));
+        held.apply_lock(&create_lock(LockMode::Shared, 5, 19), 2, SessionId(3));
+        assert_eq!(
+            held.list_handle_unlocks(1),
+            [create_lock(LockMode::Unlocked, 0, 4)]
+        );
+        let expected = [
+            (create_lock(LockMode::Shared, 5, 19), 2),
+            (create_lock(LockMode::Unlocked, 20, 29), 0),
+        ];
+        let list_requests = |mode| held.list_undo_requests(&create_lock(mode, 2, 29));
+        assert_eq!(list_requests(LockMode::Exclusive), expected);
+        assert_eq!(list_requests(LockMode::Shared), expected[1..]);
     }
 
     #[test]
     fn session_is_tracked_until_last_range_is_released() {
         let mut held = HeldLocks::default();
         let mut apply = |mode, first_offset, last_offset| {
-            held.apply_lock(&create_lock(mode, first_offset, last_offset), SessionId(3));
+            held.apply_lock(
+                &create_lock(mode, first_offset, last_offset),
+                1,
+                SessionId(3),
+            );
             (held.session, held.holders.len())
         };
         let expected = (Some(SessionId(3)), 1);

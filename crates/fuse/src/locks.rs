@@ -4,15 +4,16 @@ use std::time::Duration;
 
 use fuser::{Errno, FileHandle, LockOwner, LockType, ReplyLock};
 use futures::FutureExt;
-use shinglefs_protocol::file::{FileLock, LockMode};
+use shinglefs_client::{File, LockRequest};
+use shinglefs_protocol::file::{FileLock, LockMode, LockWait};
 use shinglefs_protocol::{Error, FileError};
 
 use crate::convert::{RequestResult, to_lock_mode, to_lock_type};
 use crate::open_file::OpenFile;
 use crate::page_cache::WHOLE_FILE;
 
-/// How long a non-blocking lock request waits. The kernel reports the last close of a file only
-/// after `close` has returned, so the closed file's lock may still be on its way out.
+/// How long a non-blocking lock request waits. The kernel reports the release of a file only
+/// after its last `munmap` has returned, which unlike `close` cannot announce that.
 const LOCK_RELEASE_GRACE_PERIOD: Duration = Duration::from_millis(50);
 /// `OFFSET_MAX`, which stands for the end of the file in a lock range.
 const MAX_LOCK_OFFSET: u64 = i64::MAX as u64;
@@ -59,20 +60,41 @@ pub async fn set_lock(
     if lock.mode != LockMode::Exclusive && is_holder {
         open.cache.collect_stores(WHOLE_FILE).await?;
     }
-    if let Some(interrupt) = interrupt {
-        match file.set_lock(lock, interrupt.map(drop)).await {
+    let request = match interrupt {
+        Some(interrupt) => match file
+            .change_lock(lock, LockWait::Queued, interrupt.map(drop))
+            .await
+        {
             Err(Error::File(FileError::LockConflict)) => return Err(Errno::EINTR.into()),
             result => result?,
-        }
-    } else if !lock.is_flock && is_holder {
+        },
         // The conflicting owner may be waiting for this one's range, as SQLite's writers do.
-        file.set_lock_unqueued(lock, std::future::ready(())).await?;
-    } else {
-        let grace_period = async { tokio::time::sleep(LOCK_RELEASE_GRACE_PERIOD).await };
-        file.set_lock_unqueued(lock, grace_period).await?;
-    }
-    if lock.mode != LockMode::Unlocked {
+        None => try_lock(file, lock, lock.is_flock || !is_holder).await?,
+    };
+    if let Some(request) = request {
         open.revalidate_cache().await?;
+        request.keep_lock();
     }
     Ok(())
+}
+
+/// Fails for no lock of a file that was closed before the call.
+async fn try_lock(
+    file: &File, lock: FileLock, has_grace_period: bool,
+) -> Result<Option<LockRequest>, Error> {
+    let change_lock = |has_grace_period| {
+        file.change_lock(lock, LockWait::Unqueued, async move {
+            if has_grace_period {
+                tokio::time::sleep(LOCK_RELEASE_GRACE_PERIOD).await;
+            }
+        })
+    };
+    match change_lock(has_grace_period).await {
+        Err(Error::File(FileError::LockConflict))
+            if file.find_lock_conflict(lock).await?.is_none() =>
+        {
+            Box::pin(change_lock(false)).await
+        }
+        result => result,
+    }
 }

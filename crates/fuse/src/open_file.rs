@@ -3,12 +3,13 @@
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use fuser::{Errno, LockOwner};
 use shinglefs_client::{Access, Client, ErrorReport, File, SeekTarget};
 use shinglefs_protocol::file::Attributes;
+use tokio_util::task::TaskTracker;
 
 use crate::accounting::UnflushedWrites;
 use crate::append_order::AppendOrder;
@@ -21,12 +22,18 @@ use crate::kernel_size::InodeLock;
 use crate::page_cache::{PageCache, WHOLE_FILE};
 use crate::write_calls::{WholeAppends, WriteCall};
 
+/// A thread that has closed the last descriptor of a handle releases it within this time.
+const RELEASE_TIMEOUT: Duration = Duration::from_millis(250);
+
 pub struct OpenFile {
     pub file: File,
     pub cache: Arc<PageCache>,
     pub mode: HandleMode,
     pub append_order: AppendOrder,
     pub unflushed_writes: UnflushedWrites,
+    fills: TaskTracker,
+    /// The announced closes, and the release.
+    close_count: AtomicU64,
     pub whole_appends: WholeAppends,
     pub opener: OnceLock<Caller>,
     /// Whether the open or any write has had `O_DIRECT`, or a write that bypasses the cache has failed.
@@ -45,6 +52,8 @@ impl OpenFile {
             mode,
             append_order: AppendOrder::default(),
             unflushed_writes: UnflushedWrites::default(),
+            fills: TaskTracker::new(),
+            close_count: AtomicU64::new(0),
             whole_appends: WholeAppends::default(),
             opener: OnceLock::new(),
             may_undo_write: AtomicBool::new(false),
@@ -93,7 +102,7 @@ impl OpenFile {
     pub async fn fill_pages(self: &Arc<Self>, range: Range<u64>) -> RequestResult<Vec<Bytes>> {
         self.cache.racing_requests.record_fill(range.clone());
         self.cache.state.lock().may_be_mapped |= self.mode.is_mappable;
-        let mut may_lower_size = true;
+        let (_fill, mut may_lower_size) = (self.fills.token(), true);
         loop {
             let size_bytes = self.cache.state.lock().add_pages(range.end);
             let buffers = self.file.fill_pages(range.clone(), size_bytes).await?;
@@ -195,7 +204,7 @@ impl OpenFile {
     }
 
     /// Every close sends a `FLUSH`, the only request that names the owner of its `fcntl` locks.
-    pub async fn flush_descriptor(&self, owner: LockOwner) -> RequestResult<()> {
+    pub async fn flush_descriptor(self: &Arc<Self>, owner: LockOwner) -> RequestResult<()> {
         let flush_result = match self.file.access() {
             Access::ReadWrite => self.file.flush().await,
             Access::ReadOnly => self
@@ -207,7 +216,29 @@ impl OpenFile {
         if flush_result.is_err() {
             self.file.record_error_report(ErrorReport::Close);
         }
-        Ok(flush_result.and(self.file.release_owner_locks(owner.0).await)?)
+        let result = flush_result.and(self.file.release_owner_locks(owner.0).await);
+        if self.file.has_locks() {
+            self.announce_close().await;
+        }
+        Ok(result?)
+    }
+
+    /// Makes conflicting requests wait for the `RELEASE` that follows if this `close` is the last one.
+    async fn announce_close(self: &Arc<Self>) {
+        let close_count = self.close_count.fetch_add(1, Ordering::Relaxed) + 1;
+        self.file.announce_close(true).await;
+        let (open, fills) = (Arc::downgrade(self), self.fills.clone());
+        tokio::spawn(async move {
+            // The kernel sends it only after the handle's readahead has ended.
+            fills.close();
+            fills.wait().await;
+            tokio::time::sleep(RELEASE_TIMEOUT).await;
+            if let Some(open) = open.upgrade()
+                && open.close_count.load(Ordering::Relaxed) == close_count
+            {
+                open.file.announce_close(false).await;
+            }
+        });
     }
 
     /// Fails if a writer would take `size_bytes` for the end of bytes that have been dropped.
@@ -220,6 +251,7 @@ impl OpenFile {
 
     pub async fn close_file(&self) {
         let inode = self.cache.inode;
+        let is_announced = self.close_count.fetch_add(1, Ordering::Relaxed) > 0;
         if self.file.has_locks() {
             // `close` and `munmap` have written the pages back. The locks must end also after a
             // failure, which has been logged.
@@ -229,6 +261,9 @@ impl OpenFile {
             tracing::warn!(%error, "the last close of {inode} failed");
             // The cached pages may hold bytes that were never committed.
             self.cache.state.lock().fingerprint = None;
+        }
+        if is_announced {
+            self.file.announce_close(false).await;
         }
     }
 }

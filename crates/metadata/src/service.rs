@@ -150,6 +150,7 @@ impl MetadataService {
         self.add_route(router, ShardLeader::list_data_changes);
         self.add_route(router, ShardLeader::get_xattrs);
         self.add_route(router, ShardLeader::find_lock_conflict);
+        self.add_route(router, ShardLeader::announce_close);
         self.add_operation::<CreateInode>(router, Operation::Create);
         self.add_route(router, ShardLeader::create_leased_file);
         self.add_operation::<CreateLink>(router, Operation::Link);

@@ -463,11 +463,23 @@ pub struct SetLock {
 /// How a [`FindLockConflict`] waits, for up to half a second, for the conflict to end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LockWait {
+    /// Waits only while the holder has an [`AnnounceClose`], but for as long as that lasts.
     None,
     Unqueued,
     /// Also conflicts with earlier queued requests that can be granted. The request keeps its
     /// position while it is repeated, until its [`SetLock`] succeeds.
     Queued,
+}
+
+/// The kernel reports the last close of a handle only after `close` has returned. Until then, a
+/// conflict with the locks of `session` is not final. The leader keeps this as soft state.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AnnounceClose {
+    pub session: SessionId,
+    pub inode: InodeId,
+    pub file_id: u64,
+    /// `false` withdraws the announcement.
+    pub is_closing: bool,
 }
 
 /// Returns a lock that conflicts with `lock`.
@@ -488,6 +500,7 @@ define_queries! {
     415: GetExtents => ExtentPage, Client, |request| request.inode.shard();
     416: GetXattrs => Vec<(Bytes, Bytes)>, Client, |request| request.inode.shard(), IS_POINT_READ;
     417: FindLockConflict => Option<FileLock>, Client, |request| request.inode.shard();
+    427: AnnounceClose => (), Client, |request| request.inode.shard();
     418: ListDirectory => Leased<DirectoryPage>, Client, |request| request.directory.shard();
 }
 

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """After another mount truncates a log, a read beside local appends fails with EINTR without any
 signal. The control omits the truncation.
 """

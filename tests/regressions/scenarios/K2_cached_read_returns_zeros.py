@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """A cached read beside O_TRUNC rewrites of the file returns zeros, although no version has a zero
 byte. The control rewrites the file without O_TRUNC.
 """

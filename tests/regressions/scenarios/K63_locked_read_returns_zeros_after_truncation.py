@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Readers that take a shared lock after another mount's completed truncation read zeros beyond the
 end of the file.
 """

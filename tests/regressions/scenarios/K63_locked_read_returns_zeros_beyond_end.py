@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """One mount rewrites a file with shorter content under an exclusive lock, and closes it. Another
 mount then takes a shared lock on a descriptor that it had open, and reads zeros beyond the end of
 the file. No calls overlap. The control keeps the file's size.

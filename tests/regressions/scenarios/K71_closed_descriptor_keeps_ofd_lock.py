@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """The open file description lock of a closed descriptor passes to the next descriptor that locks
 the file.
 """

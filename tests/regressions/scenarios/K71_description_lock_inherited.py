@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """A process locks byte 100 with F_OFD_SETLK and closes the file. It opens the file again and locks
 byte 200.
 

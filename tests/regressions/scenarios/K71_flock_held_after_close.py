@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """One process locks a file, reads it through a mapping, closes it and opens it again. Its
 flock(LOCK_NB) then fails with EAGAIN, although no other descriptor exists. The control calls
 flock(LOCK_UN) before the close.

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """One process opens a file three times in a row, with the flock calls of HDF5: to read it, to
 update it and to read it again.
 

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """An open file description lock outlives its last close if the file is opened and locked again at
 once while another process writes to it. The control waits 0.5 s between the close and the open.
 """

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """A lock wait that a signal ends during an outage takes 30 s, fails with EINTR, and leaves a lock
 that outlives its process.
 """

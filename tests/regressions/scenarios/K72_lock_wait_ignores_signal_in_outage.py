@@ -1,4 +1,3 @@
-# Expected: failure
 """A signal does not interrupt a wait for a lock while the mount is cut off. The control has no
 partition.
 """

@@ -11,6 +11,7 @@ use std::ops::Range;
 use shinglefs_protocol::{Error, FileError, Result};
 
 use super::file_state::FileState;
+use super::file_state::late_writes::WriteOrder;
 use super::{FileBuffer, PagePart, Registration, Stores, WritePosition};
 use crate::PAGE_BYTES;
 
@@ -18,6 +19,8 @@ use crate::PAGE_BYTES;
 pub(crate) struct RefusedStores {
     /// The parts of each page, oldest first, by the page's offset.
     pages: BTreeMap<u64, VecDeque<RefusedPart>>,
+    /// That of the oldest part. A retry must not undo a truncation that has followed it.
+    pub(super) order: Option<WriteOrder>,
     /// Rises when stores leave the buffer without a commit.
     refusal_count: u64,
     /// The cause of the latest refusal.
@@ -167,6 +170,9 @@ impl FileState {
     /// Keeps the `parts` of a write-back that is refused with `error`.
     pub(super) fn refuse_parts(&mut self, parts: &[PagePart], error: Error) {
         self.refused_stores.error = Some(error.clone());
+        if self.refused_stores.is_empty() {
+            self.refused_stores.order = Some(WriteOrder::new(self.known_version));
+        }
         let mut dropped_ranges = Vec::new();
         for part in parts.iter().cloned() {
             match is_refusal(&error) && !part.content.is_missing() {
@@ -238,6 +244,8 @@ impl FileBuffer {
                 // The file may have changed since. The version 0 makes the commit merge the parts.
                 let stores = Some(Stores::new(parts, 0));
                 file.push_small_write(position, &data, stores, time, permit, chunk_bytes);
+                let order = file.refused_stores.order.clone();
+                file.backdate_tail(order.expect("refused stores have an order"));
             }
         })
     }

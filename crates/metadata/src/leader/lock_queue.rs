@@ -161,6 +161,8 @@ impl ShardLeader {
                 find_conflict(state).is_none().then_some(())
             });
             let _ = tokio::time::timeout(LOCK_WAIT_TIMEOUT, release).await;
+        } else {
+            self.wait_for_announced_closes(&request).await;
         }
         self.confirm_leadership().await?;
         renew_waiter(CLAIM_TIMEOUT);

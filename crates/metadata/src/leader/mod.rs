@@ -7,6 +7,7 @@
 //!   zone) is given only while no proposal is in doubt; see [`ShardLeader::read_settled`].
 
 mod allocation;
+mod announced_closes;
 mod background;
 mod capacity;
 mod columns;
@@ -59,6 +60,7 @@ use crate::state::{
     ZoneTask,
 };
 use crate::transaction::TransactionId;
+use announced_closes::AnnouncedCloses;
 use capacity::RequestRate;
 use columns::PendingColumn;
 use handles::HandleTable;
@@ -107,6 +109,7 @@ pub struct ShardLeader {
     lock_changed: Notify,
     /// Nothing else is locked while this is.
     lock_queues: Mutex<LockQueues>,
+    announced_closes: Mutex<AnnouncedCloses>,
     /// Orders the commits of [`Action::RecordIdleTimes`]. `true` if the last one failed or was cancelled.
     idle_time_mutex: tokio::sync::Mutex<bool>,
     zone_tasks_changed: Notify,
@@ -212,6 +215,7 @@ impl ShardLeader {
             soft_state: Mutex::new(soft_state),
             leases: Leases::new(term),
             intent_finished: Notify::new(),
+            announced_closes: Mutex::default(),
             lock_changed: Notify::new(),
             zone_tasks_changed: Notify::new(),
             request_mutex: KeyedMutex::default(),

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use memmap2::Mmap;
-use rustix::io::{Errno, ReadWriteFlags, pwritev2};
+use rustix::io::{ReadWriteFlags, pwritev2};
 
 use crate::fixture::{
     MOUNT_COUNT, Workspace, assert_same_bytes, generate_bytes, repeat_during, run_threads,
@@ -104,7 +104,7 @@ pub fn cached_reader_gets_no_truncated_bytes_during_appends(workspace: &Workspac
         truncated_file.set_len(0)?;
         reader.metadata()?;
         let actual = rustix::io::pread(&reader, &mut [0], 1 << 29);
-        assert!([Ok(0), Err(Errno::INTR)].contains(&actual), "{actual:?}");
+        assert_eq!(actual, Ok(0));
         Ok(())
     })
 }
@@ -126,12 +126,7 @@ pub fn reader_follows_log_that_is_truncated(workspace: &Workspace) -> Result<()>
     let read_end = || {
         let mut buffer = [1; 200];
         let offset = reader.metadata()?.len().saturating_sub(100);
-        let mut read_once = || rustix::io::pread(&reader, &mut buffer, offset);
-        // The kernel continues a short direct read of a cached handle through the page cache.
-        match is_cached {
-            true => rustix::io::retry_on_intr(read_once)?,
-            false => read_once()?,
-        };
+        rustix::io::pread(&reader, &mut buffer, offset)?;
         assert_eq!(buffer, [1; 200]);
         Ok(())
     };

@@ -15,7 +15,7 @@ use anyhow::Result;
 use rustix::fs::{FlockOperation, Mode, OFlags, fcntl_lock, flock};
 use rustix::io::Errno;
 
-use crate::fixture::{MOUNT_COUNT, Workspace, get_errno, run_threads, wait_until};
+use crate::fixture::{MOUNT_COUNT, Workspace, get_errno, map_shared, run_threads, wait_until};
 
 type SetLock = fn(&File, FlockOperation) -> rustix::io::Result<()>;
 
@@ -100,6 +100,30 @@ pub fn lock_passes_data_to_next_holder(workspace: &Workspace) -> Result<()> {
         assert_eq!(actual, [(MOUNT_COUNT * INCREMENT_COUNT) as u8]);
     }
     Ok(())
+}
+
+/// A mapping delays the kernel's release of the handle, here until its mount is paused.
+pub fn lock_is_free_after_close_although_release_is_delayed(workspace: &Workspace) -> Result<()> {
+    let other_file = workspace.open_writable(1, "a/file")?;
+    other_file.set_len(1)?;
+    // A round fails if the host is so slow that the announcement of the close ends first.
+    wait_until("a request waits for the release", || {
+        let file = workspace.open_writable(0, "a/file")?;
+        file.lock()?;
+        let mapping = map_shared(&file)?;
+        drop(file);
+        workspace.mounts[0].pause_process()?;
+        std::thread::sleep(Duration::from_millis(200));
+        drop(mapping);
+        let results = run_threads(2, |index| match index {
+            0 => Ok(other_file.try_lock().is_ok()),
+            _ => {
+                std::thread::sleep(Duration::from_secs(1));
+                workspace.mounts[0].resume_process().map(|()| true)
+            }
+        })?;
+        Ok(results[0])
+    })
 }
 
 /// The first holder asks again right after its release, and so comes last.

@@ -143,6 +143,7 @@ fn main() -> ExitCode {
         locks: [
             locks_conflict_across_mounts,
             lock_passes_data_to_next_holder,
+            lock_is_free_after_close_although_release_is_delayed,
             closing_descriptor_that_predates_lock_releases_it,
             waiters_get_lock_in_arrival_order,
             locks_are_released_when_holder_is_killed,

@@ -27,7 +27,8 @@ use super::FileState;
 const MAX_COMMIT_DELAY: Duration = Duration::from_secs(5);
 
 /// The position of a chunk among the changes of its file.
-pub(super) struct WriteOrder {
+#[derive(Clone)]
+pub(crate) struct WriteOrder {
     /// The chunk is ordered with respect to each change up to this version.
     pub(super) data_version: u64,
     first_write_time: Instant,
@@ -37,7 +38,7 @@ pub(super) struct WriteOrder {
 }
 
 impl WriteOrder {
-    pub(super) fn new(data_version: u64) -> Self {
+    pub(crate) fn new(data_version: u64) -> Self {
         let now = Instant::now();
         Self {
             data_version,
@@ -61,6 +62,14 @@ impl WriteOrder {
 }
 
 impl FileState {
+    /// Gives the newest chunk, which repeats refused stores, the `order` of their first attempt.
+    pub(crate) fn backdate_tail(&mut self, order: WriteOrder) {
+        if let Some(tail) = &mut self.tail {
+            tail.order = order;
+        }
+        self.close_tail();
+    }
+
     /// Returns the version after which another mount's change may conflict with the oldest chunk.
     pub(crate) fn get_base_version(&self) -> u64 {
         let version =

@@ -1,6 +1,6 @@
 //! One file's uncommitted writes, as a queue of chunks in issue order. It does no I/O.
 
-mod late_writes;
+pub(super) mod late_writes;
 pub(super) mod stores;
 
 use std::collections::{BTreeSet, VecDeque};

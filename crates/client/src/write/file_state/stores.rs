@@ -152,6 +152,7 @@ impl FileState {
                 continue;
             };
             self.refused_stores.record_refusal(error.clone());
+            self.refused_stores.order = Some(chunk.order.clone());
             for part in &stores.parts {
                 for range in later_ranges.gaps(&part.range) {
                     let part = PagePart {

@@ -1,0 +1,30 @@
+# A cached read returns zeros that nobody wrote
+
+## Found by
+
+The tests in [fuse-contract.md](fuse-contract.md), and a model-run test with readers beside rewrites.
+
+## Symptom
+
+Beside rewrites with `O_TRUNC`, a read returned 389,120 zeros.
+
+## Cause
+
+The kernel kept its old size after a short fill.
+
+## Fix
+
+The mount [lowers the size first](K63-locked-read-returns-zeros.md). The 15 ms that a reader gets before the size rises now count from the moment at which its page is dropped, not from the fill.
+
+## What remains
+
+A reader can still be preempted between taking the padded page and loading the size, or copy a page while a truncation zeroes it. [fuse-contract.md](fuse-contract.md#two-limits-that-the-protocol-cannot-remove)
+shows that no notification prevents that. Only bypassing the cache does, which [loses the reads into mappings](K45-read-into-mapping-is-lost.md) for good, and forbids shared mappings before Linux 6.6.
+
+## Cost
+
+A write or `stat` that extends a file waits 15 ms if its last page was read through the cache within the past second.
+
+## Tests
+
+The `K2` scenario.

@@ -1,0 +1,30 @@
+# A read under a lock returns zeros beyond the end
+
+## Found by
+
+Model-run tests of the mount, and a random load with a checker.
+
+## Symptom
+
+After another mount had shortened a file, about half of the reads at certain sizes ended in zeros.
+
+## Cause
+
+Only a short fill lowered the kernel's size. The kernel ignores its size if anything else changes the inode meanwhile, such as another fill or lock, and then returns the padding as data.
+
+## Fix
+
+The mount keeps an upper bound on the kernel's size, and answers no fill that ends below it. It first lowers the size by a lookup [of its own](K45-read-into-mapping-is-lost.md), and reads it back with `statx`.
+It does the same before it reports a smaller size, because a caller that applies one truncates the pages at an unknown later time.
+
+## Failed attempts
+
+The lookup that lowers the size waits for the fill's page. As the first lookup of its name, it also blocked the `statx`, until the timeout. The mount now reads the size first.
+
+## Cost
+
+A few milliseconds for the first cached read after a truncation. Beside a cached write that extends the file from its old size and waits for the same page, the fill waits 3 s and is then short.
+
+## Tests
+
+The `K63` scenarios, and `page_cache::cached_read_ends_at_size_of_shortened_file`.

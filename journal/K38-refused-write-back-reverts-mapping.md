@@ -21,7 +21,7 @@ An unlock that fails in this way keeps its lock. Otherwise another mount would w
 
 ## Cost
 
-Refused pages above 64 MiB take space in the spill directory. Each flush of such a file on a full cluster waits at least 0.3 s. SQLite in WAL mode retries for about 10 s before it reports the error.
+Refused pages above 64 MiB take space in the spill directory. Each flush of such a file on a full cluster waits at least 0.3 s. SQLite in WAL mode does not repeat a failed unlock, so its calls can fail, each after 10 s of retries, until that connection is closed.
 
 ## Tests
 

@@ -53,6 +53,11 @@ impl NewInode {
 }
 
 impl Client {
+    /// Lowers the number of leased names and attributes that this client caches.
+    pub fn limit_leases(&self, max_count: usize) {
+        self.leases().limit_records(max_count);
+    }
+
     pub async fn look_up(&self, parent: InodeId, name: Bytes) -> Result<Entry> {
         check_name(&name)?;
         for _ in 0..MAX_LOOKUP_ATTEMPT_COUNT {

@@ -8,13 +8,13 @@ use rustix::mount::{FsPickFlags, fsconfig_reconfigure, fspick};
 
 use crate::kernel::Kernel;
 
-/// The memory of one file's node, with its share of a hash table that has just grown.
+/// The memory of one file's node and of one lease, in hash tables that have just grown.
 const NODE_BYTES: u64 = 1536;
 const MIN_NODE_LIMIT: usize = 8192;
 const MAX_NOTIFICATION_NODE_COUNT: usize = 4096;
 
 pub struct NodeLimit {
-    max_count: usize,
+    pub max_count: usize,
     /// Above `max_count` while an eviction is in progress, or if the nodes are in use.
     eviction_count: usize,
 }

@@ -67,10 +67,12 @@ pub struct Nodes {
 
 impl Nodes {
     pub fn new(client: Client, kernel: Arc<Kernel>, options: &MountOptions) -> Self {
+        let limit = NodeLimit::new(options.node_bytes);
+        client.limit_leases(limit.max_count);
         Self {
             directories: RwLock::new(DirectoryNodes::new(options.root.clone())),
             inodes: Mutex::default(),
-            limit: NodeLimit::new(options.node_bytes).into(),
+            limit: limit.into(),
             client,
             kernel,
         }

@@ -69,6 +69,10 @@ impl Leases {
         }
     }
 
+    pub fn limit_records(&self, max_count: usize) {
+        self.holder.cache.lock().limit_records(max_count);
+    }
+
     pub fn begin_mutation(&self, keys: Vec<CacheKey>) -> MutationGuard {
         let cache = self.holder.cache.clone();
         cache.lock().begin_mutation(&keys);

@@ -25,7 +25,7 @@ use tokio::time::Instant;
 use crate::OpenHandle;
 use crate::change_clock::{ChangeClock, LogicalTime};
 
-/// The most records and entries of listings together, about 20 MB. A full cache is cleared.
+/// The most records and entries of listings together. A full cache is cleared.
 const MAX_WEIGHT: usize = 96 * 1024;
 /// No lease covers a directory's times and link count. This keeps them under 1 s old.
 const MAX_DIRECTORY_AGE: Duration = Duration::from_millis(880);
@@ -110,6 +110,7 @@ pub(crate) struct LeaseCache {
     shards: FxHashMap<ShardId, ShardLeases>,
     records: FxHashMap<CacheKey, Record>,
     weight: usize,
+    max_weight: usize,
 }
 
 impl LeaseCache {
@@ -120,7 +121,12 @@ impl LeaseCache {
             shards: FxHashMap::default(),
             records: FxHashMap::default(),
             weight: 0,
+            max_weight: MAX_WEIGHT,
         }
+    }
+
+    pub fn limit_records(&mut self, max_count: usize) {
+        self.max_weight = MAX_WEIGHT.min(max_count);
     }
 
     fn get_shard(&mut self, shard: ShardId) -> &mut ShardLeases {
@@ -156,7 +162,7 @@ impl LeaseCache {
 
     pub fn apply_renewal<T>(&mut self, request: LeaseRequest, reply: &Leased<T>) -> Option<Lease> {
         self.apply_recalls(request.shard, &reply.recalls);
-        if self.weight >= MAX_WEIGHT {
+        if self.weight >= self.max_weight {
             self.remove_records(|_| true);
         }
         let leases = self.get_shard(request.shard);
@@ -320,7 +326,7 @@ impl LeaseCache {
             Some(Value::Inode(cached)) if cached.inode == attributes.inode => {
                 copy_newer_times(cached, &attributes);
             }
-            _ if self.weight >= MAX_WEIGHT => {}
+            _ if self.weight >= self.max_weight => {}
             _ => {
                 let request = self.begin_request(attributes.inode.shard());
                 let duration = Duration::ZERO;

@@ -93,6 +93,8 @@ struct Record {
     shard: ShardId,
     start_time: Instant,
     duration: Duration,
+    /// When the latest reply about `value` arrived.
+    reply_time: Instant,
     value: Value,
 }
 
@@ -235,9 +237,9 @@ impl LeaseCache {
         key: CacheKey,
         Lease { request, duration }: Lease,
         mut value: Value,
-        is_continued: impl FnOnce(&Value, &mut Value) -> bool,
+        is_continued: impl FnOnce(&Record, &mut Value) -> bool,
     ) {
-        if !(self.records.get(&key)).is_some_and(|old| is_continued(&old.value, &mut value)) {
+        if !(self.records.get(&key)).is_some_and(|old| is_continued(old, &mut value)) {
             self.remove_record(key);
             self.weight += value.get_weight();
         }
@@ -250,6 +252,7 @@ impl LeaseCache {
                 shard,
                 start_time,
                 duration,
+                reply_time: Instant::now(),
                 value,
             },
         );
@@ -282,7 +285,7 @@ impl LeaseCache {
         }
         let value = Value::Entry { location, target };
         self.insert_record(key, lease, value, |old, _| {
-            matches!(old, Value::Entry { target: old_target, .. } if *old_target == target)
+            matches!(old.value, Value::Entry { target: old_target, .. } if old_target == target)
         });
         if let Some(attributes) = attributes {
             self.insert_attributes(lease, attributes);
@@ -306,11 +309,15 @@ impl LeaseCache {
             lease.duration = lease.duration.min(MAX_DIRECTORY_AGE);
         }
         self.insert_record(key, lease, Value::Inode(attributes), |old, new| {
-            match (old, new) {
+            // A reply to a later request is newer, even if the shard's clock has gone back.
+            let is_concurrent = old.reply_time >= lease.request.start_time;
+            match (&old.value, new) {
                 (Value::Inode(old), Value::Inode(new))
                     if is_directory && old.inode == new.inode =>
                 {
-                    copy_newer_times(new, old);
+                    if is_concurrent {
+                        copy_newer_times(new, old);
+                    }
                     true
                 }
                 _ => false,
@@ -322,8 +329,13 @@ impl LeaseCache {
     /// they still override those of an older reply.
     pub fn refresh_parent(&mut self, attributes: Attributes) {
         let record = self.records.get_mut(&CacheKey::for_inode(attributes.inode));
-        match record.map(|record| &mut record.value) {
-            Some(Value::Inode(cached)) if cached.inode == attributes.inode => {
+        match record {
+            Some(Record {
+                value: Value::Inode(cached),
+                reply_time,
+                ..
+            }) if cached.inode == attributes.inode => {
+                *reply_time = Instant::now();
                 copy_newer_times(cached, &attributes);
             }
             _ if self.weight >= self.max_weight => {}

@@ -154,3 +154,14 @@ async fn parent_refresh_changes_times_but_not_mode_or_lease() {
         create_attributes(0o755, 9)
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn later_reply_replaces_times_from_faster_clock() {
+    let mut cache = create_cache();
+    lease_entry(&mut cache);
+    cache.refresh_parent(create_attributes(0o755, 9));
+    advance(Duration::from_millis(1)).await;
+    lease_entry(&mut cache);
+    let actual = cache.find_attributes(CHILD.inode).unwrap().attributes;
+    assert_eq!(actual, create_attributes(0o755, 0));
+}

@@ -18,7 +18,7 @@ If a handle is open at or below the directory, a loopback lookup first moves its
 
 ## Cost
 
-Such a caller, as of `rename` or `rmdir`, waits 2 s.
+Such a caller waits 0.5 s, unless `/proc` shows that it is in a rename.
 
 ## Tests
 

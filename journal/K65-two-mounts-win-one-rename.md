@@ -20,7 +20,7 @@ Callers outside its pid namespace have no thread id. But a rename holds its sour
 
 ## Cost
 
-For such callers, a rename or removal of a file that another mount has just moved can wait 100 ms; that of a FIFO or socket 2 s.
+For such callers, a rename or removal of a file that another mount has just moved can wait 100 ms; that of a FIFO or socket 0.5 s.
 
 ## Tests
 

@@ -97,7 +97,7 @@ impl Entries {
             .await?;
         if attributes.kind == FileKind::Directory {
             self.moved_directories
-                .move_open_node(attributes.inode, &location)
+                .move_open_node(thread_id, attributes.inode, &location)
                 .await;
         }
         let needs_alias = if is_anonymous {

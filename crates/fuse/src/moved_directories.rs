@@ -12,6 +12,7 @@ use fuser::INodeNo;
 use shinglefs_client::Client;
 use shinglefs_protocol::InodeId;
 
+use crate::callers::Caller;
 use crate::directory_nodes::Location;
 use crate::expiring_map::ExpiringMap;
 use crate::node_calls::{CALL_TIMEOUT, LOCK_TIMEOUT, LONG_LOCK_TIMEOUT, NodeCalls};
@@ -19,6 +20,14 @@ use crate::nodes::Nodes;
 
 /// A search costs two requests for each ancestor, and fails for a directory outside the mount's root.
 const SEARCH_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// These hold the locks that a move needs.
+const RENAME_CALLS: &[libc::c_long] = &[
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_rename,
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_renameat,
+    libc::SYS_renameat2,
+];
 
 pub struct MovedDirectories {
     client: Client,
@@ -48,19 +57,27 @@ impl MovedDirectories {
     }
 
     /// Call it before a lookup returns the directory `inode`. An alias would not have its locks.
-    pub async fn move_open_node(&self, inode: InodeId, location: &Location) {
-        let node = self
+    pub async fn move_open_node(&self, thread_id: u32, inode: InodeId, location: &Location) {
+        let Some(node) = self
             .nodes
             .directories
             .read()
-            .find_moved_open_node(inode, location.0);
-        if let Some(node) = node {
-            Box::pin(
-                self.calls
-                    .move_directory(node, location.clone(), true, LONG_LOCK_TIMEOUT),
-            )
-            .await;
-        }
+            .find_moved_open_node(inode, location.0)
+        else {
+            return;
+        };
+        let move_directory = async {
+            if let Some(caller) = Caller::from_thread_id(thread_id)
+                && let Some(call) = caller.read_system_call(LOCK_TIMEOUT).await
+                && RENAME_CALLS.contains(&call.number)
+            {
+                return;
+            }
+            self.calls
+                .move_directory(node, location.clone(), true, LONG_LOCK_TIMEOUT)
+                .await;
+        };
+        Box::pin(move_directory).await;
     }
 
     async fn attach_node(&self, node: INodeNo, is_invalidated: bool, lock_timeout: Duration) {

@@ -28,7 +28,7 @@ pub const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// Bounds its wait for a directory's lock, which its caller may hold.
 pub const LOCK_TIMEOUT: Duration = Duration::from_millis(100);
 /// The same where a timeout on a busy host would be visible to an application.
-pub const LONG_LOCK_TIMEOUT: Duration = Duration::from_secs(2);
+pub const LONG_LOCK_TIMEOUT: Duration = Duration::from_millis(500);
 /// No entry has this name, so its lookup takes the directory's lock.
 const UNUSED_NAME: Bytes = Bytes::from_static(&[b'_'; MAX_NAME_BYTES + 1]);
 const MOVE_RETRY_DELAY: Duration = Duration::from_micros(200);

@@ -103,6 +103,13 @@ impl MovedDirectories {
                 true => location,
                 false => self.search_location(inode).await?,
             };
+            // A late reply for the old name creates an alias, which must not displace the older node.
+            let attached_node = self.nodes.directories.read().find_node(&location);
+            let node = attached_node
+                .filter(|other| {
+                    is_invalidated && other.0 < node.0 && self.nodes.get_inode(*other) == inode
+                })
+                .unwrap_or(node);
             Some(
                 self.calls
                     .move_directory(node, location, false, lock_timeout)

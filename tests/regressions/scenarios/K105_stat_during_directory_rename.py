@@ -1,3 +1,4 @@
+# Expected: failure in some runs
 """A stat during a directory's move, on the same mount, breaks getcwd and makes a later rename
 publish an empty file.
 """

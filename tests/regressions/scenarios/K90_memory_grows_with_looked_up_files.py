@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """A mount's memory grows beyond `mount_settings.memory` with the number of files that were looked
 up.
 """

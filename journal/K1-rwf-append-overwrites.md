@@ -24,7 +24,7 @@ Refusing the ambiguous writes of unknown callers failed ordinary concurrent rewr
 
 ## Cost
 
-One read of `/proc` for each write; [fuse-gaps.md](fuse-gaps.md) measured 3.8 µs.
+One read of `/proc` for each write; [fuse-gaps.md](fuse-gaps.md) measured 3.8 µs. At a load average of 140, the median 4 KiB write took 18 and 22 µs in two runs, and 16 µs before.
 
 ## Tests
 

@@ -180,7 +180,11 @@ impl File {
             return Ok(());
         }
         let client = &self.inode.client;
-        client.refresh_dropped_writes(self.inode.id).await?;
+        client
+            .state
+            .pipeline
+            .refresh_dropped_writes(self.inode.id)
+            .await?;
         self.access_dropped_writes(|record| record.report_once(ErrorReport::Explicit))
     }
 

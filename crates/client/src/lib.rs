@@ -173,7 +173,7 @@ impl Client {
         let mut results = futures::future::join_all(flushes).await;
         for inode in pipeline.list_incomplete_files() {
             if pipeline.access_dropped_writes(inode, |record| record.is_reported()) == Some(false) {
-                results.push(self.refresh_dropped_writes(inode).await);
+                results.push(pipeline.refresh_dropped_writes(inode).await);
                 results.extend(
                     pipeline.access_dropped_writes(inode, |record| {
                         record.report_once(ErrorReport::Close)
@@ -182,6 +182,11 @@ impl Client {
             }
         }
         results.into_iter().collect()
+    }
+
+    /// Counts the files that lack bytes which this mount has accepted and dropped.
+    pub fn count_incomplete_files(&self) -> usize {
+        self.state.pipeline.list_incomplete_files().len()
     }
 
     /// Makes every later write fail, so that [`Client::flush_all`] covers each accepted one.

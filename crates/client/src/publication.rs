@@ -7,7 +7,6 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use shinglefs_protocol::data_changes::ListDataChanges;
 use shinglefs_protocol::file::{EntryTarget, FileKind, ReadDirectory};
 use shinglefs_protocol::{Error, FileError, InodeId, Result};
 
@@ -15,8 +14,6 @@ use crate::Client;
 
 /// For a tree with more pages of entries, committing unrelated files is cheaper than listing it.
 const MAX_LISTED_PAGE_COUNT: usize = 16;
-/// The incomplete files that each rename of a directory checks for a deletion or a rewrite.
-const REFRESHED_FILE_COUNT: usize = 16;
 
 impl Client {
     /// Returns those of `files` that a rename of the entry `name` in `parent` may move.
@@ -36,7 +33,7 @@ impl Client {
     /// Commits the buffered writes of `inode`, and fails if it is incomplete.
     pub(crate) async fn commit_file(&self, inode: InodeId) -> Result<()> {
         self.flush_inode(inode).await?;
-        self.refresh_dropped_writes(inode).await?;
+        self.state.pipeline.refresh_dropped_writes(inode).await?;
         let pipeline = &self.state.pipeline;
         (pipeline.access_dropped_writes(inode, |record| record.check_file())).unwrap_or(Ok(()))
     }
@@ -52,9 +49,6 @@ impl Client {
             return Ok(());
         }
         let root = self.find_entry_target(parent, name).await?;
-        if root.kind == FileKind::Directory {
-            self.refresh_incomplete_files(root.inode).await?;
-        }
         let mut selection = self
             .search_tree(root, &files, MAX_LISTED_PAGE_COUNT)
             .await?;
@@ -69,49 +63,6 @@ impl Client {
         let commits = selection.into_iter().flatten();
         let results = join_all(commits.map(|inode| self.commit_file(inode))).await;
         results.into_iter().collect()
-    }
-
-    /// Removes what has been deleted, or replaced by other mounts, from the record of an incomplete file.
-    pub(crate) async fn refresh_dropped_writes(&self, inode: InodeId) -> Result<()> {
-        let pipeline = &self.state.pipeline;
-        let latest_drop = pipeline.access_dropped_writes(inode, |record| record.get_latest_drop());
-        let Some((data_version, drop_time)) = latest_drop.flatten() else {
-            return Ok(());
-        };
-        let request = ListDataChanges {
-            inode,
-            data_version,
-            mount_id: self.mount_id(),
-        };
-        let reply = match self.cluster().call_shard(&request).await {
-            Err(Error::File(FileError::StaleInode)) => None,
-            result => Some(result?),
-        };
-        let wall_time = self.cluster().environment().get_wall_time();
-        pipeline.access_dropped_writes(inode, |record| match reply {
-            None => record.remove_range(0..u64::MAX),
-            Some(_)
-                if record
-                    .get_latest_drop()
-                    .is_none_or(|(_, time)| time != drop_time) => {}
-            Some(reply) => record.record_remote_changes(&reply, drop_time.elapsed(), wall_time),
-        });
-        Ok(())
-    }
-
-    /// Refreshes some records on the shard of `directory`, so that those of deleted files end.
-    async fn refresh_incomplete_files(&self, directory: InodeId) -> Result<()> {
-        let mut files = Vec::from_iter(self.state.pipeline.list_incomplete_files());
-        files.retain(|inode| inode.shard() == directory.shard());
-        if files.len() > REFRESHED_FILE_COUNT {
-            let first_index = self.cluster().environment().generate_u64() as usize % files.len();
-            files.rotate_left(first_index);
-            files.truncate(REFRESHED_FILE_COUNT);
-        }
-        let refreshes = files
-            .into_iter()
-            .map(|inode| self.refresh_dropped_writes(inode));
-        join_all(refreshes).await.into_iter().collect()
     }
 
     /// Resolves a name without fetching the attributes of its inode.

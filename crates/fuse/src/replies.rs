@@ -62,11 +62,14 @@ pub fn send_listing(
     mut reply: ReplyDirectory, directory: InodeId, after_cookie: u64,
     (parent, entries): (InodeId, Vec<DirectoryEntry>),
 ) {
-    let dot_entries = [(INodeNo(directory.0), 1, "."), (INodeNo(parent.0), 2, "..")]
-        .map(|(inode, cookie, name)| (inode, cookie, FileType::Directory, OsStr::new(name)));
+    let dot_entries = [
+        (INodeNo(directory.to_number()), 1, "."),
+        (INodeNo(parent.to_number()), 2, ".."),
+    ]
+    .map(|(inode, cookie, name)| (inode, cookie, FileType::Directory, OsStr::new(name)));
     let stored_entries = entries.iter().map(|entry| {
         let (inode, kind) = (
-            INodeNo(entry.target.inode.0),
+            INodeNo(entry.target.inode.to_number()),
             to_file_type(entry.target.kind),
         );
         (inode, entry.cookie, kind, OsStr::from_bytes(&entry.name))
@@ -80,7 +83,11 @@ pub fn send_listing(
 }
 
 pub fn send_attributes(reply: ReplyAttr, attributes: Attributes) {
-    reply.attr(&TTL, &to_file_attr(&attributes));
+    let file_attr = FileAttr {
+        ino: INodeNo(attributes.inode.to_number()),
+        ..to_file_attr(&attributes)
+    };
+    reply.attr(&TTL, &file_attr);
 }
 
 pub fn send_statistics(reply: ReplyStatfs, statistics: SpaceStatistics) {

@@ -81,6 +81,16 @@ impl TreeId {
 impl InodeId {
     pub const ROOT: Self = Self(1);
 
+    /// Returns `st_ino`. Archives keep only its low 32 bits, in which the shards start as far apart as
+    /// their count allows.
+    pub fn to_number(self) -> u64 {
+        self.0 ^ u64::from(u32::from(self.shard().0).reverse_bits())
+    }
+
+    pub fn from_number(number: u64) -> Self {
+        Self(Self(number).to_number())
+    }
+
     pub fn new(shard: ShardId, sequence: u64) -> Self {
         assert!(
             sequence < 1 << SHARD_SHIFT,

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Evicts a paused mount whose program writes to shard 1 under a lock on shard 0. The next holder
 writes, and the mount resumes.
 

@@ -1,4 +1,3 @@
-# Expected: failure
 """`cpio -H newc` archives hard-linked files from directories on several shards. It needs GNU cpio.
 
 With --control, all directories are on one shard.

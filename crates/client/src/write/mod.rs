@@ -8,6 +8,7 @@
 mod dispatch;
 mod dropped_writes;
 mod file_state;
+mod incomplete_files;
 mod local_versions;
 mod packing;
 mod refused_stores;
@@ -155,6 +156,15 @@ impl WritePipeline {
     ) -> Option<T> {
         let shard = self.shards.lock().get(&inode.shard())?.0.clone();
         shard.change_file(inode, |file| access(&mut file.dropped_writes))
+    }
+
+    /// See [`ShardBuffer::refresh_dropped_writes`].
+    pub(crate) async fn refresh_dropped_writes(&self, inode: InodeId) -> Result<()> {
+        let shard = (self.shards.lock().get(&inode.shard())).map(|(shard, _)| shard.clone());
+        match shard {
+            Some(shard) => shard.refresh_dropped_writes(inode).await,
+            None => Ok(()),
+        }
     }
 
     /// Lists the files that lack bytes which this mount has accepted and dropped.

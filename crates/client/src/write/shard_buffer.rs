@@ -182,6 +182,7 @@ impl ShardBuffer {
 
     pub(super) async fn run(self: Arc<Self>) {
         let mut tasks = JoinSet::new();
+        tasks.spawn(self.clone().refresh_incomplete_files());
         let mut stalled_write_count = self.context.stalled_write_count.subscribe();
         loop {
             let is_stalled = *stalled_write_count.borrow_and_update() > 0;

@@ -78,6 +78,8 @@ const MAX_REMOVED_EXTENT_COUNT: u32 = 4096;
 
 struct SoftState {
     handles: HandleTable,
+    /// Those of the cluster map at the latest check for expired sessions.
+    evicted_mounts: BTreeSet<u64>,
     last_allocation_sequence: u64,
     last_transaction_sequence: u64,
     undecided_transactions: BTreeSet<TransactionId>,
@@ -174,6 +176,7 @@ impl ShardLeader {
         });
         let soft_state = SoftState {
             handles,
+            evicted_mounts: BTreeSet::new(),
             last_allocation_sequence: 0,
             last_transaction_sequence: 0,
             undecided_transactions: BTreeSet::new(),
@@ -346,6 +349,9 @@ impl ShardLeader {
     ) -> Result<Result<Applied, Refusal>> {
         let (keys, sender_id) = self.group.read(|state| list_changed_keys(&action, state));
         let _lease_block = self.leases.recall_keys(keys, sender_id).await;
+        if let Action::Mutate(id, _) = &action {
+            self.check_eviction(id.session)?;
+        }
         if let Action::Mutate(id, Change::CommitWrites(request)) = &mut action {
             (self.group).read(|state| state.check_changed_ranges(id.session, request));
         }

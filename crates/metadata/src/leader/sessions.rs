@@ -12,13 +12,20 @@ use super::ShardLeader;
 use crate::state::{Action, Applied};
 
 impl ShardLeader {
+    fn is_evicted(&self, mount_id: u64) -> bool {
+        self.cluster.get_map().evicted_mounts.contains(&mount_id)
+    }
+
+    /// Another shard may already have released the locks of an evicted mount.
+    pub(super) fn check_eviction(&self, session: SessionId) -> Result<()> {
+        match self.group.read(|state| state.get_mount_id(session)) {
+            Ok(mount_id) if self.is_evicted(mount_id) => Err(Error::SessionExpired { session }),
+            _ => Ok(()),
+        }
+    }
+
     pub(crate) async fn open_session(self: Arc<Self>, request: OpenSession) -> Result<SessionId> {
-        if self
-            .cluster
-            .get_map()
-            .evicted_mounts
-            .contains(&request.mount_id)
-        {
+        if self.is_evicted(request.mount_id) {
             let reason = format!("mount {:016x} has been evicted", request.mount_id);
             return Err(Error::InvalidRequest { reason });
         }
@@ -96,10 +103,11 @@ impl ShardLeader {
     }
 
     /// Ends the sessions whose idle time, increased by `elapsed`, exceeds the timeout, and those of
-    /// evicted mounts.
+    /// mounts that were evicted before the previous call. By then, the other shards refuse their changes.
     pub(super) async fn expire_sessions(&self, elapsed: Duration) -> Result<()> {
         let evicted_mounts = BTreeSet::from_iter(self.cluster.get_map().evicted_mounts.clone());
         let expired = self.read_settled(|soft, state| {
+            let evicted_mounts = std::mem::replace(&mut soft.evicted_mounts, evicted_mounts);
             let mut sessions = state.list_sessions();
             let expired = soft.handles.age_sessions(&sessions, elapsed);
             sessions.retain(|&session| {

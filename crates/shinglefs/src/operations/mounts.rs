@@ -127,7 +127,7 @@ pub async fn run_list_holders(arguments: ListHoldersArguments) -> Result<()> {
              lock,
          }| {
             [
-                attributes.inode.0.to_string(),
+                attributes.inode.to_number().to_string(),
                 attributes.uid.to_string(),
                 ByteSize(attributes.allocated_bytes).to_string(),
                 match (lock, attributes.link_count) {

@@ -19,7 +19,11 @@ pub async fn fetch_first_extents(
 ) -> Result<ExtentPage> {
     let metadata =
         std::fs::metadata(path).with_context(|| format!("cannot stat {}", path.display()))?;
-    let (inode, map, path) = (InodeId(metadata.ino()), cluster.get_map(), path.display());
+    let (inode, map, path) = (
+        InodeId::from_number(metadata.ino()),
+        cluster.get_map(),
+        path.display(),
+    );
     let mismatch = format!("{path} is not in a mount of {}", map.parameters.cluster);
     match kind {
         FileKind::Directory => ensure!(metadata.is_dir(), "{path} is not a directory"),

@@ -1,10 +1,13 @@
 //! What a mount does after it has dropped accepted writes.
 
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
 use shinglefs_client::{Access, Client, File, WritePosition};
 use shinglefs_protocol::file::{CreateLink, RenameEntry, RenameMode};
 use shinglefs_protocol::{Error, FileError, InodeId, Result};
-use shinglefs_sim::Cluster;
 use shinglefs_sim::files::{create_path, describe_inode, remove_path};
+use shinglefs_sim::{Cluster, ClusterOptions};
 
 use crate::quotas::{limit_bytes, start_cluster};
 
@@ -103,5 +106,51 @@ fn rename_of_large_tree_fails_only_for_its_own_incomplete_file() {
         );
         assert_eq!(publish_entry(&client, outer, "directory").await, Ok(()));
         assert_eq!(file.close().await, EXCEEDED);
+    });
+}
+
+#[test]
+fn incomplete_files_have_no_limit() {
+    const FILE_COUNT: usize = 66_000;
+    let mut options = ClusterOptions {
+        node_count: 5,
+        shard_count: 1,
+        ..ClusterOptions::default()
+    };
+    options.metadata_geometry.zone_size_bytes = 4 << 20;
+    let (mut cluster, directory) = (Cluster::start(1, options), InodeId::ROOT);
+    cluster.run_on_client(0, async move |client| {
+        let client = &client;
+        let drop_store = |name: String| async move {
+            let new_inode = describe_inode(&create_path(directory, name));
+            let file = client
+                .create_file(new_inode, Access::ReadWrite)
+                .await
+                .unwrap();
+            file.record_dropped_range(0..1, FileError::QuotaExceeded.into());
+        };
+        drop_store("first".into()).await;
+        let names = stream::iter(0..FILE_COUNT).map(|index| index.to_string());
+        names.for_each_concurrent(512, drop_store).await;
+        drop_store("last".into()).await;
+        assert_eq!(publish_entry(client, directory, "first").await, EXCEEDED);
+        assert_eq!(publish_entry(client, directory, "last").await, EXCEEDED);
+    });
+}
+
+#[test]
+fn record_of_deleted_file_ends() {
+    let (mut cluster, file, [.., inner]) = start_refused_write();
+    cluster.run_on_client(0, async move |client| {
+        assert_eq!(
+            (file.close().await, client.count_incomplete_files()),
+            (EXCEEDED, 1)
+        );
+        drop(file);
+        remove_path(&client, &create_path(inner, "file"), false)
+            .await
+            .unwrap();
+        tokio::time::sleep(Duration::from_secs(25)).await;
+        assert_eq!(client.count_incomplete_files(), 0);
     });
 }

@@ -115,6 +115,14 @@ fn rewritten_file_is_kept_after_a_partition_of_any_length() {
 
 #[test]
 fn later_write_is_kept() {
+    let steps = [
+        IsolateWriter,
+        BufferWrite(1),
+        TruncateFile,
+        CommitWrite(0),
+        KillLeader,
+    ];
+    assert_outcome(&steps, CONFLICT, "bb");
     assert_outcome(&[BufferWrite(0), CommitWrite(1)], Ok(()), "abb");
     assert_outcome(&[CommitWrite(1), BufferWrite(0)], Ok(()), "aab");
     for fault in [KillLeader, RestartNodes] {

@@ -9,7 +9,7 @@
 use bytes::Bytes;
 use shinglefs_protocol::file::{
     Attributes, GetXattrs, MAX_FILE_SIZE_BYTES, MAX_XATTR_BYTES, SetAttributes, SetXattr,
-    clear_privilege_bits,
+    clear_privilege_bits, compute_change_time,
 };
 use shinglefs_protocol::session::Mutation;
 use shinglefs_protocol::{FileError, InodeId, Result};
@@ -53,7 +53,7 @@ impl Client {
             };
             if changes == time_change
                 && let Some(file) = self.find_open_inode(inode)
-                && file.buffer.set_modification_time(time)
+                && file.buffer.set_modification_time(time, self.get_time())
             {
                 file.flush().await?;
                 return Ok(self.get_attributes(inode).await?.attributes);
@@ -74,6 +74,13 @@ impl Client {
             && let Some(leased) = self.leases().find_attributes(inode)
             && is_redundant_owner_change(&changes, &leased.attributes)
         {
+            let pending = self
+                .find_open_inode(inode)
+                .and_then(|file| {
+                    file.buffer.set_change_time(self.get_time());
+                    file.buffer.get_pending()
+                })
+                .or(pending);
             return Ok(self.observe_attributes(leased.attributes, pending));
         }
         let size_bytes = changes.size_bytes;
@@ -152,7 +159,8 @@ impl Client {
             attributes.allocated_bytes =
                 (attributes.allocated_bytes + pending.end_offset).min(attributes.size_bytes);
             attributes.modification_time = pending.modification_time;
-            attributes.change_time = attributes.change_time.max(pending.modification_time);
+            attributes.change_time =
+                compute_change_time(attributes.change_time, pending.change_time);
         }
         attributes
     }

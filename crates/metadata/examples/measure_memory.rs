@@ -147,6 +147,7 @@ impl Loader {
             is_exclusive: false,
             preconditions: Vec::new(),
             is_privilege_cleared: false,
+            change_time: None,
             modification_time: Default::default(),
         }];
         let request = CommitWrites {

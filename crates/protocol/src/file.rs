@@ -370,6 +370,18 @@ pub struct FileUpdate {
     /// Applies [`clear_privilege_bits`] to the current mode.
     #[serde(default)]
     pub is_privilege_cleared: bool,
+    /// The time of the mount's last change, for [`compute_change_time`]. If `None`, the leader's time is used.
+    #[serde(default)]
+    pub change_time: Option<Timestamp>,
+}
+
+/// Returns the change time of a file with `old_time` after a buffered change at `time`. The mount reports
+/// it before the commit, and the shard afterwards. It differs from `old_time` also if the mount's clock is behind.
+pub fn compute_change_time(old_time: Timestamp, time: Timestamp) -> Timestamp {
+    if time >= old_time {
+        return time;
+    }
+    (SystemTime::from(old_time) + Duration::from_nanos(1)).into()
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

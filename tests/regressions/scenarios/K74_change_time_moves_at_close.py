@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """A repository is cloned into a mount, and `git diff-index HEAD` lists the modified files of the
 new work tree.
 

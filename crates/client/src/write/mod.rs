@@ -62,6 +62,7 @@ pub struct PendingWrites {
     pub end_offset: u64,
     pub appended_bytes: u64,
     pub modification_time: Timestamp,
+    pub change_time: Timestamp,
 }
 
 /// The uncommitted bytes of one range.
@@ -384,8 +385,16 @@ impl FileBuffer {
     }
 
     /// Makes the buffered writes set the modification time to `time`, or returns `false`.
-    pub fn set_modification_time(&self, time: Timestamp) -> bool {
-        self.access_file(|file| file.set_modification_time(time))
+    pub fn set_modification_time(&self, time: Timestamp, change_time: Timestamp) -> bool {
+        self.access_file(|file| {
+            file.set_change_time(change_time);
+            file.set_modification_time(time)
+        })
+    }
+
+    /// Does nothing if the commit of the buffered writes has already been sent.
+    pub fn set_change_time(&self, time: Timestamp) {
+        self.access_file(|file| file.set_change_time(time));
     }
 
     /// Returns `None` if every write is committed.

@@ -8,7 +8,7 @@ use shinglefs_protocol::data_changes::DataChangeKind;
 use shinglefs_protocol::file::{
     Attributes, ChangeRange, CommitWrites, FileKind, FileUpdate, LIFETIME_XATTR, MAX_EXTENT_COUNT,
     MAX_FILE_SIZE_BYTES, MAX_NAME_BYTES, MAX_XATTR_BYTES, Precondition, SetAttributes, SetXattr,
-    XattrPrecondition, clear_privilege_bits,
+    XattrPrecondition, clear_privilege_bits, compute_change_time,
 };
 use shinglefs_protocol::maintenance::{ExtentMove, RelocateExtents};
 use shinglefs_protocol::quota::Amount;
@@ -257,7 +257,10 @@ impl ShardState {
             self.map_extent(update.inode, extent);
             self.counters.user_bytes_written += u64::from(extent.length_bytes);
         }
-        let file = self.touch_inode(update.inode, context.time);
+        let old_time = self.get_attributes(update.inode)?.change_time;
+        let time =
+            (update.change_time).map_or(context.time, |time| compute_change_time(old_time, time));
+        let file = self.touch_inode(update.inode, time);
         if update.is_privilege_cleared {
             file.mode = clear_privilege_bits(file.mode);
         }

@@ -87,6 +87,7 @@ async fn commit_stripe(mount: &Mount, request: &GrantStripe, stripe: &GrantedStr
         is_exclusive: false,
         preconditions: Vec::new(),
         is_privilege_cleared: false,
+        change_time: None,
         modification_time: Default::default(),
     };
     let lease = SegmentLease {

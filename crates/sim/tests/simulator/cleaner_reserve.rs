@@ -121,6 +121,7 @@ async fn consume_reserve(client: Client) {
             is_exclusive: false,
             preconditions: Vec::new(),
             is_privilege_cleared: false,
+            change_time: None,
             modification_time: Default::default(),
         };
         let commit = CommitWrites {

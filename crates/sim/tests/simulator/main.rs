@@ -1,4 +1,5 @@
 mod broken_links;
+mod change_times;
 mod checkpoint_faults;
 mod cleaner;
 mod cleaner_reserve;

@@ -83,6 +83,8 @@ pub(super) struct FileState {
     pub(super) is_commit_in_flight: bool,
     end_offset: u64,
     appended_bytes: u64,
+    /// The time of the latest buffered change.
+    change_time: Timestamp,
     merge: MergeState,
 }
 
@@ -108,7 +110,7 @@ impl FileState {
             return self.push_small_write(position, rest, None, time, permit, chunk_bytes);
         }
         let end_offset = self.end_offset;
-        self.record_write(position, data.len());
+        self.record_write(position, data.len(), time);
         if stores.is_some() {
             self.merge.has_had_stores = true;
             // A page does not extend a file that has been truncated.
@@ -157,7 +159,7 @@ impl FileState {
             true => count_head_bytes(position, chunk_bytes).min(data.len()),
             false => 0,
         };
-        self.record_write(position, data.len());
+        self.record_write(position, data.len(), time);
         self.close_tail();
         let rest = split_write(
             advance_position(position, head_bytes),
@@ -191,7 +193,8 @@ impl FileState {
             is_unprivileged || self.has_unprivileged_write && !self.is_clean();
     }
 
-    fn record_write(&mut self, position: WritePosition, length_bytes: usize) {
+    fn record_write(&mut self, position: WritePosition, length_bytes: usize, time: Timestamp) {
+        self.change_time = time;
         match position.get_offset() {
             Some(offset) => self.end_offset = self.end_offset.max(offset + length_bytes as u64),
             None => self.appended_bytes += length_bytes as u64,
@@ -266,6 +269,7 @@ impl FileState {
             end_offset: self.end_offset,
             appended_bytes: self.appended_bytes,
             modification_time,
+            change_time: self.change_time,
         })
     }
 
@@ -287,6 +291,13 @@ impl FileState {
                 .map(|(offset, overlap)| (offset, Bytes::copy_from_slice(&tail.data[overlap])))
         });
         (self.appended_bytes == 0).then(|| chunks.chain(tail).collect())
+    }
+
+    /// Does nothing if the last commit has already been sent.
+    pub(super) fn set_change_time(&mut self, time: Timestamp) {
+        if self.tail.is_some() || self.chunks.len() > self.committing_count {
+            self.change_time = time;
+        }
     }
 
     /// Makes the last commit set `time`. Returns `false` if that commit has already been sent.
@@ -383,6 +394,7 @@ impl FileState {
                     is_exclusive: false,
                     preconditions: Vec::new(),
                     is_privilege_cleared: self.has_unprivileged_write,
+                    change_time: Some(self.change_time),
                 });
             }
             let update = updates.last_mut().expect("an update was pushed");

@@ -267,6 +267,7 @@ impl TestShard {
             is_exclusive: false,
             preconditions: Vec::new(),
             is_privilege_cleared: false,
+            change_time: None,
             modification_time: self.time,
         };
         let request = CommitWrites {

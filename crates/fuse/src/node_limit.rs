@@ -55,7 +55,9 @@ pub fn evict_nodes(kernel: &Kernel, nodes: &[INodeNo]) -> io::Result<()> {
         .or_else(|_| {
             // Another filesystem may be at the mount point.
             kernel.loopback.look_up_directory()?;
-            kernel.loopback.run_call(None, remount)
+            kernel.loopback.run_call(None, remount)?;
+            // The remount has evicted that directory too.
+            kernel.loopback.look_up_directory()
         })
         .inspect_err(|error| tracing::warn!(%error, "cannot evict inodes from the kernel's cache"))
 }

@@ -13,20 +13,18 @@ use shinglefs_protocol::file::{
 };
 use shinglefs_protocol::session::Mutation;
 use shinglefs_protocol::{FileError, InodeId, Result};
-use shinglefs_session::LeasedAttributes;
 
 use crate::Client;
 use crate::write::PendingWrites;
 
 impl Client {
-    pub async fn get_attributes(&self, inode: InodeId) -> Result<LeasedAttributes> {
+    pub async fn get_attributes(&self, inode: InodeId) -> Result<Attributes> {
         let pending = self.sample_pending_writes(inode).await;
-        let mut record = match self.leases().find_attributes(inode) {
+        let attributes = match self.leases().find_attributes(inode) {
             Some(record) => record,
             None => self.leases().fetch_attributes(inode).await?,
         };
-        record.attributes = self.observe_attributes(record.attributes, pending);
-        Ok(record)
+        Ok(self.observe_attributes(attributes, pending))
     }
 
     /// Updates the cached times and link count of a directory, which no lease covers.
@@ -56,7 +54,7 @@ impl Client {
                 && file.buffer.set_modification_time(time, self.get_time())
             {
                 file.flush().await?;
-                return Ok(self.get_attributes(inode).await?.attributes);
+                return self.get_attributes(inode).await;
             }
             if let Some(file) = self.find_open_inode(inode) {
                 file.wait_for_commits().await?;
@@ -72,7 +70,7 @@ impl Client {
         // An archiver's `fchown` usually changes only the change time, which the writes' commit sets.
         if pending.is_some()
             && let Some(leased) = self.leases().find_attributes(inode)
-            && is_redundant_owner_change(&changes, &leased.attributes)
+            && is_redundant_owner_change(&changes, &leased)
         {
             let pending = self
                 .find_open_inode(inode)
@@ -81,7 +79,7 @@ impl Client {
                     file.buffer.get_pending()
                 })
                 .or(pending);
-            return Ok(self.observe_attributes(leased.attributes, pending));
+            return Ok(self.observe_attributes(leased, pending));
         }
         let size_bytes = changes.size_bytes;
         let attributes = match size_bytes.and_then(|_| self.find_open_inode(inode)) {

@@ -41,12 +41,12 @@ impl Client {
         let open_inode = self.find_open_inode(inode);
         if let Some(open_inode) = &open_inode
             && let Some(leased) = self.leases().find_attributes(inode)
-            && leased.attributes == open_inode.get_cached_attributes()
+            && leased == open_inode.get_cached_attributes()
         {
             // An open inode keeps its lifetime.
             let (inode, id) = self.register_handle(
                 open_inode.handle.clone(),
-                leased.attributes,
+                leased,
                 Lifetime::default(),
                 access,
             );

@@ -34,9 +34,9 @@ pub use directory::Directory;
 pub use file::{Access, File};
 pub use locks::LockRequest;
 pub use mapped_pages::{ChangeKind, PAGE_BYTES, RangeChange};
-pub use namespace::{Entry, NewInode};
+pub use namespace::NewInode;
 pub use read::{Fingerprint, SeekTarget};
-pub use shinglefs_session::{LeasedAttributes, OpenHandle};
+pub use shinglefs_session::OpenHandle;
 pub use space::SpaceStatistics;
 pub use write::{ErrorReport, WritePosition};
 

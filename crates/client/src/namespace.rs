@@ -11,18 +11,12 @@ use shinglefs_protocol::lease::CacheKey;
 use shinglefs_protocol::session::{Mutation, ShardRequest};
 use shinglefs_protocol::{Error, FileError, InodeId, Result, SessionId, ShardId};
 
-use crate::{Client, LeasedAttributes};
+use crate::Client;
 
 /// How often a lookup is repeated when the entry's inode vanishes before its attributes are read.
 const MAX_LOOKUP_ATTEMPT_COUNT: usize = 16;
 /// The pause between queries while the next keep-alive replaces an expired session.
 const SESSION_RETRY_INTERVAL: Duration = Duration::from_millis(200);
-
-/// The result of a lookup.
-#[derive(Clone, Copy, Debug)]
-pub struct Entry {
-    pub target: LeasedAttributes,
-}
 
 /// The name, mode and owner of an inode to create.
 #[derive(Clone, Debug)]
@@ -58,12 +52,12 @@ impl Client {
         self.leases().limit_records(max_count);
     }
 
-    pub async fn look_up(&self, parent: InodeId, name: Bytes) -> Result<Entry> {
+    pub async fn look_up(&self, parent: InodeId, name: Bytes) -> Result<Attributes> {
         check_name(&name)?;
         for _ in 0..MAX_LOOKUP_ATTEMPT_COUNT {
-            if let Some(entry) = self.resolve_entry(parent, &name).await? {
-                self.advance_scan(parent, entry.target.attributes.inode);
-                return Ok(entry);
+            if let Some(attributes) = self.resolve_entry(parent, &name).await? {
+                self.advance_scan(parent, attributes.inode);
+                return Ok(attributes);
             }
         }
         Err(FileError::StaleInode.into())
@@ -74,7 +68,7 @@ impl Client {
         &self,
         parent: InodeId,
         name: &Bytes,
-    ) -> Result<Option<Entry>> {
+    ) -> Result<Option<Attributes>> {
         let (write_clock_time, is_open_expected) = {
             let table = self.state.open_inodes.lock();
             (table.write_clock.get_time(), table.is_open_expected())
@@ -88,7 +82,7 @@ impl Client {
         };
         let target = match found.attributes {
             Some(record) if is_unwritten => {
-                self.observe_attributes(record.attributes, None);
+                self.observe_attributes(record, None);
                 record
             }
             _ => match self.get_attributes(inode).await {
@@ -96,7 +90,7 @@ impl Client {
                 result => result?,
             },
         };
-        Ok(Some(Entry { target }))
+        Ok(Some(target))
     }
 
     pub async fn create_directory(&self, new_inode: NewInode) -> Result<Attributes> {

@@ -176,14 +176,11 @@ impl InodeAttributes {
     }
 
     async fn fetch_attributes(&self, node: INodeNo) -> Result<Attributes, Error> {
-        match self
+        let result = self
             .client
             .get_attributes(self.nodes.resolve_alias(node))
-            .await
-        {
-            Ok(record) => Ok(record.attributes),
-            Err(error) => self.find_removed_inode(node, error),
-        }
+            .await;
+        result.or_else(|error| self.find_removed_inode(node, error))
     }
 
     /// A shard keeps only regular files for their descriptors. Returns `error` unless it means that

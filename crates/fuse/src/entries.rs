@@ -257,11 +257,10 @@ impl Entries {
         &self, (parent, name): &Location, is_held: bool,
     ) -> Result<(Attributes, Option<OpenHandle>), Error> {
         loop {
-            let entry = self
+            let attributes = self
                 .client
                 .look_up(self.nodes.get_inode(*parent), name.clone())
                 .await?;
-            let attributes = entry.target.attributes;
             if !is_held || attributes.kind != FileKind::Regular {
                 return Ok((attributes, None));
             }

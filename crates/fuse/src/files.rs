@@ -135,7 +135,7 @@ impl FileHandles {
                 .await
             {
                 Err(Error::File(FileError::NotFound)) => continue,
-                result => result.map_err(to_entry_error)?.target.attributes,
+                result => result.map_err(to_entry_error)?,
             };
             // The kernel checks no permission on a file that it takes for new. `ESTALE` makes it
             // resolve the path again and decide by itself.
@@ -154,7 +154,7 @@ impl FileHandles {
                 Err(Error::File(FileError::StaleInode)) => continue,
                 result => result?,
             };
-            let mut attributes = client.get_attributes(existing.inode).await?.attributes;
+            let mut attributes = client.get_attributes(existing.inode).await?;
             self.nodes
                 .prepare_unconditional_report(&mut attributes, request.time)
                 .await?;

@@ -99,7 +99,7 @@ impl PageCache {
     pub async fn reserve_size(&self, attributes: &mut Attributes) -> RequestResult<()> {
         let is_newest = self.state.lock().record_unconditional_reply(attributes);
         if !is_newest {
-            *attributes = self.client.get_attributes(self.inode).await?.attributes;
+            *attributes = self.client.get_attributes(self.inode).await?;
             self.state.lock().record_unconditional_reply(attributes);
         }
         Ok(())
@@ -152,7 +152,7 @@ impl PageCache {
         let _lock = self.size_changes.lowering_lock.lock().await;
         let (request_time, max_size_bytes) = (Instant::now(), self.state.lock().begin_lowering());
         let _lowering = scopeguard::guard((), |()| self.state.lock().end_lowering());
-        let target = self.client.get_attributes(self.inode).await?.attributes;
+        let target = self.client.get_attributes(self.inode).await?;
         if target.size_bytes >= max_size_bytes {
             return Ok(true);
         }

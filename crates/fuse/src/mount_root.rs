@@ -35,7 +35,7 @@ impl MountRoot {
             };
             root.path.push(name);
             let entry = client.look_up(root.inode, to_bytes(name)).await;
-            let attributes = entry.map_err(io::Error::other)?.target.attributes;
+            let attributes = entry.map_err(io::Error::other)?;
             if attributes.kind != FileKind::Directory {
                 return Err(io::Error::other(format!(
                     "{:?} is not a directory",

@@ -164,7 +164,7 @@ impl OpenFile {
             return Ok(None);
         }
         let request_time = Instant::now();
-        let attributes = client.get_attributes(self.cache.inode).await?.attributes;
+        let attributes = client.get_attributes(self.cache.inode).await?;
         let known_version = self.known_version.load(Ordering::Relaxed);
         if attributes.size_bytes == size_bytes {
             self.cache.record_truncation(&attributes).await;

@@ -157,7 +157,7 @@ impl PermissionChecker {
         let (parent, name) = (self.nodes.get_inode(location.0), location.1.clone());
         let target = match self.client.look_up(parent, name.clone()).await {
             Err(Error::File(FileError::NotFound)) => None,
-            result => Some(result?.target.attributes),
+            result => Some(result?),
         };
         if let Some(target) = target.filter(|target| target.uid != requester.uid) {
             let (credentials, permissions) = (requester.read_credentials(), target.permissions());

@@ -35,7 +35,7 @@ impl UnprivilegedCaller {
         changes.is_privilege_cleared = true;
         // The shard keeps the setgid bit of a file that its group cannot execute.
         if clear_privilege_bits(known_mode) & SETGID != 0 && changes.mode.is_none() {
-            let attributes = client.get_attributes(changes.inode).await?.attributes;
+            let attributes = client.get_attributes(changes.inode).await?;
             changes.mode = Some(self.get_cleared_mode(&attributes))
                 .filter(|mode| *mode != clear_privilege_bits(attributes.mode));
             if changes.mode.is_some() {

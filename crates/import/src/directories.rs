@@ -45,10 +45,10 @@ pub(crate) async fn find_directory(
         let entry = client
             .look_up(inode, Bytes::copy_from_slice(name.as_bytes()))
             .await?;
-        if entry.target.attributes.kind != FileKind::Directory {
+        if entry.kind != FileKind::Directory {
             return Err(FileError::NotDirectory.into());
         }
-        inode = entry.target.attributes.inode;
+        inode = entry.inode;
     }
     Ok(inode)
 }
@@ -93,7 +93,7 @@ pub(crate) async fn update_directory(
     if let Some(attributes) = attributes {
         return set_attributes(client, inode, attributes).await;
     }
-    let mode = client.get_attributes(inode).await?.attributes.mode;
+    let mode = client.get_attributes(inode).await?.mode;
     if mode & !SETGID_BIT == UNDESCRIBED_MODE {
         let changes = SetAttributes {
             inode,

@@ -24,7 +24,7 @@ pub(crate) fn describe_inode(parent: InodeId, path: &Path, mode: u16) -> NewInod
 pub(crate) async fn find_existing(client: &Client, entry: &NewInode) -> Result<Option<Attributes>> {
     match client.look_up(entry.parent, entry.name.clone()).await {
         Err(Error::File(FileError::NotFound)) => Ok(None),
-        result => Ok(Some(result?.target.attributes)),
+        result => Ok(Some(result?)),
     }
 }
 

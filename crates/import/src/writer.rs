@@ -89,7 +89,7 @@ impl EntryWriter {
         let entry = lookup
             .await
             .with_context(|| format!("cannot find its link target {target:?}"))?;
-        Ok(entry.target.attributes.inode)
+        Ok(entry.inode)
     }
 
     /// Returns `false` if `inode` already stands for another entry.

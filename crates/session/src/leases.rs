@@ -18,7 +18,7 @@ use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use crate::lease_cache::{Lease, LeaseCache, LeasedAttributes};
+use crate::lease_cache::{Lease, LeaseCache};
 use crate::{OpenHandle, PendingHandle};
 
 /// The result of a lookup.
@@ -26,7 +26,7 @@ use crate::{OpenHandle, PendingHandle};
 pub struct FoundEntry {
     pub target: EntryTarget,
     /// `None` if they need a query of their own.
-    pub attributes: Option<LeasedAttributes>,
+    pub attributes: Option<Attributes>,
 }
 
 pub struct Leases {
@@ -161,11 +161,11 @@ impl Leases {
         .await
     }
 
-    pub fn find_attributes(&self, inode: InodeId) -> Option<LeasedAttributes> {
+    pub fn find_attributes(&self, inode: InodeId) -> Option<Attributes> {
         self.holder.cache.lock().find_attributes(inode)
     }
 
-    pub async fn fetch_attributes(&self, inode: InodeId) -> Result<LeasedAttributes> {
+    pub async fn fetch_attributes(&self, inode: InodeId) -> Result<Attributes> {
         let send_request = |holder| async move {
             self.holder
                 .cluster
@@ -174,7 +174,7 @@ impl Leases {
         };
         self.request_lease(inode.shard(), send_request, |cache, lease, attributes| {
             let Some(lease) = lease else {
-                return attributes.into();
+                return attributes;
             };
             cache.insert_attributes(lease, attributes);
             prefer_cached(cache, attributes)
@@ -261,10 +261,10 @@ impl Holder {
 }
 
 /// The cached attributes of a directory also have the times of this mount's later changes.
-fn prefer_cached(cache: &mut LeaseCache, attributes: Attributes) -> LeasedAttributes {
+fn prefer_cached(cache: &mut LeaseCache, attributes: Attributes) -> Attributes {
     let is_directory = attributes.kind == FileKind::Directory;
     (is_directory
         .then(|| cache.find_attributes(attributes.inode))
         .flatten())
-    .unwrap_or(attributes.into())
+    .unwrap_or(attributes)
 }

@@ -28,7 +28,6 @@ use tokio::task::JoinSet;
 pub use change_clock::ChangeClock;
 pub use handles::OpenHandle;
 use handles::PendingHandle;
-pub use lease_cache::LeasedAttributes;
 pub use leases::{FoundEntry, Leases};
 use shard_link::{Session, ShardLink};
 

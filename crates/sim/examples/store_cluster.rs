@@ -80,7 +80,7 @@ async fn create_inodes(
     file.change_range(1000, 1000, true, false).await?;
     file.close().await?;
     let (_, name) = get_path("sparse");
-    let inode = client.look_up(parent, name).await?.target.attributes.inode;
+    let inode = client.look_up(parent, name).await?.inode;
     let changes = SetAttributes {
         inode,
         mode: Some(0o4751),

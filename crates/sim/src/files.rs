@@ -53,7 +53,7 @@ pub async fn write_file(client: &Client, path: &Path, content: &[u8]) -> Result<
 /// Returns `None` if the name does not exist.
 pub async fn find_inode(client: &Client, (parent, name): &Path) -> Result<Option<InodeId>> {
     match client.look_up(*parent, name.clone()).await {
-        Ok(entry) => Ok(Some(entry.target.attributes.inode)),
+        Ok(entry) => Ok(Some(entry.inode)),
         Err(Error::File(FileError::NotFound)) => Ok(None),
         Err(error) => Err(error),
     }

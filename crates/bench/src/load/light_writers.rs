@@ -96,7 +96,7 @@ impl LightWriter {
                 .client
                 .look_up(self.directory, FILE_NAME.into())
                 .await?;
-            let inode = entry.target.attributes.inode;
+            let inode = entry.inode;
             let file = self.client.open_file(inode, Access::ReadOnly).await?;
             let content = file.read(0, FILE_SIZE_BYTES as usize + 1).await?.concat();
             verify_content(FILE_NAME.into(), write.start_ms, &content)?;

@@ -61,8 +61,7 @@ pub async fn query_with_library(
     index: u32,
 ) -> Result<()> {
     let attributes = if operation == Operation::Lookup {
-        let entry = client.look_up(parent, format_name(index).into()).await?;
-        entry.target.attributes
+        client.look_up(parent, format_name(index).into()).await?
     } else {
         walk_path(client, &tree.get_file_path(index)).await?
     };

@@ -114,7 +114,7 @@ pub async fn walk_path(client: &Client, path: &Path) -> Result<Attributes> {
         let name = Bytes::copy_from_slice(component.as_encoded_bytes());
         let entry = (client.look_up(parent, name).await)
             .with_context(|| format!("cannot look up /{}", path.display()))?;
-        target = Some(entry.target.attributes);
+        target = Some(entry);
     }
     target.context("the path is empty")
 }
@@ -139,7 +139,7 @@ pub async fn create_directories(client: &Client, name: String, count: u32) -> Re
         };
         match sessions.mutate(request).await {
             Err(Error::File(FileError::AlreadyExists)) => {
-                Ok(client.look_up(parent, name).await?.target.attributes.inode)
+                Ok(client.look_up(parent, name).await?.inode)
             }
             result => result.map(|entry| entry.attributes.inode),
         }

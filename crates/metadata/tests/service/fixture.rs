@@ -289,12 +289,7 @@ impl Mount {
     }
 
     pub async fn get_attributes(&self, inode: InodeId) -> Result<Attributes> {
-        Ok(self
-            .sessions
-            .leases()
-            .fetch_attributes(inode)
-            .await?
-            .attributes)
+        self.sessions.leases().fetch_attributes(inode).await
     }
 
     pub async fn remove_entry(

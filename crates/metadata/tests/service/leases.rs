@@ -109,7 +109,7 @@ impl Tree {
             }
             .map_or_else(
                 |error| error.to_string(),
-                |found| format!("{:?}", (found.attributes.mode, found.attributes.link_count)),
+                |found| format!("{:?}", (found.mode, found.link_count)),
             ),
             1 => find_target("old").await,
             2 => find_target("new").await,

@@ -30,17 +30,6 @@ const MAX_WEIGHT: usize = 96 * 1024;
 /// No lease covers a directory's times and link count. This keeps them under 1 s old.
 const MAX_DIRECTORY_AGE: Duration = Duration::from_millis(880);
 
-#[derive(Clone, Copy, Debug)]
-pub struct LeasedAttributes {
-    pub attributes: Attributes,
-}
-
-impl From<Attributes> for LeasedAttributes {
-    fn from(attributes: Attributes) -> Self {
-        Self { attributes }
-    }
-}
-
 /// Taken before a request that may return a lease is sent.
 #[derive(Clone, Copy)]
 pub(crate) struct LeaseRequest {
@@ -292,9 +281,9 @@ impl LeaseCache {
         }
     }
 
-    pub fn find_attributes(&mut self, inode: InodeId) -> Option<LeasedAttributes> {
+    pub fn find_attributes(&mut self, inode: InodeId) -> Option<Attributes> {
         match self.find_value(CacheKey::for_inode(inode))? {
-            &mut Value::Inode(attributes) if attributes.inode == inode => Some(attributes.into()),
+            &mut Value::Inode(attributes) if attributes.inode == inode => Some(attributes),
             _ => None,
         }
     }
@@ -350,7 +339,7 @@ impl LeaseCache {
     /// Keeps a handle and the extents for an open that follows at once, if the file is leased.
     pub fn insert_opened_file(&mut self, lease: Lease, handle: OpenHandle, page: ExtentPage) {
         let inode = page.attributes.inode;
-        if (self.find_attributes(inode)).is_some_and(|found| found.attributes == page.attributes) {
+        if (self.find_attributes(inode)).is_some_and(|found| found == page.attributes) {
             let file = (handle, page, lease.request.start_time);
             self.get_shard(inode.shard())
                 .opened_files

@@ -150,7 +150,7 @@ async fn parent_refresh_changes_times_but_not_mode_or_lease() {
     assert!(cache.find_attributes(CHILD.inode).is_none());
     lease_entry(&mut cache);
     assert_eq!(
-        cache.find_attributes(CHILD.inode).unwrap().attributes,
+        cache.find_attributes(CHILD.inode).unwrap(),
         create_attributes(0o755, 9)
     );
 }
@@ -162,6 +162,6 @@ async fn later_reply_replaces_times_from_faster_clock() {
     cache.refresh_parent(create_attributes(0o755, 9));
     advance(Duration::from_millis(1)).await;
     lease_entry(&mut cache);
-    let actual = cache.find_attributes(CHILD.inode).unwrap().attributes;
+    let actual = cache.find_attributes(CHILD.inode).unwrap();
     assert_eq!(actual, create_attributes(0o755, 0));
 }

@@ -14,9 +14,7 @@ pub async fn create_manifest(client: Client) -> Result<Vec<String>> {
     while let Some((prefix, parent)) = directories.pop() {
         for entry in list_directory(&client, parent).await? {
             let path = format!("{prefix}/{}", entry.name.escape_ascii());
-            let attributes = (client.look_up(parent, entry.name.clone()).await?)
-                .target
-                .attributes;
+            let attributes = client.look_up(parent, entry.name.clone()).await?;
             let inode = attributes.inode;
             let mut line = format!(
                 "{path} {:?} inode={:#x} mode={:o} uid={} gid={} link_count={}",

@@ -90,7 +90,7 @@ impl Application {
             match self.client.look_up(parent, name.clone()).await {
                 Err(Error::File(FileError::NotFound)) => version += 1,
                 result => {
-                    let attributes = result?.target.attributes;
+                    let attributes = result?;
                     assert!(
                         attributes.size_bytes >= min_size_bytes,
                         "P3: {name:?} has {} bytes after it had {min_size_bytes}",

@@ -179,12 +179,7 @@ impl Application {
         let inode = file.get_cached_attributes().inode;
         let verify = async {
             for _ in 0..3 {
-                let size_bytes = self
-                    .client
-                    .get_attributes(inode)
-                    .await?
-                    .attributes
-                    .size_bytes;
+                let size_bytes = self.client.get_attributes(inode).await?.size_bytes;
                 let reader = self.client.open_file(inode, Access::ReadOnly).await?;
                 let content = read_to_end(&reader, 50_000).await?;
                 // Bytes may be missing only together with a sticky error.

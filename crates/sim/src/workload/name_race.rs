@@ -40,12 +40,7 @@ impl Application {
             if self.generator.random_bool(0.4) {
                 return Ok(path);
             }
-            match self
-                .client
-                .look_up(parent, path.1.clone())
-                .await
-                .map(|entry| entry.target.attributes)
-            {
+            match self.client.look_up(parent, path.1.clone()).await {
                 Ok(attributes) if attributes.kind == FileKind::Directory => {
                     parent = attributes.inode
                 }

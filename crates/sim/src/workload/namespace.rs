@@ -175,7 +175,7 @@ impl Application {
             .await?;
         file.flush().await?;
         assert_eq!(
-            client.get_attributes(inode).await?.attributes.link_count,
+            client.get_attributes(inode).await?.link_count,
             0,
             "I11: the link count of {inode}"
         );

@@ -20,7 +20,7 @@ fn write_advances_the_change_time_and_its_commit_keeps_it() {
             let created = file.get_cached_attributes();
             sleep(Duration::from_millis(100)).await;
             file.write(WritePosition::At(0), b"data").await?;
-            let written = client.get_attributes(created.inode).await?.attributes;
+            let written = client.get_attributes(created.inode).await?;
             assert!(written.change_time > created.change_time);
             sleep(Duration::from_millis(100)).await;
             file.close().await.map(|()| written)
@@ -29,6 +29,6 @@ fn write_advances_the_change_time_and_its_commit_keeps_it() {
         let actual = cluster.run_on_client(1, async move |client| {
             client.get_attributes(expected.inode).await
         });
-        assert_eq!(actual.unwrap().attributes.change_time, expected.change_time);
+        assert_eq!(actual.unwrap().change_time, expected.change_time);
     }
 }

@@ -17,13 +17,7 @@ const OTHER_NAME: &str = "other";
 
 /// Returns the attributes of `inode` if the client knows them without a request.
 fn find_leased_attributes(client: &Client, inode: InodeId) -> Option<Attributes> {
-    Some(
-        client
-            .get_attributes(inode)
-            .now_or_never()?
-            .unwrap()
-            .attributes,
-    )
+    Some(client.get_attributes(inode).now_or_never()?.unwrap())
 }
 
 async fn apply_change(client: &Client, change: &str, path: &Path, file: &File) -> Result<()> {
@@ -109,7 +103,7 @@ fn modification_time_commits_with_buffered_writes_without_a_wait() {
         attributes.inode
     });
     let found = cluster.run_on_client(1, async move |client| client.get_attributes(inode).await);
-    let attributes = found.unwrap().attributes;
+    let attributes = found.unwrap();
     assert_eq!(
         (attributes.size_bytes, attributes.modification_time),
         (4, time)

@@ -512,14 +512,20 @@ pub struct ClusterStatus {
 impl ClusterStatus {
     /// Lists the nodes with a readable drive that may have old contents, by the map or by a newer report.
     pub fn list_unverified_nodes(&self) -> BTreeSet<NodeId> {
-        let recorded =
-            (self.map.drives.iter()).map(|(&drive, info)| (drive, info.unverified_start_id));
-        let reported =
-            (self.drives.iter()).map(|report| (report.drive, report.unverified_start_id));
-        recorded
-            .chain(reported)
-            .filter(|(drive, id)| id.is_some() && self.map.get_drive_health(*drive).is_readable())
-            .map(|(drive, _)| self.map.drives[&drive].node)
+        let mut nodes = self.list_nodes_by_report(|report| report.unverified_start_id.is_some());
+        nodes.extend(self.map.list_drives().filter_map(|(_, info, health)| {
+            (health.is_readable() && info.unverified_start_id.is_some()).then_some(info.node)
+        }));
+        nodes
+    }
+
+    /// Lists the nodes with a drive that is readable in the map, and whose report satisfies `predicate`.
+    pub fn list_nodes_by_report(&self, predicate: fn(&DriveReport) -> bool) -> BTreeSet<NodeId> {
+        (self.drives.iter())
+            .filter(|report| {
+                predicate(report) && self.map.get_drive_health(report.drive).is_readable()
+            })
+            .map(|report| self.map.drives[&report.drive].node)
             .collect()
     }
 }

@@ -236,12 +236,17 @@ fn check_stripe_tolerance(status: &ClusterStatus, node: NodeId) -> Result<()> {
     let down_count = (status.map.nodes.values())
         .filter(|info| info.liveness == NodeLiveness::Down)
         .count();
-    let missing_count = reported_count.max(down_count);
+    // The shards count only the faults that the map shows.
+    let mut faulty_nodes =
+        status.list_nodes_by_report(|report| report.is_failed || report.stall_seconds > 0);
+    let is_uncounted = |other: &NodeId| *other != node && !is_stoppable(&status.map.nodes[other]);
+    faulty_nodes.retain(is_uncounted);
+    let missing_count = reported_count.max(down_count) + faulty_nodes.len();
     let stoppable_count = (status.map.nodes.iter())
         .filter(|(other, info)| **other != node && is_stoppable(info))
         .count();
     let mut unverified_nodes = status.list_unverified_nodes();
-    unverified_nodes.retain(|other| *other != node && !is_stoppable(&status.map.nodes[other]));
+    unverified_nodes.retain(|other| is_uncounted(other) && !faulty_nodes.contains(other));
     let unverified_count = unverified_nodes.len();
     if missing_count + stoppable_count + unverified_count < PARITY_COLUMN_COUNT {
         return Ok(());

@@ -163,6 +163,18 @@ async fn absent_or_outdated_survey_is_not_healthy_and_permits_no_maintenance() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn maintenance_counts_hung_drive_of_another_node() {
+    let cluster = TestCluster::start(5, 1).await;
+    cluster.script.lock().drives.get_mut(&3).unwrap()[0].stall_seconds = 20;
+    sleep(Duration::from_secs(1)).await;
+    let start_maintenance =
+        |node| cluster.run_admin_action(set_mode(node, NodeMode::Maintenance), false);
+    start_maintenance(1).await.unwrap();
+    assert_refused(start_maintenance(2).await, "lack up to 1 columns");
+    start_maintenance(3).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn draining_down_node_ends_its_grace_period() {
     let mut cluster = TestCluster::start(6, 1).await;
     cluster.stop_node(5).await;

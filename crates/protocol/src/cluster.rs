@@ -154,6 +154,13 @@ impl ClusterMap {
         (self.drives.get(&drive)).map_or(DriveHealth::Down, |info| self.compute_health(info))
     }
 
+    /// Unlike [`DriveHealth::Draining`], this also holds while the drive is unreadable.
+    pub fn is_drive_draining(&self, drive: DriveId) -> bool {
+        (self.find_drive_node(drive)).is_some_and(|(_, node)| {
+            node.mode == NodeMode::Draining || self.drives[&drive].is_draining
+        })
+    }
+
     /// Is several times faster than [`Self::get_drive_health`] for each drive.
     pub fn list_drives(&self) -> impl Iterator<Item = (DriveId, &DriveInfo, DriveHealth)> {
         (self.drives.iter()).map(|(&drive, info)| (drive, info, self.compute_health(info)))
@@ -244,7 +251,8 @@ pub struct AllocationReport {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct MaintenanceReport {
-    /// The version of the map under which the segments were counted. `None`: they are not counted yet.
+    /// The segments were counted under this map version or a later one, and no placement by an earlier
+    /// one is in progress. `None`: they are not counted yet.
     pub map_version: Option<u64>,
     /// Segments with a column that is unreadable or damaged, or with two columns on one node.
     pub degraded_segment_count: u64,

@@ -18,7 +18,9 @@ use shinglefs_protocol::cluster::{ClusterUsage, MaintenanceReport, NodeLiveness}
 use shinglefs_protocol::drive::IoClass;
 use shinglefs_protocol::segment::{Segment, SegmentState};
 use shinglefs_protocol::worker::DefragmentFile;
-use shinglefs_protocol::{InodeId, MAX_COLUMN_COUNT, MAX_DATA_COLUMN_COUNT, NodeId, SegmentId};
+use shinglefs_protocol::{
+    AllocationId, InodeId, MAX_COLUMN_COUNT, MAX_DATA_COLUMN_COUNT, NodeId, SegmentId,
+};
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
@@ -85,6 +87,10 @@ pub struct Planner {
     topology: Topology,
     /// The map version and the overdue nodes from which `topology` was built.
     topology_inputs: (u64, BTreeSet<NodeId>),
+    /// The allocations that were pending when `topology` was built, and may thus follow an older map.
+    earlier_allocations: BTreeSet<AllocationId>,
+    /// The latest map version whose `earlier_allocations` have all ended.
+    settled_map_version: u64,
     survey: Survey,
     /// `None` if `topology` has changed since the survey.
     survey_record: Option<SurveyRecord<[bool; 4]>>,
@@ -115,6 +121,8 @@ impl Planner {
             report,
             tasks: TaskTable::default(),
             throttled_tasks: BTreeMap::new(),
+            earlier_allocations: BTreeSet::new(),
+            settled_map_version: 0,
             survey: Survey::default(),
             survey_record: None,
             move_cursor: SegmentId(0),
@@ -220,6 +228,7 @@ impl Planner {
         if inputs != self.topology_inputs {
             self.topology = Topology::new(&map, &inputs.1);
             self.topology_inputs = inputs;
+            self.earlier_allocations = self.leader.list_pending_allocations();
             self.survey_record = None;
         }
         self.topology.record_usage(&self.usage);
@@ -279,7 +288,10 @@ impl Planner {
     }
 
     fn publish_report(&mut self) {
-        self.survey.report.map_version = Some(self.topology_inputs.0);
+        if (self.earlier_allocations).is_disjoint(&self.leader.list_pending_allocations()) {
+            self.settled_map_version = self.topology_inputs.0;
+        }
+        self.survey.report.map_version = Some(self.settled_map_version);
         self.survey.report.cleaning_task_count = self.tasks.count_tasks(TaskKind::Cleaning) as u64;
         let reset_count = self
             .leader

@@ -163,12 +163,15 @@ impl ShardLeader {
             .iter()
             .map(|(drive, bind)| self.call_drive(*drive, bind, timeout));
         let results = join_all(calls).await;
-        if let Ok(columns) = results.iter().cloned().collect() {
+        let map = self.cluster.get_map();
+        if !(results.iter().flatten()).any(|location| map.is_drive_draining(location.drive))
+            && let Ok(columns) = results.iter().cloned().collect()
+        {
             let layout = SegmentLayout {
                 id: segment,
                 columns,
             };
-            let column_block_count = self.cluster.get_map().parameters.column_block_count();
+            let column_block_count = map.parameters.column_block_count();
             let action = Action::OpenSegment {
                 layout: layout.clone(),
                 stream,

@@ -255,6 +255,7 @@ impl ShardLeader {
     fn is_destination_permitted(&self, row: &Segment, column: u8, drive: DriveId) -> bool {
         let map = self.cluster.get_map();
         is_node_distinct(&map, &row.layout, column, drive)
+            && !map.is_drive_draining(drive)
             && (!is_move_optional(&map, row, column)
                 || self.cluster.get_usage().are_racks_full
                 || RackRule::new(&map).can_move_column(&row.layout, column, drive))

@@ -2,6 +2,7 @@
 //!
 //! Invariant: an allocation id is pending from before its first bind until its commit is applied (I8).
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,6 +26,11 @@ impl ShardLeader {
             .call_drive(drive, request, Vec::new(), timeout)
             .await?
             .0)
+    }
+
+    /// Lists the allocations whose bind or commit is in progress.
+    pub fn list_pending_allocations(&self) -> BTreeSet<AllocationId> {
+        self.soft_state.lock().pending_allocations.clone()
     }
 
     /// Returns a new allocation id, which is pending while the guard exists.

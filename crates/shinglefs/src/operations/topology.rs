@@ -168,7 +168,11 @@ async fn describe_remainder(cluster: &ClusterClient, target: Target) -> Result<O
         }
     };
     ensure!(is_draining, "the drain of {target} was cancelled");
-    if voter_count == 0 && !has_columns(cluster, &status, &drives).await? {
+    // An outdated shard may still place a column on `drives`.
+    if voter_count == 0
+        && status.outdated_shards.is_empty()
+        && !has_columns(cluster, &status, &drives).await?
+    {
         return Ok(None);
     }
     let pending_size = ByteSize(get_pending_repair_bytes(&status));

@@ -82,8 +82,45 @@ impl Namespace {
         paths
     }
 
+    /// A pass misses a directory that moves between the listings of its two parents, and its descendants
+    /// then seem detached. So their suspects get the change time of the highest ancestor, or the latest
+    /// one in a cycle.
+    fn find_unreachable_directories(&self) -> BTreeSet<Suspect> {
+        let mut parents = BTreeMap::new();
+        for (&parent, directory) in &self.directories {
+            let children = directory.entries.iter().map(|entry| entry.target.inode);
+            parents.extend(
+                children
+                    .filter(|child| self.directories.contains_key(child))
+                    .map(|child| (child, parent)),
+            );
+        }
+        parents.remove(&InodeId::ROOT);
+        self.walk_entries(|_, _, entry| {
+            if entry.target.kind == FileKind::Directory {
+                parents.remove(&entry.target.inode);
+            }
+        });
+        let get_change_time = |inode: &InodeId| self.inodes.get(inode).map(|row| row.change_time);
+        let create_suspect = |&inode: &InodeId| {
+            let (mut ancestor, mut visited) = (inode, BTreeSet::new());
+            let change_time = loop {
+                match parents.get(&ancestor) {
+                    None => break get_change_time(&ancestor),
+                    Some(&parent) if visited.insert(ancestor) => ancestor = parent,
+                    Some(_) => break visited.iter().filter_map(get_change_time).max(),
+                }
+            };
+            Suspect {
+                message: format!("{inode} is not reachable from the root"),
+                change_time,
+            }
+        };
+        parents.keys().map(create_suspect).collect()
+    }
+
     pub fn find_suspects(&self) -> BTreeSet<Suspect> {
-        let mut suspects = BTreeSet::new();
+        let mut suspects = self.find_unreachable_directories();
         let mut add_suspect = |inode: InodeId, problem: String| {
             let change_time = self
                 .inodes
@@ -127,12 +164,6 @@ impl Namespace {
                 }
             }
         }
-        let mut reachable = BTreeSet::from([InodeId::ROOT]);
-        self.walk_entries(|_, _, entry| {
-            if entry.target.kind == FileKind::Directory {
-                reachable.insert(entry.target.inode);
-            }
-        });
         for (&inode, attributes) in &self.inodes {
             let entry_count = entry_counts.get(&inode).copied().unwrap_or(0);
             let mut expected_count = entry_count;
@@ -142,9 +173,6 @@ impl Namespace {
                         inode,
                         format!("is a directory with {entry_count} entries that name it"),
                     );
-                }
-                if !reachable.contains(&inode) {
-                    add_suspect(inode, "is not reachable from the root".to_owned());
                 }
                 let entries = directory.entries.iter();
                 expected_count = 2 + entries
@@ -272,5 +300,22 @@ pub mod tests {
             "inode 0x5 is not reachable from the root",
         ];
         assert_eq!(namespace.list_messages(), expected);
+    }
+
+    #[test]
+    fn suspects_below_a_missed_directory_recur_only_if_it_has_not_moved() {
+        let mut namespace = create_namespace();
+        namespace.add_inode(5, FileKind::Directory, 3, 1);
+        namespace.add_inode(6, FileKind::Directory, 2, 5);
+        namespace.add_entry(5, "child", 6);
+        let suspects = namespace.find_suspects();
+        assert_eq!(suspects.len(), 2);
+        namespace
+            .inodes
+            .get_mut(&InodeId(5))
+            .unwrap()
+            .change_time
+            .seconds += 1;
+        assert!(namespace.find_suspects().is_disjoint(&suspects));
     }
 }

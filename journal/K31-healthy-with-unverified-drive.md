@@ -23,4 +23,4 @@ Two changes of the map for each start of a drive. `maintenance off` takes as lon
 
 ## Tests
 
-`cluster_is_not_healthy_until_old_drive_is_verified_and_repaired`, and the regression test `data/06`.
+`cluster_is_not_healthy_until_old_drive_is_verified_and_repaired`, and the regression scenario `K31`.

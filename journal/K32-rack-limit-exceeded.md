@@ -29,4 +29,4 @@ A writer can wait up to 3 s for space in a rack. An upgraded cluster is `degrade
 
 ## Tests
 
-`allocator::racks`, `simulator::racks`, `move_to_rack_at_its_limit_takes_column_of_that_rack`, and the regression tests `review/01`, `review/05`, `data/01` and `data/05`.
+`allocator::racks`, `simulator::racks`, `move_to_rack_at_its_limit_takes_column_of_that_rack`, and the regression scenarios `K32`.

@@ -26,4 +26,4 @@ Up to 16 more reads before a foreign drive is refused.
 
 ## Tests
 
-`overwritten_label_is_replaced_by_headers_of_most_zones`, `probe_of_empty_drive_needs_one_readable_label`, and the regression test `data/03`.
+`overwritten_label_is_replaced_by_headers_of_most_zones`, `probe_of_empty_drive_needs_one_readable_label`, and the regression scenario `K33`.

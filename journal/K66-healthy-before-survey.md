@@ -23,4 +23,4 @@ the cluster is `degraded`, no drive is called replaceable, and `maintenance on` 
 
 ## Tests
 
-`absent_or_outdated_survey_is_not_healthy_and_permits_no_maintenance`, and the regression tests `operations/12` and `data/07`.
+`absent_or_outdated_survey_is_not_healthy_and_permits_no_maintenance`, and the regression scenarios `K66`.

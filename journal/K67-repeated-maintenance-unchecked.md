@@ -22,4 +22,4 @@ One more request.
 
 ## Tests
 
-`repeated_maintenance_is_checked_again`, and the regression test `operations/11`.
+`repeated_maintenance_is_checked_again`, and the regression scenario `K67`.

@@ -22,4 +22,4 @@ None.
 
 ## Tests
 
-The regression test `operations/16`.
+The regression scenario `K69`.

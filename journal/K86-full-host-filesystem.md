@@ -23,4 +23,4 @@ None.
 
 ## Tests
 
-The regression test `data/02`.
+The regression scenario `K86`.

@@ -23,4 +23,4 @@ One more table in the summary that nodes receive.
 
 ## Tests
 
-The regression tests `data/04` and `data/08`.
+The regression scenarios `K88`.

@@ -23,4 +23,4 @@ A marker zone on the drive was rejected: it needs an empty zone and an open-zone
 
 ## Tests
 
-`restart_during_verification_repeats_it_in_full`.
+`restart_during_verification_makes_the_next_read_all_columns`.

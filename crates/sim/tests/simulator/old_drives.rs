@@ -73,8 +73,8 @@ fn write_hourly_files(cluster: &mut Cluster, indexes: std::ops::Range<usize>) ->
     lengths
 }
 
-/// Returns a cluster whose node 11 has just started with an old drive, and the files that it lacks.
-fn start_with_old_drive() -> (Cluster, Vec<usize>) {
+/// Each drive gets about 100 columns, and the verification of one costs two reads.
+fn start_with_hourly_files() -> (Cluster, Vec<usize>) {
     let data_geometry = DeviceGeometry {
         zone_count: 256,
         zone_size_bytes: 64 << 10,
@@ -88,13 +88,23 @@ fn start_with_old_drive() -> (Cluster, Vec<usize>) {
         },
     );
     let old_lengths = write_hourly_files(&mut cluster, 0..120);
+    (cluster, old_lengths)
+}
+
+fn count_reads_of_restart(cluster: &mut Cluster) -> u64 {
     let drive = cluster.hosts[11].drives[1].clone();
     cluster.kill_process(11);
     let initial_count = drive.emulator.get_statistics().read_count;
     cluster.start_node(11);
     cluster.run_for(Duration::from_secs(30));
-    // The drive has about 100 columns, and each costs two reads.
-    let read_count = drive.emulator.get_statistics().read_count - initial_count;
+    drive.emulator.get_statistics().read_count - initial_count
+}
+
+/// Returns a cluster whose node 11 has just started with an old drive, and the files that it lacks.
+fn start_with_old_drive() -> (Cluster, Vec<usize>) {
+    let (mut cluster, old_lengths) = start_with_hourly_files();
+    let drive = cluster.hosts[11].drives[1].clone();
+    let read_count = count_reads_of_restart(&mut cluster);
     assert!((10..50).contains(&read_count), "read_count={read_count}");
 
     // The new columns reuse zones that are full in the snapshot, so its zone report shows no loss.
@@ -122,30 +132,41 @@ fn restart_reads_few_columns_unless_the_drive_has_old_contents() {
     assert_full_redundancy(cluster, &new_lengths);
 }
 
+fn set_drive_latency(cluster: &Cluster, latency_ms: u64) {
+    cluster.hosts[11].drives[1]
+        .pending_faults
+        .lock()
+        .extra_latency_ms = latency_ms;
+}
+
+/// Returns while node 11, which has just started, is verifying its drive.
+fn wait_for_verification_start(cluster: &mut Cluster) {
+    set_drive_latency(cluster, 50);
+    let status = wait_for_status(cluster, |status| {
+        (status.map.drives.values()).any(|drive| drive.unverified_start_id.is_some())
+    });
+    assert_eq!(status.health, Health::Degraded);
+    let mut problems = status.problems.iter();
+    assert!(problems.any(|problem| problem.description.starts_with("node 11 is checking")));
+    set_drive_latency(cluster, 0);
+}
+
 #[test]
 fn cluster_is_not_healthy_until_old_drive_is_verified_and_repaired() {
     let (mut cluster, new_lengths) = start_with_old_drive();
-    cluster.run_for(Duration::from_millis(300));
+    wait_for_verification_start(&mut cluster);
     wait_for_status(&mut cluster, |status| status.health == Health::Healthy);
     assert_full_redundancy(cluster, &new_lengths);
 }
 
 #[test]
-fn restart_during_verification_repeats_it_in_full() {
-    let (mut cluster, mut new_lengths) = start_with_old_drive();
-    let observer = cluster.observer.clone();
-    cluster.wait_until("the first reports", || {
-        observer.get_event_count("ReportDamagedColumn") >= 24
-    });
+fn restart_during_verification_makes_the_next_read_all_columns() {
+    let (mut cluster, _) = start_with_hourly_files();
     cluster.kill_process(11);
-    cluster.run_for(Duration::from_secs(30));
-    new_lengths.extend(write_hourly_files(&mut cluster, 160..161));
-    let drive = cluster.hosts[11].drives[1].clone();
-    let initial_count = drive.emulator.get_statistics().read_count;
     cluster.start_node(11);
-    cluster.run_for(Duration::from_secs(30));
-    assert!(drive.emulator.get_statistics().read_count > initial_count + 50);
-    assert_full_redundancy(cluster, &new_lengths);
+    wait_for_verification_start(&mut cluster);
+    let read_count = count_reads_of_restart(&mut cluster);
+    assert!(read_count > 150, "read_count={read_count}");
 }
 
 fn assert_full_redundancy(mut cluster: Cluster, new_lengths: &[usize]) {

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Puts a second node into maintenance while `status` lists a hung data drive, and stops the
 permitted nodes.
 

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Runs the documented rolling-restart loop, and replaces each node's data drive while it is
 stopped.
 

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Drains a newly added node while columns are being moved to it, and stops it some seconds after
 "drained".
 

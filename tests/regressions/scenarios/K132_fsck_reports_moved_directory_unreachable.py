@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Runs `fsck` up to 25 times while 100 directories move between two parents.
 
 --control moves nothing.

@@ -192,7 +192,8 @@ pub fn select_repair(
     let prefers_evacuation = match failure_count {
         // Without any intact column, a rebuild would mostly write placeholders.
         0 if faults.count_erasures() == segment.layout.columns.len() => true,
-        0 => is_mostly_dead && !is_unprotected,
+        // A copy frees the segment, to which the copies of the metadata still refer.
+        0 => is_mostly_dead && !is_unprotected && topology.is_space_scarce,
         _ => failure_count % 5 == 4,
     };
     if can_evacuate && (column.is_none() || prefers_evacuation) {
@@ -298,11 +299,18 @@ mod tests {
     }
 
     #[test]
-    fn repair_cleans_mostly_dead_segment() {
-        let mut map = create_map(12);
+    fn repair_cleans_mostly_dead_segment_only_while_space_is_scarce() {
+        let (mut map, segment) = (create_map(12), create_segment(1, 10, 0.1));
         set_liveness(&mut map, &[0], NodeLiveness::Lost);
         assert_eq!(
-            select_test_repair(&map, &[], &create_segment(1, 10, 0.1)),
+            select_test_repair(&map, &[], &segment),
+            create_repair(Some(0), false)
+        );
+        let mut topology = Topology::new(&map, &Default::default());
+        topology.is_space_scarce = true;
+        let faults = ColumnFaults::new(&segment, &topology);
+        assert_eq!(
+            select_repair(&segment, faults, &topology, true, 0),
             create_repair(None, false)
         );
     }

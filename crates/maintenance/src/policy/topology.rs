@@ -34,6 +34,8 @@ pub struct Topology {
     nodes: WritableNodes,
     /// See `ClusterUsage::are_racks_full`.
     pub are_racks_full: bool,
+    /// Whether the writable segments are below the lower watermark.
+    pub is_space_scarce: bool,
     /// One drive of each writable node that has an empty zone outside its reserve.
     spare_drives: Vec<(NodeId, DriveId)>,
 }
@@ -75,6 +77,7 @@ impl Topology {
             drives,
             nodes: WritableNodes::new(map),
             are_racks_full: false,
+            is_space_scarce: false,
             spare_drives: Vec::new(),
         }
     }
@@ -84,6 +87,7 @@ impl Topology {
         self.stranded_drives = &destinations.collect() & &usage.slow_drives;
         self.slow_drives = usage.slow_drives.clone();
         self.are_racks_full = usage.are_racks_full;
+        self.is_space_scarce = usage.is_below_lower_watermark();
         self.spare_drives = (self.nodes.drives.iter())
             .filter(|(node, _)| {
                 usage.count_available_zones(**node, AllocationClass::Foreground) > 0

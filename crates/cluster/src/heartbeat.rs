@@ -56,6 +56,7 @@ pub(crate) async fn send_heartbeats(
                     for (&group, &term) in &map.min_terms {
                         context.host.record_leader_term(group, term);
                     }
+                    context.host.set_cluster_map(map.clone());
                     context
                         .host
                         .set_candidates(list_candidates(&map, reply.evicted_node));

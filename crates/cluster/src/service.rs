@@ -141,6 +141,7 @@ impl ClusterService {
         environment: Environment,
         config: ClusterConfig,
     ) -> Arc<Self> {
+        host.set_seeds(config.seeds.clone());
         let context = Arc::new(Context {
             groups: host.serve_groups(|group| group == GroupId::ClusterMap),
             client: ClusterClient::create_detached(

@@ -126,11 +126,12 @@ impl Survey {
         copies.filter(|(_, copy)| copy.group == group).collect()
     }
 
-    /// Whether most voters of the most recent replica exist, so that the group recovers unaided.
+    /// Whether most voters of the most recent replica can vote, so that the group recovers unaided.
     pub fn has_quorum(&self, group: GroupId) -> bool {
         let replicas = self.list_replicas(group);
         let exists = |voter: &&Member| {
-            (replicas.iter()).any(|replica| replica.member.replica == voter.replica)
+            (replicas.iter())
+                .any(|replica| replica.member.replica == voter.replica && replica.can_vote)
         };
         replicas
             .last()

@@ -1,9 +1,12 @@
 //! Tunable parameters and the timeouts that derive from them.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use openraft::SnapshotPolicy;
 use shinglefs_protocol::{Error, GroupId, Result};
+
+use crate::store::MarkStorage;
 
 /// Exceeds the flush of a full write cache, and an election.
 pub(crate) const MIN_REPORTED_STALL_DURATION: Duration = Duration::from_secs(4);
@@ -14,8 +17,8 @@ pub struct ReplicationConfig {
     /// How long a follower refuses to vote after a message from its leader. Heartbeats are sent
     /// four times per lease, and a silent leader is replaced shortly after one lease.
     pub leader_lease: Duration,
-    /// How long a restarted replica waits for a silent peer before it counts that peer as failed.
-    /// It applies only without a leader, and covers the spread of boot times after a power cut.
+    /// How long a group without a leader allows for two old drives beside a silent voter, and not only
+    /// for one. It covers the spread of boot times after a power cut.
     pub recovery_timeout: Duration,
     /// How long a voter may be unreachable before it is replaced.
     pub replacement_grace: Duration,
@@ -24,6 +27,8 @@ pub struct ReplicationConfig {
     pub snapshot_log_bytes: u64,
     /// The time between two scrubs of the metadata drive.
     pub scrub_period: Duration,
+    /// Holds the log mark. Without it, each restart of the process counts as a reboot of the host.
+    pub mark_storage: Option<Arc<dyn MarkStorage>>,
 }
 
 impl Default for ReplicationConfig {
@@ -35,6 +40,7 @@ impl Default for ReplicationConfig {
             snapshot_log_bytes: 16 << 20,
             // At most 11 TB a year for 30 GB of snapshots.
             scrub_period: Duration::from_secs(24 * 3600),
+            mark_storage: None,
         }
     }
 }

@@ -42,6 +42,7 @@ pub(crate) struct PeerReport {
     pub readiness: Readiness,
     pub fill_ratio: f64,
     pub delay: Duration,
+    pub stall_duration: Duration,
     /// Without the time that the peer took.
     pub round_trip: Duration,
 }
@@ -49,7 +50,7 @@ pub(crate) struct PeerReport {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum PeerHealth {
     /// The time since the last response, or since the start of the term. The responses of a peer
-    /// whose drive is full do not count.
+    /// whose drive is full or hung do not count.
     SilentFor(Duration),
     /// The peer's node has responded that it does not have the replica.
     Lost,
@@ -161,7 +162,10 @@ impl Contacts {
         match self.responses.get(&peer) {
             Some((_, false)) => PeerHealth::Lost,
             Some((time, true)) => {
-                PeerHealth::SilentFor(self.full_times.get(&peer).unwrap_or(time).elapsed())
+                let stall_duration = (self.reports.get(&peer))
+                    .map_or(Duration::ZERO, |report| report.stall_duration);
+                let duration = self.full_times.get(&peer).unwrap_or(time).elapsed();
+                PeerHealth::SilentFor(duration.max(time.elapsed() + stall_duration))
             }
             None => PeerHealth::SilentFor(self.term_start_time.elapsed()),
         }

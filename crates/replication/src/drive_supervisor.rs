@@ -36,7 +36,7 @@ pub(crate) async fn supervise_drive(
         let store;
         (store, writer) = loop {
             sleep(delay).await;
-            if let Ok(opened) = reopen_store(&device).await {
+            if let Ok(opened) = reopen_store(&device, &context).await {
                 break opened;
             }
         };
@@ -66,13 +66,14 @@ pub(crate) async fn supervise_drive(
 
 async fn reopen_store(
     device: &Arc<dyn ZonedDevice>,
+    context: &HostContext,
 ) -> Result<(Arc<Store>, AbortOnDropHandle<()>), StoreError> {
     // A replay would take a drive that fails every read for one whose log is corrupt, and erase it.
     device.read(LABEL_ZONE, 0, BLOCK_SIZE_BYTES).await?;
     device
         .refresh_zones(0..device.geometry().zone_count)
         .await?;
-    let (store, writer) = Store::open(device.clone()).await?;
+    let (store, writer) = Store::open(device.clone(), context.config.mark_storage.clone()).await?;
     // A record without effect, which tests a write.
     store.delete_replica(NULL_REPLICA).await?;
     Ok((store, writer))

@@ -13,7 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use shinglefs_environment::Environment;
-use shinglefs_protocol::cluster::{DelayCause, MetadataDriveFault};
+use shinglefs_protocol::cluster::{ClusterMap, DelayCause, MetadataDriveFault};
 use shinglefs_protocol::worker::ScrubStatus;
 use shinglefs_protocol::{Address, Error, GroupId, NodeId, Request, Result};
 use shinglefs_rpc::{Router, RpcClient};
@@ -23,10 +23,12 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::config::{MIN_REPORTED_STALL_DURATION, ReplicationConfig};
 use crate::delay::DelayMonitor;
+use crate::directory::PeerDirectory;
 use crate::drive_supervisor::supervise_drive;
 use crate::group::{GroupRegistry, GroupSet, GroupStatus};
 use crate::messages::{
-    CreateReplica, Envelope, InitializeGroup, MeasureRoundTrip, PollReplica, SnapshotStep,
+    CreateReplica, Envelope, InitializeGroup, MeasureRoundTrip, PollReplica, PollReply,
+    SnapshotStep,
 };
 use crate::replacement::Candidate;
 use crate::replica::Replica;
@@ -45,6 +47,7 @@ pub(crate) struct HostContext {
     pub config: ReplicationConfig,
     pub store: Arc<Store>,
     pub candidates: Mutex<Arc<BTreeMap<NodeId, Candidate>>>,
+    pub directory: Mutex<PeerDirectory>,
     pub proposal_bytes: Semaphore,
     pub scrubber: Scrubber,
     pub delays: DelayMonitor,
@@ -68,6 +71,7 @@ impl HostContext {
             proposal_bytes: Semaphore::new(store.in_flight_limit_bytes as usize),
             store,
             candidates: Mutex::default(),
+            directory: Mutex::default(),
             scrubber: Scrubber::default(),
             delays: DelayMonitor::new(),
         })
@@ -129,7 +133,7 @@ impl ReplicaHost {
         config: ReplicationConfig,
     ) -> Result<Arc<Self>> {
         config.validate()?;
-        let (store, writer) = Store::open(device.clone()).await?;
+        let (store, writer) = Store::open(device.clone(), config.mark_storage.clone()).await?;
         let context = HostContext::new(node, address, rpc, environment, config, store);
         let host = Arc::new_cyclic(|host| Self {
             context: RwLock::new(context.clone()),
@@ -169,6 +173,7 @@ impl ReplicaHost {
         {
             let mut current = self.context.write();
             *context.candidates.lock() = current.candidates.lock().clone();
+            *context.directory.lock() = current.directory.lock().clone();
             (context.store).add_revoked_serials(&current.store.get_revoked_serials());
             *current = context;
         }
@@ -190,6 +195,17 @@ impl ReplicaHost {
             .into_iter()
             .map(|candidate| (candidate.node, candidate));
         *self.context.read().candidates.lock() = Arc::new(candidates.collect());
+    }
+
+    /// Makes restarted replicas of the cluster map poll `seeds`, and those of shards wait for
+    /// [`Self::set_cluster_map`]. Call it before [`Self::serve_groups`].
+    pub fn set_seeds(&self, seeds: Vec<Address>) {
+        self.context.read().directory.lock().seeds = Some(seeds);
+    }
+
+    /// Sets the map from which replicas take the addresses and the current voters of their groups.
+    pub fn set_cluster_map(&self, map: Arc<ClusterMap>) {
+        self.context.read().directory.lock().set_map(map);
     }
 
     /// Deletes the replica of `group`, now or when its drive works again, if a restore has superseded it.
@@ -360,6 +376,10 @@ impl ReplicaHost {
                 let reason = format!("{node} is deleting a superseded replica of the {group}");
                 return Err(Error::Unavailable { reason });
             }
+            if let Some(owner) = replica.find_other_owner() {
+                let reason = format!("{node} is deleting the replica of the {group} from {owner}");
+                return Err(Error::Unavailable { reason });
+            }
             // A leader is about to add this replica, so it must not delete itself now.
             replica.record_leader_contact();
             return Ok(replica.member.replica);
@@ -464,11 +484,18 @@ impl ReplicaHost {
         let host = self.clone();
         router.add(move |PollReplica { group, sender }| {
             let replica = host.check_running().map(|()| host.find_replica(group));
+            let context = host.get_context();
             async move {
-                let Some(replica) = replica? else {
-                    return Ok(None);
+                let report = match replica? {
+                    Some(replica) => Some(replica.handle_poll(sender).await?),
+                    None => None,
                 };
-                replica.handle_poll(sender).await.map(Some)
+                Ok(PollReply {
+                    node: context.node,
+                    address: context.address.clone(),
+                    voter_addresses: context.directory.lock().list_voter_addresses(group),
+                    report,
+                })
             }
         });
     }

@@ -8,6 +8,7 @@ mod bootstrap;
 mod config;
 mod contacts;
 mod delay;
+mod directory;
 mod drive_supervisor;
 mod election;
 mod group;
@@ -38,4 +39,5 @@ pub use restore::{
     is_term_superseded,
 };
 pub use state_machine::StateMachine;
+pub use store::{MarkBuffer, MarkFile, MarkStorage};
 pub use types::{Member, ReplicaId, VOTER_COUNT};

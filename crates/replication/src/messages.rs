@@ -7,8 +7,9 @@ use openraft::raft::{
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use serde::{Deserialize, Serialize};
-use shinglefs_protocol::{GroupId, define_requests};
+use shinglefs_protocol::{Address, GroupId, NodeId, define_requests};
 
+use crate::lost_state::Freshness;
 use crate::types::{LogId, Member, RaftTypes, ReplicaId, SnapshotMeta, StoredMembership, Vote};
 
 /// A message to one replica. The response is `None` if the node does not have that replica.
@@ -35,6 +36,8 @@ pub(crate) struct AppendReply {
     /// See [`crate::store::Store::get_fill_ratio`].
     pub fill_ratio: f64,
     pub readiness: Readiness,
+    /// How long the drive has not completed a command, or zero if that is below the term timeout.
+    pub stall_duration: Duration,
     /// The recent delay of the node's process and drive, or zero if they are not slow.
     pub delay: Duration,
     /// The time between the request's arrival and this reply.
@@ -115,11 +118,23 @@ pub(crate) struct PollReplica {
     pub sender: ReplicaId,
 }
 
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PollReply {
+    pub node: NodeId,
+    /// The address that `node` advertises.
+    pub address: Address,
+    /// The group's voters in the node's cluster map.
+    pub voter_addresses: Vec<Address>,
+    /// `None` if the node has no replica of the group.
+    pub report: Option<ReplicaReport>,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct ReplicaReport {
     pub replica: ReplicaId,
     /// Changes with each restart of the replica.
     pub incarnation: u64,
+    pub freshness: Freshness,
     pub term: u64,
     pub last_log_id: Option<LogId>,
     /// The newest membership in the log.
@@ -136,7 +151,7 @@ pub(crate) struct ReplicaReport {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct CreateReplica {
     pub group: GroupId,
-    pub node: shinglefs_protocol::NodeId,
+    pub node: NodeId,
     /// 0 for a new group.
     pub leader_term: u64,
 }
@@ -153,7 +168,7 @@ pub(crate) struct InitializeGroup {
 define_requests! {
     100: CreateReplica => ReplicaId, Admin, Control;
     101: InitializeGroup => (), Admin, Control;
-    102: PollReplica => Option<ReplicaReport>, Admin, Control;
+    102: PollReplica => PollReply, Admin, Control;
     103: Envelope<Append> => Option<AppendReply>, Node, Control;
     104: Envelope<RequestVote> => Option<VoteResponse<RaftTypes>>, Node, Control;
     105: Envelope<TransferLeaderRequest<RaftTypes>> => Option<TransferLeaderResponse<RaftTypes>>, Node, Control;

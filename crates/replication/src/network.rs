@@ -89,10 +89,11 @@ impl PeerConnection {
             sender: replica.member.clone(),
             body,
         };
+        let address = replica.context.directory.lock().resolve_address(target);
         let (response, _) = replica
             .context
             .rpc
-            .call_with_payload(&target.address, &envelope, payload, timeout)
+            .call_with_payload(&address, &envelope, payload, timeout)
             .await?;
         replica
             .contacts
@@ -152,6 +153,7 @@ impl PeerConnection {
             readiness: reply.readiness,
             fill_ratio: reply.fill_ratio,
             delay: reply.delay,
+            stall_duration: reply.stall_duration,
             round_trip: start_time.elapsed().saturating_sub(reply.handling_duration),
         };
         contacts.record_report(self.target.replica, report);

@@ -1,16 +1,17 @@
 //! Polls the peers of a replica: after a restart for the lost-state rule, and after a long silence
 //! to learn whether the replica has been removed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::join_all;
-use shinglefs_protocol::{Address, Error, GroupId, Result};
+use shinglefs_protocol::{Address, GroupId, Result};
 use shinglefs_rpc::RpcClient;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::lost_state::{Floor, PollResult, compute_floor};
-use crate::messages::{PollReplica, ReplicaReport};
+use crate::lost_state::{Floor, Freshness, PollResult, compute_floor};
+use crate::messages::{PollReplica, PollReply, ReplicaReport};
 use crate::replica::Replica;
 use crate::store::StoreError;
 use crate::types::{
@@ -24,8 +25,8 @@ pub(crate) async fn poll_replica(
     sender: ReplicaId,
     timeout: Duration,
 ) -> Result<Option<ReplicaReport>> {
-    rpc.call(address, &PollReplica { group, sender }, timeout)
-        .await
+    let request = PollReplica { group, sender };
+    Ok(rpc.call(address, &request, timeout).await?.report)
 }
 
 /// The membership of the best log seen so far. The replica's own may be as old as its drive.
@@ -33,15 +34,23 @@ pub(crate) async fn poll_replica(
 struct BestMembership {
     last_log_id: Option<LogId>,
     membership: Membership,
+    /// The voters in the cluster maps of the nodes that answered the last round.
+    voter_addresses: BTreeSet<Address>,
+}
+
+/// The answers of one round. `None` stands for a node that did not answer.
+struct Round {
+    peers: Vec<(Member, Option<PollReply>)>,
+    witnesses: Vec<Option<PollReply>>,
+    /// Whether the answers name voters that the round did not ask.
+    is_outdated: bool,
 }
 
 impl BestMembership {
     fn merge_membership(&mut self, last_log_id: Option<LogId>, stored: &StoredMembership) {
         if last_log_id > self.last_log_id {
-            *self = Self {
-                last_log_id,
-                membership: stored.membership().clone(),
-            };
+            self.last_log_id = last_log_id;
+            self.membership = stored.membership().clone();
         }
     }
 
@@ -64,37 +73,64 @@ impl BestMembership {
             .collect())
     }
 
-    async fn poll_addresses(
+    /// Polls the other voters, and the witnesses: the further nodes that the directory or a peer names.
+    async fn poll_nodes(
         &mut self,
         replica: &Replica,
-        addresses: Vec<Address>,
-    ) -> Vec<Result<Option<ReplicaReport>>> {
+        extra_witness: Option<Address>,
+    ) -> Result<Round, StoreError> {
         let context = &replica.context;
+        let peers = self.list_peers(replica)?;
+        let voter_sets = self.membership.get_joint_config().clone();
+        let mut witnesses = std::mem::take(&mut self.voter_addresses);
+        let mut addresses = {
+            let directory = context.directory.lock();
+            witnesses.extend(directory.list_witness_addresses(replica.group));
+            Vec::from_iter(peers.iter().map(|peer| directory.resolve_address(peer)))
+        };
+        witnesses.extend(extra_witness);
+        witnesses.retain(|address| *address != context.address && !addresses.contains(address));
+        addresses.extend(witnesses);
+
         let timeout = context.config.get_response_timeout();
         let deadline = Instant::now() + timeout;
+        let request = &PollReplica {
+            group: replica.group,
+            sender: replica.member.replica,
+        };
         let polls = addresses.iter().map(|address| async move {
-            let report = poll_replica(
-                &context.rpc,
-                address,
-                replica.group,
-                replica.member.replica,
-                timeout,
-            )
-            .await?;
+            let reply = context.rpc.call(address, request, timeout).await;
             // The answers of a round are at most `timeout` apart, even if this process is paused.
-            if Instant::now() > deadline {
-                return Err(Error::Timeout {
-                    address: address.clone(),
-                    timeout_ms: timeout.as_millis() as u64,
-                });
-            }
-            Ok(report)
+            reply.ok().filter(|_| Instant::now() <= deadline)
         });
-        let results = join_all(polls).await;
-        for report in results.iter().flatten().flatten() {
-            self.merge_membership(report.last_log_id, &report.membership);
+        let mut replies = join_all(polls).await;
+        for reply in replies.iter().flatten() {
+            self.voter_addresses.extend(reply.voter_addresses.clone());
+            if let Some(report) = &reply.report {
+                self.merge_membership(report.last_log_id, &report.membership);
+            }
         }
-        results
+        for (index, peer) in peers.iter().enumerate() {
+            let is_from_peer = |reply: &&PollReply| reply.node == peer.node;
+            if replies[index].as_ref().filter(is_from_peer).is_none()
+                && let Some(reply) = replies.iter().flatten().find(is_from_peer)
+            {
+                (context.directory.lock()).record_address(peer.node, reply.address.clone());
+            }
+        }
+        let witnesses = replies.split_off(peers.len());
+        let peers = peers.into_iter().zip(replies).map(|(peer, reply)| {
+            // Another node at the peer's address knows nothing about the peer's drive.
+            let reply = reply.filter(|reply| reply.node == peer.node);
+            (peer, reply)
+        });
+        Ok(Round {
+            peers: peers.collect(),
+            witnesses,
+            is_outdated: voter_sets != *self.membership.get_joint_config()
+                || (self.voter_addresses.iter())
+                    .any(|address| *address != context.address && !addresses.contains(address)),
+        })
     }
 }
 
@@ -170,6 +206,9 @@ impl<'a> Recovery<'a> {
                 *replica.floor.lock() = Some(floor);
             }
         }
+        replica.is_blocked.store(false, Ordering::Relaxed);
+        let store = &replica.context.store;
+        store.mark_as_current(replica.member.replica).await?;
         *replica.floor.lock() = None;
         Ok(())
     }
@@ -178,58 +217,88 @@ impl<'a> Recovery<'a> {
         let replica = self.replica;
         let config = &replica.context.config;
         let round_time = Instant::now();
-        let peers = self.best.list_peers(replica)?;
-        let voter_sets = self.best.membership.get_joint_config().clone();
-        let results = self
-            .best
-            .poll_addresses(
-                replica,
-                peers.iter().map(|peer| peer.address.clone()).collect(),
-            )
-            .await;
-        let mut poll_results = BTreeMap::new();
-        for (peer, result) in peers.iter().zip(results) {
-            poll_results.insert(
-                peer.replica,
-                self.convert_result(peer.replica, result, round_time),
-            );
+        let is_map_pending = replica
+            .context
+            .directory
+            .lock()
+            .is_map_pending(replica.group);
+        let round = self.best.poll_nodes(replica, None).await?;
+        let (mut poll_results, mut silent_peers) = (BTreeMap::new(), Vec::new());
+        for (peer, reply) in round.peers {
+            silent_peers.extend(reply.is_none().then_some(peer.node));
+            let result = self.convert_reply(peer.replica, reply, round_time);
+            poll_results.insert(peer.replica, result);
         }
-        if voter_sets != *self.best.membership.get_joint_config() {
+        if round.witnesses.iter().any(Option::is_none) {
+            let result = self.convert_silence(round_time - self.start_time);
+            poll_results.insert(NULL_REPLICA, result);
+        }
+        // A replica from before a restore would pass the restored term on to its former peers.
+        let is_superseded = (self.best.last_log_id)
+            .is_some_and(|log_id| replica.is_superseded(log_id.leader_id.term));
+        if round.is_outdated || is_superseded {
             return Ok(None);
         }
+        let id = replica.member.replica;
+        let freshness = replica.context.store.get_freshness(id);
+        let voter_sets = self.best.membership.get_joint_config();
         let has_term_timeout_elapsed = round_time >= self.start_time + config.get_term_timeout();
         let floor = compute_floor(
-            replica.member.replica,
-            &voter_sets,
+            id,
+            freshness,
+            voter_sets,
             &poll_results,
             has_term_timeout_elapsed,
         );
-        let silent_peers: Vec<_> = peers
-            .iter()
-            .filter(|peer| poll_results[&peer.replica] == PollResult::TimedOut)
-            .map(|peer| peer.node)
-            .collect();
-        if floor.is_some() && !silent_peers.is_empty() {
-            tracing::warn!(group = %replica.group, ?silent_peers, timeout = ?config.recovery_timeout, "recovering without peers that stayed silent");
+        for result in poll_results.values_mut() {
+            if *result == PollResult::Silent {
+                *result = PollResult::TimedOut;
+            }
         }
-        Ok(floor)
+        let is_blocked = !poll_results
+            .values()
+            .any(|result| *result == PollResult::Pending)
+            && !voter_sets.is_empty()
+            && compute_floor(id, freshness, voter_sets, &poll_results, true).is_none();
+        if !replica.is_blocked.swap(is_blocked, Ordering::Relaxed) && is_blocked {
+            tracing::warn!(group = %replica.group, ?silent_peers, "waiting for voters that may hold the only copy of a change; start them, or run `shinglefs metadata recover`");
+        }
+        // Without the map, former voters cannot tell that the group has moved on without them.
+        let is_membership_verified = !is_map_pending
+            || freshness == Freshness::Current
+            || poll_results.values().any(|result| {
+                matches!(
+                    result,
+                    PollResult::Known {
+                        is_confirmed_leader: true,
+                        ..
+                    }
+                )
+            });
+        Ok(floor.filter(|_| is_membership_verified))
     }
 
-    fn convert_result(
+    fn convert_silence(&self, duration: Duration) -> PollResult {
+        let config = &self.replica.context.config;
+        if duration >= config.recovery_timeout {
+            PollResult::TimedOut
+        } else if duration >= config.get_leader_silence_timeout() {
+            PollResult::Silent
+        } else {
+            PollResult::Pending
+        }
+    }
+
+    fn convert_reply(
         &mut self,
         peer: ReplicaId,
-        result: Result<Option<ReplicaReport>>,
+        reply: Option<PollReply>,
         round_time: Instant,
     ) -> PollResult {
         let response_time = self.response_times.entry(peer).or_insert(round_time);
-        let Ok(report) = result else {
-            let has_timed_out =
-                round_time >= *response_time + self.replica.context.config.recovery_timeout;
-            return if has_timed_out {
-                PollResult::TimedOut
-            } else {
-                PollResult::Pending
-            };
+        let Some(PollReply { report, .. }) = reply else {
+            let duration = round_time - *response_time;
+            return self.convert_silence(duration);
         };
         *response_time = Instant::now();
         let report = report.filter(|report| report.replica == peer);
@@ -239,12 +308,14 @@ impl<'a> Recovery<'a> {
         }
         match report {
             Some(ReplicaReport {
+                freshness,
                 term,
                 last_log_id,
                 is_confirmed_leader,
                 is_leader_silent,
                 ..
             }) => PollResult::Known {
+                freshness,
                 term,
                 last_log_id,
                 is_confirmed_leader,
@@ -256,7 +327,8 @@ impl<'a> Recovery<'a> {
     }
 }
 
-/// Returns once a confirmed leader reports that the replica is not a member of its group.
+/// Returns once a confirmed leader reports that the replica is not a member of its group. Any confirmed
+/// leader suffices for a replica that belongs to another node.
 pub(crate) async fn wait_for_removal(replica: &Replica) -> Result<(), StoreError> {
     let context = &replica.context;
     let timeout = context.config.get_leader_silence_timeout();
@@ -268,19 +340,19 @@ pub(crate) async fn wait_for_removal(replica: &Replica) -> Result<(), StoreError
         if !is_isolated() {
             continue;
         }
-        let mut addresses: Vec<_> = best
-            .list_peers(replica)?
-            .into_iter()
-            .map(|peer| peer.address)
-            .collect();
         // Every peer that the replica knows may have been replaced too.
-        addresses.extend(context.choose_candidate_address());
-        let results = best.poll_addresses(replica, addresses).await;
-        if results
-            .iter()
-            .flatten()
-            .flatten()
-            .any(|report| report.is_sender_removed)
+        let round = best
+            .poll_nodes(replica, context.choose_candidate_address())
+            .await?;
+        let replies = round
+            .peers
+            .into_iter()
+            .map(|(_, reply)| reply)
+            .chain(round.witnesses);
+        let has_other_owner = replica.find_other_owner().is_some();
+        if replies
+            .filter_map(|reply| reply?.report)
+            .any(|report| report.is_sender_removed || has_other_owner && report.is_confirmed_leader)
             && is_isolated()
         {
             return Ok(());

@@ -8,7 +8,7 @@ use openraft::errors::{InitializeError, RaftError};
 use openraft::raft::{TransferLeaderRequest, TransferLeaderResponse, VoteResponse};
 use openraft::{EntryPayload, LinearizerOption};
 use parking_lot::{Mutex, RwLock};
-use shinglefs_protocol::{Error, GroupId, Result};
+use shinglefs_protocol::{Error, GroupId, NodeId, Result};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Duration, Instant, timeout};
 
@@ -37,6 +37,8 @@ pub(crate) struct Replica {
     pub running: RwLock<Option<(Raft, RaftAdapter)>>,
     /// `Some` until a restarted replica has caught up.
     pub floor: Mutex<Option<Floor>>,
+    /// Whether the lost-state rule needs the answer of a silent node, however long that takes.
+    pub is_blocked: AtomicBool,
     /// The peers to poll while the log is empty, learned from incoming messages.
     pub membership_hint: watch::Sender<Membership>,
     pub contacts: Mutex<Contacts>,
@@ -79,6 +81,7 @@ impl Replica {
             incarnation: context.environment.generate_u64(),
             running: RwLock::default(),
             floor: Mutex::default(),
+            is_blocked: AtomicBool::new(false),
             membership_hint: watch::Sender::default(),
             contacts: Mutex::new(Contacts::new(
                 context.environment.clone(),
@@ -124,6 +127,14 @@ impl Replica {
         Ok(voters
             .filter_map(|voter| membership.get_node(&voter).cloned())
             .collect())
+    }
+
+    /// Returns the node from which the drive was moved or copied. Such a replica never takes part in
+    /// Raft, because that node may still run one with the same id.
+    pub fn find_other_owner(&self) -> Option<NodeId> {
+        let stored = (self.context.store).read_log(self.member.replica, |log| log.get_membership());
+        let owner = stored.ok()?.get_node(&self.member.replica)?.node;
+        (owner != self.member.node).then_some(owner)
     }
 
     pub fn permits_candidate(&self, last_log_id: Option<LogId>) -> bool {
@@ -226,6 +237,9 @@ impl Replica {
                 || self.context.store.is_nearly_full(),
             fill_ratio: self.context.store.get_fill_ratio(),
             readiness: self.get_readiness(),
+            stall_duration: Some(self.context.store.get_stall_duration())
+                .filter(|duration| *duration >= self.context.config.get_term_timeout())
+                .unwrap_or_default(),
         })
     }
 
@@ -305,6 +319,7 @@ impl Replica {
                     .any(|membership| membership.get_node(&sender).is_some());
             }
         }
+        let freshness = self.context.store.get_freshness(self.member.replica);
         let last_log_id = self.log.get_last_log_id()?;
         let (vote, membership) = self.context.store.read_log(self.member.replica, |log| {
             (log.get_header().vote, log.get_membership())
@@ -314,6 +329,7 @@ impl Replica {
         Ok(ReplicaReport {
             replica: self.member.replica,
             incarnation: self.incarnation,
+            freshness,
             term,
             last_log_id,
             is_confirmed_leader,

@@ -4,6 +4,7 @@
 //! A surviving replica of the predecessor deletes itself once its node learns of that term.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use openraft::{LogIdOptionExt, RaftLogReader};
 use serde::{Deserialize, Serialize};
@@ -54,6 +55,8 @@ pub struct ReplicaSummary {
     pub position: LogPosition,
     /// Two sets during a membership change.
     pub voter_sets: Vec<Vec<Member>>,
+    /// False if the replica waits for a silent node without a time limit, or belongs to another node.
+    pub can_vote: bool,
 }
 
 fn create_damage_error(cause: impl std::fmt::Display) -> Error {
@@ -89,6 +92,7 @@ impl Replica {
             term: self.get_stored_term(),
             position: LogPosition::new(self.log.get_last_log_id().ok()?),
             voter_sets: voter_sets.collect(),
+            can_vote: !self.is_blocked.load(Ordering::Relaxed) && self.find_other_owner().is_none(),
         })
     }
 

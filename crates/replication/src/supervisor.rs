@@ -31,6 +31,10 @@ pub(crate) async fn run_replica(replica: &Arc<Replica>, registry: &dyn GroupRegi
         context.environment.clone(),
     );
     let run = async {
+        if let Some(owner) = replica.find_other_owner() {
+            tracing::warn!(%group, %owner, "the replica belongs to another node; it is deleted once its group has a leader");
+            std::future::pending::<()>().await;
+        }
         let mut recovery = Recovery::new(replica);
         if replica.is_restarted {
             replica.log.complete_snapshot_installation()?;

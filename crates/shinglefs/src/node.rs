@@ -11,6 +11,7 @@ use shinglefs_cluster::ClusterConfig;
 use shinglefs_environment::Environment;
 use shinglefs_node::{Node, NodeDrive, NodeOptions};
 use shinglefs_protocol::{NodeId, Role};
+use shinglefs_replication::MarkFile;
 use shinglefs_storage::ReadCache;
 use shinglefs_zone::{DriveKind, open_device};
 use tokio::task::spawn_blocking;
@@ -64,8 +65,16 @@ async fn serve_node(config: &NodeConfig) -> Result<()> {
         .data_drives
         .iter()
         .map(|path| open_drive(path, DriveKind::Data));
+    let mut options = create_options(config);
+    let mark_name = format!("{:x}-{}", config.cluster.id.0.0, config.node.id);
+    match MarkFile::open(Path::new("/dev/shm"), &mark_name) {
+        Ok(file) => options.replication.mark_storage = Some(Arc::new(file)),
+        Err(error) => {
+            tracing::warn!(%error, "cannot keep the log mark in /dev/shm, so each restart counts as a reboot")
+        }
+    }
     let node = Node::start(
-        create_options(config),
+        options,
         Arc::new(network.clone()),
         metadata_drive,
         data_drives.collect(),

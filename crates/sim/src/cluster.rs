@@ -12,7 +12,7 @@ use shinglefs_environment::Environment;
 use shinglefs_node::{Node, NodeDrive, NodeOptions};
 use shinglefs_protocol::cluster::ClusterParameters;
 use shinglefs_protocol::{Address, ClusterId, NodeId, Role};
-use shinglefs_replication::ReplicaHost;
+use shinglefs_replication::{MarkBuffer, ReplicaHost};
 use shinglefs_rpc::{MemoryNetwork, RpcClient};
 use shinglefs_zone::{DeviceGeometry, Emulator, TimingModel};
 use tokio::task::JoinHandle;
@@ -96,6 +96,7 @@ pub struct Host {
     /// `None` after a crash.
     pub process: Option<Process>,
     pub wall_clock_offset_ms: Arc<AtomicI64>,
+    log_mark: Arc<MarkBuffer>,
     role: Role,
     client: Option<Client>,
     pub(crate) replica_host: Arc<Mutex<Weak<ReplicaHost>>>,
@@ -183,6 +184,7 @@ impl Cluster {
             process: None,
             client: None,
             replica_host: Arc::default(),
+            log_mark: Arc::default(),
         });
     }
 
@@ -294,6 +296,7 @@ impl Cluster {
         options.replication.replacement_grace = self.options.lost_timeout;
         // A simulated host takes no time to boot.
         options.replication.recovery_timeout = Duration::from_secs(10);
+        options.replication.mark_storage = Some(self.hosts[index].log_mark.clone());
         if let Some(capacity_bytes) = self.options.read_cache_bytes {
             options.drive.read_cache = shinglefs_storage::ReadCache::new(capacity_bytes);
         }
@@ -375,6 +378,7 @@ impl Cluster {
         tracing::info!(host = host.name, "cutting the power");
         self.network.isolate_host(&host.name);
         host.process = None;
+        host.log_mark = Arc::default();
         host.drives.iter().for_each(|drive| drive.cut_power());
     }
 

@@ -1,4 +1,3 @@
-# Expected: failure
 """With the default peer_boot_timeout, a restart of the whole cluster without one node blocks all
 calls for 3 minutes. The control restarts every node.
 """

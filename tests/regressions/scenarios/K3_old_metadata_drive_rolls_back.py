@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """One old metadata drive, and two voters that boot after peer_boot_timeout (10 s here), undo a
 completed rename. The control boots all nodes together.
 """

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """One old metadata drive and two voters that boot late undo a completed rename.
 
 With --control, the two voters boot on time.

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Voters whose metadata drives hang count as healthy and are never replaced.
 
 Two followers' drives hang for eight grace periods. A third voter is then stopped after `maintenance

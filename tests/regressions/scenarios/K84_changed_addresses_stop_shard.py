@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Restarts the cluster with new addresses for three voters of shard 0. No voter of the cluster map
 changes.
 

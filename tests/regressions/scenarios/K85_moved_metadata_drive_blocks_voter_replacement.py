@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Moves all drives of a dead node to a new node, and retires the dead one as node-failure.md
 describes.
 

@@ -428,6 +428,16 @@ impl HealthCheck<'_> {
             if report.leader.is_none() {
                 action +=
                     " Erase none. If three are lost for good, see operations/metadata-recovery.md.";
+                let absent_voters = (report.voters.iter())
+                    .filter_map(|node| self.status.map.nodes.get(node))
+                    .filter(|info| info.liveness != NodeLiveness::Up);
+                let addresses = Vec::from_iter(absent_voters.map(|info| info.address.to_string()));
+                if !addresses.is_empty() {
+                    action += &format!(
+                        " A voter that is down may hold the only copy of a change. If none of them will return, run `shinglefs metadata recover --destroyed {}`.",
+                        addresses.join(",")
+                    );
+                }
             }
             problems.add_problem(health, description, action);
         }

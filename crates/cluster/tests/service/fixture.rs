@@ -17,7 +17,7 @@ use shinglefs_protocol::maintenance::{ListColumns, ListedColumn};
 use shinglefs_protocol::segment::Segment;
 use shinglefs_protocol::worker::ColumnReference;
 use shinglefs_protocol::{Address, ClusterId, DriveId, GroupId, NodeId, Result, Role, ShardId};
-use shinglefs_replication::{GroupSet, ReplicaHost, ReplicationConfig, StateMachine};
+use shinglefs_replication::{GroupSet, MarkBuffer, ReplicaHost, ReplicationConfig, StateMachine};
 use shinglefs_rpc::{MemoryNetwork, Network, Router, RpcClient, RpcServer};
 use shinglefs_zone::{DeviceGeometry, DriveKind, Emulator, load_or_create_label};
 use tokio::sync::watch;
@@ -92,6 +92,7 @@ pub struct TestCluster {
     pub rack_count: u32,
     environment: Environment,
     metadata_drives: BTreeMap<u32, Arc<Emulator>>,
+    log_marks: BTreeMap<u32, Arc<MarkBuffer>>,
     nodes: BTreeMap<u32, RunningNode>,
     client: Option<ClusterClient>,
 }
@@ -132,6 +133,7 @@ impl TestCluster {
             script: Arc::default(),
             rack_count: 0,
             environment: Environment::from_seed(1),
+            log_marks: BTreeMap::new(),
             metadata_drives: BTreeMap::new(),
             nodes: BTreeMap::new(),
             client: None,
@@ -188,6 +190,7 @@ impl TestCluster {
         let rpc = RpcClient::new(network.clone());
         let replication = ReplicationConfig {
             replacement_grace: LOST_TIMEOUT,
+            mark_storage: Some(self.log_marks.entry(index).or_default().clone()),
             ..ReplicationConfig::default()
         };
         let host = ReplicaHost::open(

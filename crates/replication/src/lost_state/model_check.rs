@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use stateright::{Checker, Model, Property};
 
-use super::{Floor, PollResult, compute_floor};
+use super::{Floor, Freshness, PollResult, compute_floor};
 use crate::types::{LogId, create_log_id};
 
 const NODE_COUNT: usize = 5;
@@ -25,7 +25,7 @@ enum SecondFailure {
     Silent,
     BlankDrive,
     OldDrive,
-    /// Nodes 1 and 2 boot late, but within the recovery timeout.
+    /// Nodes 1 and 2 boot late, also after the recovery timeout.
     LateBoot,
 }
 
@@ -38,7 +38,7 @@ enum Omission {
     LeaderSilence,
     TermTimeout,
     SecondRound,
-    /// The late nodes time out, as destroyed ones do.
+    /// The old drive is trusted, so the group does not wait for the late nodes.
     BootWait,
     /// The same, and zones are reset as soon as their entry commits.
     BootWaitAndResetDelay,
@@ -268,19 +268,16 @@ impl GroupModel {
         let get_result = |peer: usize| match self.second_failure {
             _ if peer <= 1 && round.has_peer_restarted => PollResult::Pending,
             _ if round.answered_nodes & 1 << peer != 0 => PollResult::Known {
+                freshness: match state.nodes[peer].has_failed {
+                    true => Freshness::Unknown,
+                    false => Freshness::Current,
+                },
                 term: round.term.into(),
                 last_log_id: get_last_log_id(round.log),
                 is_confirmed_leader: round.has_confirmed_leader,
                 is_leader_silent: !round.has_leader_contact,
             },
-            SecondFailure::LateBoot
-                if peer <= 2
-                    && round.has_term_timeout_elapsed
-                    && matches!(
-                        self.omission,
-                        Some(Omission::BootWait | Omission::BootWaitAndResetDelay)
-                    ) =>
-            {
+            SecondFailure::LateBoot if peer <= 2 && round.has_term_timeout_elapsed => {
                 PollResult::TimedOut
             }
             _ if peer != 1 => PollResult::Pending,
@@ -301,6 +298,10 @@ impl GroupModel {
         let voters = BTreeSet::from_iter(0..NODE_COUNT as u64);
         let floor = compute_floor(
             index as u64,
+            match self.omission {
+                Some(Omission::BootWait | Omission::BootWaitAndResetDelay) => Freshness::Current,
+                _ => Freshness::Unknown,
+            },
             &[voters],
             &poll_results,
             round.has_term_timeout_elapsed,

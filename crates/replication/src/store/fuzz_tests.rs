@@ -73,7 +73,7 @@ async fn open_returns_complete_replicas_or_error_for_mutated_records() {
         let drive = Emulator::create_in_memory(GEOMETRY, None, Environment::from_seed(seed));
         let frame = encode_frame(position, header, &batch);
         drive.write(position.zone, 0, vec![frame]).await.unwrap();
-        match Store::open(Arc::new(drive.clone())).await {
+        match Store::open(Arc::new(drive.clone()), None).await {
             Ok((store, _writer)) => {
                 let state = store.state.lock();
                 assert!(

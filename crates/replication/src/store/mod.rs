@@ -10,6 +10,7 @@ mod entry_table;
 mod frame;
 #[cfg(test)]
 mod fuzz_tests;
+mod mark;
 mod raft_log;
 mod record;
 mod replay;
@@ -34,6 +35,8 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
+use mark::LogMark;
+pub use mark::{MarkBuffer, MarkFile, MarkStorage};
 pub use raft_log::RaftLog;
 pub use record::ReplicaLog;
 use record::{Record, ReplicaHeader, ReplicaLogs, apply_record, encode_record};
@@ -118,6 +121,7 @@ type Completion = Box<dyn FnOnce(Result<(), StoreError>) + Send>;
 #[derive(Default)]
 struct StoreState {
     logs: ReplicaLogs,
+    mark: LogMark,
     revoked_serials: BTreeSet<u64>,
     snapshots: BTreeMap<ReplicaId, Arc<SnapshotFile>>,
     /// Number of the batch that `queue` will become.
@@ -178,6 +182,7 @@ impl StoreState {
 pub struct Store {
     pool: Arc<ZonePool>,
     state: Mutex<StoreState>,
+    mark_storage: Option<Arc<dyn MarkStorage>>,
     /// No log zone is written or reset without this lock.
     log_writer: tokio::sync::Mutex<LogWriter>,
     queue_signal: Notify,
@@ -192,6 +197,7 @@ impl Store {
     /// Replays the log, and starts the task that writes it. A drive that fails yields a stopped store.
     pub async fn open(
         device: Arc<dyn ZonedDevice>,
+        mark_storage: Option<Arc<dyn MarkStorage>>,
     ) -> Result<(Arc<Self>, AbortOnDropHandle<()>), StoreError> {
         let shinglefs_zone::DeviceGeometry {
             zone_count,
@@ -212,6 +218,7 @@ impl Store {
         let store = Arc::new(Self {
             pool: Arc::new(ZonePool::new(device)),
             state: Mutex::default(),
+            mark_storage,
             log_writer: tokio::sync::Mutex::default(),
             queue_signal: Notify::new(),
             build_permit: Arc::new(Semaphore::new(1)),

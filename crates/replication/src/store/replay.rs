@@ -160,6 +160,7 @@ pub async fn replay_log(store: &Store) -> Result<LogWriter, StoreError> {
         log_reports.remove(&log_zone.zone);
     }
     adopt_replicas(store, replay.logs, replay.batch + 1, &mut zones);
+    store.load_mark(next_sequence);
     free_zones(store, zones).await?;
     let mut writer = LogWriter {
         zones: replay.zones,

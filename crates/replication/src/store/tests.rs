@@ -27,7 +27,7 @@ fn create_drive(seed: u64) -> Emulator {
 }
 
 async fn open_store(drive: &Emulator) -> OpenStore {
-    Store::open(Arc::new(drive.clone())).await.unwrap()
+    Store::open(Arc::new(drive.clone()), None).await.unwrap()
 }
 
 async fn crash_and_reopen(drive: &Emulator, (store, _): OpenStore) -> OpenStore {
@@ -337,7 +337,7 @@ async fn open_refuses_small_drive_and_unknown_version() {
     };
     let drive = Emulator::create_in_memory(geometry, None, Environment::from_seed(0));
     assert!(matches!(
-        Store::open(Arc::new(drive)).await,
+        Store::open(Arc::new(drive), None).await,
         Err(StoreError::UnsupportedGeometry { .. })
     ));
 
@@ -347,7 +347,10 @@ async fn open_refuses_small_drive_and_unknown_version() {
     block[40..48].copy_from_slice(&checksum.to_le_bytes());
     let drive = create_drive(0);
     drive.write(ZoneId(1), 0, vec![block.into()]).await.unwrap();
-    let error = Store::open(Arc::new(drive.clone())).await.err().unwrap();
+    let error = Store::open(Arc::new(drive.clone()), None)
+        .await
+        .err()
+        .unwrap();
     assert_eq!(
         error.to_string(),
         "zone 1 of the metadata drive has format version 9, expected 1"

@@ -177,7 +177,9 @@ impl LogWriter {
                 .write(position.zone, position.offset_bytes, vec![frame])
                 .await?;
             pool.get_device()?.flush().await?;
-            store.state.lock().record_io_duration(start_time);
+            let mut state = store.state.lock();
+            state.record_io_duration(start_time);
+            store.save_mark(&mut state, self.next_sequence);
         }
         Ok(())
     }

@@ -9,8 +9,8 @@ use parking_lot::Mutex;
 use shinglefs_environment::Environment;
 use shinglefs_protocol::{Address, ClusterId, GroupId, NodeId, Result, Role, ShardId, codec};
 use shinglefs_replication::{
-    Candidate, Group, GroupSet, GroupStatus, ReplicaHost, ReplicationConfig, StateMachine,
-    create_replicas, initialize_group,
+    Candidate, Group, GroupSet, GroupStatus, MarkBuffer, ReplicaHost, ReplicationConfig,
+    StateMachine, create_replicas, initialize_group,
 };
 use shinglefs_rpc::{MemoryNetwork, Network, Router, RpcClient, RpcServer};
 use shinglefs_zone::{
@@ -76,13 +76,16 @@ pub struct Cluster {
     /// Applies to the nodes that start later.
     pub config: ReplicationConfig,
     pub geometry: DeviceGeometry,
+    /// With seeds, the shards of the nodes that start later wait for a cluster map.
+    pub seeds: Option<Vec<Address>>,
+    log_marks: BTreeMap<usize, Arc<MarkBuffer>>,
 }
 
 pub fn get_name(node: usize) -> String {
     format!("storage{node}")
 }
 
-fn get_address(node: usize) -> Address {
+pub fn get_address(node: usize) -> Address {
     format!("storage{node}:1").into()
 }
 
@@ -133,6 +136,8 @@ impl Cluster {
                 ..Default::default()
             },
             geometry,
+            seeds: None,
+            log_marks: BTreeMap::new(),
         };
         for node in 0..node_count {
             cluster.drives.push(cluster.create_drive());
@@ -204,7 +209,11 @@ impl Cluster {
         .await
         .unwrap();
         let network = self.network.create_host(&get_name(node), Role::Node);
-        let config = self.config.clone();
+        let config = ReplicationConfig {
+            mark_storage: Some(self.log_marks.entry(node).or_default().clone()),
+            ..self.config.clone()
+        };
+        let address = self.candidates[node].address.clone();
         let rpc = RpcClient::new(network.clone());
         let suspend_duration = Arc::<Mutex<Duration>>::default();
         let environment = self.environment.clone().with_suspend_clock({
@@ -214,16 +223,19 @@ impl Cluster {
         let host = ReplicaHost::open(
             drive,
             NodeId(node as u32),
-            get_address(node),
+            address.clone(),
             rpc,
             environment,
             config,
         );
         let host = host.await.unwrap();
         host.set_candidates(self.candidates.clone());
+        if let Some(seeds) = &self.seeds {
+            host.set_seeds(seeds.clone());
+        }
         let mut router = Router::new();
         host.register_routes(&mut router);
-        let server = RpcServer::start(network.listen(&get_address(node)).await.unwrap(), router);
+        let server = RpcServer::start(network.listen(&address).await.unwrap(), router);
         self.processes.insert(
             node,
             Process {
@@ -237,6 +249,12 @@ impl Cluster {
 
     /// Cuts the node's power, so unflushed writes are torn.
     pub async fn crash_node(&mut self, node: usize) {
+        self.kill_node(node).await;
+        self.log_marks.remove(&node);
+    }
+
+    /// Like [`Self::crash_node`], but the host keeps its log mark.
+    pub async fn kill_node(&mut self, node: usize) {
         let process = self.processes.remove(&node).unwrap();
         process.host.shutdown();
         self.drives[node].simulate_crash();

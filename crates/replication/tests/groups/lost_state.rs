@@ -1,8 +1,10 @@
 //! Restarts with intact, blank and old drives.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use shinglefs_protocol::NodeId;
+use shinglefs_protocol::cluster::{ClusterMap, NodeInfo, NodeLiveness, NodeMode, ShardInfo};
 use shinglefs_replication::ReplicationConfig;
 use tokio::time::{Instant, sleep};
 
@@ -29,14 +31,131 @@ async fn cluster_restart_with_two_blank_drives_needs_no_timeout() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn cluster_restart_with_two_silent_nodes_waits_for_recovery_timeout() {
+async fn power_cut_with_one_silent_node_waits_for_recovery_timeout() {
     let mut cluster = Cluster::start(2, 5).await;
     cluster.write_keys(GROUP, 0..100).await;
     cluster.crash_all_nodes().await;
     cluster.network.isolate_host(&get_name(0));
-    cluster.network.isolate_host(&get_name(1));
-    let duration = restart_cluster(&mut cluster, 2..5).await;
+    let duration = restart_cluster(&mut cluster, 1..5).await;
     assert!((9..15).contains(&duration.as_secs()), "{duration:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn restart_of_all_processes_with_two_silent_nodes_needs_no_timeout() {
+    let mut cluster = Cluster::start(2, 5).await;
+    cluster.write_keys(GROUP, 0..100).await;
+    cluster.crash_all_nodes().await;
+    restart_cluster(&mut cluster, 0..5).await;
+    cluster.verify_voters(GROUP, &[0, 1, 2, 3, 4]).await;
+    for node in 0..5 {
+        cluster.kill_node(node).await;
+    }
+    cluster.network.isolate_host(&get_name(0));
+    assert!(restart_cluster(&mut cluster, 2..5).await < Duration::from_secs(5));
+}
+
+/// Only nodes 0, 1 and 2 have the writes. Those from `first_old_node` on lose them, and the others start late.
+#[tokio::test(start_paused = true)]
+async fn no_timeout_drops_writes_that_only_late_nodes_hold() {
+    for (first_old_node, is_power_cut) in [(2, true), (2, false), (1, false)] {
+        let mut cluster = Cluster::start(9, 5).await;
+        cluster.verify_voters(GROUP, &[0, 1, 2, 3, 4]).await;
+        cluster.kill_node(3).await;
+        cluster.kill_node(4).await;
+        let old_images = Vec::from_iter(cluster.drives.iter().map(|drive| drive.copy_image()));
+        cluster.write_keys(GROUP, 0..20).await;
+        for (node, old_image) in old_images.iter().enumerate().take(3) {
+            match is_power_cut {
+                true => cluster.crash_node(node).await,
+                false => cluster.kill_node(node).await,
+            }
+            if node >= first_old_node {
+                cluster.drives[node].restore_image(old_image);
+            }
+        }
+        for node in first_old_node..5 {
+            // The log mark of the first process must not vouch for the old drive.
+            cluster.start_node(node).await;
+            cluster.kill_node(node).await;
+            cluster.start_node(node).await;
+        }
+        sleep(Duration::from_secs(60)).await;
+        assert!(cluster.find_leader(GROUP).is_none());
+        assert!(!cluster.processes[&2].host.list_summaries()[0].can_vote);
+        restart_cluster(&mut cluster, 0..first_old_node).await;
+        cluster.verify_voters(GROUP, &[0, 1, 2, 3, 4]).await;
+    }
+}
+
+/// Nodes 0 and 1 were replaced while they were down, node 2 gets an old drive, and 3 and 4 have no replica.
+#[tokio::test(start_paused = true)]
+async fn removed_replicas_form_no_second_group() {
+    let mut cluster = Cluster::start(10, 10).await;
+    cluster.create_group(OTHER_GROUP).await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    let old_image = cluster.drives[2].copy_image();
+    cluster.kill_node(0).await;
+    cluster.crash_node(1).await;
+    (0..5).for_each(|node| cluster.candidates[node].is_available = false);
+    cluster.publish_candidates();
+    sleep(Duration::from_secs(120)).await;
+    cluster.verify_voters(GROUP, &[5, 6, 7, 8, 9]).await;
+    cluster.crash_node(2).await;
+    cluster.drives[2].restore_image(&old_image);
+    cluster.seeds = Some(vec![get_address(9)]);
+    // Otherwise a replica could learn of its removal from a random candidate.
+    cluster.candidates.truncate(3);
+    for node in 0..3 {
+        cluster.start_node(node).await;
+    }
+    let mut map = ClusterMap {
+        version: 1,
+        ..Default::default()
+    };
+    for node in 5..10 {
+        let info = NodeInfo {
+            address: get_address(node),
+            rack: None,
+            liveness: NodeLiveness::Up,
+            mode: NodeMode::Active,
+        };
+        map.nodes.insert(NodeId(node as u32), info);
+    }
+    let voters = map.nodes.keys().copied().collect();
+    map.shards.push(ShardInfo { voters });
+    let hosts = Vec::from_iter((0..3).map(|node| &cluster.processes[&node].host));
+    for step in 0..400 {
+        sleep(Duration::from_millis(100)).await;
+        for host in &hosts {
+            if step == 200 {
+                host.set_cluster_map(Arc::new(map.clone()));
+            }
+            let statuses = host.list_statuses();
+            assert!(
+                statuses
+                    .iter()
+                    .all(|status| status.healthy_voter_count == 0),
+                "{statuses:?}"
+            );
+        }
+    }
+    assert!(hosts.iter().all(|host| host.list_statuses().is_empty()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn voters_of_the_map_find_their_new_addresses_through_the_seeds() {
+    let mut cluster = Cluster::start(11, 5).await;
+    cluster.create_group(OTHER_GROUP).await.unwrap();
+    cluster.write_keys(OTHER_GROUP, 0..10).await;
+    cluster.crash_all_nodes().await;
+    for node in 0..5 {
+        cluster.candidates[node].address = format!("{}:2", get_name(node)).into();
+        (cluster.seeds.get_or_insert_default()).push(cluster.candidates[node].address.clone());
+    }
+    for node in 0..5 {
+        cluster.start_node(node).await;
+    }
+    cluster.verify_voters(OTHER_GROUP, &[0, 1, 2, 3, 4]).await;
 }
 
 #[tokio::test(start_paused = true)]

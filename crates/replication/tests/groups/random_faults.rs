@@ -45,11 +45,14 @@ async fn run_faults(seed: u64) -> (Duration, Vec<DeviceStatistics>) {
         let draw = |count: u64| (environment.generate_u64() % count) as usize;
         let first_node = draw(5);
         let failed_nodes = [first_node, (first_node + 1 + draw(4)) % 5];
-        if draw(3) == 0 {
+        let is_power_cut = draw(3) == 0;
+        if is_power_cut {
             cluster.crash_all_nodes().await;
         }
+        let mut faults = Vec::new();
         for node in failed_nodes {
             let fault = draw(4);
+            faults.push(fault);
             if fault != 0 && cluster.processes.contains_key(&node) {
                 cluster.crash_node(node).await;
             }
@@ -65,6 +68,12 @@ async fn run_faults(seed: u64) -> (Duration, Vec<DeviceStatistics>) {
                 sleep(Duration::from_millis(draw(1500) as u64)).await;
                 cluster.start_node(node).await;
             }
+        }
+        // One of the three rebooted replicas that answer could be old, so the isolated node is needed.
+        if is_power_cut && matches!(faults[..], [0, 0 | 1] | [1, 0]) {
+            sleep(3 * cluster.config.recovery_timeout).await;
+            assert!(cluster.find_leader(GROUP).is_none());
+            cluster.network.heal_partitions();
         }
         cluster.write_keys(GROUP, 100..250).await;
         cluster.network.heal_partitions();

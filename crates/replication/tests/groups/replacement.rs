@@ -146,3 +146,21 @@ async fn leader_in_maintenance_hands_over_although_the_requested_voter_is_slow()
     leader.transfer_leadership(NodeId(4)).await.unwrap();
     assert!(![node, 4].contains(&cluster.wait_for_leader(GROUP).await.0));
 }
+
+#[tokio::test(start_paused = true)]
+async fn voters_whose_drives_move_to_other_nodes_are_replaced() {
+    // In the second case, node 5 is a spare and node 4 does not return.
+    for (source, destination, voters) in [(3, 4, [0, 1, 2, 3, 4]), (4, 5, [0, 1, 2, 3, 5])] {
+        let mut cluster = Cluster::start(8, destination + 1).await;
+        cluster.write_keys(GROUP, 0..100).await;
+        cluster.crash_node(source).await;
+        cluster.crash_node(destination).await;
+        cluster.drives.swap(source, destination);
+        cluster.start_node(destination).await;
+        if voters.contains(&source) {
+            cluster.start_node(source).await;
+        }
+        sleep(Duration::from_secs(5)).await;
+        cluster.verify_voters(GROUP, &voters).await;
+    }
+}

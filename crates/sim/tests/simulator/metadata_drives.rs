@@ -79,6 +79,29 @@ fn leader_with_a_hung_drive_hands_over_and_is_named() {
 }
 
 #[test]
+fn follower_with_a_hung_drive_is_unhealthy_and_is_replaced() {
+    let options = ClusterOptions {
+        lost_timeout: Duration::from_secs(20),
+        ..ClusterOptions::default()
+    };
+    let mut cluster = Cluster::start(1, options);
+    let follower = list_voters(&mut cluster, ROOT_GROUP)[1];
+    cluster.hosts[follower].drives[0]
+        .pending_faults
+        .lock()
+        .stall_end_ms = u64::MAX;
+    for (is_voter, healthy_voter_count) in [(true, 4), (false, 5)] {
+        cluster.run_for(Duration::from_secs(16));
+        let report = fetch_group_report(&mut cluster, ROOT_GROUP);
+        assert_eq!(report.healthy_voter_count, healthy_voter_count);
+        assert_eq!(
+            list_voters(&mut cluster, ROOT_GROUP).contains(&follower),
+            is_voter
+        );
+    }
+}
+
+#[test]
 fn full_drives_refuse_new_names_but_permit_mounting_and_deletion() {
     // A second shard would take the inodes.
     let options = ClusterOptions {
@@ -171,7 +194,7 @@ fn reset_waits_for_a_lagging_voter_but_not_for_a_hung_or_dead_one() {
 }
 
 #[test]
-fn cluster_restarts_unaided_without_two_voters_after_the_default_timeout() {
+fn cluster_restarts_unaided_without_one_voter_after_the_default_timeout() {
     let options = ClusterOptions {
         adjust_node_options: |options| options.replication = Default::default(),
         ..ClusterOptions::default()
@@ -181,7 +204,7 @@ fn cluster_restarts_unaided_without_two_voters_after_the_default_timeout() {
     let voters = list_voters(&mut cluster, ROOT_GROUP);
     for node in 0..cluster.options.node_count {
         cluster.cut_power(node);
-        if !voters[..2].contains(&node) {
+        if node != voters[0] {
             cluster.start_node(node);
         }
     }

@@ -156,6 +156,31 @@ fn silent_voters_must_be_named_as_destroyed_and_rejoin_if_they_return() {
 }
 
 #[test]
+fn power_cut_that_destroys_two_voters_waits_for_a_recovery() {
+    for group in [ROOT_GROUP, GroupId::ClusterMap] {
+        let mut cluster = start_cluster(4);
+        let voters = list_voters(&mut cluster, group);
+        let mut options = RecoveryOptions::default();
+        for node in 0..cluster.options.node_count {
+            cluster.cut_power(node);
+            match voters[..2].contains(&node) {
+                true => (options.destroyed_addresses).push(format!("node-{node}:1").into()),
+                false => cluster.start_node(node),
+            }
+        }
+        cluster.run_for(Duration::from_secs(20));
+        let plan = recover_group(&mut cluster, group, options);
+        assert!(matches!(plan.source, Source::Replica(..)), "{plan:?}");
+        cluster.run_for(Duration::from_secs(5));
+        verify_files(&mut cluster, &LENGTHS);
+        voters[..2]
+            .iter()
+            .for_each(|&node| cluster.start_node(node));
+        verify_recovered_cluster(&mut cluster);
+    }
+}
+
+#[test]
 fn periodic_copies_recover_a_shard_the_map_or_every_group() {
     for group in [Some(ROOT_GROUP), Some(GroupId::ClusterMap), None] {
         let mut cluster = start_cluster(3);

@@ -1,0 +1,25 @@
+# K20: a running majority waited 3 minutes for a dead voter
+
+## Found by
+
+The fault test, and model-run tests on real processes.
+
+## Symptom
+
+After a restart of all nodes but one, or of one follower shortly before the leader died, calls took 181 s.
+
+## Cause
+
+No restarted replica had evidence that its drive was current.
+
+## Fix
+
+The log mark in host memory is written before each acknowledgement, and outlives the process. A replica whose log ends at the mark needs no answer from a silent voter.
+
+## Cost
+
+Two system calls on tmpfs for each log frame, and a page of memory for each node until the next reboot. A power cut erases the marks, so the wait remains there: two old drives could otherwise lose a change to a node that merely boots late.
+
+## Tests
+
+`tests/regressions/run -k K20_` and `restart_of_all_processes_with_two_silent_nodes_needs_no_timeout`.

@@ -1,0 +1,31 @@
+# K3: an old drive and two late voters undid a rename
+
+## Found by
+
+The model check of the lost-state rule, and model-run tests on real processes.
+
+## Symptom
+
+Three voters committed a rename. One returned with an old metadata drive, and the other two started after `peer_boot_timeout`. The rename was undone.
+
+## Cause
+
+After that timeout, any majority of answers sufficed.
+
+## Fix
+
+A replica that is not known to be current proceeds only if the silent, blank and possibly old voters are no majority. Otherwise it waits, and `metadata recover` counts it as absent.
+So the operator's way out is the existing recovery, which also fences the late voters and skips their ids.
+
+Two whole nodes that are set back, two that were down at the commit, and a silent fifth leave the same drives as a power cut that destroys one node. No rule can tell them apart,
+so that case still proceeds after the timeout, unless the [log marks](K20-restart-waits-for-a-dead-voter.md) show the old drives.
+
+Not tried: commits on four voters, with a mark on the data drives before any commit on three. It would keep a power cut with two destroyed voters automatic, but every commit would wait for the second slowest voter.
+
+## Cost
+
+A group stops until an operator acts if two voters are gone for good and a third has rebooted without catching up. The recovery ends all sessions.
+
+## Tests
+
+`tests/regressions/run -k K3_`, `no_timeout_drops_writes_that_only_late_nodes_hold`, `power_cut_that_destroys_two_voters_waits_for_a_recovery` and `rule_is_safe_with_old_drive_and_two_late_peers`.

@@ -48,6 +48,8 @@ pub async fn create_cluster(
             )));
         }
     }
+    let limits = inspections.iter().map(|node| node.max_replica_count);
+    check_replica_limits(shard_count, &Vec::from_iter(limits))?;
     let has_map_log = inspections.iter().any(|inspection| inspection.has_map_log);
     let identities: Vec<_> = inspections
         .into_iter()
@@ -114,6 +116,19 @@ async fn inspect_node(rpc: &RpcClient, address: &Address) -> Result<NodeInspecti
             result => return result,
         }
     }
+}
+
+/// Fails unless an even share of the replicas is within each of the nodes' `limits`.
+pub(crate) fn check_replica_limits(shard_count: u16, limits: &[usize]) -> Result<()> {
+    let (node_count, limit) = (limits.len(), limits.iter().copied().min().unwrap_or(0));
+    let max_shard_count = (node_count * limit / VOTER_COUNT).saturating_sub(1);
+    if usize::from(shard_count) <= max_shard_count {
+        return Ok(());
+    }
+    Err(create_refusal(format!(
+        "the shard count is {shard_count}, but {node_count} nodes hold at most {max_shard_count} shards, \
+         because a metadata drive has zones for only {limit} replicas"
+    )))
 }
 
 fn check_arguments(

@@ -128,6 +128,7 @@ fn create_heartbeat(context: &Context, report: NodeReport) -> Heartbeat {
         report,
         led_groups: led_groups.collect(),
         metadata_drive_fault: context.host.find_drive_fault(),
+        max_replica_count: context.host.get_max_replica_count(),
         delay_cause: context.host.find_delay_cause(),
         is_unreachable: context.host.is_unreachable(),
         relayed_addresses: (context.client.rpc()).list_relayed_addresses(MIN_RELAY_DURATION),

@@ -38,6 +38,7 @@ pub(crate) struct Heartbeat {
     pub report: NodeReport,
     pub led_groups: Vec<GroupReport>,
     pub metadata_drive_fault: Option<MetadataDriveFault>,
+    pub max_replica_count: usize,
     pub delay_cause: Option<DelayCause>,
     /// Whether other nodes cannot call this one.
     pub is_unreachable: bool,
@@ -73,6 +74,7 @@ pub(crate) struct NodeInspection {
     pub is_cluster_member: bool,
     /// Whether the node stores a log of the cluster map's group.
     pub has_map_log: bool,
+    pub max_replica_count: usize,
 }
 
 /// Commits the first map, unless there is one. Returns whether it did.

@@ -123,6 +123,7 @@ impl Context {
                 || statuses
                     .iter()
                     .any(|status| status.group != GroupId::ClusterMap),
+            max_replica_count: self.host.get_max_replica_count(),
             has_map_log: statuses.iter().any(|status| !status.voters.is_empty()),
         }
     }

@@ -172,8 +172,7 @@ impl<S: StateMachine> Group<S> {
         let limit_bytes = context
             .store
             .in_flight_limit_bytes
-            .min(MAX_BODY_BYTES as u64)
-            / 2;
+            .min(MAX_BODY_BYTES as u64 / 2);
         if size_bytes > limit_bytes {
             return Err(Error::InvalidRequest {
                 reason: format!(

@@ -281,6 +281,11 @@ impl ReplicaHost {
         self.context.read().delays.find_cause()
     }
 
+    /// Returns the number of replicas for which the metadata drive has zones.
+    pub fn get_max_replica_count(&self) -> usize {
+        self.context.read().store.get_max_replica_count()
+    }
+
     /// Returns the most severe fault of the metadata drive.
     pub fn find_drive_fault(&self) -> Option<MetadataDriveFault> {
         let store = &self.get_context().store;
@@ -386,6 +391,12 @@ impl ReplicaHost {
         }
         context.store.check_failure()?;
         context.store.check_space(0)?;
+        let max_count = self.get_max_replica_count();
+        if context.store.count_replicas() >= max_count {
+            let reason =
+                format!("the metadata drive of {node} has zones for only {max_count} replicas");
+            return Err(Error::Unavailable { reason });
+        }
         let id = context.environment.generate_u64().max(NULL_REPLICA + 1);
         context.store.create_replica(group, id).await?;
         self.start_replica(group, id, false);

@@ -39,7 +39,7 @@ struct Replacer<'a> {
     raft: &'a Raft,
     /// Since when each voter has been responsive on a node that is not available.
     draining_times: BTreeMap<ReplicaId, Instant>,
-    /// How often a learner on each node has failed to catch up. Other nodes are tried first.
+    /// How often each node has lost its voter or had a learner that did not catch up. Other nodes are tried first.
     failure_counts: BTreeMap<NodeId, u32>,
 }
 
@@ -164,6 +164,9 @@ impl Replacer<'_> {
             if let Some(member) = self.create_member(&nodes, &voters).await {
                 tracing::info!(group = %self.replica.group, from = %voter.node, to = %member.node, is_lost, "replacing a voter");
                 voters.remove(&voter.replica);
+                if !is_lost {
+                    *self.failure_counts.entry(voter.node).or_default() += 1;
+                }
                 return self.add_voter(member, voters).await;
             }
         }

@@ -16,6 +16,7 @@ use crate::store::{ReplicaLog, SnapshotWriter, StoreError};
 use crate::types::{Raft, Vote};
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
+const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// Entries that one purge drops. Raft commits nothing meanwhile, so a step must take much less than
 /// [`PURGE_STEP_INTERVAL`].
 const PURGE_STEP_COUNT: u64 = 2 << 10;
@@ -25,6 +26,8 @@ const MAX_LOG_FACTOR: u64 = 4;
 /// The most snapshot bytes written per log byte. The log is in memory and is replayed at a restart,
 /// so a lower value costs memory and restart time (journal/metadata-scale.md).
 const SNAPSHOT_AMPLIFICATION: u64 = 12;
+/// From this fill ratio on, a state that has shrunk gets a snapshot, so that the ratio follows it.
+const MIN_TRACKED_FILL_RATIO: f64 = 0.5;
 
 pub(crate) struct IncomingSnapshot {
     transfer_id: u64,
@@ -35,24 +38,40 @@ pub(crate) struct IncomingSnapshot {
 }
 
 impl Replica {
+    /// A log gets 1/64 of the drive, and all logs together 1/16.
     fn get_base_threshold_bytes(&self) -> u64 {
-        self.context
-            .config
-            .snapshot_log_bytes
-            .min(self.context.store.capacity_bytes / 64)
+        let store = &self.context.store;
+        let divisor = 64.max(16 * store.count_replicas() as u64);
+        (self.context.config.snapshot_log_bytes).min(store.capacity_bytes / divisor)
+    }
+
+    fn get_snapshot_bytes(&self) -> Result<u64, StoreError> {
+        (self.context.store).read_log(self.member.replica, ReplicaLog::get_snapshot_bytes)
     }
 
     /// A snapshot adds two seeks to each flush of the log. So the thresholds differ by up to a quarter,
     /// and a majority rarely writes snapshots at the same time.
-    fn get_threshold_bytes(&self, log: &ReplicaLog) -> u64 {
+    fn get_threshold_bytes(&self) -> Result<u64, StoreError> {
         let min_bytes = (self.get_base_threshold_bytes())
-            .max(log.get_snapshot_bytes() / SNAPSHOT_AMPLIFICATION);
-        min_bytes + self.member.replica % (min_bytes / 4 + 1)
+            .max(self.get_snapshot_bytes()? / SNAPSHOT_AMPLIFICATION);
+        Ok(min_bytes + self.member.replica % (min_bytes / 4 + 1))
     }
 
     /// A leader refuses commands while its log exceeds this size.
-    fn get_limit_bytes(&self, log: &ReplicaLog) -> u64 {
-        (MAX_LOG_FACTOR * self.get_base_threshold_bytes()).max(log.get_snapshot_bytes())
+    fn get_limit_bytes(&self) -> Result<u64, StoreError> {
+        Ok((MAX_LOG_FACTOR * self.get_base_threshold_bytes()).max(self.get_snapshot_bytes()?))
+    }
+
+    /// Whether a snapshot is due below the threshold. Deletions are short entries, and only a snapshot
+    /// returns their space.
+    fn may_free_space(&self, adapter: &RaftAdapter) -> Result<bool, StoreError> {
+        let store = &self.context.store;
+        let fill_ratio = store.get_fill_ratio();
+        Ok((fill_ratio >= 1.0
+            || store.is_space_scarce()
+            || fill_ratio >= MIN_TRACKED_FILL_RATIO && adapter.applied.read().has_shrunk())
+            && adapter.applied.read().log_bytes > 0
+            && self.get_snapshot_bytes()? > 0)
     }
 
     /// Fails if a leader must refuse a command of `size_bytes`.
@@ -65,12 +84,14 @@ impl Replica {
     /// transient unless so many voters have reported a lack of space that none can take over.
     fn check_log_space(&self, size_bytes: u64) -> Result<()> {
         let store = &self.context.store;
-        let (log_bytes, limit_bytes) = store.read_log(self.member.replica, |log| {
-            (log.entries.get_size_bytes(), self.get_limit_bytes(log))
-        })?;
+        let log_bytes = store.read_log(self.member.replica, |log| log.entries.get_size_bytes())?;
+        let limit_bytes = self.get_limit_bytes()?;
+        let is_group_full =
+            self.is_out_of_space.load(Ordering::Relaxed) && !self.is_successor_possible()?;
         let error = match store.check_space(size_bytes) {
             Err(error) => error.into(),
-            Ok(()) if log_bytes <= limit_bytes => return Ok(()),
+            // If no snapshot fits, only further commands can make the state smaller.
+            Ok(()) if log_bytes <= limit_bytes || is_group_full => return Ok(()),
             Ok(()) => Error::Unavailable {
                 reason: format!(
                     "the log of the {} has {log_bytes} bytes, above its limit of {limit_bytes}, \
@@ -79,7 +100,7 @@ impl Replica {
                 ),
             },
         };
-        if self.is_out_of_space.load(Ordering::Relaxed) && !self.is_successor_possible()? {
+        if is_group_full {
             return Err(FileError::NoSpace.into());
         }
         Err(error)
@@ -111,22 +132,22 @@ impl Replica {
 
     /// Writes snapshots and purges the log until Raft stops or the drive fails.
     pub async fn compact_log(&self, raft: &Raft, adapter: &RaftAdapter) -> Result<()> {
-        let store = &self.context.store;
         let mut progress = raft.data_metrics();
         // The previous process may have stopped between a snapshot and its purge.
         self.purge_log(raft).await?;
         let mut early_snapshot_time = Instant::now();
         loop {
-            let threshold_bytes =
-                store.read_log(self.member.replica, |log| self.get_threshold_bytes(log))?;
             let log_bytes = adapter.applied.read().log_bytes;
-            if log_bytes < threshold_bytes {
-                // Deletions are short entries, and only a snapshot returns their space.
-                let may_free_space = log_bytes > 0 && store.get_fill_ratio() >= 1.0;
+            if log_bytes < self.get_threshold_bytes()? {
                 tokio::select! {
                     biased;
                     () = self.snapshot_request.notified() => {}
-                    () = sleep_until(early_snapshot_time), if may_free_space => {}
+                    () = sleep_until(early_snapshot_time) => {
+                        if !self.may_free_space(adapter)? {
+                            early_snapshot_time = Instant::now() + SPACE_CHECK_INTERVAL;
+                            continue;
+                        }
+                    }
                     result = progress.changed() => {
                         result.map_err(convert_raft_error)?;
                         continue;
@@ -166,6 +187,7 @@ impl Replica {
                 .map_err(convert_raft_error)?;
             progress.changed().await.map_err(convert_raft_error)?;
         }
+        let (base_bytes, limit_bytes) = (self.get_base_threshold_bytes(), self.get_limit_bytes()?);
         let (mut index, last_index, is_purge_overdue) =
             store.read_log(self.member.replica, |log| {
                 let mut retained_bytes = 0;
@@ -175,12 +197,12 @@ impl Replica {
                     .rev()
                     .find(|stored| {
                         retained_bytes += stored.get_size_bytes();
-                        retained_bytes > self.get_base_threshold_bytes() / 2
+                        retained_bytes > base_bytes / 2
                     });
                 (
                     log.get_header().last_purged.next_index(),
                     last_purged.map(|stored| stored.get_index()),
-                    log.entries.get_size_bytes() > self.get_limit_bytes(log) / 2,
+                    log.entries.get_size_bytes() > limit_bytes / 2,
                 )
             })?;
         if let Some(last_index) = last_index

@@ -44,6 +44,11 @@ pub trait StateMachine: Clone + Send + Sync + 'static {
     /// Called for each chunk in order, starting on [`Self::new`].
     fn restore_chunk(&mut self, chunk: &[u8]) -> Result<()>;
 
+    /// Returns a value that grows and shrinks with the size of a snapshot, or 0 if that is always small.
+    fn estimate_size_bytes(&self) -> u64 {
+        0
+    }
+
     /// Called on a state from which a group starts again, and whose successors are lost. It must
     /// never issue an id or a version that they did. `term` exceeds all of their terms.
     fn skip_lost_ids(&mut self, _term: u64) {}
@@ -56,6 +61,7 @@ pub(crate) trait ErasedState: Any + Send + Sync {
     fn encode_chunks(self: Box<Self>) -> Box<dyn Iterator<Item = Vec<u8>> + Send>;
     fn decode_chunk(&mut self, chunk: &[u8]) -> Result<(), StoreError>;
     fn skip_ids(&mut self, term: u64);
+    fn estimate_size(&self) -> u64;
 }
 
 impl<S: StateMachine> ErasedState for S {
@@ -77,6 +83,10 @@ impl<S: StateMachine> ErasedState for S {
 
     fn skip_ids(&mut self, term: u64) {
         self.skip_lost_ids(term);
+    }
+
+    fn estimate_size(&self) -> u64 {
+        self.estimate_size_bytes()
     }
 }
 
@@ -102,6 +112,8 @@ pub(crate) struct AppliedState {
     pub meta: SnapshotMeta,
     /// Entry bytes applied since the last snapshot.
     pub log_bytes: u64,
+    /// The state's estimate of its size at the last snapshot.
+    snapshot_estimate_bytes: u64,
 }
 
 #[derive(Clone)]
@@ -122,6 +134,7 @@ impl RaftAdapter {
             state: initial_state.clone_state(),
             meta: SnapshotMeta::default(),
             log_bytes: 0,
+            snapshot_estimate_bytes: 0,
         };
         Self {
             applied: Arc::new(RwLock::new(applied)),
@@ -166,6 +179,7 @@ impl RaftAdapter {
         let previous = std::mem::replace(
             &mut *self.applied.write(),
             AppliedState {
+                snapshot_estimate_bytes: state.estimate_size(),
                 state,
                 meta,
                 log_bytes: 0,
@@ -188,7 +202,7 @@ impl RaftAdapter {
                 applied.log_bytes,
             )
         };
-        let start_time = Instant::now();
+        let (start_time, estimate_bytes) = (Instant::now(), state.estimate_size());
         for chunk in state.encode_chunks() {
             writer.write_chunk(&chunk).await?;
         }
@@ -197,11 +211,17 @@ impl RaftAdapter {
         store.publish_snapshot(self.log.replica, meta, file).await?;
         let mut applied = self.applied.write();
         applied.log_bytes = applied.log_bytes.saturating_sub(log_bytes);
+        applied.snapshot_estimate_bytes = estimate_bytes;
         Ok(())
     }
 }
 
 impl AppliedState {
+    /// Whether the state has lost an eighth of its size since the last snapshot.
+    pub fn has_shrunk(&self) -> bool {
+        self.state.estimate_size() < self.snapshot_estimate_bytes / 8 * 7
+    }
+
     pub fn apply_entry(&mut self, entry: Entry) -> Result<ErasedResponse> {
         self.log_bytes += get_entry_size_bytes(&entry);
         let mut response = None;

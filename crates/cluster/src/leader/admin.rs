@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::balance::is_active;
 use super::{Monitor, commit_changes, create_refusal};
 use crate::ClusterClient;
+use crate::bootstrap::check_replica_limits;
 use crate::service::Context;
 use crate::state::{MapChange, MapState};
 
@@ -119,6 +120,13 @@ impl Monitor {
                         "the shard count is {count}, but it cannot decrease from {min_count} or exceed {MAX_SHARD_COUNT}"
                     )));
                 }
+                // A node that has not reported yet is taken to have the smallest drive.
+                let records = self.nodes.values();
+                let min_limit = records.filter_map(|record| record.max_replica_count).min();
+                let limits = (map.nodes.iter())
+                    .filter(|(_, info)| info.mode != NodeMode::Draining)
+                    .filter_map(|(node, _)| self.nodes.get(node)?.max_replica_count.or(min_limit));
+                check_replica_limits(count, &Vec::from_iter(limits))?;
             }
             AdminAction::SetNodeMode(node, mode) => {
                 let info = get_node(map, node)?;

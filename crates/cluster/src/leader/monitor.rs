@@ -64,6 +64,8 @@ pub(super) struct NodeRecord {
     /// The metadata drive, then the data drives.
     pub drive_slots: Vec<DriveSlot>,
     pub metadata_drive_fault: Option<MetadataDriveFault>,
+    /// `None` until the first heartbeat.
+    pub max_replica_count: Option<usize>,
     /// The last refusal of another process that claimed this node's id.
     pub duplicate_refusal: Option<(String, Instant)>,
 }
@@ -225,6 +227,7 @@ impl Monitor {
             drive_refusals,
             drive_slots: heartbeat.report.drive_slots,
             metadata_drive_fault: heartbeat.metadata_drive_fault,
+            max_replica_count: Some(heartbeat.max_replica_count),
             duplicate_refusal: record.duplicate_refusal.take(),
         };
         for report in heartbeat.led_groups {

@@ -50,12 +50,10 @@ async fn shards_are_added_to_live_cluster() {
         .await
         .unwrap();
     cluster.call_shard(3).await;
-    assert_refused(
-        cluster
-            .run_admin_action(AdminAction::SetShardCount(2), false)
-            .await,
-        "cannot decrease",
-    );
+    for (count, expected) in [(2, "cannot decrease"), (64, "hold at most 42 shards")] {
+        let action = AdminAction::SetShardCount(count);
+        assert_refused(cluster.run_admin_action(action, false).await, expected);
+    }
     assert_eq!(cluster.wait_until_healthy().await.usage.shards.len(), 4);
 }
 

@@ -116,7 +116,7 @@ struct Context {
     time: Timestamp,
     /// At the memory cap, new names, extended attributes and directories are refused.
     is_at_memory_cap: bool,
-    /// An eighth above the cap, so are the extents, locks and renames of existing files, and the
+    /// An eighth above the cap, so are the extents, locks and longer names of existing files, and the
     /// names of inodes on other shards.
     is_memory_exhausted: bool,
     is_usage_unconfirmed: bool,
@@ -326,6 +326,10 @@ impl StateMachine for ShardState {
             state.create_root_directory();
         }
         state
+    }
+
+    fn estimate_size_bytes(&self) -> u64 {
+        self.estimate_memory_bytes() + self.trash().estimate_memory_bytes()
     }
 
     fn apply(&mut self, term: u64, command: Command) -> Self::Response {

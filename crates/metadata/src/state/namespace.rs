@@ -353,7 +353,12 @@ impl ShardState {
             Operation::Create(_) | Operation::Link(_) | Operation::Restore(_) => {
                 context.is_at_memory_cap
             }
-            Operation::Remove(_) | Operation::Rename(_) => false,
+            Operation::Rename(ref request) => {
+                self.rules_version >= RulesVersion::V3
+                    && context.is_memory_exhausted
+                    && request.target_name.len() > request.source_name.len()
+            }
+            Operation::Remove(_) => false,
         };
         if is_full && change.is_placed_below_cap {
             return Err(Refusal::Outdated);

@@ -224,7 +224,7 @@ impl Store {
             build_permit: Arc::new(Semaphore::new(1)),
             receive_permit: Arc::new(Semaphore::new(1)),
             capacity_bytes,
-            in_flight_limit_bytes: MAX_IN_FLIGHT_BYTES.min(capacity_bytes / 16),
+            in_flight_limit_bytes: MAX_IN_FLIGHT_BYTES.min(capacity_bytes / 32),
         });
         match replay::replay_log(&store).await {
             Ok(writer) => *store.log_writer.lock().await = writer,

@@ -90,7 +90,7 @@ impl RaftLogReader<RaftTypes> for RaftLog {
     }
 
     async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
-        let limit_bytes = MAX_REQUEST_BYTES.min(self.store.in_flight_limit_bytes / 4);
+        let limit_bytes = MAX_REQUEST_BYTES.min(self.store.in_flight_limit_bytes / 2);
         Ok(self.store.read_log(self.replica, |log| {
             let mut size_bytes = 0;
             let entries = log.entries.list_entries(start..end);

@@ -166,7 +166,7 @@ pub async fn replay_log(store: &Store) -> Result<LogWriter, StoreError> {
         zones: replay.zones,
         head,
         next_sequence,
-        reclaim_sequence: 0,
+        ..LogWriter::default()
     };
     // A new log is durable before the zones of a corrupt one are reset. Otherwise a crash could
     // leave a prefix of the corrupt log that looks valid.

@@ -4,10 +4,14 @@
 //! continue. The other two levels stop commands, and are reached only if a state grows further, as
 //! on a drive that is smaller than those of its group's majority.
 
-use super::{Store, StoreError};
+use super::{Store, StoreError, StoreState};
 
 /// One in this many zones is left to the log.
 const LOG_ZONE_DIVISOR: u64 = 8;
+/// One in this many zones covers the labels, and a log that exceeds its share until it is compacted.
+const MARGIN_ZONE_DIVISOR: u64 = 16;
+/// The states grow by up to this fraction while their snapshots are written in turn.
+const GROWTH_DIVISOR: u64 = 8;
 
 impl Store {
     /// Free bytes below which commands are refused: the proposals in flight and one relocated zone fit.
@@ -24,17 +28,65 @@ impl Store {
         size_bytes.next_multiple_of(self.pool.zone_size_bytes)
     }
 
-    /// Returns the space that the replicas need to run indefinitely, as a fraction of the drive.
+    /// Returns the space that no snapshot may count on.
+    fn get_overhead_bytes(&self) -> u64 {
+        self.capacity_bytes / LOG_ZONE_DIVISOR
+            + self.capacity_bytes / MARGIN_ZONE_DIVISOR
+            + self.get_min_free_bytes()
+    }
+
+    /// Returns the space that replicas need to run indefinitely. Each item is the size of a snapshot and
+    /// of the entries by which its successor may be larger.
+    fn compute_required_bytes(&self, sizes_bytes: impl Iterator<Item = (u64, u64)>) -> u64 {
+        let (mut total_bytes, mut max_snapshot_bytes, mut max_successor_bytes) = (0, 0, 0);
+        for (snapshot_bytes, entry_bytes) in sizes_bytes {
+            let successor_bytes = self.round_to_zones((snapshot_bytes + entry_bytes).max(1));
+            total_bytes += successor_bytes;
+            max_snapshot_bytes = snapshot_bytes.max(max_snapshot_bytes);
+            max_successor_bytes = successor_bytes.max(max_successor_bytes);
+        }
+        // A snapshot is written beside its predecessor, and the states grow until that completes.
+        let spare_bytes =
+            (max_snapshot_bytes * 3 / 2).max(max_successor_bytes + total_bytes / GROWTH_DIVISOR);
+        total_bytes + spare_bytes + self.get_overhead_bytes()
+    }
+
+    /// Returns the space that the states need, as a fraction of what empty replicas leave to them.
     pub fn get_fill_ratio(&self) -> f64 {
         let state = self.state.lock();
-        let sizes_bytes = state.logs.values().map(|log| log.get_snapshot_bytes());
-        // A snapshot is written beside its predecessor, and the state grows until that completes.
-        let next_snapshot_bytes = sizes_bytes.clone().max().unwrap_or(0) * 3 / 2;
-        let snapshot_bytes: u64 = (sizes_bytes.chain([next_snapshot_bytes]))
-            .map(|size_bytes| self.round_to_zones(size_bytes))
-            .sum();
-        let log_bytes = self.capacity_bytes / LOG_ZONE_DIVISOR;
-        (snapshot_bytes + log_bytes + self.get_min_free_bytes()) as f64 / self.capacity_bytes as f64
+        let sizes_bytes = (state.logs.values())
+            .map(|log| (log.get_snapshot_bytes(), log.entries.get_size_bytes()));
+        let empty_bytes = self.compute_required_bytes(sizes_bytes.clone().map(|_| (0, 0)));
+        let usable_bytes =
+            (self.capacity_bytes.saturating_sub(empty_bytes)).max(self.pool.zone_size_bytes);
+        let excess_bytes =
+            self.compute_required_bytes(sizes_bytes) as f64 - self.capacity_bytes as f64;
+        1.0 + excess_bytes / usable_bytes as f64
+    }
+
+    /// Each snapshot takes at least a zone. The limit leaves some more to their growth.
+    pub fn get_max_replica_count(&self) -> usize {
+        let zone_count =
+            (self.capacity_bytes - self.get_overhead_bytes()) / self.pool.zone_size_bytes;
+        ((zone_count - 1) * GROWTH_DIVISOR / (GROWTH_DIVISOR + 2)) as usize
+    }
+
+    pub fn count_replicas(&self) -> usize {
+        self.state.lock().logs.len()
+    }
+
+    /// Whether the log must shrink at any write amplification, so that the next snapshot fits.
+    pub fn is_space_scarce(&self) -> bool {
+        self.is_space_scarce_in(&self.state.lock())
+    }
+
+    pub(super) fn is_space_scarce_in(&self, state: &StoreState) -> bool {
+        let sizes_bytes = (state.logs.values())
+            .map(|log| log.get_snapshot_bytes() + log.entries.get_size_bytes());
+        self.pool.get_free_bytes()
+            < sizes_bytes.max().unwrap_or(0)
+                + self.get_min_free_bytes()
+                + self.capacity_bytes / MARGIN_ZONE_DIVISOR
     }
 
     /// Whether leaders must stop sending commands.

@@ -37,6 +37,8 @@ pub struct LogWriter {
     pub next_sequence: u64,
     /// The zones that start below this sequence number are reclaimed, however much of them is live.
     pub reclaim_sequence: u64,
+    /// The least dead bytes since the last pass of [`Self::plan_compaction`]. They are mostly padding.
+    pub min_dead_bytes: u64,
 }
 
 /// Runs until the drive fails or is full.
@@ -46,6 +48,7 @@ pub async fn write_batches(store: &Store) -> Result<(), StoreError> {
         let mut writer = store.log_writer.lock().await;
         let is_idle = {
             let state = store.state.lock();
+            writer.plan_compaction(store, &state);
             state.queue.is_empty() && !writer.should_reclaim(store, &state)
         };
         if is_idle {
@@ -66,8 +69,8 @@ pub async fn write_batches(store: &Store) -> Result<(), StoreError> {
 }
 
 impl LogWriter {
-    /// Reclaiming only while half of the log is dead bounds the write amplification to 2.
-    fn should_reclaim(&self, store: &Store, state: &StoreState) -> bool {
+    /// Returns the size of the zones before the head, and that of all live records.
+    fn measure_log(&self, store: &Store, state: &StoreState) -> (u64, u64) {
         const HEADER_ALLOWANCE_BYTES: u64 = 1024;
         const ENCODED_SERIAL_BYTES: u64 = 9;
         let live_bytes: u64 = state
@@ -85,7 +88,31 @@ impl LogWriter {
             })
             .sum();
         let older_bytes = self.zones.len().saturating_sub(1) as u64 * store.pool.zone_size_bytes;
-        older_bytes > 2 * (live_bytes + ENCODED_SERIAL_BYTES * state.revoked_serials.len() as u64)
+        (
+            older_bytes,
+            live_bytes + ENCODED_SERIAL_BYTES * state.revoked_serials.len() as u64,
+        )
+    }
+
+    /// While space is scarce, rewrites the whole log whenever that frees a zone and an eighth of it.
+    fn plan_compaction(&mut self, store: &Store, state: &StoreState) {
+        if self.should_reclaim(store, state) {
+            return;
+        }
+        let (older_bytes, live_bytes) = self.measure_log(store, state);
+        let dead_bytes = older_bytes.saturating_sub(live_bytes);
+        self.min_dead_bytes = self.min_dead_bytes.min(dead_bytes);
+        if dead_bytes - self.min_dead_bytes >= store.pool.zone_size_bytes.max(older_bytes / 8)
+            && store.is_space_scarce_in(state)
+        {
+            (self.reclaim_sequence, self.min_dead_bytes) = (self.next_sequence, u64::MAX);
+        }
+    }
+
+    /// Reclaiming only while half of the log is dead bounds the write amplification to 2.
+    fn should_reclaim(&self, store: &Store, state: &StoreState) -> bool {
+        let (older_bytes, live_bytes) = self.measure_log(store, state);
+        older_bytes > 2 * live_bytes
             || older_bytes > 0 && self.zones[0].first_sequence < self.reclaim_sequence
     }
 

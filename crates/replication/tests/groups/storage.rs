@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shinglefs_protocol::cluster::MetadataDriveFault;
-use shinglefs_protocol::{FileError, NodeId, ZoneId};
+use shinglefs_protocol::{FileError, GroupId, NodeId, ShardId, ZoneId};
 use shinglefs_zone::{DeviceGeometry, Fault, ZoneCondition, ZonedDevice};
 use tokio::time::{sleep, timeout};
 
@@ -345,4 +345,21 @@ async fn no_majority_writes_its_snapshots_after_the_same_entry() {
             .all(|indexes| indexes[2] - indexes[0] > 10),
         "{snapshot_indexes:?}"
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn logs_of_the_most_replicas_that_a_drive_accepts_never_fill_it() {
+    let mut cluster = Cluster::start(14, 1).await;
+    let max_count = cluster.processes[&0].host.get_max_replica_count() as u16;
+    let get_group = |index| GroupId::Shard(ShardId(index));
+    for index in 1..=max_count {
+        let result = cluster.create_group(get_group(index)).await;
+        assert_eq!(result.is_ok(), index < max_count);
+    }
+    for index in 0..40 * max_count {
+        cluster
+            .write_keys(get_group(index % max_count), 0..32)
+            .await;
+        assert_eq!(cluster.processes[&0].host.find_drive_fault(), None);
+    }
 }

@@ -1,0 +1,30 @@
+# K77: full metadata drives refused deletion
+
+## Found by
+
+Model-run tests of the metadata service and of the operator's tools.
+
+## Symptom
+
+With 17 or more replicas on a node, with six or more full shards, or after renames on a full shard, every command failed with `ENOSPC`, also after a restart.
+
+## Cause
+
+The fill ratio assumed an eighth of the drive for all logs, but each replica could keep 1/64, and as much again was dead. It ignored the growth since each snapshot,
+and the zone that even an empty snapshot takes. Local renames were never refused. So commands stopped before names were refused, and then no snapshot was due or fitted.
+
+## Fix
+
+- The logs share 1/16 of the drive, and the ratio counts each log as growth of its snapshot, in whole zones.
+- While space is scarce, snapshots come early and the log is compacted.
+- A drive accepts only as many replicas as it has zones for, and `create` and `set-shards` check that.
+- An exhausted shard refuses renames to longer names.
+- Proposals in flight get 1/32 of a small drive instead of 1/16, and the log may pass its limit if no snapshot fits. A cluster that has stopped thereby accepts deletions again.
+
+## Cost
+
+A drive holds about 7% less metadata. Many replicas on a drive of a few GB write snapshots more often. A drive that already has more replicas than the limit counts as full.
+
+## Tests
+
+`tests/regressions/run -k K77_`, `logs_of_the_most_replicas_that_a_drive_accepts_never_fill_it` and `shards_are_added_to_live_cluster`.

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Two voters of a shard fail and are replaced. The other three are drained. The cluster has full
 redundancy. The two failed nodes then start, while one other node restarts with an old metadata
 drive. While the files are intact, these nodes restart up to three more times, one at a time, which

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Once the trash alone has filled the metadata drives to 3/4, it keeps nothing although it is then
 empty.
 

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """After several shards have filled equal metadata drives, no file can be deleted.
 
 With --control, one shard fills them.

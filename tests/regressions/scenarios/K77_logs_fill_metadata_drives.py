@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """The Raft logs of 32 replicas fill each metadata drive before any reaches its snapshot threshold.
 
 The load overwrites one extended attribute on each shard, so the state stays below 1 MB.

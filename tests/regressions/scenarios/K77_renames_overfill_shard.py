@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Renames to longer names enlarge a full shard until its metadata drives accept no command.
 
 With --control, the new names have the length of the old ones.

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Raises five nodes to 24 shards, creates directories, and restarts the cluster.
 
 The metadata drives have 64 zones, like the default one. Their small size only shortens the run.

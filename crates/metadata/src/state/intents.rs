@@ -300,13 +300,13 @@ impl ShardState {
         let (now_ns, mut age_ms) = (time.to_nanoseconds(), 0);
         let inode = self.change_charged_fields(id, |inode| {
             age_ms = now_ns.saturating_sub(inode.change_time_ns) / 1_000_000;
-            inode.change_time_ns = now_ns;
             inode.link_count = if inode.kind == FileKind::Directory {
                 0
             } else {
                 inode.link_count - 1
             };
         });
+        self.touch_inode(id, time);
         if inode.link_count > 0 {
             return;
         }

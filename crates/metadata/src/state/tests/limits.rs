@@ -312,4 +312,12 @@ fn change_time_of_a_directory_rises_while_the_clock_steps_back() {
     let later = shard.state.get_attributes(InodeId::ROOT).unwrap();
     assert!(later.change_time > earlier.change_time);
     assert_eq!(later.modification_time, shard.time);
+
+    // The trash can restore a removed directory.
+    let created = shard.create_inode(InodeId::ROOT, "directory", FileKind::Directory);
+    let earlier = created.unwrap().attributes;
+    shard.time.seconds -= 60;
+    shard.remove_entry(InodeId::ROOT, "directory", true);
+    let later = shard.state.get_attributes(earlier.inode).unwrap();
+    assert!(later.change_time > earlier.change_time);
 }

@@ -64,10 +64,17 @@ pub async fn run_scrub(arguments: ScrubArguments) -> Result<()> {
         Some(id) => vec![NodeId(id)],
         None => list_up_nodes(&cluster),
     };
-    let baselines = try_join_all(nodes.into_iter().map(async |node| {
-        let baseline = call_node(&cluster, node, &StartScrub).await?;
-        anyhow::Ok((node, baseline))
-    }))
+    // One node's scrub changes the counters of the others, so all baselines precede the first start.
+    let calls = nodes
+        .iter()
+        .map(|&node| call_node(&cluster, node, &GetScrubStatus));
+    let statuses = try_join_all(calls).await?;
+    let baselines = try_join_all(nodes.into_iter().zip(statuses).map(
+        async |(node, mut baseline)| {
+            baseline.process_id = call_node(&cluster, node, &StartScrub).await?.process_id;
+            anyhow::Ok((node, baseline))
+        },
+    ))
     .await?;
     print_line(format!("Started a scrub on {} nodes.", baselines.len()))?;
     let request = ScrubCopies {

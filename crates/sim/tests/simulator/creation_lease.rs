@@ -74,7 +74,7 @@ async fn apply_change(client: &Client, change: &str, path: &Path, file: &File) -
 }
 
 #[test]
-fn modification_time_commits_with_buffered_writes_without_a_wait() {
+fn modification_time_commits_with_buffered_writes_before_the_call_returns() {
     let mut cluster = Cluster::start(2, ClusterOptions::default());
     let time = Timestamp {
         seconds: 7,
@@ -94,14 +94,15 @@ fn modification_time_commits_with_buffered_writes_without_a_wait() {
             modification_time: Some(time),
             ..SetAttributes::default()
         });
-        let attributes = change.now_or_never().unwrap().unwrap();
+        let attributes = change.await.unwrap();
+        assert_eq!(attributes.data_version, 1);
         assert_eq!(
             (attributes.size_bytes, attributes.modification_time),
             (4, time)
         );
-        file.close().await.unwrap();
         attributes.inode
     });
+    assert_eq!(cluster.observer.get_event_count("SetAttributes"), 0);
     let found = cluster.run_on_client(1, async move |client| client.get_attributes(inode).await);
     let attributes = found.unwrap();
     assert_eq!(

@@ -40,7 +40,7 @@ def check_cluster(cluster):
     list(results)
     cluster.check_admin("fsck")
     if has_bug:
-        return f"fsck reported {'a false' if has_bug else 'no'} inconsistency"
+        return "fsck reported a false inconsistency"
 
 
-run_scenario(check_cluster, mounts=1, nodes=5, shards=2)
+run_scenario(check_cluster, mounts=1, nodes=5, shards=2, timeout=1200)

@@ -121,7 +121,7 @@ impl Allocator {
 
     pub fn request_reservation(&mut self, request: ReserveSpace, reply: Reply<u8>) {
         self.change_pool(request.stream, |pool, _| {
-            pool.reservations.add_request(request, reply)
+            pool.add_reservation(request, reply)
         });
     }
 

@@ -1,6 +1,6 @@
 //! Serves the requests of one stream in arrival order, and opens segments as their backlog requires.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use shinglefs_protocol::cluster::AllocationReport;
@@ -25,6 +25,36 @@ const MAX_HOLD_DURATION: Duration = Duration::from_secs(2);
 const MIN_SPACE_TIMEOUT: Duration = Duration::from_millis(1500);
 /// See [`AllocationReport::has_refused_writes`].
 const NO_SPACE_REPORT_DURATION: Duration = Duration::from_secs(10);
+/// Only repeated requests and reservations are retired, so this outlasts any retransmission.
+const MAX_RETIRED_ID_COUNT: usize = 16_384;
+
+/// See [`GrantEvent::Retired`].
+#[derive(Default)]
+struct RetiredIds {
+    ids: BTreeSet<GrantId>,
+    /// The oldest first.
+    queue: VecDeque<GrantId>,
+}
+
+impl RetiredIds {
+    fn add_id(&mut self, id: GrantId) {
+        if self.ids.insert(id) {
+            self.queue.push_back(id);
+        }
+        if let Some(oldest) = (self.queue).pop_front_if(|_| self.ids.len() > MAX_RETIRED_ID_COUNT) {
+            self.ids.remove(&oldest);
+        }
+    }
+
+    fn check_id(&self, id: GrantId) -> Result<()> {
+        match self.ids.contains(&id) {
+            true => Err(Error::InvalidRequest {
+                reason: format!("the writer has retired {id:?}"),
+            }),
+            false => Ok(()),
+        }
+    }
+}
 
 struct Waiter {
     request: GrantStripe,
@@ -53,6 +83,7 @@ pub(crate) struct Pool {
     stream: Stream,
     pub segments: SegmentSet,
     pub reservations: Reservations,
+    retired_ids: RetiredIds,
     /// The longest wait first.
     waiters: VecDeque<Waiter>,
     /// Why no segment can be opened for requests that have none.
@@ -66,6 +97,7 @@ impl Pool {
             stream,
             segments: SegmentSet::new(stream),
             reservations: Reservations::default(),
+            retired_ids: RetiredIds::default(),
             waiters: VecDeque::new(),
             refusal: None,
             no_space_time: None,
@@ -82,6 +114,10 @@ impl Pool {
         reply: Reply<GrantedStripe>,
         context: &mut Context,
     ) {
+        if let Err(error) = self.retired_ids.check_id(request.id) {
+            let _ = reply.send(Err(error));
+            return;
+        }
         if let Some(stripe) = self.segments.find_grant(request.id) {
             let _ = reply.send(Ok(stripe));
             return;
@@ -106,8 +142,20 @@ impl Pool {
         );
     }
 
+    pub fn add_reservation(&mut self, request: ReserveSpace, reply: Reply<u8>) {
+        match self.retired_ids.check_id(request.id) {
+            Ok(()) => self.reservations.add_request(request, reply),
+            Err(error) => drop(reply.send(Err(error))),
+        }
+    }
+
     pub fn record_events(&mut self, events: Vec<(GrantId, GrantEvent)>, context: &mut Context) {
         for (id, event) in events {
+            if event == GrantEvent::Retired {
+                self.retired_ids.add_id(id);
+                self.waiters.retain(|waiter| waiter.request.id != id);
+                continue;
+            }
             self.reservations.remove_reservation(id);
             self.segments.record_event(id, event, context);
         }

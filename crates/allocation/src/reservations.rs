@@ -10,6 +10,8 @@ struct Reservation {
     request: ReserveSpace,
     /// `None` once the reservation is confirmed.
     reply: Option<Reply<u8>>,
+    /// The answer, once the reservation is confirmed.
+    data_column_count: Option<u8>,
 }
 
 /// In arrival order.
@@ -22,10 +24,16 @@ impl Reservations {
     }
 
     pub fn add_request(&mut self, request: ReserveSpace, reply: Reply<u8>) {
+        let original = self.0.iter().find(|entry| entry.request.id == request.id);
+        if let Some(data_column_count) = original.and_then(|entry| entry.data_column_count) {
+            let _ = reply.send(Ok(data_column_count));
+            return;
+        }
         self.remove_reservation(request.id);
         self.0.push(Reservation {
             request,
             reply: Some(reply),
+            data_column_count: None,
         });
     }
 
@@ -66,9 +74,10 @@ impl Reservations {
         let confirmed = self.0.iter().filter(|entry| entry.reply.is_none());
         let confirmed_bytes = confirmed.map(|entry| entry.request.length_bytes).sum();
         let mut free_bytes = free_bytes.saturating_sub(confirmed_bytes);
-        self.0.retain_mut(|Reservation { request, reply }| {
+        self.0.retain_mut(|Reservation { request, reply, data_column_count: answer }| {
             if let Some(reply) = reply.take_if(|_| request.length_bytes <= free_bytes) {
                 free_bytes -= request.length_bytes;
+                *answer = Some(data_column_count);
                 let _ = reply.send(Ok(data_column_count));
             } else if let Some(reason) = refusal
                 && let Some(reply) = reply.take()

@@ -25,8 +25,12 @@ const MAX_BACKLOG_CELL_COUNT: u32 = 32;
 
 /// A bind and a commit take less than this, which is about the time that a drive needs for a cell.
 const OPENING_DURATION: Duration = Duration::from_millis(40);
+/// A stripe that is not durable by then has failed. Its request may be a copy that was delayed
+/// beyond the term in which its writer retired it.
+const GRANT_TIMEOUT: Duration = Duration::from_secs(300);
 
 struct Grant {
+    deadline: Instant,
     session: SessionId,
     stripe: GrantedStripe,
     is_durable: bool,
@@ -287,6 +291,7 @@ impl SegmentSet {
             segment.grant_stripe(request.length_bytes, parameters, context.now)
         })?;
         let grant = Grant {
+            deadline: context.now + GRANT_TIMEOUT,
             session: request.session,
             stripe: stripe.clone(),
             is_durable: false,
@@ -328,7 +333,7 @@ impl SegmentSet {
         }
     }
 
-    /// Forgets sealed segments and the grants of ended sessions, and closes expired segments.
+    /// Forgets sealed segments and abandoned grants, and closes expired segments.
     pub fn follow_tables(
         &mut self,
         tables: &impl ShardTables,
@@ -339,7 +344,7 @@ impl SegmentSet {
         let abandoned = self
             .grants
             .iter()
-            .filter(|(_, grant)| !tables.has_session(grant.session));
+            .filter(|(_, grant)| !tables.has_session(grant.session) || (!grant.is_durable && now >= grant.deadline));
         let events = Vec::from_iter(abandoned.map(|(&id, grant)| {
             let address = grant.stripe.address;
             let is_committed = (tables.find_open_segment(address.segment))

@@ -77,6 +77,9 @@ pub enum GrantEvent {
     Released,
     /// The stripe is incomplete. Names the drive that failed, if one did.
     Failed(Option<(DriveId, Error)>),
+    /// The leader must refuse further requests with this id. It accompanies the last event of a
+    /// request that may have a copy in transit, which would get space that nobody releases.
+    Retired,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -58,6 +58,8 @@ impl State {
 pub(crate) struct StripeGuard {
     client: Arc<GrantClient>,
     id: GrantId,
+    /// Whether a copy of the request may still be in transit.
+    is_repeated: bool,
     final_event: GrantEvent,
     pub(crate) session: SessionId,
     pub(crate) stripe: GrantedStripe,
@@ -115,7 +117,8 @@ impl GrantClient {
         let Self { shard, stream, .. } = **self;
         let wait = self.waits.begin_wait(shard, WaitCause::Shard(shard));
         let (id, mut is_logged) = (self.generate_id(), lag.is_some());
-        loop {
+        let mut is_repeated = false;
+        let error = loop {
             let session = self.sessions.wait_for_session(shard).await;
             let request = GrantStripe {
                 shard,
@@ -129,7 +132,9 @@ impl GrantClient {
                 reservation: { self.state.lock().reservation },
                 events: { self.state.lock().take_events() },
             };
-            let error = match self.sessions.cluster().call_shard(&request).await {
+            let (result, is_resent) = self.sessions.cluster().call_shard_tracked(&request).await;
+            is_repeated |= is_resent;
+            let error = match result {
                 Ok(stripe) => {
                     if stripe.has_waited_for_space {
                         wait.set_cause(WaitCause::Space);
@@ -138,6 +143,7 @@ impl GrantClient {
                     return Ok(StripeGuard {
                         client,
                         id,
+                        is_repeated,
                         final_event,
                         session,
                         stripe,
@@ -154,9 +160,9 @@ impl GrantClient {
             match &error {
                 Error::File(FileError::NoSpace) => {
                     self.state.lock().no_space_time = Some(Instant::now());
-                    return Err(error);
+                    break error;
                 }
-                _ if is_abandoned() => return Err(error),
+                _ if is_abandoned() => break error,
                 Error::NoWritableSegment { .. } if is_logged => {}
                 Error::NoWritableSegment { .. } => {
                     is_logged = true;
@@ -164,7 +170,11 @@ impl GrantClient {
                 }
                 _ => sleep(RETRY_DELAY).await,
             }
+        };
+        if is_repeated {
+            self.add_events(id, [GrantEvent::Failed(None), GrantEvent::Retired], Duration::ZERO);
         }
+        Err(error)
     }
 
     /// Later stripes are taken from the reservation.
@@ -196,10 +206,10 @@ impl GrantClient {
         Ok(reservation)
     }
 
-    /// The event travels with the next request for a stripe, or alone after `delay`.
-    fn add_event(self: &Arc<Self>, id: GrantId, event: GrantEvent, delay: Duration) {
+    /// The events travel together: with the next request for a stripe, or alone after `delay`.
+    fn add_events(self: &Arc<Self>, id: GrantId, events: impl IntoIterator<Item = GrantEvent>, delay: Duration) {
         let (mut state, deadline) = (self.state.lock(), Instant::now() + delay);
-        state.events.push((id, event));
+        (state.events).extend(events.into_iter().map(|event| (id, event)));
         if state.report_time.is_none_or(|time| deadline < time) {
             state.report_time = Some(deadline);
             self.report_time_changed.notify_one();
@@ -260,7 +270,7 @@ impl StripeGuard {
             Stream::Staging => REPORT_DELAY,
             _ => REPORT_DELAY.min(append_duration / DURABLE_DELAY_DIVISOR),
         };
-        self.client.add_event(self.id, GrantEvent::Durable, delay);
+        self.client.add_events(self.id, [GrantEvent::Durable], delay);
     }
 
     pub(crate) fn report_failure(mut self, drive: DriveId, error: Error) {
@@ -271,13 +281,15 @@ impl StripeGuard {
 impl Drop for StripeGuard {
     fn drop(&mut self) {
         let delay = REPORT_DELAY * u32::from(self.final_event == GrantEvent::Released);
-        (self.client).add_event(self.id, self.final_event.clone(), delay);
+        let retirement = self.is_repeated.then_some(GrantEvent::Retired);
+        let events = std::iter::once(self.final_event.clone()).chain(retirement);
+        self.client.add_events(self.id, events, delay);
     }
 }
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        self.client
-            .add_event(self.id, GrantEvent::Released, REPORT_DELAY);
+        let events = [GrantEvent::Released, GrantEvent::Retired];
+        self.client.add_events(self.id, events, REPORT_DELAY);
     }
 }

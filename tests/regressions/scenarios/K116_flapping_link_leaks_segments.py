@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """The link between one mount and its shard's leader flaps while checkpoints are replaced. All files
 are then deleted, the trash is purged, and the cluster is filled to 80%. The control has no
 partition.

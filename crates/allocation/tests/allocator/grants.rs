@@ -202,3 +202,27 @@ fn hedge_gets_a_segment_however_many_have_stalled_on_its_lagging_drive() {
     };
     assert!(!model.place_request(request).unwrap().contains(&0));
 }
+
+#[test]
+fn late_copy_of_a_retired_request_gets_no_space() {
+    let mut model = Model::new(12, 1, 1000, 1);
+    let (id, _) = model.grant_stripe(BULK, 0);
+    let reservation = model.reserve_segments(1.0, 10).unwrap();
+    for event in [GrantEvent::Released, GrantEvent::Retired] {
+        model.report_event(BULK, id, event.clone());
+        model.report_event(Stream::Survivor(0), reservation, event);
+    }
+    let request = GrantStripe { id, ..model.build_request(BULK, 0) };
+    assert!(model.send_request(request).try_recv().unwrap().is_err());
+    assert!(model.send_reservation(reservation, 1.0, 10).is_err());
+}
+
+#[test]
+fn segment_is_sealed_although_its_writer_never_reports_a_stripe() {
+    let mut model = Model::new(12, 1, 1000, 1);
+    model.grant_stripe(BULK, 0);
+    model.advance_time(290 * SECOND);
+    assert_eq!(model.tables.open_segments.len(), 1);
+    model.advance_time(20 * SECOND);
+    assert!(model.tables.open_segments.is_empty());
+}

@@ -86,6 +86,8 @@ struct RelayFinder {
     /// The relay of each target that has one, and since when the target has had any.
     relays: RwLock<BTreeMap<Address, (Address, Instant)>>,
     search_permits: Semaphore,
+    /// The last result of `list_candidates`, and its time.
+    candidates: Mutex<Option<(Vec<Address>, Instant)>>,
 }
 
 impl RelayTable {
@@ -96,6 +98,7 @@ impl RelayTable {
                 list_candidates,
                 relays: RwLock::default(),
                 search_permits: Semaphore::new(MAX_SEARCH_COUNT),
+                candidates: Mutex::default(),
             }),
             tasks: Mutex::default(),
         }
@@ -150,7 +153,7 @@ impl RelayFinder {
         for attempt in 0..SEARCH_ATTEMPT_COUNT {
             sleep(RELAYED_PING_DELAY.max(PING_INTERVAL * attempt)).await;
             let permit = self.search_permits.acquire().await;
-            let relay = (self.find_relay(target, (self.list_candidates)(target))).await;
+            let relay = (self.find_relay(target, self.choose_candidates(target))).await;
             drop(permit);
             if relay.is_some() {
                 sleep(MAX_DIRECT_PING_LAG).await;
@@ -158,6 +161,14 @@ impl RelayFinder {
             }
         }
         None
+    }
+
+    /// The searches of one `PING_INTERVAL` share their candidates, each of which may cost a handshake.
+    fn choose_candidates(&self, target: &Address) -> Vec<Address> {
+        let mut cache = self.candidates.lock();
+        cache.take_if(|(candidates, time)| time.elapsed() >= PING_INTERVAL || candidates.contains(target));
+        let (candidates, _) = cache.get_or_insert_with(|| ((self.list_candidates)(target), Instant::now()));
+        candidates.clone()
     }
 
     /// Publishes `relay`, and replaces it when it fails. Returns when no relay reaches `target`.
@@ -168,7 +179,7 @@ impl RelayFinder {
             sleep(PING_INTERVAL).await;
             next_relay = self.find_relay(target, vec![relay.clone()]).await;
             if next_relay.is_none() {
-                let candidates = [(self.list_candidates)(target), vec![relay]].concat();
+                let candidates = [self.choose_candidates(target), vec![relay]].concat();
                 next_relay = self.find_relay(target, candidates).await;
             }
         }

@@ -152,7 +152,7 @@ async fn searches_for_relays_do_not_grow_with_the_number_of_slow_servers() {
     futures::future::try_join_all(calls).await.unwrap();
     let search_count = search_count.load(Ordering::Relaxed);
     assert!(
-        search_count < addresses.len(),
+        search_count < 25,
         "search_count={search_count}"
     );
 }

@@ -74,20 +74,26 @@ impl Reservations {
         let confirmed = self.0.iter().filter(|entry| entry.reply.is_none());
         let confirmed_bytes = confirmed.map(|entry| entry.request.length_bytes).sum();
         let mut free_bytes = free_bytes.saturating_sub(confirmed_bytes);
-        self.0.retain_mut(|Reservation { request, reply, data_column_count: answer }| {
-            if let Some(reply) = reply.take_if(|_| request.length_bytes <= free_bytes) {
-                free_bytes -= request.length_bytes;
-                *answer = Some(data_column_count);
-                let _ = reply.send(Ok(data_column_count));
-            } else if let Some(reason) = refusal
-                && let Some(reply) = reply.take()
-            {
-                let _ = reply.send(Err(Error::NoWritableSegment {
-                    reason: reason.to_owned(),
-                }));
-                return false;
-            }
-            true
-        });
+        self.0.retain_mut(
+            |Reservation {
+                 request,
+                 reply,
+                 data_column_count: answer,
+             }| {
+                if let Some(reply) = reply.take_if(|_| request.length_bytes <= free_bytes) {
+                    free_bytes -= request.length_bytes;
+                    *answer = Some(data_column_count);
+                    let _ = reply.send(Ok(data_column_count));
+                } else if let Some(reason) = refusal
+                    && let Some(reply) = reply.take()
+                {
+                    let _ = reply.send(Err(Error::NoWritableSegment {
+                        reason: reason.to_owned(),
+                    }));
+                    return false;
+                }
+                true
+            },
+        );
     }
 }

@@ -341,10 +341,9 @@ impl SegmentSet {
         context: &mut Context,
     ) {
         let now = context.now;
-        let abandoned = self
-            .grants
-            .iter()
-            .filter(|(_, grant)| !tables.has_session(grant.session) || (!grant.is_durable && now >= grant.deadline));
+        let abandoned = self.grants.iter().filter(|(_, grant)| {
+            !tables.has_session(grant.session) || (!grant.is_durable && now >= grant.deadline)
+        });
         let events = Vec::from_iter(abandoned.map(|(&id, grant)| {
             let address = grant.stripe.address;
             let is_committed = (tables.find_open_segment(address.segment))

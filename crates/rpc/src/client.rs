@@ -7,6 +7,7 @@
 //! - The reader never waits for a caller, so a server can always deliver its responses.
 //! - A stalled connection gets no new calls once one was abandoned. Its calls in flight keep their
 //!   own timeouts, because a slow server may still answer them, unless a relay starts or ends.
+//! - A timeout restarts whenever payloads that keep its connection busy make progress.
 //! - Only point reads are delayed to form a batch, and only behind other point reads.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -33,6 +34,7 @@ use crate::frame::{
 };
 use crate::link::RateLimit;
 use crate::relay::{RelayTable, relay_call};
+use crate::saturation::{BusyServers, LinkDirection};
 use crate::{Connection, Network};
 
 /// Covers connecting, authentication and the version exchange.
@@ -52,6 +54,7 @@ const MAX_BATCHING_DELAY: Duration = Duration::from_millis(10);
 pub struct RpcClient {
     network: Arc<dyn Network>,
     channels: Arc<Mutex<ChannelPool>>,
+    busy_servers: Arc<BusyServers>,
     relays: Option<Arc<RelayTable>>,
 }
 
@@ -62,6 +65,7 @@ impl RpcClient {
         Self {
             network,
             channels: Arc::default(),
+            busy_servers: Arc::default(),
             relays: None,
         }
     }
@@ -96,6 +100,11 @@ impl RpcClient {
     /// Lists the addresses whose calls have been relayed for at least `min_duration`.
     pub fn list_relayed_addresses(&self, min_duration: Duration) -> Vec<Address> {
         (self.relays.as_ref()).map_or(Vec::new(), |relays| relays.list_targets(min_duration))
+    }
+
+    /// Whether this host's own link limits its transfers, as opposed to the links of a few servers.
+    pub fn is_link_saturated(&self, direction: LinkDirection) -> bool {
+        self.busy_servers.is_link_saturated(direction)
     }
 
     /// Calls `address`. After `Timeout` or `Unreachable` the request may have been executed.
@@ -171,7 +180,10 @@ impl RpcClient {
         {
             return channel.clone();
         }
-        let calls = Arc::new(CallTable::default());
+        let calls = Arc::new(CallTable {
+            busy_servers: self.busy_servers.clone(),
+            ..CallTable::default()
+        });
         let connection = run_channel(self.network.clone(), address.clone(), calls.clone());
         let task = AbortOnDropHandle::new(tokio::spawn(connection));
         let channel = Arc::new(Channel {
@@ -201,14 +213,20 @@ impl Channel {
         is_point_read: bool,
         timeout: Duration,
     ) -> Reply {
-        let (_guard, receiver) = self.calls.start_call(frame, is_point_read)?;
+        let (_guard, mut receiver) = self.calls.start_call(frame, is_point_read)?;
         self.calls.send_loop.wake();
-        match tokio::time::timeout(timeout, receiver).await {
-            Ok(reply) => reply.expect("a registered call's sender is dropped only after use"),
-            Err(_) => Err(Error::Timeout {
-                address: self.address.clone(),
-                timeout_ms: timeout.as_millis() as u64,
-            }),
+        let mut remaining = timeout;
+        loop {
+            if let Ok(reply) = tokio::time::timeout(remaining, &mut receiver).await {
+                return reply.expect("a registered call's sender is dropped only after use");
+            }
+            remaining = timeout.saturating_sub(self.calls.get_progress_age());
+            if remaining.is_zero() {
+                return Err(Error::Timeout {
+                    address: self.address.clone(),
+                    timeout_ms: timeout.as_millis() as u64,
+                });
+            }
         }
     }
 }
@@ -218,6 +236,9 @@ struct CallTable {
     state: Mutex<CallState>,
     send_loop: AtomicWaker,
     received_bytes: AtomicU64,
+    /// When payloads last kept the connection busy, in either direction.
+    progress_time: Mutex<Option<Instant>>,
+    busy_servers: Arc<BusyServers>,
 }
 
 #[derive(Default)]
@@ -292,6 +313,15 @@ impl CallTable {
         }
     }
 
+    fn record_progress(&self, direction: LinkDirection, address: &Address) {
+        *self.progress_time.lock() = Some(Instant::now());
+        self.busy_servers.record_progress(direction, address);
+    }
+
+    fn get_progress_age(&self) -> Duration {
+        (self.progress_time.lock()).map_or(Duration::MAX, |time| time.elapsed())
+    }
+
     fn is_silent_since(&self, start: &CallStart) -> bool {
         start.received_bytes == self.received_bytes.load(Ordering::Relaxed)
     }
@@ -304,7 +334,7 @@ impl CallTable {
     async fn wait_for_silence(&self, start: &mut CallStart) {
         loop {
             tokio::time::sleep(SILENCE_CHECK_INTERVAL).await;
-            if self.is_silent_since(start) {
+            if self.is_silent_since(start) && self.get_progress_age() >= STALL_TIMEOUT {
                 return;
             }
             *start = self.create_call_start();
@@ -410,7 +440,7 @@ async fn run_channel(network: Arc<dyn Network>, address: Address, calls: Arc<Cal
 
 async fn run_connection(
     network: &dyn Network,
-    address: &str,
+    address: &Address,
     calls: &CallTable,
 ) -> io::Result<Infallible> {
     let connection = tokio::time::timeout(CONNECT_TIMEOUT, connect(network, address))
@@ -420,7 +450,7 @@ async fn run_connection(
     connection
         .run(|reader, writer| {
             (
-                receive_responses(reader, link.incoming, calls),
+                receive_responses(reader, link.incoming, address, calls),
                 send_requests(writer, link.outgoing, calls),
             )
         })
@@ -458,6 +488,7 @@ async fn send_requests(
 async fn receive_responses(
     reader: impl AsyncRead + Unpin,
     limit: RateLimit,
+    address: &Address,
     calls: &CallTable,
 ) -> io::Result<Infallible> {
     let reader = InspectReader::new(reader, |bytes: &[u8]| {
@@ -468,10 +499,15 @@ async fn receive_responses(
     let mut reader = FrameReader::new(reader, limit);
     loop {
         let header = reader.read_header().await?;
-        let (body, payload) = reader.read_content(&header).await?;
+        let report_progress = || calls.record_progress(LinkDirection::Incoming, address);
+        let (body, payload) = reader.read_content(&header, report_progress).await?;
         let reply = match header.kind {
             FrameKind::Response => Ok((body, payload)),
             FrameKind::Error => codec::decode(&body).and_then(Err),
+            FrameKind::Progress => {
+                calls.record_progress(LinkDirection::Outgoing, address);
+                continue;
+            }
             FrameKind::Request => {
                 return Err(create_protocol_error(format!(
                     "expected a response, got {header:?}"

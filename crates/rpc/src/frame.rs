@@ -18,6 +18,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use crate::Stream;
 use crate::link::RateLimit;
 use crate::read_buffer::BufferedStream;
+use crate::saturation::TransferMeter;
 
 /// Limit of the encoded size of a request or response.
 pub const MAX_BODY_BYTES: usize = 16 << 20;
@@ -39,6 +40,8 @@ pub(crate) enum FrameKind {
     Response = 2,
     /// A response whose body is an [`Error`].
     Error = 3,
+    /// Tells the caller that its payloads are arriving, and keep the connection busy. It ends no call.
+    Progress = 4,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,6 +72,7 @@ impl Header {
                 1 => FrameKind::Request,
                 2 => FrameKind::Response,
                 3 => FrameKind::Error,
+                4 => FrameKind::Progress,
                 kind => return Err(create_protocol_error(format!("unknown frame kind {kind}"))),
             },
             body_bytes: input.get_u32_le() as usize,
@@ -206,12 +210,17 @@ impl Batch {
 pub(crate) struct FrameReader<R> {
     reader: BufferedStream<R>,
     limit: RateLimit,
+    meter: TransferMeter,
 }
 
 impl<R: AsyncRead + Unpin> FrameReader<R> {
     pub fn new(reader: R, limit: RateLimit) -> Self {
         let reader = BufferedStream::new(reader, READ_BUFFER_BYTES);
-        Self { reader, limit }
+        Self {
+            reader,
+            limit,
+            meter: TransferMeter::new(),
+        }
     }
 
     pub async fn read_header(&mut self) -> io::Result<Header> {
@@ -221,17 +230,30 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
     }
 
     /// Returns the body and the payload that follow `header`. A request's payload is aligned, so
-    /// that a drive writes it without a copy.
-    pub async fn read_content(&mut self, header: &Header) -> io::Result<(Bytes, Bytes)> {
+    /// that a drive writes it without a copy. Calls `report_progress` while the connection is busy.
+    pub async fn read_content(
+        &mut self,
+        header: &Header,
+        report_progress: impl Fn(),
+    ) -> io::Result<(Bytes, Bytes)> {
         self.limit.wait_for_turn(header.payload_bytes).await;
         let body = self
-            .read_bytes(header.body_bytes, BytesMut::with_capacity)
+            .read_bytes(header.body_bytes, BytesMut::with_capacity, |_| {})
             .await?;
-        let allocate = match (header.kind, header.payload_bytes) {
-            (FrameKind::Request, 1..) => allocate_aligned,
+        if header.payload_bytes == 0 {
+            return Ok((body, Bytes::new()));
+        }
+        let allocate = match header.kind {
+            FrameKind::Request => allocate_aligned,
             _ => BytesMut::with_capacity,
         };
-        Ok((body, self.read_bytes(header.payload_bytes, allocate).await?))
+        self.meter.begin_payload();
+        let payload = self.read_bytes(header.payload_bytes, allocate, move |meter| {
+            if meter.record_read() {
+                report_progress();
+            }
+        });
+        Ok((body, payload.await?))
     }
 
     /// Discards the body and the payload that follow `header`, without allocating.
@@ -248,12 +270,14 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
         &mut self,
         length_bytes: usize,
         allocate: fn(usize) -> BytesMut,
+        record_read: impl Fn(&mut TransferMeter),
     ) -> io::Result<Bytes> {
         let mut buffer = allocate(length_bytes).limit(length_bytes);
         while buffer.has_remaining_mut() {
             if self.reader.read_buf(&mut buffer).await? == 0 {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
+            record_read(&mut self.meter);
         }
         Ok(buffer.into_inner().into())
     }

@@ -15,6 +15,7 @@ mod ping;
 mod read_buffer;
 mod relay;
 mod router;
+mod saturation;
 mod server;
 mod tls;
 
@@ -25,5 +26,6 @@ pub use link::Link;
 pub use memory::{MemoryHost, MemoryNetwork};
 pub use network::{CertificateSerial, Connection, Handshake, Listener, Network, Peer, Stream};
 pub use router::{Handle, HandleWithPayload, Router};
+pub use saturation::LinkDirection;
 pub use server::RpcServer;
 pub use tls::{Encryption, TlsNetwork};

@@ -166,8 +166,11 @@ impl RelayFinder {
     /// The searches of one `PING_INTERVAL` share their candidates, each of which may cost a handshake.
     fn choose_candidates(&self, target: &Address) -> Vec<Address> {
         let mut cache = self.candidates.lock();
-        cache.take_if(|(candidates, time)| time.elapsed() >= PING_INTERVAL || candidates.contains(target));
-        let (candidates, _) = cache.get_or_insert_with(|| ((self.list_candidates)(target), Instant::now()));
+        cache.take_if(|(candidates, time)| {
+            time.elapsed() >= PING_INTERVAL || candidates.contains(target)
+        });
+        let (candidates, _) =
+            cache.get_or_insert_with(|| ((self.list_candidates)(target), Instant::now()));
         candidates.clone()
     }
 

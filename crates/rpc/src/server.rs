@@ -177,7 +177,13 @@ impl Dispatcher<'_> {
             Ok(admitted) => admitted,
             Err(refusal) => return reader.skip_content(&header).await.map(|()| Err(refusal)),
         };
-        let (body, payload) = reader.read_content(&header).await?;
+        let report_progress = || {
+            // With a full queue, the caller receives other frames.
+            if let Ok(frame) = Frame::encode(header.method, FrameKind::Progress, &(), Vec::new()) {
+                let _ = self.responses.try_send((frame, None));
+            }
+        };
+        let (body, payload) = reader.read_content(&header, report_progress).await?;
         tracing::trace!(request_type = route.request_name);
         Ok((route.handler)(&body, payload).map(|handler| {
             let responses = self.responses.clone();

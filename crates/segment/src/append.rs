@@ -18,17 +18,28 @@ use tokio::time::{Instant, sleep_until};
 use crate::drive_caller::{DriveCaller, PROBE_INTERVAL};
 use crate::drive_delays::Delay;
 use crate::grants::StripeGuard;
+use crate::link_window::TransferPermit;
 
 /// An append outlasts a pause of its node that is shorter than this, and the segment then continues.
 /// A hedge serves the writer meanwhile.
 const APPEND_TIMEOUT: Duration = Duration::from_secs(15);
 /// If all columns take this many times `max_lag`, an earlier stripe of the segment is probably missing.
 const GAP_LAG_FACTOR: u32 = 4;
+/// A saturated link explains this delay after a cell has entered its socket's buffer.
+const SATURATED_LINK_MAX_LAG: Duration = Duration::from_secs(10);
 
 /// Says that an append is worth a second copy.
 pub(crate) struct Lateness {
     pub(crate) elapsed: Duration,
     pub(crate) lag: Lag,
+}
+
+/// What admitted an append.
+pub(crate) struct AppendPermits {
+    /// Held until k cells have been sent.
+    pub(crate) send: Option<OwnedSemaphorePermit>,
+    /// Held until k columns are durable, or the append is hedged.
+    pub(crate) transfer: TransferPermit,
 }
 
 /// The last buffer of a cell. It closes a channel when the transport drops it.
@@ -51,7 +62,7 @@ fn track_payload(payload: &mut Vec<Bytes>) -> oneshot::Receiver<()> {
     sent
 }
 
-/// Returns the stripe once every column is durable. Holds `send_permit` until k cells have been sent.
+/// Returns the stripe once every column is durable.
 /// Sends to `late` if a column waits for a faulty drive, or the last two trail the others by `max_lag`
 /// and by their own time.
 ///
@@ -62,7 +73,7 @@ pub(crate) async fn append_stripe(
     buffers: Vec<Bytes>,
     class: IoClass,
     max_lag: Duration,
-    mut send_permit: Option<OwnedSemaphorePermit>,
+    permits: AppendPermits,
     late: oneshot::Sender<Lateness>,
 ) -> Option<StripeGuard> {
     let GrantedStripe {
@@ -71,6 +82,7 @@ pub(crate) async fn append_stripe(
         address,
         ..
     } = guard.stripe.clone();
+    let (mut send_permit, mut transfer_permit) = (permits.send, Some(permits.transfer));
     let (cluster, first_block) = (&drives.cluster, address.first_block);
     let mut encoder = StripeEncoder::new(
         layout.id,
@@ -105,6 +117,7 @@ pub(crate) async fn append_stripe(
         FuturesUnordered::from_iter(std::iter::zip(layout.columns, cells).map(append_cell));
     let (start_time, mut late, mut maps) = (Instant::now(), Some(late), cluster.watch_map());
     let mut late_time = start_time + GAP_LAG_FACTOR * max_lag;
+    let mut send_time = start_time;
     let wait = guard.begin_drive_wait();
     let (mut check_time, mut probes) = (start_time + PROBE_INTERVAL, FuturesUnordered::new());
     let (drive, error) = loop {
@@ -121,6 +134,9 @@ pub(crate) async fn append_stripe(
                     wait.set_cause(WaitCause::Drive(*outstanding.first().unwrap_or(&drive)));
                     drives.record_reply(drive);
                     if outstanding.len() == PARITY_COLUMN_COUNT {
+                        if let Some(permit) = transfer_permit.take() {
+                            permit.record_completion();
+                        }
                         late_time = Instant::now() + start_time.elapsed().max(max_lag);
                         // One cell's time explains no more than this lag.
                         let deadline = Instant::now() - PROBE_INTERVAL / 2;
@@ -130,12 +146,16 @@ pub(crate) async fn append_stripe(
                 Some((drive, Err(error))) => break (drive, error),
             },
             Some(_) = unsent_cells.next() => {
+                send_time = Instant::now();
                 send_permit.take_if(|_| unsent_cells.len() <= PARITY_COLUMN_COUNT);
             }
             Some(never) = probes.next(), if late.is_some() => match never {},
             () = sleep_until(check_time), if late.is_some() => {
                 check_time = Instant::now() + PROBE_INTERVAL / 4;
-                if let Some(lag) = find_lag(drives, &outstanding, Instant::now() >= late_time) {
+                let is_in_transit = !unsent_cells.is_empty() || send_time.elapsed() < SATURATED_LINK_MAX_LAG;
+                let is_late = Instant::now() >= late_time && !(is_in_transit && drives.is_link_saturated());
+                if let Some(lag) = find_lag(drives, &outstanding, is_late) {
+                    transfer_permit = None;
                     // The receiver is gone if the write was cancelled.
                     late.take().map(|late| late.send(Lateness { elapsed: start_time.elapsed(), lag }));
                 }

@@ -1,16 +1,19 @@
 //! Sends reads to drives, and feeds their outcomes into the estimates of the drives' delays.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::drive::{GetDriveSpeed, ReadBlocks};
-use shinglefs_protocol::{DriveId, Error, NodeId, Result};
+use shinglefs_protocol::{BLOCK_SIZE_BYTES, DriveId, Error, NodeId, Result};
+use shinglefs_rpc::LinkDirection;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::drive_delays::{Delay, DriveDelays};
+use crate::link_window::LinkWindow;
 
 /// Long enough for a deep drive queue. The cluster map and hedging react to failures sooner.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
@@ -22,19 +25,29 @@ pub(crate) const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 pub(crate) struct DriveCaller {
     pub(crate) cluster: ClusterClient,
     pub(crate) delays: Mutex<DriveDelays>,
+    pub(crate) uplink: Arc<LinkWindow>,
+    downlink: Arc<LinkWindow>,
 }
 
 impl DriveCaller {
     pub(crate) fn new(cluster: ClusterClient) -> Self {
         Self {
+            uplink: LinkWindow::new(cluster.rpc().clone(), LinkDirection::Outgoing),
+            downlink: LinkWindow::new(cluster.rpc().clone(), LinkDirection::Incoming),
             cluster,
             delays: Mutex::default(),
         }
     }
 
+    /// Either direction delays reads and appends alike, because they share their connections.
+    pub(crate) fn is_link_saturated(&self) -> bool {
+        self.uplink.is_saturated() || self.downlink.is_saturated()
+    }
+
     pub(crate) fn estimate_delay(&self, drive: DriveId) -> Delay {
         let (map, usage) = (self.cluster.get_map(), self.cluster.get_usage());
-        self.delays.lock().estimate_delay(&map, &usage, drive)
+        let is_link_saturated = self.is_link_saturated();
+        (self.delays.lock()).estimate_delay(&map, &usage, drive, is_link_saturated)
     }
 
     fn find_node(&self, drive: DriveId) -> Option<NodeId> {
@@ -43,6 +56,8 @@ impl DriveCaller {
 
     /// Makes one attempt, which ends early when the cluster map declares the drive unreadable.
     pub(crate) async fn read_blocks(&self, request: &ReadBlocks) -> Result<Bytes> {
+        let length_bytes = request.block_count as usize * BLOCK_SIZE_BYTES;
+        let permit = (self.downlink.admit_transfer(length_bytes, length_bytes)).await;
         let (drive, start_time) = (request.location.drive, Instant::now());
         let deadline = start_time + request.slack;
         let call = |timeout| self.cluster.call_drive(drive, request, Vec::new(), timeout);
@@ -58,6 +73,7 @@ impl DriveCaller {
         let (node, mut delays) = (self.find_node(drive), self.delays.lock());
         match (&result, node) {
             (Ok(_), Some(node)) => {
+                permit.record_completion();
                 delays.record_reply(node);
                 delays.record_read(drive, start_time.elapsed(), request.slack);
             }

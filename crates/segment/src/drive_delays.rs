@@ -14,6 +14,8 @@ const MEAN_SAMPLE_COUNT: f64 = 16.0;
 const SUSPICION_DURATION: Duration = Duration::from_secs(2);
 /// After this long without a failed read, the next one waits again. It exceeds one attempt.
 const TIMEOUT_LIFETIME: Duration = Duration::from_secs(10);
+/// Behind a saturated link all healthy drives are equally late, so none is an alternative to another.
+const SATURATED_LINK_DELAY: Delay = Delay::Queued(Duration::from_secs(3600));
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Delay {
@@ -72,6 +74,7 @@ impl DriveDelays {
         map: &ClusterMap,
         usage: &ClusterUsage,
         drive: DriveId,
+        is_link_saturated: bool,
     ) -> Delay {
         let now = Instant::now();
         let node_delay = map.drives.get(&drive).and_then(|info| {
@@ -82,12 +85,14 @@ impl DriveDelays {
             let (delay, _) = *self.suspected_nodes.get(&info.node).filter(is_current)?;
             // If many nodes seem silent, the cause is this host or its link.
             let node_count = self.suspected_nodes.values().filter(is_current).count();
-            (delay == Delay::Unavailable || map.can_avoid_nodes(node_count)).then_some(delay)
+            let is_cause_remote = !is_link_saturated && map.can_avoid_nodes(node_count);
+            (delay == Delay::Unavailable || is_cause_remote).then_some(delay)
         });
         let is_slow = usage.slow_drives.contains(&drive)
             || (self.drives.get(&drive)).is_some_and(|record| record.slow_end_time > Some(now));
         node_delay
             .or(is_slow.then_some(Delay::Slow))
+            .or(is_link_saturated.then_some(SATURATED_LINK_DELAY))
             .unwrap_or_else(|| {
                 Delay::Queued(Duration::from_secs_f64(self.lateness.get_seconds(drive)))
             })
@@ -153,7 +158,7 @@ mod tests {
         delays.record_slow_drive(DriveId(2));
         let (map, usage) = Default::default();
         let estimate_delays =
-            || [1, 2].map(|drive| delays.estimate_delay(&map, &usage, DriveId(drive)));
+            || [1, 2].map(|drive| delays.estimate_delay(&map, &usage, DriveId(drive), false));
         let create_delay = |lateness_ms| Delay::Queued(Duration::from_millis(lateness_ms));
         assert_eq!(estimate_delays(), [create_delay(2000), Delay::Slow]);
         sleep(AVERAGE_HALF_LIFE).await;

@@ -172,7 +172,11 @@ impl GrantClient {
             }
         };
         if is_repeated {
-            self.add_events(id, [GrantEvent::Failed(None), GrantEvent::Retired], Duration::ZERO);
+            self.add_events(
+                id,
+                [GrantEvent::Failed(None), GrantEvent::Retired],
+                Duration::ZERO,
+            );
         }
         Err(error)
     }
@@ -207,7 +211,12 @@ impl GrantClient {
     }
 
     /// The events travel together: with the next request for a stripe, or alone after `delay`.
-    fn add_events(self: &Arc<Self>, id: GrantId, events: impl IntoIterator<Item = GrantEvent>, delay: Duration) {
+    fn add_events(
+        self: &Arc<Self>,
+        id: GrantId,
+        events: impl IntoIterator<Item = GrantEvent>,
+        delay: Duration,
+    ) {
         let (mut state, deadline) = (self.state.lock(), Instant::now() + delay);
         (state.events).extend(events.into_iter().map(|event| (id, event)));
         if state.report_time.is_none_or(|time| deadline < time) {
@@ -270,7 +279,8 @@ impl StripeGuard {
             Stream::Staging => REPORT_DELAY,
             _ => REPORT_DELAY.min(append_duration / DURABLE_DELAY_DIVISOR),
         };
-        self.client.add_events(self.id, [GrantEvent::Durable], delay);
+        self.client
+            .add_events(self.id, [GrantEvent::Durable], delay);
     }
 
     pub(crate) fn report_failure(mut self, drive: DriveId, error: Error) {

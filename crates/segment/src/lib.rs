@@ -11,6 +11,7 @@ mod drive_caller;
 mod drive_delays;
 mod grants;
 mod hedge_budget;
+mod link_window;
 mod reader;
 mod stripe_read;
 mod suspects;

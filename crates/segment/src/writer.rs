@@ -19,7 +19,7 @@ use shinglefs_session::Sessions;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::{Instant, sleep};
 
-use crate::append::{Lateness, append_stripe};
+use crate::append::{AppendPermits, Lateness, append_stripe};
 use crate::burst::BurstMeter;
 use crate::drive_caller::DriveCaller;
 use crate::grants::GrantClient;
@@ -36,6 +36,8 @@ const BACKGROUND_MAX_LAG: Duration = Duration::from_secs(2);
 /// A burst that lasts longer, and has filled a segment, leaves class `Bulk` to shorter ones. By then it
 /// has used up the drives' allowance for that class.
 const MAX_PRIORITY_DURATION: Duration = Duration::from_secs(2);
+/// A saturated link divides a full stripe into at most this many.
+const MAX_SPLIT_COUNT: usize = 64;
 const HEDGES_PER_STRIPE: f64 = 0.1;
 /// The budget applies only to hedges without a known fault.
 const MAX_HEDGE_BURST: f64 = 16.0;
@@ -255,12 +257,12 @@ impl<'a> Write<'a> {
     }
 
     async fn write_copy(
-        self,
+        mut self,
         mut buffers: Vec<Bytes>,
         copy: NextCopy,
         failure_count: u32,
     ) -> Result<Attempt> {
-        let (send_permit, lag) = match copy {
+        let (mut send_permit, lag) = match copy {
             NextCopy::Started(append) => {
                 return Ok(self.wait_for_append(append, failure_count).await);
             }
@@ -268,13 +270,26 @@ impl<'a> Write<'a> {
             NextCopy::Repeated => (None, None),
             NextCopy::Hedge(drives) => (None, Some(drives)),
         };
-        let (append, capacity_bytes) = self.start_append(buffers.clone(), send_permit, lag).await?;
+        let (length_bytes, queue_time) = (count_bytes(&buffers), Instant::now());
+        let min_length_bytes = self.writer.parameters.max_stripe_payload_bytes() / MAX_SPLIT_COUNT;
+        let uplink = &self.writer.drives.uplink;
+        let transfer = uplink.admit_transfer(length_bytes, min_length_bytes).await;
+        // The wait for the link must not count as a wait for space.
+        self.start_time += queue_time.elapsed();
+        let remainder_permit = send_permit.take_if(|_| transfer.length_bytes < length_bytes);
+        let permits = AppendPermits {
+            send: send_permit,
+            transfer,
+        };
+        let (append, capacity_bytes) = self.start_append(buffers.clone(), permits, lag).await?;
         let remainder = split_off_buffers(&mut buffers, capacity_bytes);
         if remainder.is_empty() {
+            drop(remainder_permit);
             return Ok(self.wait_for_append(append, failure_count).await);
         }
         let head = self.write_buffers(buffers, NextCopy::Started(append), failure_count);
-        let tail = self.write_buffers(remainder, NextCopy::Repeated, failure_count);
+        let tail_copy = remainder_permit.map_or(NextCopy::Repeated, NextCopy::First);
+        let tail = self.write_buffers(remainder, tail_copy, failure_count);
         let (head, tail) = try_join(head, tail).await?;
         Ok(Attempt::Written(head.concatenate(tail)))
     }
@@ -285,7 +300,7 @@ impl<'a> Write<'a> {
     async fn start_append(
         self,
         mut buffers: Vec<Bytes>,
-        send_permit: Option<OwnedSemaphorePermit>,
+        permits: AppendPermits,
         lag: Option<Lag>,
     ) -> Result<(Append, usize)> {
         let Self {
@@ -305,7 +320,13 @@ impl<'a> Write<'a> {
         let task = tokio::spawn(async move {
             let is_abandoned = || capacity_sender.is_closed();
             let grant = grants
-                .request_stripe(count_bytes(&buffers), burst, lag, start_time, is_abandoned)
+                .request_stripe(
+                    permits.transfer.length_bytes,
+                    burst,
+                    lag,
+                    start_time,
+                    is_abandoned,
+                )
                 .await;
             let capacity_bytes =
                 (grant.as_ref().map(|guard| guard.stripe.capacity_bytes())).map_err(Clone::clone);
@@ -318,7 +339,7 @@ impl<'a> Write<'a> {
                 buffers,
                 class,
                 max_lag,
-                send_permit,
+                permits,
                 late_sender,
             )
             .await?;

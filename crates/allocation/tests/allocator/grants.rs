@@ -212,7 +212,10 @@ fn late_copy_of_a_retired_request_gets_no_space() {
         model.report_event(BULK, id, event.clone());
         model.report_event(Stream::Survivor(0), reservation, event);
     }
-    let request = GrantStripe { id, ..model.build_request(BULK, 0) };
+    let request = GrantStripe {
+        id,
+        ..model.build_request(BULK, 0)
+    };
     assert!(model.send_request(request).try_recv().unwrap().is_err());
     assert!(model.send_reservation(reservation, 1.0, 10).is_err());
 }

@@ -272,7 +272,12 @@ impl Model {
         self.send_reservation(id, segment_count, min_column_count)
     }
 
-    pub fn send_reservation(&mut self, id: GrantId, segment_count: f64, min_column_count: usize) -> Result<GrantId> {
+    pub fn send_reservation(
+        &mut self,
+        id: GrantId,
+        segment_count: f64,
+        min_column_count: usize,
+    ) -> Result<GrantId> {
         let (reply, mut receiver) = oneshot::channel();
         let length_bytes =
             (segment_count * 8.0 * self.map.parameters.column_payload_bytes() as f64) as u64;

@@ -8,6 +8,7 @@ mod pipe;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::num::NonZeroU32;
 use std::ops::RangeInclusive;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -19,6 +20,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use shinglefs_protocol::{Address, Role};
 use tokio::sync::{Notify, mpsc};
+use tokio::time::Instant;
 
 use self::pipe::{MemoryStream, Pipe};
 use crate::{CertificateSerial, Connection, Handshake, Listener, Network, Peer};
@@ -61,9 +63,28 @@ struct LatencyModel {
     range: RangeInclusive<Duration>,
     generator: ChaCha8Rng,
     host_delays: BTreeMap<HostName, Duration>,
+    /// The rate of each limited host, and until when its uplink and its downlink are busy.
+    host_rates: BTreeMap<HostName, (NonZeroU32, [Option<Instant>; 2])>,
 }
 
 impl LatencyModel {
+    fn is_rate_limited(&self, direction: &Direction) -> bool {
+        (self.host_rates.keys()).any(|host| involves_host(direction, host))
+    }
+
+    /// Returns when `length_bytes` will have passed the links of both hosts.
+    fn reserve_links(&mut self, (source, destination): &Direction, length_bytes: usize) -> Instant {
+        let mut time = Instant::now();
+        for (index, host) in [source, destination].into_iter().enumerate() {
+            if let Some((rate, end_times)) = self.host_rates.get_mut(host) {
+                time = end_times[index].map_or(time, |end_time| end_time.max(time))
+                    + Duration::from_secs(length_bytes as u64) / rate.get();
+                end_times[index] = Some(time);
+            }
+        }
+        time
+    }
+
     fn generate_latency(&mut self, sender: &str) -> Duration {
         let delay = self.host_delays.get(sender).copied().unwrap_or_default();
         delay + self.generator.random_range(self.range.clone())
@@ -118,6 +139,7 @@ impl MemoryNetwork {
             range: Duration::ZERO..=Duration::ZERO,
             generator: ChaCha8Rng::seed_from_u64(seed),
             host_delays: BTreeMap::new(),
+            host_rates: BTreeMap::new(),
         };
         Self {
             state: Arc::default(),
@@ -148,6 +170,11 @@ impl MemoryNetwork {
     /// Adds `delay` to the latency of each later write of `host`.
     pub fn set_host_delay(&self, host: &str, delay: Duration) {
         self.latency.lock().host_delays.insert(host.into(), delay);
+    }
+
+    /// Limits each direction of the link of `host`, which its connections share equally.
+    pub fn set_host_rate(&self, host: &str, bytes_per_second: NonZeroU32) {
+        (self.latency.lock().host_rates).insert(host.into(), (bytes_per_second, [None; 2]));
     }
 
     /// Holds the traffic from `source` to `destination`.
@@ -253,15 +280,15 @@ impl MemoryHost {
         {
             return Ok(None);
         }
-        let (client, server) = outbound.clone();
+        let (client, server) = (outbound.clone(), inbound.clone());
         let (outbound, inbound) = (
             state.create_pipe(outbound, true),
             state.create_pipe(inbound, false),
         );
-        let create_end = |host, incoming, outgoing, peer| Connection {
+        let create_end = |direction, incoming, outgoing, peer| Connection {
             link: crate::Link::default(),
             stream: Box::new(MemoryStream::new(
-                host,
+                direction,
                 incoming,
                 outgoing,
                 self.network.latency.clone(),

@@ -11,10 +11,12 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, Sleep};
 
-use super::{HostName, LatencyModel};
+use super::{Direction, LatencyModel};
 
 /// A write waits while this many bytes are in transit.
 const WINDOW_BYTES: usize = 4 << 20;
+/// The same on a link with a limited rate. One packet for each connection gives them equal shares.
+const RATE_LIMITED_WINDOW_BYTES: usize = 1500;
 
 /// One direction of a connection.
 #[derive(Default)]
@@ -67,7 +69,8 @@ fn wake_task(waker: &mut Option<Waker>) {
 
 /// One end of a connection. The other end learns that it was dropped by reading end-of-file.
 pub(super) struct MemoryStream {
-    host: HostName,
+    /// Of `outgoing`.
+    direction: Direction,
     incoming: Arc<Mutex<Pipe>>,
     outgoing: Arc<Mutex<Pipe>>,
     latency: Arc<Mutex<LatencyModel>>,
@@ -76,14 +79,14 @@ pub(super) struct MemoryStream {
 
 impl MemoryStream {
     pub fn new(
-        host: HostName,
+        direction: Direction,
         incoming: Arc<Mutex<Pipe>>,
         outgoing: Arc<Mutex<Pipe>>,
         latency: Arc<Mutex<LatencyModel>>,
     ) -> Self {
         let delivery_timer = Box::pin(tokio::time::sleep_until(Instant::now()));
         Self {
-            host,
+            direction,
             incoming,
             outgoing,
             latency,
@@ -152,18 +155,24 @@ impl AsyncWrite for MemoryStream {
         if pipe.is_reset {
             return Poll::Ready(Err(io::ErrorKind::ConnectionReset.into()));
         }
-        if pipe.queued_bytes == WINDOW_BYTES {
+        let mut latency = self.latency.lock();
+        let window_bytes = match latency.is_rate_limited(&self.direction) {
+            true => RATE_LIMITED_WINDOW_BYTES,
+            false => WINDOW_BYTES,
+        };
+        if pipe.queued_bytes >= window_bytes {
             pipe.writer_waker = Some(context.waker().clone());
             return Poll::Pending;
         }
         let offered_bytes: usize = slices.iter().map(|slice| slice.len()).sum();
-        let length_bytes = offered_bytes.min(WINDOW_BYTES - pipe.queued_bytes);
+        let length_bytes = offered_bytes.min(window_bytes - pipe.queued_bytes);
         if length_bytes > 0 {
             let mut chunk = Vec::with_capacity(length_bytes);
             for slice in slices {
                 chunk.extend_from_slice(&slice[..slice.len().min(length_bytes - chunk.len())]);
             }
-            let delivery_time = Instant::now() + self.latency.lock().generate_latency(&self.host);
+            let delivery_time = latency.reserve_links(&self.direction, length_bytes)
+                + latency.generate_latency(&self.direction.0);
             pipe.chunks.push_back((delivery_time, chunk.into()));
             pipe.queued_bytes += length_bytes;
             wake_task(&mut pipe.reader_waker);

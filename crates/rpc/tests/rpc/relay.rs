@@ -151,8 +151,5 @@ async fn searches_for_relays_do_not_grow_with_the_number_of_slow_servers() {
     let calls = (addresses.iter()).map(|address| client.call(address, &PointRead(6000), TIMEOUT));
     futures::future::try_join_all(calls).await.unwrap();
     let search_count = search_count.load(Ordering::Relaxed);
-    assert!(
-        search_count < 25,
-        "search_count={search_count}"
-    );
+    assert!(search_count < 25, "search_count={search_count}");
 }

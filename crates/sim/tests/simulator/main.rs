@@ -26,6 +26,7 @@ mod scenarios;
 mod scrub;
 mod seeds;
 mod shard_capacity;
+mod slow_links;
 mod slow_rebuild;
 mod status;
 mod step_crashes;

@@ -18,6 +18,7 @@ use shinglefs_protocol::cluster::DriveHealth;
 use shinglefs_protocol::drive::{IoClass, MAX_READ_SLACK, ReadBlocks, URGENT_READ_SLACK};
 use shinglefs_protocol::segment::{Extent, GetSegment, SegmentLayout};
 use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, BLOCK_SIZE_BYTES, DriveId, Error, Result};
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 use crate::drive_caller::DriveCaller;
@@ -39,6 +40,9 @@ const MIN_URGENT_HEDGE_DELAY: Duration = Duration::from_millis(500);
 const BYPASS_DELAY_FACTOR: u32 = 2;
 const BYPASSES_PER_READ: f64 = 0.02;
 const MAX_BYPASS_BURST: f64 = 6.0;
+/// The hedged reads of a process total at most this many full cells. Each adds k times its bytes to a
+/// link whose saturation may not be known yet.
+const MAX_HEDGED_CELL_COUNT: u32 = 4;
 /// How long a read waits for unreachable nodes to return before it fails. Time in which the shard
 /// is unavailable too, or a node waits for the cluster map, does not count, so a read outlasts a restart of the whole cluster.
 const UNAVAILABLE_TIMEOUT: Duration = Duration::from_secs(15);
@@ -48,6 +52,9 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 pub struct SegmentReader {
     pub(crate) drives: Arc<DriveCaller>,
     bypass_budget: Arc<HedgeBudget>,
+    /// With one permit for each block of [`MAX_HEDGED_CELL_COUNT`] cells.
+    hedge_permits: Arc<Semaphore>,
+    max_cell_block_count: u32,
     suspects: SuspectReporter,
 }
 
@@ -121,7 +128,11 @@ enum FetchError {
 
 impl SegmentReader {
     pub fn new(cluster: ClusterClient) -> Self {
+        let max_cell_block_count = cluster.get_map().parameters.max_cell_block_count();
+        let permit_count = MAX_HEDGED_CELL_COUNT * max_cell_block_count;
         Self {
+            hedge_permits: Arc::new(Semaphore::new(permit_count as usize)),
+            max_cell_block_count,
             drives: Arc::new(DriveCaller::new(cluster)),
             bypass_budget: Arc::new(HedgeBudget::new(BYPASSES_PER_READ, MAX_BYPASS_BURST)),
             suspects: SuspectReporter::default(),
@@ -339,19 +350,25 @@ impl SegmentReader {
                 // A prefetch leaves half of its slack to the decode.
                 sleep(CHECK_INTERVAL.max(range.slack / 2)).await;
                 let estimate_alternative = || self.estimate_decode_delay(layout, range.column);
-                while !range.should_hedge(
-                    self.estimate_delay(layout, range.column),
-                    deadline,
-                    estimate_alternative,
-                ) {
-                    if range.slack < URGENT_READ_SLACK
+                let should_hedge = || {
+                    let delay = self.estimate_delay(layout, range.column);
+                    range.should_hedge(delay, deadline, estimate_alternative)
+                };
+                let permit_count = self.max_cell_block_count.min(range.blocks.len() as u32);
+                let _permits = loop {
+                    if should_hedge() {
+                        let permits = self.hedge_permits.acquire_many(permit_count).await;
+                        if should_hedge() {
+                            break permits;
+                        }
+                    } else if range.slack < URGENT_READ_SLACK
                         && deadline.elapsed() >= MIN_URGENT_HEDGE_DELAY
                         && self.try_take_bypass_token(layout, range, deadline.elapsed())
                     {
                         return decode(Duration::ZERO).await;
                     }
                     sleep(CHECK_INTERVAL).await;
-                }
+                };
                 let result = decode(deadline - Instant::now()).await;
                 if result.is_ok()
                     && self.estimate_delay(layout, range.column) < Delay::Slow

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """One mount's downlink is limited to 100 Mbit/s with a queue of 40 ms; the zones have the default
 256 MiB. Four sequential readers get under a quarter of the bytes that the link carries in 120 s.
 The control has 10 Gbit/s.

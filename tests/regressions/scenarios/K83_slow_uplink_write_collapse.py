@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """One mount's uplink is limited to 50 Mbit/s with a queue of 40 ms. Its write of 64 MiB needs 13 s
 at that rate, but does not end within 100 s, and another mount's writes stall. The control has 10
 Gbit/s.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use shinglefs_protocol::cluster::{ClusterStatus, Health, NodeLiveness};
 use shinglefs_protocol::file::{RenameEntry, RenameMode};
+use shinglefs_protocol::segment::SegmentState;
 use shinglefs_protocol::{GroupId, InodeId, ShardId};
 use shinglefs_sim::files::{
     create_directory_on, create_path, generate_content, open_path, read_to_end, remove_path,
@@ -11,8 +12,8 @@ use shinglefs_sim::files::{
 use shinglefs_sim::{Cluster, ClusterOptions};
 
 use crate::fixture::{
-    create_options_without_trash, get_path, measure_duration, verify_files, wait_for_status,
-    write_files,
+    create_options_without_trash, get_path, list_live_segments, measure_duration, verify_files,
+    wait_for_status, write_files,
 };
 use crate::metadata_drives::{ROOT_GROUP, fetch_status, list_voters};
 
@@ -176,12 +177,17 @@ fn zones_are_reset_on_a_node_without_a_link_to_their_shard_leader() {
     for peer in &list_nodes_without_voter(&mut cluster, ROOT_GROUP)[..2] {
         partition_nodes(&cluster, leader, *peer);
     }
+    let column_count: usize = (list_live_segments(&mut cluster).iter())
+        .filter(|segment| segment.state == SegmentState::Sealed)
+        .map(|segment| segment.layout.columns.len())
+        .sum();
+    assert!(column_count > 50);
+    let expected_count = cluster.observer.get_event_count("ResetFreedZone") + column_count as u64;
     remove_file(&mut cluster, 20 * FILE_BYTES);
     cluster.run_for(Duration::from_secs(20));
-    let usage = fetch_status(&mut cluster).usage;
-    assert!(cluster.observer.get_event_count("ResetFreedZone") > 50);
-    assert_eq!(
-        usage.sum_shards(|shard| shard.maintenance.pending_reset_count),
-        0
+    let reset_count = cluster.observer.get_event_count("ResetFreedZone");
+    assert!(
+        reset_count >= expected_count,
+        "reset_count={reset_count}, expected {expected_count}"
     );
 }

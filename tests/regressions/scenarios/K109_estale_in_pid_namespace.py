@@ -5,30 +5,18 @@ with ESTALE.
 import collections
 import multiprocessing
 import os
-import subprocess
 import time
 
 from harness.calls import get_outcome
-from harness.commands import BINARY
 from harness.files import read_file, write_file
-from harness.scenario import IS_CONTROL, run_scenario
+from harness.pid_namespace import start_isolated_mount
+from harness.scenario import run_scenario
 
 DURATION_SECONDS = 15
 
 
 def test_two_paths(cluster):
-    root, other_root = f"{cluster.scratch_directory}/data", cluster.mounts[0]
-    os.mkdir(root)
-    cluster.mounts.append(root)
-    prefix = [] if IS_CONTROL else ["unshare", "--pid", "--fork", "--kill-child"]
-    process = subprocess.Popen(
-        [*prefix, BINARY, "mount", "--config", f"{cluster.directory}/mount.toml", root],
-        stderr=subprocess.DEVNULL,
-    )
-    write_file(f"{cluster.directory}/pids/container.pid", str(process.pid).encode())
-    while not os.path.ismount(root):
-        time.sleep(0.05)
-
+    root, other_root = start_isolated_mount(cluster), cluster.mounts[0]
     os.makedirs(f"{other_root}/incoming/train/part0")
     write_file(f"{other_root}/incoming/train/part0/index", b"x")
     os.chdir(f"{root}/incoming")

@@ -1,0 +1,20 @@
+# Expected: failure
+"""After a background commit has failed, the writer's fstat shows the old size without an error."""
+
+import os
+
+from harness.calls import get_outcome, wait_until
+from harness.scenario import run_scenario
+
+
+def check_cluster(cluster):
+    os.mkdir(directory := f"{cluster.mounts[0]}/run")
+    descriptor = os.open(f"{directory}/file", os.O_WRONLY | os.O_CREAT)
+    cluster.check_admin("quota", "set", "--path", directory, "--bytes", 1)
+    os.write(descriptor, b"data")
+    has_shrunk = wait_until(lambda: os.fstat(descriptor).st_size == 0, 60)
+    assert get_outcome(os.close, descriptor) == "EDQUOT"
+    return "fstat returned the size 0 before any call had failed" if has_shrunk else None
+
+
+run_scenario(check_cluster, nodes=5, mounts=1)

@@ -15,7 +15,7 @@ After that timeout, any majority of answers sufficed.
 ## Fix
 
 A replica that is not known to be current proceeds only if the silent, blank and possibly old voters are no majority. Otherwise it waits, and `metadata recover` counts it as absent.
-So the operator's way out is the existing recovery, which also fences the late voters and skips their ids.
+So the operator's way out is the existing recovery, which also fences the late voters and skips their ids. It now needs only three nodes.
 
 Two whole nodes that are set back, two that were down at the commit, and a silent fifth leave the same drives as a power cut that destroys one node. No rule can tell them apart,
 so that case still proceeds after the timeout, unless the [log marks](K20-restart-waits-for-a-dead-voter.md) show the old drives.

@@ -16,6 +16,9 @@ use crate::messages::{DRIVE_SCAN_TIMEOUT, OpenExport};
 use crate::retry::{is_damage, run_with_retries};
 use crate::survey::{Survey, list_addresses};
 
+/// Five nodes tolerate the loss of two. A leader adds the missing voters once nodes are available.
+const MIN_RESTORED_VOTER_COUNT: usize = 3;
+
 #[derive(Clone, Debug, Default)]
 pub struct RecoveryOptions {
     /// A directory from [`crate::export_metadata`], whose files are further sources.
@@ -183,7 +186,10 @@ pub async fn plan_recovery(
             group,
             source: choice.source,
             damaged_sources: choice.damaged_sources,
-            voters: voter_planner.complete_voters(planner.list_former_voters(&map, group))?,
+            voters: voter_planner.complete_voters(
+                planner.list_former_voters(&map, group),
+                MIN_RESTORED_VOTER_COUNT,
+            )?,
             term: planner.find_max_term(group).max(map.get_min_term(group)) + RESTORE_TERM_MARGIN,
             map: (group == GroupId::ClusterMap).then(|| map.clone()),
         });

@@ -60,14 +60,19 @@ impl VoterPlanner {
 
     /// Returns the voters of one more group, its first leader first.
     pub fn choose_voters(&mut self) -> Result<Vec<NodeId>> {
-        self.complete_voters(Vec::new())
+        self.complete_voters(Vec::new(), VOTER_COUNT)
     }
 
-    /// Like [`Self::choose_voters`], but starts with those of `voters` that can host one.
-    pub fn complete_voters(&mut self, mut voters: Vec<NodeId>) -> Result<Vec<NodeId>> {
+    /// Like [`Self::choose_voters`], but starts with those of `voters` that can host one, and needs
+    /// only `min_count` nodes.
+    pub fn complete_voters(
+        &mut self,
+        mut voters: Vec<NodeId>,
+        min_count: usize,
+    ) -> Result<Vec<NodeId>> {
         voters.retain(|voter| self.nodes.contains_key(voter));
         voters.truncate(VOTER_COUNT);
-        while voters.len() < VOTER_COUNT {
+        while voters.len() < self.nodes.len().clamp(min_count, VOTER_COUNT) {
             let count_rack_voters = |node: &PlannedNode| {
                 let racks = voters
                     .iter()
@@ -95,7 +100,7 @@ impl VoterPlanner {
                 })
                 .ok_or_else(|| Error::Unavailable {
                     reason: format!(
-                        "{} nodes can host a voter, but {VOTER_COUNT} are required",
+                        "{} nodes can host a voter, but {min_count} are required",
                         self.nodes.len()
                     ),
                 })?;

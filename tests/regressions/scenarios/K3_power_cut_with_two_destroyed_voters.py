@@ -1,0 +1,37 @@
+"""After a power cut that destroys two voters, `status` names them and the command that restarts
+their groups, and that command loses nothing. Deleting the log marks imitates the reboot.
+"""
+
+import os
+import time
+import tomllib
+
+from harness.calls import call_with_timeout
+from harness.files import read_file, write_file
+from harness.scenario import run_scenario
+
+
+def check_cluster(cluster):
+    write_file(f"{cluster.mounts[0]}/file", b"content")
+    cluster.kill_nodes(range(5))
+    addresses = []
+    for node in range(5):
+        config = tomllib.loads(read_file(cluster.get_config_path(node)).decode())
+        addresses.append(config["node"]["address"])
+        cluster_id = int(config["cluster"]["id"], 16)
+        os.unlink(f"/dev/shm/shinglefs-log-marks-{os.geteuid()}/{cluster_id:x}-{node}")
+    cluster.start_nodes(range(3))
+    # `local up` sets peer_boot_timeout to 10 s.
+    time.sleep(20)
+    output = cluster.log_admin("status")[1]
+    if not all(part in output for part in ("metadata recover --destroyed", *addresses[3:])):
+        return "status does not name the missing nodes and the command"
+    command = f"metadata recover --destroyed {','.join(addresses[3:])}"
+    for suffix in ("", " --accept-loss"):
+        code, output = cluster.log_admin(command + suffix)
+        if code != 0:
+            return output
+    assert call_with_timeout(read_file, f"{cluster.mounts[1]}/file") == b"content"
+
+
+run_scenario(check_cluster, drives_per_node=1, nodes=5, shards=1)

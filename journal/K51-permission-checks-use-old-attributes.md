@@ -30,4 +30,4 @@ The first call after a remote change waits for a loopback call. A change of time
 
 ## Tests
 
-The three `K51_*.py` scenarios, `permissions::*` in the POSIX tests, and `preconditions` in the shard's tests.
+The `K51_*.py` scenarios, of which one shows that refusal, `permissions::*` in the POSIX tests, and `preconditions` in the shard's tests.

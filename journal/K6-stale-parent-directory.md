@@ -16,7 +16,7 @@ The kernel answers both from its dentry, which nothing moved.
 
 The kernel checks a directory's permissions before it follows `..`. At that `GETATTR`, the mount checks that the directory still has its name. If not, it asks the shards for the path, and a loopback lookup moves the dentry there. The same happens after a failed lookup of the old name.
 
-`getcwd` sends no request, so it returns the old path until one of those calls. The mount cannot know which of its directories are working directories, and would have to poll them all.
+`getcwd` sends no request, so it returns the old path until one of those calls. The mount cannot know which of its directories are working directories, and would have to poll them all. `K6_getcwd_returns_old_path.py` shows that.
 
 ## Cost
 

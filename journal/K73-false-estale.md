@@ -16,7 +16,7 @@ Any lookup of a moved file could return an alias, which cannot be opened. A crea
 
 Aliases of files are [limited to renames](K65-two-mounts-win-one-rename.md). The create checks the caller's credentials. The mount keeps the last attributes of every inode that is no regular file.
 
-A caller outside the mount's pid namespace that needs a supplementary group still gets `ESTALE` if its create loses twice.
+A caller outside the mount's pid namespace that needs a supplementary group still gets `ESTALE` if its create loses twice. From Linux 6.3 on, the request names the directory's group, which covers setgid directories. `K73_o_creat_estale_in_pid_namespace.py` shows the rest.
 
 ## Cost
 
@@ -24,4 +24,4 @@ None.
 
 ## Tests
 
-The five `K73_*.py` scenarios and `path_descriptor_of_moved_file_can_be_reopened`.
+The other `K73_*.py` scenarios, `supplementary_group_opens_file_of_concurrent_create` and `path_descriptor_of_moved_file_can_be_reopened`.

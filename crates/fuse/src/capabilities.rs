@@ -23,6 +23,7 @@ const REQUIRED_CAPABILITIES: InitFlags = InitFlags::FUSE_POSIX_LOCKS
 /// An NFS export is refused, because its file handles would go stale when the kernel forgets an inode.
 const OPTIONAL_CAPABILITIES: InitFlags = InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP
     .union(InitFlags::FUSE_HAS_SYNCFS)
+    .union(InitFlags::FUSE_CREATE_SUPP_GROUP)
     .union(InitFlags::FUSE_NO_EXPORT_SUPPORT);
 
 /// The differences between kernels for which the mount compensates.

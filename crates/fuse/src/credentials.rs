@@ -15,6 +15,8 @@ use crate::privileges::SETGID;
 pub struct Requester {
     pub uid: u32,
     gid: u32,
+    /// A create names the group of its directory, if the caller is a member.
+    pub supplementary_gid: Option<u32>,
     caller: Option<Caller>,
 }
 
@@ -56,6 +58,7 @@ impl Requester {
         Self {
             uid: request.uid().unwrap_or(u32::MAX),
             gid: request.gid().unwrap_or(u32::MAX),
+            supplementary_gid: None,
             caller: Caller::from_request(request),
         }
     }
@@ -63,7 +66,9 @@ impl Requester {
     pub fn read_credentials(self) -> Credentials {
         let mut credentials = Credentials {
             uid: self.uid,
-            gids: vec![self.gid],
+            gids: std::iter::once(self.gid)
+                .chain(self.supplementary_gid)
+                .collect(),
             capabilities: CapabilitySet::empty(),
             mapped_ids: [list_all_ids(), list_all_ids()],
             is_complete: false,
@@ -172,7 +177,13 @@ mod tests {
 
     fn create_credentials(uid: u32) -> Credentials {
         let (gid, caller) = (uid, None);
-        Requester { uid, gid, caller }.read_credentials()
+        Requester {
+            uid,
+            gid,
+            supplementary_gid: None,
+            caller,
+        }
+        .read_credentials()
     }
 
     #[test]

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Instant;
 
-use fuser::{Errno, FileHandle, FopenFlags, INodeNo, OpenAccMode, OpenFlags, Request};
+use fuser::{Errno, FileHandle, FopenFlags, INodeNo, OpenAccMode, OpenFlags, Owner, Request};
 use parking_lot::RwLock;
 use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::fs::OFlags;
@@ -35,10 +35,12 @@ pub struct OpenRequest {
 }
 
 impl OpenRequest {
-    pub fn new(request: &Request, flags: OpenFlags, is_unprivileged: bool) -> Self {
+    pub fn new(request: &Request, owner: Owner, flags: OpenFlags, is_unprivileged: bool) -> Self {
+        let mut requester = Requester::from_request(request);
+        requester.supplementary_gid = owner.supplementary_gid;
         Self {
             flags,
-            requester: Requester::from_request(request),
+            requester,
             caller: UnprivilegedCaller::from_request(request, is_unprivileged),
             time: Instant::now(),
         }

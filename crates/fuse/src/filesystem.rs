@@ -477,7 +477,7 @@ impl Filesystem for FuseFilesystem {
             mode,
             owner,
         );
-        let open = OpenRequest::new(request, flags, is_unprivileged);
+        let open = OpenRequest::new(request, owner, flags, is_unprivileged);
         let thread = Caller::from_request(request);
         dispatch!(
             (self, request, Mutation, parent, reply),
@@ -502,7 +502,7 @@ impl Filesystem for FuseFilesystem {
             mode,
             owner,
         );
-        let open = OpenRequest::new(request, flags, false);
+        let open = OpenRequest::new(request, owner, flags, false);
         // The kernel decrements the link count of this reply.
         let respond = |reply, (attributes, handle)| {
             send_created_file(

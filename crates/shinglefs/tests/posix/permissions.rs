@@ -6,6 +6,7 @@ use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, chown};
 use std::time::UNIX_EPOCH;
 
 use anyhow::Result;
+use procfs::KernelVersion;
 use rustix::fs::{Access, AtFlags, CWD, FallocateFlags, Gid, Uid};
 use rustix::io::Errno;
 use rustix::thread::{CapabilitySet, CapabilitySets};
@@ -143,4 +144,32 @@ pub fn unprivileged_changes_clear_bits_that_other_mount_set(workspace: &Workspac
         assert_eq!(file.metadata()?.mode() & 0o7777, expected);
     }
     Ok(())
+}
+
+pub fn supplementary_group_opens_file_of_concurrent_create(workspace: &Workspace) -> Result<()> {
+    let [directory, source, target] =
+        ["a", "a/source", "a/lock"].map(|name| workspace.get_path(2, name));
+    File::create(&source)?;
+    for path in [&directory, &source] {
+        chown(path, None, Some(SUPPLEMENTARY_GROUP_ID))?;
+        fs::set_permissions(path, Permissions::from_mode(0o770))?;
+    }
+    // Older kernels do not tell mount 1 of the group.
+    let is_group_sent = KernelVersion::current()? >= KernelVersion::new(6, 3, 0);
+    let link_and_remove = || {
+        // Either call can lose its race.
+        let _ = (fs::hard_link(&source, &target), fs::remove_file(&target));
+        Ok(())
+    };
+    repeat_during(link_and_remove, || {
+        for mount in [0, usize::from(is_group_sent)].repeat(300) {
+            assert_eq!(
+                run_as_user(&|| workspace.open_writable(mount, "a/lock").map(drop))?,
+                None,
+                "mount {mount}"
+            );
+            let _ = fs::remove_file(workspace.get_path(mount, "a/lock"));
+        }
+        Ok(())
+    })
 }

@@ -7,7 +7,7 @@
 //!   does not grow with its outstanding requests. A probe asks one voter, so a thousand mounts that
 //!   start, or wait for an overloaded leader, do not each connect to every voter at once.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -110,7 +110,10 @@ struct Probes {
     last_start_time: Option<Instant>,
     /// Selects the voter that was probed last. It starts at a random value.
     voter_cursor: Option<u32>,
-    tasks: JoinSet<()>,
+    /// Each returns its target.
+    tasks: JoinSet<Address>,
+    /// The targets whose probes are unanswered.
+    pending_addresses: BTreeSet<Address>,
 }
 
 pub(crate) struct LeaderRouter {
@@ -252,13 +255,16 @@ impl LeaderRouter {
             return;
         }
         probes.last_start_time = Some(Instant::now());
-        while probes.tasks.try_join_next().is_some() {}
+        while let Some(Ok(address)) = probes.tasks.try_join_next() {
+            probes.pending_addresses.remove(&address);
+        }
         let cursor = (probes.voter_cursor).map_or_else(
             || self.environment.generate_u64() as u32,
             |cursor| cursor.wrapping_add(1),
         );
         probes.voter_cursor = Some(cursor);
-        let mut targets = self.list_probe_targets(group, cursor as usize);
+        let mut targets =
+            self.list_probe_targets(group, cursor as usize, &probes.pending_addresses);
         group_route.route.send_if_modified(|route| {
             if std::mem::take(&mut route.has_refused) {
                 targets.push(route.address.clone());
@@ -267,6 +273,7 @@ impl LeaderRouter {
         });
         for address in targets {
             let (rpc, route) = (self.rpc.clone(), group_route.route.clone());
+            probes.pending_addresses.insert(address.clone());
             probes.tasks.spawn(async move {
                 let reply = rpc
                     .call(&address, &FindLeader { group }, PROBE_TIMEOUT)
@@ -274,11 +281,17 @@ impl LeaderRouter {
                 if let Ok(Some(hint)) = reply {
                     route.send_if_modified(|route| route.apply_hint(hint));
                 }
+                address
             });
         }
     }
 
-    fn list_probe_targets(&self, group: GroupId, voter_cursor: usize) -> Vec<Address> {
+    fn list_probe_targets(
+        &self,
+        group: GroupId,
+        voter_cursor: usize,
+        pending_addresses: &BTreeSet<Address>,
+    ) -> Vec<Address> {
         let map = self.map.borrow().clone();
         if map.version == 0 {
             let mut generator = self.environment.create_generator();
@@ -294,6 +307,13 @@ impl LeaderRouter {
         if addresses.len() > 1 {
             let last_address = self.get_last_address(group);
             addresses.retain(|address| **address != last_address);
+        }
+        // A silent voter would otherwise cost an interval in each round.
+        if addresses
+            .iter()
+            .any(|address| !pending_addresses.contains(*address))
+        {
+            addresses.retain(|address| !pending_addresses.contains(*address));
         }
         Vec::from_iter(
             addresses

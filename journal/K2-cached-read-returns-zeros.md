@@ -15,10 +15,11 @@ The kernel kept its old size after a short fill.
 ## Fix
 
 The mount [lowers the size first](K63-locked-read-returns-zeros.md). The 15 ms that a reader gets before the size rises now count from the moment at which its page is dropped, not from the fill.
+Before a smaller size reaches the kernel, the mount drops the page that it would zero in place. If the page may be dirty or locked by a waiting fill, it waits only 15 ms for that.
 
 ## What remains
 
-A reader can still be preempted between taking the padded page and loading the size, or copy a page while a truncation zeroes it. [fuse-contract.md](fuse-contract.md#two-limits-that-the-protocol-cannot-remove)
+A reader can still be preempted between taking the padded page and loading the size. [fuse-contract.md](fuse-contract.md#two-limits-that-the-protocol-cannot-remove)
 shows that no notification prevents that. Only bypassing the cache does, which [loses the reads into mappings](K45-read-into-mapping-is-lost.md) for good, and forbids shared mappings before Linux 6.6.
 
 ## Cost
@@ -27,4 +28,4 @@ A write or `stat` that extends a file waits 15 ms if its last page was read thro
 
 ## Tests
 
-The `K2` scenario.
+The `K2` scenarios.

@@ -18,6 +18,8 @@ An `O_RDWR` handle uses the page cache, and so do the handles that are opened be
 and calls `sync_file_range`, which drops nothing. `loopback.rs` does that through a directory that only the mount's own threads can resolve, so it needs no lock that a `rename` holds.
 Those threads close their copy of `/dev/fuse` first, so that they cannot keep a killed mount alive.
 
+An open or a lock drops only the pages that the shard lists as changed by other mounts.
+
 ## What remains
 
 A read that still bypasses the cache loses its bytes if the page must be dropped for another reason; `docs/semantics.md` lists them. The kernel pins the buffer before it queues the request, a
@@ -27,6 +29,16 @@ write-back can clean a pinned page, and `invalidate_complete_folio2` then remove
 
 Reads and writes through `O_RDWR` are copied into the page cache, and once more as the base of a merge. The first such open drops the file's cached pages.
 
+The mount's CPU seconds, in one run each at a load average of 160, with the release 2004859 against a development build:
+
+| | Before | After |
+|---|---|---|
+| Write 400 MiB through `O_RDWR` | 1.6 | 2.7 |
+| Read them | 1.1 | 2.3 |
+| 60 SQLite commits, with a WAL; with a journal | 0.5; 0.7 | 1.0; 1.6 |
+
+The second column includes the other fixes of that build.
+
 ## Tests
 
-The `K45` scenarios, `page_cache::write_back_keeps_pages_that_direct_read_fills` and `page_cache::failed_write_leaves_no_bytes_in_cache`.
+The `K45` scenarios, of which `direct_read_beside_direct_mapping` is expected to fail, `page_cache::write_back_keeps_pages_that_direct_read_fills` and `page_cache::failed_write_leaves_no_bytes_in_cache`.

@@ -17,6 +17,9 @@ A merge needs the page as it was before the stores. Those copies were in a cache
 Each page keeps its base for as long as the kernel may cache it, and a buffered write-back keeps the base that it replaced. Copies above 64 MiB are in an unnamed file.
 The guess from the hash remains for a full spill directory.
 
+Before Linux 6.16, the barrier also missed write-backs that the kernel had not queued yet: the second one of a page, and those that another thread's `fsync` suspends. It now runs twice, and an unlock
+first waits for the inode's lock. That is reasoned from the kernel's source; no test showed it. The rename of a directory does not wait for the locks of its files.
+
 ## Cost
 
 Up to 4 GiB of the spill directory for each file that is read or written through `O_RDWR`. The mount drops such a file's pages after 4 GiB instead of 32.

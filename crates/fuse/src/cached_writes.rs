@@ -159,10 +159,14 @@ impl<'a> CachedWrite<'a> {
 
     /// Call it once reads return the new bytes.
     pub async fn finish_write(&self, is_append: bool) {
+        let cache = &self.open.cache;
         if let Some(refilled_range) = self.refilled_range.clone() {
             self.drop_unlocked_pages(refilled_range).await;
         }
-        let cache = &self.open.cache;
+        // Another mount may have written at the kernel's size. A wait would usually meet a locked page.
+        if is_append {
+            cache.start_invalidation(self.range.clone());
+        }
         cache
             .state
             .lock()
@@ -176,9 +180,11 @@ impl<'a> CachedWrite<'a> {
     }
 
     async fn drop_unlocked_pages(&self, range: Range<u64>) {
-        let cache = self.open.cache.clone();
-        let invalidation = tokio::spawn(async move { cache.drop_pages(range).await });
-        let _ = tokio::time::timeout(LOCKED_PAGE_TIMEOUT, invalidation).await;
+        let _ = tokio::time::timeout(
+            LOCKED_PAGE_TIMEOUT,
+            self.open.cache.start_invalidation(range),
+        )
+        .await;
     }
 }
 

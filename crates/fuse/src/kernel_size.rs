@@ -48,6 +48,8 @@ pub struct SizeChanges {
     raises: TaskTracker,
     /// Each lasts until the kernel has truncated its pages.
     lowerings: TaskTracker,
+    /// The fills that wait for a lowering, with their pages locked.
+    pub waiting_fills: TaskTracker,
     /// Held from the query of a lowering's target until the kernel has that size.
     lowering_lock: tokio::sync::Mutex<()>,
 }
@@ -61,6 +63,7 @@ impl Default for SizeChanges {
         Self {
             raises,
             lowerings,
+            waiting_fills: TaskTracker::new(),
             lowering_lock: Default::default(),
         }
     }
@@ -165,6 +168,7 @@ impl PageCache {
         })
         .await;
         wait_for_changes(&self.size_changes.raises).await;
+        self.drop_truncated_page(target.size_bytes).await;
         let result = timeout(3 * SIZE_CHANGE_TIMEOUT, self.send_lowering_target(&file)).await;
         let is_lowered = matches!(result, Ok(Ok(())));
         if !is_lowered {
@@ -174,8 +178,9 @@ impl PageCache {
     }
 
     /// Call it before the reply to a truncation, which no raise to an older size may follow.
-    pub async fn record_truncation(&self, attributes: &Attributes) {
+    pub async fn record_truncation(self: &Arc<Self>, attributes: &Attributes) {
         (self.state.lock()).record_truncation(attributes.size_bytes, attributes.data_version);
+        self.drop_truncated_page(attributes.size_bytes).await;
         self.racing_requests.record_reply();
         wait_for_changes(&self.size_changes.raises).await;
         wait_for_changes(&self.size_changes.lowerings).await;
@@ -201,6 +206,21 @@ impl PageCache {
                 state.finish_write(range.end, is_append);
                 return Ok(());
             }
+        }
+    }
+
+    /// The kernel zeroes the page at a new `size_bytes` in place, also while a read copies its old bytes.
+    /// If that page is dirty or being filled, its invalidation may wait for the caller.
+    async fn drop_truncated_page(self: &Arc<Self>, size_bytes: u64) {
+        let is_aligned = size_bytes.is_multiple_of(rustix::param::page_size() as u64);
+        if !is_aligned && size_bytes < self.state.lock().get_max_size() {
+            let mut invalidation = self.start_invalidation(size_bytes..size_bytes + 1);
+            let deadline = Instant::now() + SIZE_CHANGE_TIMEOUT;
+            while timeout(PREEMPTION_DELAY, &mut invalidation).await.is_err()
+                && !self.may_have_stores()
+                && self.size_changes.waiting_fills.is_empty()
+                && Instant::now() < deadline
+            {}
         }
     }
 

@@ -80,7 +80,7 @@ pub struct MountOptions {
     pub is_page_cache_bypassed: bool,
     /// The memory for the data of writes that wait for the write buffer.
     pub stalled_write_bytes: usize,
-    /// Where such data waits above `stalled_write_bytes`, in unnamed files.
+    /// Where such data waits above `stalled_write_bytes`, in unnamed files. So do the copies of mapped pages.
     pub spill_directory: PathBuf,
     /// The memory for the inodes that the kernel caches.
     pub node_bytes: u64,

@@ -59,6 +59,7 @@ pub async fn set_lock(
     let (file, is_holder) = (&open.file, open.file.is_lock_holder(&lock));
     if lock.mode != LockMode::Exclusive && is_holder {
         open.cache.collect_stores(WHOLE_FILE).await?;
+        open.cache.wait_for_suspended_write_backs().await?;
     }
     let request = match interrupt {
         Some(interrupt) => match file

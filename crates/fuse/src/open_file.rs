@@ -129,6 +129,7 @@ impl OpenFile {
             }
             // Otherwise the file has grown during the fill.
             if end_offset < size_bytes {
+                let _wait = self.cache.size_changes.waiting_fills.token();
                 may_lower_size = self.cache.lower_size().await?;
             }
         }

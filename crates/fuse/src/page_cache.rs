@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use shinglefs_client::{Client, File};
 use shinglefs_protocol::InodeId;
 use shinglefs_protocol::file::Attributes;
+use tokio::task::JoinHandle;
 
 use crate::cache_state::CacheState;
 use crate::cached_writes::RacingRequests;
@@ -70,7 +71,14 @@ impl PageCache {
             if !is_current {
                 let unchanged_bytes;
                 (unchanged_bytes, new) = file.compare_fingerprint(old.unwrap_or_default()).await?;
-                self.drop_pages(unchanged_bytes..u64::MAX).await?;
+                let changed_ranges = match old.filter(|_| self.may_have_stores()) {
+                    Some(old) => file.list_changed_pages(old.data_version).await?,
+                    None => vec![WHOLE_FILE],
+                };
+                for range in changed_ranges {
+                    self.drop_pages(range.start.max(unchanged_bytes)..range.end)
+                        .await?;
+                }
             }
             self.state.lock().fingerprint = Some(new);
         }
@@ -97,6 +105,14 @@ impl PageCache {
         self.drop_pages(range).await
     }
 
+    /// Runs [`Self::drop_pages`] for a caller that cannot wait without a limit.
+    pub fn start_invalidation(
+        self: &Arc<Self>, range: Range<u64>,
+    ) -> JoinHandle<RequestResult<()>> {
+        let cache = self.clone();
+        tokio::spawn(async move { cache.drop_pages(range).await })
+    }
+
     /// Drops the pages that overlap `range`, and waits until their stores are in the write buffer.
     pub async fn drop_pages(&self, range: Range<u64>) -> RequestResult<()> {
         let Some(invalidation) = self.state.lock().begin_invalidation(range.clone()) else {
@@ -110,6 +126,18 @@ impl PageCache {
         self.wait_for_write_backs().await?;
         self.state.lock().finish_invalidation(invalidation);
         Ok(())
+    }
+
+    /// Does the same as [`Self::wait_for_write_backs`] for a request without the inode's lock. Another
+    /// thread's `fsync`, `close` or truncation holds write-backs outside the queue, until it releases that.
+    pub async fn wait_for_suspended_write_backs(self: &Arc<Self>) -> RequestResult<()> {
+        if self.may_have_stores()
+            && !self.kernel.features.is_write_back_awaited
+            && let Some(file) = LoopbackFile::find(self).await
+        {
+            file.wait_for_inode_lock().await;
+        }
+        self.wait_for_write_backs().await
     }
 
     /// Waits until the pages that the kernel counts as written are in the write buffer.

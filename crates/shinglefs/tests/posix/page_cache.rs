@@ -124,8 +124,13 @@ pub fn write_back_keeps_pages_that_direct_read_fills(workspace: &Workspace) -> R
     let target = workspace.open_writable(1, "a/target")?;
     target.write_all_at(&[1], content.len() as u64 - 1)?;
     let mut mapping = map_shared(&target)?;
+    target.set_len(content.len() as u64 + 1)?;
+    let other_file = workspace.open_writable(2, "a/target")?;
     let paths = ["a/target", "a/moved"].map(|path| workspace.get_path(1, path));
     let write_back = || {
+        // The lock must drop only the page of this change.
+        other_file.write_all_at(&[1], content.len() as u64)?;
+        other_file.sync_data()?;
         target.lock()?;
         target.unlock()?;
         seek(&target, SeekFrom::Data(0))?;
@@ -139,6 +144,7 @@ pub fn write_back_keeps_pages_that_direct_read_fills(workspace: &Workspace) -> R
         Ok(chunks.try_for_each(|(offset, buffer)| source.read_exact_at(buffer, offset))?)
     })?;
     mapping.flush()?;
+    target.set_len(content.len() as u64)?;
     assert_same_bytes(&fs::read(workspace.get_path(0, "a/target"))?, &content);
     Ok(fs::remove_dir_all(workspace.get_path(0, "a"))?)
 }
@@ -170,7 +176,7 @@ pub fn cached_write_survives_refill_of_its_page(workspace: &Workspace) -> Result
 /// The `fstat` calls make the kernel ignore the size of a short fill.
 pub fn cached_read_ends_at_size_of_shortened_file(workspace: &Workspace) -> Result<()> {
     let writer = File::create(workspace.get_path(0, "a/file"))?;
-    let file = workspace.open_writable(1, "a/file")?;
+    let file = workspace.open_cached(1, "a/file")?;
     for (old_bytes, new_bytes) in [(135_000, 100_000), (20_000, 10_000), (9000, 0)].repeat(20) {
         writer.write_all_at(&vec![1; old_bytes], 0)?;
         writer.sync_data()?;

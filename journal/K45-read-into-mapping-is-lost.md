@@ -14,13 +14,19 @@ A direct read pins the pages of its buffer, and an invalidation ignores pins. Th
 
 ## Fix
 
-An `O_RDWR` handle uses the page cache, and so do the handles that are opened beside a mapping with stores. To collect stores, the mount opens the file through its own mount point
+An `O_RDWR` handle uses the page cache, and so do the other handles of a mapped file, and the readers of small files of one commit. To collect stores, the mount opens the file through its own mount point
 and calls `sync_file_range`, which drops nothing. `loopback.rs` does that through a directory that only the mount's own threads can resolve, so it needs no lock that a `rename` holds.
 Those threads close their copy of `/dev/fuse` first, so that they cannot keep a killed mount alive.
 
 An open or a lock drops only the pages that the shard lists as changed by other mounts.
 
+## Failed attempts
+
+Caching every reader beside any mapping with stores gave zeros and delays to the followers of unrelated logs. The name in the mount's own directory kept a deleted inode alive, and so withheld `IN_DELETE_SELF`; the last release now removes it.
+
 ## What remains
+
+The mount's `open` breaks a write lease, which the scenario `K45_unlock_breaks_lease` shows.
 
 A read that still bypasses the cache loses its bytes if the page must be dropped for another reason; `docs/semantics.md` lists them. The kernel pins the buffer before it queues the request, a
 write-back can clean a pinned page, and `invalidate_complete_folio2` then removes it without any request. So the mount can neither see nor delay that. An `O_DIRECT` read of another filesystem never reaches it.

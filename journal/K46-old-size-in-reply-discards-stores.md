@@ -17,6 +17,10 @@ The kernel applies the size in the replies to `SETATTR`, `LINK` and `CREATE` unc
 Such a reply has the newest size that the mount has reported, and no raise passes it until the kernel has applied it. Its caller holds the inode's lock until then, so the mount
 waits for that lock with a call of its own. `SEEK_END` may hold the lock itself, so it waits only 15 ms, and the next `stat` repeats the raise.
 
+## Failed attempts
+
+A store still faulted once under load. By the code, a raise stopped waiting when the reply fetched a newer size, although that could still be smaller than its own. It now waits for that size too.
+
 ## Cost
 
 The first `stat` that sees growth after such a call waits for the inode's lock, for at most 10 s.

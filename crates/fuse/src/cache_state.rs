@@ -49,6 +49,8 @@ pub struct CacheState {
     mappable_handle_count: u32,
     /// Whether a mappable handle has filled or written back a page.
     pub may_be_mapped: bool,
+    /// Whether the kernel may cache the name by which the mount has reached the file.
+    pub has_loopback_name: bool,
     /// Whether pages may precede the first mappable handle, so that the client cannot merge them.
     pub has_pages_without_base: bool,
     /// No page is cached from this offset on.
@@ -103,6 +105,11 @@ impl CacheState {
         self.cached_handle_count -= u32::from(mode.is_cached);
         self.mappable_handle_count -= u32::from(mode.is_mappable);
         self.may_be_mapped &= self.is_mappable();
+    }
+
+    /// Returns whether the loopback name must be removed, because no handle is left.
+    pub fn take_loopback_name(&mut self) -> bool {
+        self.handle_count == 0 && std::mem::take(&mut self.has_loopback_name)
     }
 
     pub fn has_pages(&self) -> bool {

@@ -187,7 +187,7 @@ impl FileHandles {
     ///
     /// But the kernel drops all pages of a file when it maps a direct handle, and some at each write
     /// through one. A direct read loses its bytes if its buffer is in a dropped page. So the handles
-    /// that allow stores, and those that are opened beside stores, use the cache.
+    /// that allow stores, and the others of their file, use the cache.
     fn select_mode(&self, file: &File, cache: &PageCache, flags: OpenFlags) -> HandleMode {
         let (may_be_mapped, is_append) = (
             cache.state.lock().may_be_mapped,
@@ -199,9 +199,13 @@ impl FileHandles {
         let may_read_directly = self.features.is_direct_handle_mappable;
         let is_direct = match flags.acc_mode() {
             OpenAccMode::O_RDONLY => {
-                let is_safe = !may_be_mapped && self.storing_handles.read().is_empty();
-                let is_preferred = self.is_page_cache_bypassed || file.is_volatile();
-                may_read_directly && (is_required || is_preferred && is_safe)
+                let attributes = file.get_cached_attributes();
+                // Beside stores, a small file of one commit is more likely a sample than a new log.
+                let is_sample = attributes.data_version == 1
+                    && !self.client.is_writable(attributes.inode)
+                    && !self.storing_handles.read().is_empty();
+                let is_preferred = self.is_page_cache_bypassed || file.is_volatile() && !is_sample;
+                may_read_directly && (is_required || is_preferred && !may_be_mapped)
             }
             OpenAccMode::O_WRONLY => is_append || is_required || !may_be_mapped,
             OpenAccMode::O_RDWR => is_append || may_read_directly && is_required,

@@ -133,6 +133,9 @@ impl PageCache {
             |reply: &SizeReply| !reply.is_write && reply.size_bytes <= max_size_bytes;
         if self.state.lock().may_use_pages() {
             self.wait_for_reply(reply_timeout, is_conflicting).await;
+            // That reply may have fetched a newer size meanwhile. Every later one has at least this size.
+            let is_smaller = |reply: &SizeReply| !reply.is_write && reply.size_bytes < size_bytes;
+            self.wait_for_reply(reply_timeout, is_smaller).await;
         }
         self.drop_padding(padding_offset..size_bytes).await?;
         self.wait_for_readers(size_bytes).await;

@@ -194,6 +194,18 @@ impl LoopbackFile {
         matches!(result, Ok(Ok(()))).then(|| Self(cache.clone()))
     }
 
+    /// Makes the kernel forget the name of `cache` in the directory, which would keep a deleted inode alive.
+    pub async fn remove_name(cache: Arc<PageCache>) -> RequestResult<()> {
+        let name = cache.inode.0.to_string();
+        run_kernel_call(move || {
+            cache
+                .kernel
+                .notifier
+                .inval_entry(DIRECTORY_NODE, name.as_ref())
+        })
+        .await
+    }
+
     /// Writes back the dirty pages of `range`, and leaves them in the cache.
     pub async fn write_back_pages(&self, range: Range<u64>) -> RequestResult<()> {
         let length_bytes = i64::try_from(range.end).map_or(0, |end| end - range.start as i64);
@@ -231,6 +243,7 @@ impl LoopbackFile {
     async fn run_call<T: Send + 'static>(
         &self, is_lowering: bool, function: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
     ) -> RequestResult<T> {
+        self.0.state.lock().has_loopback_name = true;
         let (kernel, cache) = (self.0.kernel.clone(), Some(self.0.clone()));
         let path = kernel.loopback.get_file_path(INodeNo(self.0.inode.0));
         let call = Some(LoopbackCall {

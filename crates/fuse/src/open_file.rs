@@ -19,6 +19,7 @@ use crate::capabilities::KernelFeatures;
 use crate::convert::RequestResult;
 use crate::dispatch::poll_or_spawn;
 use crate::kernel_size::InodeLock;
+use crate::loopback::LoopbackFile;
 use crate::page_cache::{PageCache, WHOLE_FILE};
 use crate::write_calls::{WholeAppends, WriteCall};
 
@@ -271,6 +272,12 @@ impl OpenFile {
 
 impl Drop for OpenFile {
     fn drop(&mut self) {
-        self.cache.state.lock().remove_handle(self.mode);
+        let mut state = self.cache.state.lock();
+        state.remove_handle(self.mode);
+        if state.take_loopback_name()
+            && let Ok(runtime) = tokio::runtime::Handle::try_current()
+        {
+            runtime.spawn(LoopbackFile::remove_name(self.cache.clone()));
+        }
     }
 }

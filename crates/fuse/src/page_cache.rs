@@ -8,8 +8,10 @@ use std::sync::{Arc, LazyLock};
 
 use fuser::INodeNo;
 use parking_lot::Mutex;
+use rangemap::RangeSet;
 use shinglefs_client::{Client, File};
 use shinglefs_protocol::InodeId;
+use shinglefs_protocol::data_changes::ListDataChanges;
 use shinglefs_protocol::file::Attributes;
 use tokio::task::JoinHandle;
 
@@ -72,7 +74,7 @@ impl PageCache {
                 let unchanged_bytes;
                 (unchanged_bytes, new) = file.compare_fingerprint(old.unwrap_or_default()).await?;
                 let changed_ranges = match old.filter(|_| self.may_have_stores()) {
-                    Some(old) => file.list_changed_pages(old.data_version).await?,
+                    Some(old) => self.list_changed_pages(old.data_version).await?,
                     None => vec![WHOLE_FILE],
                 };
                 for range in changed_ranges {
@@ -84,6 +86,23 @@ impl PageCache {
         }
         file.raise_page_version(data_version);
         Ok(())
+    }
+
+    /// Returns the pages that other mounts may have changed after `data_version`.
+    async fn list_changed_pages(&self, data_version: u64) -> RequestResult<Vec<Range<u64>>> {
+        let request = ListDataChanges {
+            inode: self.inode,
+            data_version,
+            mount_id: self.client.mount_id(),
+        };
+        let changes = self.client.cluster().call_shard(&request).await?.changes;
+        let page_bytes = rustix::param::page_size() as u64;
+        let ranges = changes.into_iter().map(|change| change.range);
+        let pages = ranges.filter(|range| !range.is_empty()).map(|range| {
+            let end = range.end.checked_next_multiple_of(page_bytes);
+            range.start - range.start % page_bytes..end.unwrap_or(u64::MAX)
+        });
+        Ok(RangeSet::from_iter(pages).into_iter().collect())
     }
 
     pub fn may_have_stores(&self) -> bool {

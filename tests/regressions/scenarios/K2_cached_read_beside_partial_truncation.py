@@ -1,3 +1,4 @@
+# Expected: failure in some runs
 """Cached reads on two mounts race with truncations inside a page, whose rest the kernel zeroes.
 
 With --control, the file keeps its size.

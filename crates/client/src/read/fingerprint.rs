@@ -3,15 +3,11 @@
 //! Stripe addresses are never reused. So a range without holes that has the same extents at two versions
 //! had the same bytes at all versions between them.
 
-use std::ops::Range;
-
-use rangemap::RangeSet;
 use shinglefs_protocol::Result;
-use shinglefs_protocol::data_changes::ListDataChanges;
 use shinglefs_protocol::segment::hash_extents;
 
 use super::extent_cache::Page;
-use crate::{File, PAGE_BYTES};
+use crate::File;
 
 /// Identifies a version of a file, and the content of its first `prefix_bytes`.
 #[derive(Clone, Copy, Debug, Default)]
@@ -63,22 +59,5 @@ impl File {
             && new.replacement_count == old.replacement_count;
         let unchanged_bytes = if is_unchanged { old.prefix_bytes } else { 0 };
         Ok((unchanged_bytes, new))
-    }
-
-    /// Returns the pages that other mounts may have changed after `data_version`.
-    pub async fn list_changed_pages(&self, data_version: u64) -> Result<Vec<Range<u64>>> {
-        let (client, page_bytes) = (&self.inode.client, PAGE_BYTES as u64);
-        let request = ListDataChanges {
-            inode: self.inode.id,
-            data_version,
-            mount_id: client.mount_id(),
-        };
-        let changes = client.cluster().call_shard(&request).await?.changes;
-        let ranges = changes.into_iter().map(|change| change.range);
-        let pages = ranges.filter(|range| !range.is_empty()).map(|range| {
-            let end = range.end.checked_next_multiple_of(page_bytes);
-            range.start - range.start % page_bytes..end.unwrap_or(u64::MAX)
-        });
-        Ok(RangeSet::from_iter(pages).into_iter().collect())
     }
 }

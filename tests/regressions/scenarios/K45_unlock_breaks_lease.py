@@ -1,5 +1,5 @@
 # Expected: failure
-"""An unlock kills a process that holds a write lease on the file, because the mount opens that file.
+"""An unlock kills a process that holds a write lease on the file, because the mount opens it.
 
 The control takes and releases no lock.
 """

@@ -1,3 +1,4 @@
+# Expected: failure in some runs
 """While another mount extends a file, a chmod discards this mount's mapped stores, or makes them
 fault.
 """

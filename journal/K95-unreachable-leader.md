@@ -14,7 +14,11 @@ Raft appends and heartbeats use the node's outgoing connections, so nothing test
 
 ## Fix
 
-Each node asks a peer once a second to call it back on a new connection. If several peers answer its pings but cannot call back, the node hands over its groups, ages no session, and counts as down. The map leader counts silence only while it hears some other node.
+Each node asks a peer once a second to call it back on a new connection. If several peers answer its pings but cannot call back, the node hands over its groups, ages no session unless it hears a mount, and counts as down. The map leader counts silence only while it hears some other node.
+
+## Failed attempts
+
+At first an unreachable leader aged no session at all. After all nodes' credentials had expired, established connections served every call, and a dead mount kept its locks.
 
 ## Cost
 
@@ -22,4 +26,4 @@ One TLS handshake and 20 KB for each node and second. Such a leader is replaced 
 
 ## Tests
 
-The `K95` scenario, and `broken_links::unreachable_leader_*` in the simulator.
+The `K95` scenarios, and `broken_links::unreachable_leader_*` in the simulator.

@@ -58,9 +58,7 @@ impl ShardLeader {
             self.request_rate.decay_average();
             self.leases.remove_expired_leases();
             self.expire_pending_columns();
-            // A session does not age while its keep-alives cannot arrive.
-            let elapsed = EXPIRY_INTERVAL * u32::from(!self.group.is_unreachable());
-            if let Err(error) = self.expire_sessions(elapsed).await {
+            if let Err(error) = self.expire_sessions(EXPIRY_INTERVAL).await {
                 tracing::debug!(shard = %self.shard, %error, "expiry failed");
             }
         }

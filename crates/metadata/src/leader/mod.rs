@@ -78,6 +78,8 @@ const MAX_REMOVED_EXTENT_COUNT: u32 = 4096;
 
 struct SoftState {
     handles: HandleTable,
+    /// The last keep-alive of any mount.
+    renewal_time: Option<Instant>,
     /// Those of the cluster map at the latest check for expired sessions.
     evicted_mounts: BTreeSet<u64>,
     last_allocation_sequence: u64,
@@ -175,6 +177,7 @@ impl ShardLeader {
             table
         });
         let soft_state = SoftState {
+            renewal_time: None,
             handles,
             evicted_mounts: BTreeSet::new(),
             last_allocation_sequence: 0,

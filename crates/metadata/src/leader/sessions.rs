@@ -5,11 +5,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shinglefs_protocol::activity::{Holder, ListHolders, MAX_HOLDER_COUNT};
-use shinglefs_protocol::session::{CloseSession, KeepAlive, OpenSession};
+use shinglefs_protocol::session::{CloseSession, KeepAlive, OpenSession, WORKER_MOUNT_ID};
 use shinglefs_protocol::{Error, Result, SessionId};
+use tokio::time::Instant;
 
 use super::ShardLeader;
 use crate::state::{Action, Applied};
+
+/// Exceeds the interval of a mount's keep-alives.
+const MAX_RENEWAL_AGE: Duration = Duration::from_secs(5);
 
 impl ShardLeader {
     fn is_evicted(&self, mount_id: u64) -> bool {
@@ -50,7 +54,9 @@ impl ShardLeader {
     pub(crate) async fn renew_session(self: Arc<Self>, request: KeepAlive) -> Result<u64> {
         self.confirm_leadership().await?;
         let is_idle_time_recorded = self.read_settled(|soft, state| {
-            state.get_mount_id(request.session)?;
+            if state.get_mount_id(request.session)? != WORKER_MOUNT_ID {
+                soft.renewal_time = Some(Instant::now());
+            }
             soft.handles.renew_session(&request, self.term)?;
             Ok(soft.handles.is_idle_time_recorded(request.session))
         })?;
@@ -109,6 +115,10 @@ impl ShardLeader {
         let expired = self.read_settled(|soft, state| {
             let evicted_mounts = std::mem::replace(&mut soft.evicted_mounts, evicted_mounts);
             let mut sessions = state.list_sessions();
+            // An unreachable node may still have established connections.
+            let can_receive_keep_alives = !self.group.is_unreachable()
+                || (soft.renewal_time).is_some_and(|time| time.elapsed() < MAX_RENEWAL_AGE);
+            let elapsed = elapsed * u32::from(can_receive_keep_alives);
             let expired = soft.handles.age_sessions(&sessions, elapsed);
             sessions.retain(|&session| {
                 expired.binary_search(&session).is_ok()

@@ -92,7 +92,7 @@ fn unreachable_leader_is_one_failed_node_and_expires_no_session() {
 }
 
 #[test]
-fn unreachable_leader_without_a_successor_expires_no_session() {
+fn unreachable_leader_without_a_successor_ages_sessions_only_while_it_hears_a_mount() {
     let mut cluster = Cluster::start(1, ClusterOptions::default());
     write_files(&mut cluster, &[100]);
     for host in &cluster.hosts[..cluster.options.node_count] {
@@ -108,6 +108,9 @@ fn unreachable_leader_without_a_successor_expires_no_session() {
     );
     assert_eq!(cluster.observer.get_event_count(REACHABILITY_EVENT), 12);
     assert_eq!(cluster.observer.get_event_count("sessions expired"), 0);
+    verify_files(&mut cluster, &[100]);
+    cluster.run_for(Duration::from_secs(35));
+    assert!(cluster.observer.get_event_count("sessions expired") > 0);
 }
 
 #[test]

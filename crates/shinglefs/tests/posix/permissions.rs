@@ -7,7 +7,7 @@ use std::time::UNIX_EPOCH;
 
 use anyhow::Result;
 use procfs::KernelVersion;
-use rustix::fs::{Access, AtFlags, CWD, FallocateFlags, Gid, Uid};
+use rustix::fs::{Access, AtFlags, CWD, FallocateFlags, Gid, Mode, OFlags, Uid};
 use rustix::io::Errno;
 use rustix::thread::{CapabilitySet, CapabilitySets};
 
@@ -146,30 +146,30 @@ pub fn unprivileged_changes_clear_bits_that_other_mount_set(workspace: &Workspac
     Ok(())
 }
 
+/// The user's files are its own, and those of root have the group of the directory.
 pub fn supplementary_group_opens_file_of_concurrent_create(workspace: &Workspace) -> Result<()> {
-    let [directory, source, target] =
-        ["a", "a/source", "a/lock"].map(|name| workspace.get_path(2, name));
-    File::create(&source)?;
-    for path in [&directory, &source] {
-        chown(path, None, Some(SUPPLEMENTARY_GROUP_ID))?;
-        fs::set_permissions(path, Permissions::from_mode(0o770))?;
-    }
+    let directory = workspace.get_path(2, "a");
+    chown(&directory, None, Some(SUPPLEMENTARY_GROUP_ID))?;
+    fs::set_permissions(directory, Permissions::from_mode(0o2770))?;
+    let open_and_remove = |mount| {
+        let (path, flags) = (
+            workspace.get_path(mount, "a/lock"),
+            OFlags::RDONLY | OFlags::CREATE,
+        );
+        rustix::fs::open(&path, flags, Mode::RUSR | Mode::RGRP)?;
+        // Another mount may have removed it.
+        let _ = fs::remove_file(path);
+        io::Result::Ok(())
+    };
     // Older kernels do not tell mount 1 of the group.
-    let is_group_sent = KernelVersion::current()? >= KernelVersion::new(6, 3, 0);
-    let link_and_remove = || {
-        // Either call can lose its race.
-        let _ = (fs::hard_link(&source, &target), fs::remove_file(&target));
+    let mount = usize::from(KernelVersion::current()? >= KernelVersion::new(6, 3, 0));
+    let run_user = || {
+        let actual = run_as_user(&|| (0..500).try_for_each(|_| open_and_remove(mount)))?;
+        assert_eq!(actual, None);
         Ok(())
     };
-    repeat_during(link_and_remove, || {
-        for mount in [0, usize::from(is_group_sent)].repeat(300) {
-            assert_eq!(
-                run_as_user(&|| workspace.open_writable(mount, "a/lock").map(drop))?,
-                None,
-                "mount {mount}"
-            );
-            let _ = fs::remove_file(workspace.get_path(mount, "a/lock"));
-        }
-        Ok(())
-    })
+    repeat_during(
+        || Ok(open_and_remove(2)?),
+        || repeat_during(|| Ok(open_and_remove(1 - mount)?), run_user),
+    )
 }

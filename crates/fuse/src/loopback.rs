@@ -28,7 +28,7 @@ use crate::replies::GENERATION;
 use crate::request_barrier::MARKER_NAME;
 
 /// No inode and no alias has this id.
-const DIRECTORY_NODE: INodeNo = INodeNo(1 << 51);
+pub const DIRECTORY_NODE: INodeNo = INodeNo(1 << 51);
 const DIRECTORY_TTL: Duration = Duration::from_secs(u32::MAX as u64);
 /// If the kernel has evicted the directory, its lookup waits for the lock of the mount's root.
 const DIRECTORY_LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);

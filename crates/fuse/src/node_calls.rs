@@ -20,6 +20,7 @@ use tokio_util::sync::CancellationToken;
 use crate::convert::RequestResult;
 use crate::directory_nodes::Location;
 use crate::kernel::{Kernel, run_kernel_call};
+use crate::loopback::DIRECTORY_NODE;
 use crate::nodes::Nodes;
 use crate::replies::{send_attributes, send_entry};
 
@@ -173,9 +174,28 @@ impl NodeCalls {
     async fn call_on_file<T: Send + 'static>(
         &self, node: INodeNo, function: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
     ) -> RequestResult<T> {
-        let path = self.kernel.loopback.get_file_path(node);
-        self.run_call(Some(NodeCall::File(node)), path, function)
-            .await
+        // The reply to this lookup can wait for a call on the file's pages, so their names differ.
+        let path = self
+            .kernel
+            .loopback
+            .get_file_path(node)
+            .with_extension("attributes");
+        let (calls, name) = (
+            self.clone(),
+            path.file_name().unwrap_or_default().to_owned(),
+        );
+        // The task outlives a caller's timeout.
+        let task = tokio::spawn(async move {
+            let result = calls
+                .run_call(Some(NodeCall::File(node)), path, function)
+                .await;
+            // The name would keep the inode in the kernel's cache after its deletion.
+            tokio::spawn(run_kernel_call(move || {
+                calls.kernel.notifier.inval_entry(DIRECTORY_NODE, &name)
+            }));
+            result
+        });
+        task.await.map_err(|_| Errno::EIO)?
     }
 
     /// Returns `None` if `function` has not ended `lock_timeout` after it has reached `directory`.

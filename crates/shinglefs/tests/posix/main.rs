@@ -133,6 +133,7 @@ fn main() -> ExitCode {
             change_of_mode_applies_beside_writers,
             descriptor_calls_follow_change_of_owner,
             capabilities_apply_after_change_of_owner,
+            deletion_is_notified_after_change_of_mode,
             supplementary_group_opens_file_of_concurrent_create,
             unprivileged_changes_clear_bits_that_other_mount_set,
         ],

@@ -7,11 +7,11 @@ use std::time::UNIX_EPOCH;
 
 use anyhow::Result;
 use procfs::KernelVersion;
-use rustix::fs::{Access, AtFlags, CWD, FallocateFlags, Gid, Mode, OFlags, Uid};
+use rustix::fs::{Access, AtFlags, CWD, FallocateFlags, Gid, Mode, OFlags, Uid, inotify};
 use rustix::io::Errno;
 use rustix::thread::{CapabilitySet, CapabilitySets};
 
-use crate::fixture::{Workspace, get_errno, repeat_during, run_threads};
+use crate::fixture::{Workspace, get_errno, repeat_during, run_threads, wait_until};
 
 pub const USER_ID: u32 = 4321;
 pub const GROUP_ID: u32 = 77;
@@ -172,4 +172,21 @@ pub fn supplementary_group_opens_file_of_concurrent_create(workspace: &Workspace
         || Ok(open_and_remove(2)?),
         || repeat_during(|| Ok(open_and_remove(1 - mount)?), run_user),
     )
+}
+
+pub fn deletion_is_notified_after_change_of_mode(workspace: &Workspace) -> Result<()> {
+    let (path, watcher) = (
+        workspace.get_path(0, "a/file"),
+        inotify::init(inotify::CreateFlags::NONBLOCK)?,
+    );
+    File::create(&path)?;
+    inotify::add_watch(&watcher, &path, inotify::WatchFlags::DELETE_SELF)?;
+    fs::set_permissions(
+        workspace.get_path(2, "a/file"),
+        Permissions::from_mode(0o400),
+    )?;
+    fs::remove_file(path)?;
+    wait_until("the watcher has an event", || {
+        Ok(rustix::io::read(&watcher, &mut [0_u8; 256]).is_ok())
+    })
 }

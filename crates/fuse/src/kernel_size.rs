@@ -91,8 +91,7 @@ impl PageCache {
         };
         // The caller would truncate the pages at an unknown time, when the file may have grown again.
         if is_shortened {
-            self.lower_size().await?;
-            wait_for_changes(&self.size_changes.lowerings).await;
+            self.truncate_pages().await?;
         }
         self.raise_size(attributes, request_time, inode_lock).await
     }
@@ -150,6 +149,13 @@ impl PageCache {
             Ok(())
         })
         .await
+    }
+
+    /// Does what [`Self::lower_size`] does, and waits until the kernel has truncated its pages.
+    pub async fn truncate_pages(self: &Arc<Self>) -> RequestResult<()> {
+        self.lower_size().await?;
+        wait_for_changes(&self.size_changes.lowerings).await;
+        Ok(())
     }
 
     /// Lowers the kernel's size to the file's present one. Returns `false` if the mount cannot reach

@@ -64,9 +64,19 @@ impl OpenFile {
     /// Brings the kernel's pages and size up to the version that an open or a lock has returned (P3).
     pub async fn revalidate_cache(&self) -> RequestResult<()> {
         let (request_time, attributes) = (Instant::now(), self.file.get_cached_attributes());
-        self.known_version
-            .store(attributes.data_version, Ordering::Relaxed);
+        let old_version = (self.known_version).swap(attributes.data_version, Ordering::Relaxed);
         self.cache.revalidate_pages(&self.file).await?;
+        // The kernel copies an append through a cached handle into the pages at its own size.
+        if self.mode.is_cached
+            && self.file.access() == Access::ReadWrite
+            && attributes.size_bytes < self.cache.state.lock().get_max_size()
+            && !self
+                .file
+                .is_local_change(old_version, attributes.data_version)
+                .await
+        {
+            self.cache.truncate_pages().await?;
+        }
         self.cache
             .raise_size(&attributes, request_time, InodeLock::NotHeld)
             .await

@@ -21,9 +21,7 @@ waits for that lock with a call of its own. `SEEK_END` may hold the lock itself,
 
 A store still faulted once under load. By the code, a raise stopped waiting when the reply fetched a newer size, although that could still be smaller than its own. It now waits for that size too.
 
-## What remains
-
-With that change, one of two runs at a load average of 130 still had one fault among about 10,000 stores, and lost none. Its cause is unknown. One lead is a `GETATTR` that returns an older size than an earlier one did.
+Two of five runs still had one fault each. A trace showed an `fstat` whose raise counted as outdated, because a lowering had just fetched a later version, although that was larger. An older size is now outdated only if it exceeds the later one.
 
 ## Cost
 
@@ -31,4 +29,4 @@ The first `stat` that sees growth after such a call waits for the inode's lock, 
 
 ## Tests
 
-The `K46` scenario, which is expected to fail in some runs.
+The `K46` scenario, which then passed in ten of ten runs, and a unit test of `cache_state.rs`.

@@ -72,6 +72,8 @@ pub struct CacheState {
     pub written_size_bytes: u64,
     /// The data version of the latest known truncation, or a later one.
     size_version: u64,
+    /// The size at that version, up to which an older one is still valid.
+    versioned_size_bytes: u64,
     /// The highest data version that the kernel was told.
     newest_version: u64,
     /// Cleared once its caller is known to have released the inode's lock.
@@ -210,7 +212,7 @@ impl CacheState {
     /// No raise to an earlier size begins after this.
     pub fn set_lowering_target(&mut self, target: Attributes, request_time: Instant) {
         self.record_report(target.size_bytes, target.data_version, request_time);
-        self.size_version = self.size_version.max(target.data_version);
+        self.raise_size_version(target.size_bytes, target.data_version);
         self.lowering.get_or_insert_default().target = Some(target);
     }
 
@@ -264,14 +266,23 @@ impl CacheState {
     }
 
     /// Whether the size in a reply to a request from `request_time` may precede a truncation.
-    pub fn is_outdated(&self, data_version: u64, request_time: Instant) -> bool {
-        data_version < self.size_version || self.truncation_time >= Some(request_time)
+    pub fn is_outdated(&self, size_bytes: u64, data_version: u64, request_time: Instant) -> bool {
+        data_version < self.size_version && size_bytes > self.versioned_size_bytes
+            || self.truncation_time >= Some(request_time)
+    }
+
+    fn raise_size_version(&mut self, size_bytes: u64, data_version: u64) {
+        if data_version >= self.size_version {
+            (self.size_version, self.versioned_size_bytes) = (data_version, size_bytes);
+        }
     }
 
     /// Records a size that includes the buffered writes, and so may reveal another mount's truncation.
     pub fn record_report(&mut self, size_bytes: u64, data_version: u64, request_time: Instant) {
-        if size_bytes < self.reported_sizes[0] && !self.is_outdated(data_version, request_time) {
-            self.size_version = data_version;
+        if size_bytes < self.reported_sizes[0]
+            && !self.is_outdated(size_bytes, data_version, request_time)
+        {
+            self.raise_size_version(size_bytes, data_version);
         }
         self.limit_size(size_bytes);
         self.add_reported_size(size_bytes, data_version);
@@ -289,17 +300,16 @@ impl CacheState {
         } else {
             u64::MAX
         };
-        (size_bytes > sufficient_bytes && !self.is_outdated(data_version, request_time)).then(
-            || {
+        (size_bytes > sufficient_bytes && !self.is_outdated(size_bytes, data_version, request_time))
+            .then(|| {
                 self.add_reported_size(size_bytes, data_version);
                 self.padding_offset
-            },
-        )
+            })
     }
 
     pub fn finish_raise(&mut self, size_bytes: u64, data_version: u64, request_time: Instant) {
         self.raise_max_size(size_bytes);
-        if !self.is_outdated(data_version, request_time) {
+        if !self.is_outdated(size_bytes, data_version, request_time) {
             self.padding_offset = self.padding_offset.max(size_bytes);
             let reply = self.unapplied_reply.filter(|reply| !reply.is_write);
             let reply_bytes = reply.map_or(u64::MAX, |reply| reply.size_bytes);
@@ -312,7 +322,7 @@ impl CacheState {
         self.record_size(size_bytes);
         (self.padding_offset, self.written_size_bytes) = (size_bytes, size_bytes);
         self.reported_sizes = [size_bytes; 4];
-        self.size_version = self.size_version.max(data_version);
+        self.raise_size_version(size_bytes, data_version);
         self.truncation_time = Some(Instant::now());
         if size_bytes == 0 && self.handle_count == 0 {
             self.cached_end_offset = 0;
@@ -424,6 +434,8 @@ mod tests {
         state.record_report(10, 7, early_time);
         assert_eq!(state.begin_raise(SIZE_BYTES, 6, early_time), None);
         assert_eq!(state.begin_raise(20, 8, early_time), Some(10));
+        state.record_report(5, 6, early_time);
+        assert_eq!(state.begin_raise(8, 6, early_time), Some(5));
         state.record_truncation(0, 9);
         // The size of a write that was sampled from the buffer before the truncation.
         assert_eq!(state.begin_raise(30, 9, early_time), None);

@@ -141,7 +141,11 @@ impl PageCache {
         let (cache, token) = (self.clone(), self.size_changes.raises.token());
         run_kernel_call(move || {
             let (_token, node) = (token, INodeNo(cache.inode.0));
-            let is_outdated = cache.state.lock().is_outdated(data_version, request_time);
+            let is_outdated =
+                cache
+                    .state
+                    .lock()
+                    .is_outdated(size_bytes, data_version, request_time);
             if !is_outdated && cache.kernel.raise_size(node, size_bytes)? {
                 let mut state = cache.state.lock();
                 state.finish_raise(size_bytes, data_version, request_time);

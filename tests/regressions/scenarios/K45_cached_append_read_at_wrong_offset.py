@@ -28,7 +28,7 @@ def run_round(paths, old_size_bytes, read_bytes):
         actual += part
     os.close(descriptor)
     if actual != expected:
-        wrong_count = sum(left != right for left, right in zip(actual, expected))
+        wrong_count = sum(left != right for left, right in zip(actual, expected, strict=False))
         is_stored = read_file(paths[1]) == expected
         return f"{old_size_bytes=} {read_bytes=}: {len(actual)=} {wrong_count=} {is_stored=}"
 

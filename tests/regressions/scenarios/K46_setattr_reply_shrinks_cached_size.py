@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """While another mount extends a file, a chmod discards this mount's mapped stores, or makes them
 fault.
 """

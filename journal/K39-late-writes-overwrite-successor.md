@@ -22,6 +22,8 @@ With that precondition, a commit at explicit offsets can also be repeated when i
 
 ## Failed attempts
 
+The first version judged coalesced writes by the time of the last, and took a mapped page for a change of all its bytes. A model-run test showed a replaced record and a false `ESTALE`.
+
 Rejected in design: a condition only under a later session misses partitions below 30 s. One on the whole file's version fails ranks that write disjoint slices. One on extents cannot see a truncation, and fails after cleaning.
 
 ## Cost

@@ -18,6 +18,10 @@ The mount reads the caller's system call, and performs only an `ftruncate`. For 
 
 One case remains: an unknown caller whose write fails inside the kernel, on a handle that has shown neither. Refusing that would fail plain truncations.
 
+## Failed attempts
+
+The first version emptied core dumps, whose thread still shows the `write` that its signal has ended.
+
 ## Cost
 
 One read of `/proc` for each `ftruncate`.

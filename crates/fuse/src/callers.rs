@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use fuser::Request;
 use procfs::FromRead;
-use procfs::process::Status;
+use procfs::process::{Stat, StatFlags, Status};
 
 /// A request can arrive before its thread has gone to sleep.
 const MAX_YIELD_COUNT: usize = 16;
@@ -87,6 +87,14 @@ impl Caller {
             let survived_mask = harmless_mask | status.sigblk | status.sigign | status.sigcgt;
             (status.sigpnd | status.shdpnd) & !survived_mask != 0
         })
+    }
+
+    /// Whether the thread writes a core file. It then still shows the call that its signal has ended.
+    pub fn is_dumping_core(self) -> bool {
+        let bytes =
+            fs::read(format!("/proc/{0}/task/{0}/stat", self.thread_id)).unwrap_or_default();
+        let stat = Stat::from_read(String::from_utf8_lossy(&bytes).as_bytes());
+        stat.is_ok_and(|stat| stat.flags & StatFlags::PF_DUMPCORE.bits() != 0)
     }
 
     /// Returns the call in which the thread sleeps, or is pending while it runs. It blocks while the

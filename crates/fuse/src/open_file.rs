@@ -164,7 +164,7 @@ impl OpenFile {
         if let Some(thread) = thread
             && let Some(call) = thread.read_system_call(SLEEP_TIMEOUT).await
         {
-            if call.number == libc::SYS_ftruncate {
+            if call.number == libc::SYS_ftruncate || thread.is_dumping_core() {
                 return Ok(None);
             } else if matches!(call.number, libc::SYS_io_submit | libc::SYS_io_uring_enter)
                 || WriteCall::new(call).is_some()

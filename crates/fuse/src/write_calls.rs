@@ -33,7 +33,8 @@ impl WriteCall {
             libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2 => true,
             _ => return None,
         };
-        Some(Self { call, is_vectored })
+        let write = Self { call, is_vectored };
+        (write.get_append_override().is_none() || !call.caller.is_dumping_core()).then_some(write)
     }
 
     /// Returns whether the call appends, if its flags override the descriptor's `O_APPEND`.

@@ -41,8 +41,9 @@ pub enum DataChangeKind {
     Write(Timestamp),
     /// Its range ends at `u64::MAX`.
     Truncation,
-    /// Mapped pages, which may repeat old bytes, or a hole.
-    Other,
+    /// Each of its pages has a store, and may repeat old bytes around that.
+    MappedPages,
+    Hole,
     /// The shard no longer knows the changes up to this version.
     Unknown,
 }

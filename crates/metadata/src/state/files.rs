@@ -138,7 +138,7 @@ impl ShardState {
             file.data_version += 1;
             file.modification_time_ns = file.change_time_ns;
             let range = request.is_hole_punched.then_some(request.offset..end);
-            self.record_data_change(request.inode, DataChangeKind::Other, range);
+            self.record_data_change(request.inode, DataChangeKind::Hole, range);
         }
         self.get_attributes(request.inode)
     }

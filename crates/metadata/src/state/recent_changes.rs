@@ -95,7 +95,7 @@ impl ShardState {
             [] | [Precondition::RangesUnchanged(_)] => {
                 DataChangeKind::Write(update.modification_time)
             }
-            _ => DataChangeKind::Other,
+            _ => DataChangeKind::MappedPages,
         };
         self.record_data_change(update.inode, kind, collect_ranges(update, base_offset));
     }

@@ -17,11 +17,13 @@ use std::time::Duration;
 use rangemap::RangeSet;
 use shinglefs_environment::Environment;
 use shinglefs_protocol::FileError;
-use shinglefs_protocol::data_changes::{APPEND_RANGE, DataChangeKind, DataChanges};
+use shinglefs_protocol::data_changes::{APPEND_RANGE, DataChange, DataChangeKind, DataChanges};
+use shinglefs_protocol::file::Timestamp;
 use shinglefs_protocol::segment::Extent;
 use tokio::time::Instant;
 
 use super::FileState;
+use crate::PAGE_BYTES;
 
 /// Exceeds the time in the queue, and an ordinary commit after it.
 const MAX_COMMIT_DELAY: Duration = Duration::from_secs(5);
@@ -32,7 +34,9 @@ pub(crate) struct WriteOrder {
     /// The chunk is ordered with respect to each change up to this version.
     pub(super) data_version: u64,
     first_write_time: Instant,
-    pub(super) last_write_time: Instant,
+    last_write_time: Instant,
+    /// For each write but the last: the chunk's length after it, its time and its wall time.
+    earlier_writes: Vec<(usize, Instant, Timestamp)>,
     /// Later changes have replaced these bytes.
     replaced_ranges: RangeSet<u64>,
 }
@@ -44,8 +48,15 @@ impl WriteOrder {
             data_version,
             first_write_time: now,
             last_write_time: now,
+            earlier_writes: Vec::new(),
             replaced_ranges: RangeSet::new(),
         }
+    }
+
+    /// Records a write that extends a chunk of `length_bytes` with the modification time `wall_time`.
+    pub(super) fn add_write(&mut self, length_bytes: usize, wall_time: Timestamp) {
+        let time = std::mem::replace(&mut self.last_write_time, Instant::now());
+        self.earlier_writes.push((length_bytes, time, wall_time));
     }
 
     /// Returns the parts of the chunk's `extents` that no later change has replaced.
@@ -59,6 +70,23 @@ impl WriteOrder {
         };
         gaps.flat_map(clip_to_gap).collect()
     }
+}
+
+/// Of mapped pages, only those count that `range` covers. In any other, the stores may lie beside it.
+fn is_overlapping(change: &DataChange, range: &Range<u64>) -> bool {
+    let unit_bytes = match change.kind {
+        DataChangeKind::MappedPages => PAGE_BYTES as u64,
+        _ => 1,
+    };
+    let start = match range.start > change.range.start {
+        true => range.start.next_multiple_of(unit_bytes),
+        false => change.range.start,
+    };
+    let end = match range.end < change.range.end {
+        true => range.end - range.end % unit_bytes,
+        false => change.range.end,
+    };
+    start < end
 }
 
 impl FileState {
@@ -109,8 +137,7 @@ impl FileState {
             let range = offset.map_or(APPEND_RANGE, |start| start..start + chunk.data.len() as u64);
             let is_younger_than = |age| environment.is_lease_valid(order.first_write_time, age);
             for change in &reply.changes {
-                if change.range.end <= range.start
-                    || change.range.start >= range.end
+                if !is_overlapping(change, &range)
                     || change.data_version <= order.data_version
                     || chunk.stores.is_some() && change.kind != DataChangeKind::Truncation
                     || is_younger_than(change.age)
@@ -121,16 +148,22 @@ impl FileState {
                     && change.age >= reply.leader_age
                     && offset.is_some();
                 is_conflicting |= is_unordered_truncation || !is_younger_than(MAX_COMMIT_DELAY);
-                let is_replacement = match change.kind {
-                    // Both writes were buffered at once. So either order is valid, whatever the clocks say.
-                    DataChangeKind::Write(time) => time > chunk.time,
-                    DataChangeKind::Truncation => offset.is_some(),
-                    DataChangeKind::Other | DataChangeKind::Unknown => false,
+                let is_replaced = |&(_, time, wall_time): &(usize, Instant, Timestamp)| {
+                    let is_replacement = match change.kind {
+                        // Both writes were buffered at once. So either order is valid, whatever the clocks say.
+                        DataChangeKind::Write(other_time) => other_time > wall_time,
+                        kind => kind == DataChangeKind::Truncation && offset.is_some(),
+                    };
+                    is_replacement && change.age < reply.leader_age.min(request_time - time)
                 };
-                if is_replacement
-                    && change.age < reply.leader_age.min(request_time - order.last_write_time)
-                {
-                    order.replaced_ranges.insert(change.range.clone());
+                let last_write = (chunk.data.len(), order.last_write_time, chunk.time);
+                let mut writes = order.earlier_writes.iter().copied().chain([last_write]);
+                if let Some((length_bytes, ..)) = writes.rfind(is_replaced) {
+                    let replaced =
+                        change.range.start..change.range.end.min(range.start + length_bytes as u64);
+                    order
+                        .replaced_ranges
+                        .extend((!replaced.is_empty()).then_some(replaced));
                 }
             }
             order.data_version = order.data_version.max(reply.attributes.data_version);

@@ -124,9 +124,9 @@ impl FileState {
                         == stores.as_ref().map(get_version)
                     && tail.data.len() + data.len() <= get_coalescing_limit(chunk_bytes) =>
             {
+                tail.order.add_write(tail.data.len(), tail.time);
                 tail.data.extend_from_slice(data);
                 tail.time = time;
-                tail.order.last_write_time = Instant::now();
                 tail.permit.merge(permit);
                 if let Some((earlier, later)) = tail.stores.as_mut().zip(stores) {
                     earlier.parts.extend(later.parts);

@@ -24,6 +24,8 @@ With that precondition, a commit at explicit offsets can also be repeated when i
 
 The first version judged coalesced writes by the time of the last, and took a mapped page for a change of all its bytes. A model-run test showed a replaced record and a false `ESTALE`.
 
+Failing a prompt write for an earlier leader's truncation also failed writes that followed it, after a restart.
+
 Rejected in design: a condition only under a later session misses partitions below 30 s. One on the whole file's version fails ranks that write disjoint slices. One on extents cannot see a truncation, and fails after cleaning.
 
 ## Cost

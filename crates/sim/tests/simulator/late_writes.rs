@@ -115,14 +115,7 @@ fn rewritten_file_is_kept_after_a_partition_of_any_length() {
 
 #[test]
 fn later_write_is_kept() {
-    let steps = [
-        IsolateWriter,
-        BufferWrite(1),
-        TruncateFile,
-        CommitWrite(0),
-        KillLeader,
-    ];
-    assert_outcome(&steps, CONFLICT, "bb");
+    assert_outcome(&[TruncateFile, BufferWrite(0), RestartNodes], Ok(()), "aa");
     assert_outcome(&[BufferWrite(0), CommitWrite(1)], Ok(()), "abb");
     assert_outcome(&[CommitWrite(1), BufferWrite(0)], Ok(()), "aab");
     for fault in [KillLeader, RestartNodes] {

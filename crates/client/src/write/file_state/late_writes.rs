@@ -7,7 +7,7 @@
 //! |---|---|---|
 //! | Precedes the write | The write replaces it | The same |
 //! | Follows the write | It replaces the write | The file's writes are dropped |
-//! | May do either | The write replaces it, unless it is an earlier leader's truncation | The file's writes are dropped |
+//! | May do either | The write replaces it | The file's writes are dropped |
 //!
 //! Mapped pages are merged instead, unless they are late and a truncation may follow them.
 
@@ -144,10 +144,7 @@ impl FileState {
                 {
                     continue;
                 }
-                let is_unordered_truncation = change.kind == DataChangeKind::Truncation
-                    && change.age >= reply.leader_age
-                    && offset.is_some();
-                is_conflicting |= is_unordered_truncation || !is_younger_than(MAX_COMMIT_DELAY);
+                is_conflicting |= !is_younger_than(MAX_COMMIT_DELAY);
                 let is_replaced = |&(_, time, wall_time): &(usize, Instant, Timestamp)| {
                     let is_replacement = match change.kind {
                         // Both writes were buffered at once. So either order is valid, whatever the clocks say.

@@ -12,6 +12,10 @@ The repair dropped a disagreement whose inode had changed between two listings, 
 ## Fix
 It succeeds only if no disagreement is in both listings. Otherwise it fails after 16 listings, and asks to stop the applications and repeat the command.
 
+## Failed attempts
+
+A failed repair first hid the names that it had already removed, as a model-run test showed. They are now printed in both cases.
+
 ## Cost
 None.
 

@@ -16,6 +16,10 @@ The planner took any error for an unreadable source. `--accept-loss` planned aga
 - The run that displays a plan leaves its positions in every node's memory, and `--accept-loss` refuses a further group or an older position.
   Without a displayed plan, it refuses to skip a more recent source. A token on the command line would have broken the documented procedure.
 
+## Failed attempts
+
+A node with a hung data drive first counted as silent, so the command advised naming it as destroyed. A model-run test found that. The command now asks to be repeated.
+
 ## Cost
 An unreachable source fails the command after 8 s. If all nodes restart between the two runs, the second counts as one without a displayed plan.
 

@@ -22,6 +22,11 @@ An outage narrows new segments. The count of writable segments respects racks, s
 A hard limit was rejected: it would cut the capacity of racks of 5, 4, 4, 4 and 3 nodes by a quarter, and make a cluster full at its upgrade.
 So the limit yields, with a notice in `status`, once live data fills the smaller racks.
 
+## Failed attempts
+
+The limit first yielded only to live data. A model-run test lost the trash of a half-empty cluster with racks of 15 nodes and of one node.
+Counting the trash too was too late. On unequal racks, a limit that tolerates no rack loss now always yields.
+
 ## Cost
 
 A burst on unequal racks leaves some drives unused. Segments written without one of five racks are 6+2, take 7% more space, and are copied once more to widen them.

@@ -20,6 +20,8 @@ Members with a newline in a pax record were refused, attribute names stayed perc
 
 The parser of `tar-core` 0.1.0 was read and rejected. It ends the archive at a keyword that is not UTF-8, and counts the sparse map as data if a member also has a `size` record.
 
+Decoding every `%XX` of a `SCHILY.xattr` name altered the names that `tarfile` writes, as a model-run test showed. Only GNU tar's two sequences are decoded now.
+
 ## Cost
 
 About 300 lines that the library used to provide.

@@ -15,12 +15,14 @@ The restore undid the last removal of every missing name. The unlink of a rollba
 ## Fix
 
 `classify_removals` holds back a file that shows signs of a program's normal work, and the command names it and exits with 1. The operator restores it by its path, or with
-`--all`. Removals of temporary files no longer decide which deletion is the last one. The signs are evidence, not proof: in a directory that was removed as a whole, a marker
+`--all`. The signs are evidence, not proof: in a directory that was removed as a whole, a marker
 file that was removed once, and whose name extends no other, still returns.
 
 ## Failed attempts
 
 Rejected on paper: recording the process of each removal. One program can both commit transactions and delete checkpoints by mistake.
+
+The first version ignored temporary files when it chose the last deletion. A model-run test showed that it then undid an older, deliberate one.
 
 ## Cost
 

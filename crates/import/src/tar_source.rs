@@ -145,12 +145,19 @@ fn describe_attributes(member: &Member) -> Result<EntryAttributes> {
             .map(|value| parse_time(&String::from_utf8_lossy(value)))
             .transpose()
     };
-    // bsdtar writes each attribute under both prefixes.
     let mut xattrs = BTreeMap::new();
     for (keyword, value) in &member.records {
         let (name, value) = if let Some(name) = keyword.strip_prefix(b"SCHILY.xattr.") {
-            (name, value.clone())
+            // bsdtar writes each attribute under both prefixes.
+            if member
+                .records
+                .contains_key(&[b"LIBARCHIVE.xattr.", name].concat()[..])
+            {
+                continue;
+            }
+            (decode_gnu_name(name), value.clone())
         } else if let Some(name) = keyword.strip_prefix(b"LIBARCHIVE.xattr.") {
+            let name = percent_decode(name).collect();
             let value = STANDARD_PAD_INDIFFERENT.decode(value);
             (
                 name,
@@ -161,7 +168,7 @@ fn describe_attributes(member: &Member) -> Result<EntryAttributes> {
         } else {
             continue;
         };
-        xattrs.insert(percent_decode(name).collect::<Bytes>(), value);
+        xattrs.insert(name, value);
     }
     Ok(EntryAttributes {
         mode: header.mode()? as u16 & 0o7777,
@@ -177,6 +184,20 @@ fn describe_attributes(member: &Member) -> Result<EntryAttributes> {
         },
         xattrs: xattrs.into_iter().collect(),
     })
+}
+
+/// GNU tar encodes only `%` and `=` in an attribute's name, and Python's `tarfile` nothing.
+fn decode_gnu_name(mut name: &[u8]) -> Bytes {
+    Bytes::from_iter(std::iter::from_fn(|| {
+        let byte;
+        (byte, name) = match name {
+            [b'%', b'2', b'5', rest @ ..] => (b'%', rest),
+            [b'%', b'3', b'D', rest @ ..] => (b'=', rest),
+            [byte, rest @ ..] => (*byte, rest),
+            [] => return None,
+        };
+        Some(byte)
+    }))
 }
 
 /// Makes `path` relative, and refuses one that could leave its base directory.

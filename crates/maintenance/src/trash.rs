@@ -175,9 +175,9 @@ impl RestorePlan {
             }
             let mut level = Vec::new();
             for (entry, omission) in entries.concat() {
-                // A running job goes on replacing files and removing its temporary ones.
+                // The replacements of files by a running job are no deletion.
                 if entry.target.kind == FileKind::Directory
-                    || matches!(omission, None | Some(Omission::ActiveDirectory))
+                    || omission != Some(Omission::NameExists)
                 {
                     deletion_times_ns.push(entry.time_ns);
                 }

@@ -135,6 +135,11 @@ pub async fn plan_recovery(
     if let Some(map) = &map {
         survey.visit_nodes(list_addresses(map)).await;
     }
+    if let Some((node, error)) = survey.scan_errors.first_key_value() {
+        return Err(create_refusal(format!(
+            "cannot read the data drives of {node}; repeat the command, since a hung drive counts as failed after drive_timeout: {error}"
+        )));
+    }
     let silent_nodes = (survey.silent_nodes.iter())
         .filter(|(address, _)| !options.destroyed_addresses.contains(address));
     let errors = Vec::from_iter(silent_nodes.map(|(_, error)| error.to_string()));

@@ -18,6 +18,8 @@ pub struct Survey {
     pub(crate) cluster: ClusterId,
     pub(crate) nodes: BTreeMap<NodeId, (ReplicaInspection, DriveScan)>,
     pub silent_nodes: BTreeMap<Address, Error>,
+    /// Of nodes that answer, but cannot list the copies on their data drives now.
+    pub scan_errors: BTreeMap<NodeId, Error>,
     visited_addresses: BTreeSet<Address>,
 }
 
@@ -33,6 +35,7 @@ impl Survey {
             cluster,
             nodes: BTreeMap::new(),
             silent_nodes: BTreeMap::new(),
+            scan_errors: BTreeMap::new(),
             visited_addresses: BTreeSet::new(),
         };
         survey.visit_nodes(seeds).await;
@@ -57,6 +60,10 @@ impl Survey {
                                     .map(|voter| voter.address.clone()),
                             );
                         }
+                        let scan = scan.unwrap_or_else(|error| {
+                            self.scan_errors.insert(inspection.node, error);
+                            DriveScan::default()
+                        });
                         self.nodes.insert(inspection.node, (inspection, scan));
                     }
                     Err(error) => drop(self.silent_nodes.insert(address, error)),
@@ -65,7 +72,10 @@ impl Survey {
         }
     }
 
-    async fn inspect_node(&self, address: &Address) -> Result<(ReplicaInspection, DriveScan)> {
+    async fn inspect_node(
+        &self,
+        address: &Address,
+    ) -> Result<(ReplicaInspection, Result<DriveScan>)> {
         let inspection = self
             .rpc
             .call(address, &InspectReplicas, CALL_TIMEOUT)
@@ -80,7 +90,7 @@ impl Survey {
             inspection,
             self.rpc
                 .call(address, &ScanDataDrives, DRIVE_SCAN_TIMEOUT)
-                .await?,
+                .await,
         ))
     }
 

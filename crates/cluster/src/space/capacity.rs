@@ -82,6 +82,8 @@ pub(crate) struct Capacity {
     pub segment_count: u64,
     /// The segments that fit within the rack limit.
     rack_limited_segment_count: u64,
+    /// Whether a segment within the rack limit survives the loss of a rack.
+    tolerates_rack_loss: bool,
     /// File bytes in one full-width segment.
     pub segment_bytes: u64,
     pub reserved_bytes: u64,
@@ -103,13 +105,15 @@ impl Capacity {
         let segment_count = count_segments(&zone_counts, width);
         let segment_bytes =
             (width - PARITY_COLUMN_COUNT) as u64 * map.parameters.column_payload_bytes();
+        let rack_limit = RackRule::new(map).get_limit(width);
         Self {
             segment_count,
             rack_limited_segment_count: count_segments_in_racks(
                 &group_by_rack(map, count_node_zones(map)),
                 width,
-                RackRule::new(map).get_limit(width),
+                rack_limit,
             ),
+            tolerates_rack_loss: rack_limit <= PARITY_COLUMN_COUNT,
             segment_bytes,
             reserved_bytes: ((segment_count * segment_bytes) as f64 * reserve_fraction) as u64,
         }
@@ -123,11 +127,12 @@ impl Capacity {
         self.total_bytes() - self.reserved_bytes
     }
 
-    /// See `ClusterUsage::are_racks_full`.
+    /// See `ClusterUsage::are_racks_full`. A limit that protects no data never restricts the space.
     pub fn are_racks_full(&self, live_bytes: u64) -> bool {
         let limited_bytes = self.rack_limited_segment_count * self.segment_bytes;
         limited_bytes + self.reserved_bytes / 2 < self.total_bytes()
-            && live_bytes as f64 > MAX_RACK_FILL * limited_bytes as f64
+            && (!self.tolerates_rack_loss
+                || live_bytes as f64 > MAX_RACK_FILL * limited_bytes as f64)
     }
 
     /// Returns the writable segments to maintain. They take at most a fifth of the free space, because

@@ -109,7 +109,7 @@ fn format_nodes(nodes: impl IntoIterator<Item = NodeId>) -> String {
 
 async fn list_sources(admin: &AdminArguments) -> Result<()> {
     let survey = collect_survey(&admin.create_connector()?).await;
-    for error in survey.silent_nodes.values() {
+    for error in (survey.silent_nodes.values()).chain(survey.scan_errors.values()) {
         eprintln!("warning: {error}");
     }
     let rows = survey.list_groups().into_iter().map(|group| {
@@ -245,10 +245,9 @@ async fn recover_groups(arguments: RecoverArguments) -> Result<()> {
         Ok(report.map(|report| format!("the {} has no leader", report.group)))
     })
     .await?;
-    let repairs = repair_namespace(&cluster).await;
-    for repair in repairs.context(
-        "cannot make the shards agree; stop the applications, and run this command again",
-    )? {
+    let mut repairs = Vec::new();
+    let repair_result = repair_namespace(&cluster, &mut repairs).await;
+    for repair in repairs {
         print_line(format!("repaired: {}", repair.escape_debug()))?;
     }
     // They record the new terms, so that a second recovery from the same source issues other ids.
@@ -257,5 +256,8 @@ async fn recover_groups(arguments: RecoverArguments) -> Result<()> {
     {
         eprintln!("warning: not all copies were replaced; run `shinglefs metadata copy`: {error}");
     }
+    repair_result.context(
+        "cannot make the shards agree; stop the applications, and run this command again",
+    )?;
     print_line("The metadata is recovered. `shinglefs fsck` lists the unreadable files.")
 }

@@ -109,7 +109,7 @@ struct Repairer<'a> {
     cluster: &'a ClusterClient,
     /// The directory for inodes without a path, and its name.
     adoptive_parent: Option<(InodeId, String)>,
-    descriptions: Vec<String>,
+    descriptions: &'a mut Vec<String>,
 }
 
 impl Repairer<'_> {
@@ -186,7 +186,10 @@ impl Repairer<'_> {
                 }
                 Remedy::AddEntry(kind) => {
                     let (parent, parent_name) = self.get_or_create_adoptive_parent().await?;
-                    let (name, target) = (inode.0.to_string(), Some(EntryTarget { inode, kind }));
+                    let (name, target) = (
+                        inode.to_number().to_string(),
+                        Some(EntryTarget { inode, kind }),
+                    );
                     self.descriptions.push(format!(
                         "gave the name /{parent_name}/{name} to {inode}, which had none"
                     ));
@@ -238,12 +241,15 @@ impl Repairer<'_> {
     }
 }
 
-/// Returns a description of each name that it has removed or added. Needs admin credentials.
-pub async fn repair_namespace(cluster: &ClusterClient) -> Result<Vec<String>> {
+/// `descriptions` gets each name that it removes or adds, also if it fails. Needs admin credentials.
+pub async fn repair_namespace(
+    cluster: &ClusterClient,
+    descriptions: &mut Vec<String>,
+) -> Result<()> {
     let mut repairer = Repairer {
         cluster,
         adoptive_parent: None,
-        descriptions: Vec::new(),
+        descriptions,
     };
     let mut earlier_remedies = Remedies::new();
     for _ in 0..MAX_LISTING_COUNT {
@@ -260,7 +266,7 @@ pub async fn repair_namespace(cluster: &ClusterClient) -> Result<Vec<String>> {
         });
         if remedies.is_empty() {
             crate::quotas::rescan_trees(cluster).await?;
-            return Ok(repairer.descriptions);
+            return Ok(());
         }
         remedies.retain(|inode, remedy| earlier_remedies[inode] == *remedy);
         earlier_remedies.clear();

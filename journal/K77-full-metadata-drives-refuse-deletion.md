@@ -23,7 +23,7 @@ and the zone that even an empty snapshot takes. Local renames were never refused
 
 ## Cost
 
-A drive holds about 7% less metadata. Many replicas on a drive of a few GB write snapshots more often. A drive that already has more replicas than the limit counts as full.
+A drive holds about 7% less metadata. Many replicas on a drive of a few GB write snapshots more often. A drive that already has more replicas than the limit delays their first snapshots, and can still fill up. Counting it as full at once stopped all writes of a working cluster after the upgrade.
 
 ## Tests
 

@@ -38,10 +38,15 @@ pub(crate) struct IncomingSnapshot {
 }
 
 impl Replica {
-    /// A log gets 1/64 of the drive, and all logs together 1/16.
+    /// A log gets 1/64 of the drive, and all logs together 1/16. On a drive with more replicas than it
+    /// accepts, the latter applies only after the first snapshot, because that takes a zone.
     fn get_base_threshold_bytes(&self) -> u64 {
         let store = &self.context.store;
-        let divisor = 64.max(16 * store.count_replicas() as u64);
+        let replica_count = store.count_replicas();
+        let divisor = match self.get_snapshot_bytes() {
+            Ok(0) if replica_count > store.get_max_replica_count() => 64,
+            _ => 64.max(16 * replica_count as u64),
+        };
         (self.context.config.snapshot_log_bytes).min(store.capacity_bytes / divisor)
     }
 

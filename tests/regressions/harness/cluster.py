@@ -9,6 +9,7 @@ import re
 import select
 import signal
 import time
+import tomllib
 
 from harness.calls import wait_until
 from harness.commands import BINARY, check_success, run_command
@@ -122,6 +123,17 @@ class Cluster:
 
     def read_log(self, name):
         return read_text(f"{self.directory}/logs/{name}.log")
+
+    def read_config(self, node):
+        with open(self.get_config_path(node), "rb") as file:
+            return tomllib.load(file)
+
+    def cut_power(self, nodes):
+        """Kill the nodes, and delete their log marks as a reboot does."""
+        self.kill_nodes(nodes)
+        for node in nodes:
+            cluster_id = int(self.read_config(node)["cluster"]["id"], 16)
+            os.unlink(f"/dev/shm/shinglefs-log-marks-{os.geteuid()}/{cluster_id:x}-{node}")
 
     def get_config_path(self, node):
         return f"{self.directory}/node-configs/node-{node}.toml"

@@ -1,10 +1,8 @@
 """After a power cut that destroys two voters, `status` names them and the command that restarts
-their groups, and that command loses nothing. Deleting the log marks imitates the reboot.
+their groups, and that command loses nothing.
 """
 
-import os
 import time
-import tomllib
 
 from harness.calls import call_with_timeout
 from harness.files import read_file, write_file
@@ -13,13 +11,8 @@ from harness.scenario import run_scenario
 
 def check_cluster(cluster):
     write_file(f"{cluster.mounts[0]}/file", b"content")
-    cluster.kill_nodes(range(5))
-    addresses = []
-    for node in range(5):
-        config = tomllib.loads(read_file(cluster.get_config_path(node)).decode())
-        addresses.append(config["node"]["address"])
-        cluster_id = int(config["cluster"]["id"], 16)
-        os.unlink(f"/dev/shm/shinglefs-log-marks-{os.geteuid()}/{cluster_id:x}-{node}")
+    cluster.cut_power(range(5))
+    addresses = [cluster.read_config(node)["node"]["address"] for node in range(5)]
     cluster.start_nodes(range(3))
     # `local up` sets peer_boot_timeout to 10 s.
     time.sleep(20)

@@ -37,10 +37,18 @@ impl Store {
 
     /// Returns the space that replicas need to run indefinitely. Each item is the size of a snapshot and
     /// of the entries by which its successor may be larger.
-    fn compute_required_bytes(&self, sizes_bytes: impl Iterator<Item = (u64, u64)>) -> u64 {
+    fn compute_required_bytes(
+        &self,
+        sizes_bytes: impl ExactSizeIterator<Item = (u64, u64)>,
+    ) -> u64 {
+        let is_above_limit = sizes_bytes.len() > self.get_max_replica_count();
         let (mut total_bytes, mut max_snapshot_bytes, mut max_successor_bytes) = (0, 0, 0);
         for (snapshot_bytes, entry_bytes) in sizes_bytes {
-            let successor_bytes = self.round_to_zones((snapshot_bytes + entry_bytes).max(1));
+            let successor_bytes = match snapshot_bytes {
+                // Such a replica takes a zone only once its log is about as large.
+                0 if is_above_limit => entry_bytes,
+                _ => self.round_to_zones((snapshot_bytes + entry_bytes).max(1)),
+            };
             total_bytes += successor_bytes;
             max_snapshot_bytes = snapshot_bytes.max(max_snapshot_bytes);
             max_successor_bytes = successor_bytes.max(max_successor_bytes);

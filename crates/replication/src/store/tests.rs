@@ -430,3 +430,14 @@ async fn store_passes_openraft_conformance_suite() {
         .await
         .unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn empty_replicas_above_the_limit_do_not_fill_the_drive() {
+    let (store, _writer) = open_store(&create_drive(0)).await;
+    for replica in 1..=ReplicaId::from(GEOMETRY.zone_count) {
+        let group = GroupId::ClusterMap;
+        store.create_replica(group, replica).await.unwrap();
+        assert_eq!(store.get_fill_ratio(), 0.0);
+    }
+    assert!(store.count_replicas() > store.get_max_replica_count());
+}

@@ -23,4 +23,4 @@ While there are orphans, each collection reads the recorded results.
 
 ## Tests
 
-`file_that_is_opened_between_a_late_link_and_an_unlink_survives`, `recorded_handle_holds_until_a_keep_alive_covers_it`, and the reproducer metadata/06.
+`file_that_is_opened_between_a_late_link_and_an_unlink_survives`, `recorded_handle_holds_until_a_keep_alive_covers_it`, and the scenario `K34`.

@@ -26,5 +26,5 @@ A second log entry for the creations in flight when a shard fills.
 
 ## Tests
 
-`concurrent_creations_and_links_succeed_while_a_shard_reaches_its_cap`, `unnamed_file_on_another_shard_is_created_by_a_delayed_mount`, and the reproducers
-tenants/24, metadata/12, metadata/13 and review/06.
+`concurrent_creations_and_links_succeed_while_a_shard_reaches_its_cap`, `unnamed_file_on_another_shard_is_created_by_a_delayed_mount`, and the scenarios
+of `K76`.

@@ -23,3 +23,5 @@ None.
 ## Tests
 
 The scenario `K99_lock_survives_failed_close`.
+
+The same id covers `quota list --json`, which escaped paths for a terminal before it encoded them. Only the table does that now; see `K99_quota_json_escapes_path_twice`.

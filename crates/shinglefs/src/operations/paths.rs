@@ -83,8 +83,13 @@ pub async fn find_directory_path(
 
 /// Escapes control characters, so that a name cannot affect the terminal.
 pub fn format_path(path: &[u8]) -> String {
+    decode_path(path).escape_debug().to_string()
+}
+
+/// Like [`format_path`], without escapes.
+pub fn decode_path(path: &[u8]) -> String {
     match path {
         [] => "/".to_owned(),
-        _ => String::from_utf8_lossy(path).escape_debug().to_string(),
+        _ => String::from_utf8_lossy(path).into_owned(),
     }
 }

@@ -13,7 +13,7 @@ use shinglefs_protocol::quota::{
 };
 
 use super::format_table;
-use super::paths::{find_directory_path, format_path, resolve_directory};
+use super::paths::{decode_path, find_directory_path, format_path, resolve_directory};
 use crate::admin::AdminArguments;
 use crate::config::Size;
 use crate::process::print_line;
@@ -105,7 +105,7 @@ async fn describe_quota(
             let path = find_directory_path(cluster, report.quotas[&key].directory).await?;
             (
                 None,
-                Some(format_path(path.as_deref().unwrap_or(b"(removed)"))),
+                Some(decode_path(path.as_deref().unwrap_or(b"(removed)"))),
             )
         }
     };
@@ -153,7 +153,10 @@ async fn list_rows(
 fn format_rows(rows: Vec<QuotaRow>) -> String {
     let cells = rows.into_iter().map(|row| {
         [
-            (row.path.or(row.user.map(|uid| format!("user {uid}")))).unwrap_or_default(),
+            (row.path
+                .map(|path| format_path(path.as_bytes()))
+                .or(row.user.map(|uid| format!("user {uid}"))))
+            .unwrap_or_default(),
             ByteSize(row.used_bytes).to_string(),
             row.limit_bytes
                 .map_or("none".to_owned(), |bytes| ByteSize(bytes).to_string()),

@@ -28,6 +28,8 @@ Failing a prompt write for an earlier leader's truncation also failed writes tha
 
 Rejected in design: a condition only under a later session misses partitions below 30 s. One on the whole file's version fails ranks that write disjoint slices. One on extents cannot see a truncation, and fails after cleaning.
 
+Rounding an append's range to pages overflowed, which a model-run test of the mount found; see `K39_store_drops_late_append`.
+
 ## Cost
 
 About 5 MiB for each replica of a shard. A write onto another mount's bytes that its mount has not heard of takes one more commit and one read. Appends and other writes of one file no longer share a commit. Disjoint writers get a false `ESTALE` if a commit is over 5 s late and the shard has forgotten the other's change.

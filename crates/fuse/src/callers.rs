@@ -55,6 +55,19 @@ pub struct SystemCall {
     pub arguments: [u64; 6],
 }
 
+impl SystemCall {
+    /// Whether it reads the attributes of a descriptor, and not of a path.
+    pub fn is_fstat(&self) -> bool {
+        let has_empty_path = |index: usize| self.arguments[index] & libc::AT_EMPTY_PATH as u64 != 0;
+        match self.number {
+            libc::SYS_fstat => true,
+            libc::SYS_newfstatat => has_empty_path(3),
+            libc::SYS_statx => has_empty_path(2),
+            _ => false,
+        }
+    }
+}
+
 impl Caller {
     pub fn from_request(request: &Request) -> Option<Self> {
         Self::from_thread_id(request.pid())

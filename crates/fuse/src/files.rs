@@ -15,7 +15,7 @@ use shinglefs_protocol::{Error, FileError, InodeId};
 
 use crate::attributes::InodeAttributes;
 use crate::cache_state::HandleMode;
-use crate::callers::Caller;
+use crate::callers::{Caller, SLEEP_TIMEOUT};
 use crate::capabilities::KernelFeatures;
 use crate::convert::{RequestResult, has_flag, to_entry_error};
 use crate::credentials::Requester;
@@ -87,6 +87,28 @@ impl FileHandles {
         if let Some((open, thread)) = self.find_file(handle).zip(thread) {
             open.opener.get_or_init(|| thread);
         }
+    }
+
+    /// Applies [`OpenFile::check_size`] to an `fstat`. Its request names no handle, so the newest one
+    /// that the process of `thread` has opened or may have inherited stands for it.
+    pub async fn check_fstat(&self, thread: Caller, attributes: &Attributes) -> RequestResult<()> {
+        if attributes.kind != FileKind::Regular || !self.client.is_writable(attributes.inode) {
+            return Ok(());
+        }
+        let check_size = |open: &Arc<OpenFile>| open.check_size(attributes.size_bytes);
+        let is_same_inode = |open: &&Arc<OpenFile>| open.cache.inode == attributes.inode;
+        let mut files = Vec::from_iter(self.files.read().values().filter(is_same_inode).cloned());
+        if files.iter().try_for_each(check_size).is_ok()
+            || !(thread.read_system_call(SLEEP_TIMEOUT).await).is_some_and(|call| call.is_fstat())
+        {
+            return Ok(());
+        }
+        let process_ids = Vec::from_iter(thread.list_process_ids());
+        files.retain(|open| {
+            let opener = open.opener.get().and_then(|opener| opener.read_status());
+            opener.is_none_or(|status| process_ids.contains(&status.tgid))
+        });
+        (files.iter().max_by_key(|open| open.file.id())).map_or(Ok(()), check_size)
     }
 
     pub fn remove_file(&self, handle: FileHandle) -> Option<Arc<OpenFile>> {

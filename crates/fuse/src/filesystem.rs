@@ -281,6 +281,8 @@ impl Filesystem for FuseFilesystem {
                 if let Some(open) = open {
                     open.file.confirm_locks().await?;
                     open.check_size(attributes.size_bytes)?;
+                } else if let Some(thread) = thread_id.and_then(Caller::from_thread_id) {
+                    services.files.check_fstat(thread, &attributes).await?;
                 }
                 if let Some(thread_id) = thread_id {
                     services

@@ -1,4 +1,3 @@
-# Expected: failure
 """After a background commit has failed, the writer's fstat shows the old size without an error."""
 
 import os
@@ -12,9 +11,11 @@ def check_cluster(cluster):
     descriptor = os.open(f"{directory}/file", os.O_WRONLY | os.O_CREAT)
     cluster.check_admin("quota", "set", "--path", directory, "--bytes", 1)
     os.write(descriptor, b"data")
-    has_shrunk = wait_until(lambda: os.fstat(descriptor).st_size == 0, 60)
+    outcome = get_outcome(wait_until, lambda: os.fstat(descriptor).st_size == 0, 60)
+    assert os.stat(f"{directory}/file").st_size == 0
+    assert os.fstat(os.open(f"{directory}/file", os.O_WRONLY)).st_size == 0
     assert get_outcome(os.close, descriptor) == "EDQUOT"
-    return "fstat returned the size 0 before any call had failed" if has_shrunk else None
+    return f"the outcome of fstat is {outcome}, expected EDQUOT" if outcome != "EDQUOT" else None
 
 
 run_scenario(check_cluster, nodes=5, mounts=1)

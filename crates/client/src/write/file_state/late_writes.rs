@@ -79,7 +79,7 @@ fn is_overlapping(change: &DataChange, range: &Range<u64>) -> bool {
         _ => 1,
     };
     let start = match range.start > change.range.start {
-        true => range.start.next_multiple_of(unit_bytes),
+        true => (range.start.checked_next_multiple_of(unit_bytes)).unwrap_or(u64::MAX),
         false => change.range.start,
     };
     let end = match range.end < change.range.end {

@@ -193,7 +193,7 @@ impl ReplicaHost {
             && (leader == self.get_context().node || !replica.is_leader_silent())
         {
             let reason = format!("the {group} cannot be restored while {leader} leads it");
-            return Err(Error::InvalidRequest { reason });
+            return Err(Error::Unavailable { reason });
         }
         Ok(RestoredState {
             host: self.clone(),

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use bytesize::ByteSize;
@@ -22,6 +23,10 @@ use crate::admin::{AdminArguments, Connector};
 use crate::config::Endpoint;
 use crate::credential_updates::apply_revocations;
 use crate::process::print_line;
+
+/// A leader that has just lost its quorum refuses a restore until it steps down.
+const RESTORE_RETRY_TIMEOUT: Duration = Duration::from_secs(30);
+const RESTORE_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(clap::Subcommand)]
 pub enum MetadataCommand {
@@ -199,39 +204,48 @@ async fn recover_groups(arguments: RecoverArguments) -> Result<()> {
         ),
         is_empty_shard_allowed: arguments.is_empty_shard_allowed,
     };
-    let mut survey = collect_survey(&connector).await;
-    let plans = plan_recovery(&mut survey, &options).await?;
-    for plan in &plans {
-        for (source, error) in &plan.damaged_sources {
-            print_line(format!("The {} cannot use {source}: {error}.", plan.group))?;
+    let deadline = Instant::now() + RESTORE_RETRY_TIMEOUT;
+    let (survey, plans) = loop {
+        let mut survey = collect_survey(&connector).await;
+        let plans = plan_recovery(&mut survey, &options).await?;
+        for plan in &plans {
+            for (source, error) in &plan.damaged_sources {
+                print_line(format!("The {} cannot use {source}: {error}.", plan.group))?;
+            }
+            print_line(describe_plan(plan))?;
         }
-        print_line(describe_plan(plan))?;
-    }
-    let failed_nodes = survey.list_failed_metadata_drives();
-    if plans.is_empty() {
-        print_line("Every group has a quorum, so none is restored.")?;
-    } else if !failed_nodes.is_empty() {
-        print_line(format!(
-            "The metadata drives of nodes {} do not work now, and may hold more recent replicas.",
-            format_nodes(failed_nodes)
-        ))?;
-    }
-    if plans.iter().any(|plan| plan.group == GroupId::ClusterMap) {
-        print_line(
-            "Lost changes of the cluster map can include revocations, drains and maintenance modes.",
-        )?;
-    }
-    if plans.iter().any(|plan| plan.group != GroupId::ClusterMap) {
-        print_line(
-            "The data of lost changes is erased. Files whose data was freed or cleaned since then fail with EIO.",
-        )?;
-    }
-    if !arguments.is_loss_accepted {
-        record_displayed_plans(&survey, &plans).await?;
-        return print_line("Nothing was changed. To proceed, add --accept-loss.");
-    }
-    check_accepted_loss(&survey, &plans)?;
-    restore_groups(&survey, &plans, &Environment::from_system()).await?;
+        let failed_nodes = survey.list_failed_metadata_drives();
+        if plans.is_empty() {
+            print_line("Every group has a quorum, so none is restored.")?;
+        } else if !failed_nodes.is_empty() {
+            print_line(format!(
+                "The metadata drives of nodes {} do not work now, and may hold more recent replicas.",
+                format_nodes(failed_nodes)
+            ))?;
+        }
+        if plans.iter().any(|plan| plan.group == GroupId::ClusterMap) {
+            print_line(
+                "Lost changes of the cluster map can include revocations, drains and maintenance modes.",
+            )?;
+        }
+        if plans.iter().any(|plan| plan.group != GroupId::ClusterMap) {
+            print_line(
+                "The data of lost changes is erased. Files whose data was freed or cleaned since then fail with EIO.",
+            )?;
+        }
+        if !arguments.is_loss_accepted {
+            record_displayed_plans(&survey, &plans).await?;
+            return print_line("Nothing was changed. To proceed, add --accept-loss.");
+        }
+        check_accepted_loss(&survey, &plans)?;
+        match restore_groups(&survey, &plans, &Environment::from_system()).await {
+            Err(error @ Error::Unavailable { .. }) if Instant::now() < deadline => {
+                eprintln!("warning: {error}; planning again");
+                tokio::time::sleep(RESTORE_RETRY_INTERVAL).await;
+            }
+            result => break result.map(|()| (survey, plans))?,
+        }
+    };
     record_displayed_plans(&survey, &[]).await?;
     let cluster = connector.connect_to_leader(DRIVE_SCAN_TIMEOUT).await?;
     wait_for_completion(None, async || {

@@ -21,9 +21,11 @@ pub enum RulesVersion {
     V1,
     /// Release 2004859.
     V2,
+    /// Release 15e23cc.
+    V3,
     /// The current version.
     #[default]
-    V3,
+    V4,
 }
 
 impl Command {

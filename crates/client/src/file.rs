@@ -213,6 +213,11 @@ impl File {
         self.access_dropped_writes(|record| record.is_incomplete())
     }
 
+    /// Returns the size that the file, which has `size_bytes`, would have with those bytes.
+    pub fn compute_accepted_size(&self, size_bytes: u64) -> u64 {
+        self.access_dropped_writes(|record| record.compute_accepted_size(size_bytes))
+    }
+
     fn access_dropped_writes<T>(&self, access: impl FnOnce(&mut DroppedWrites) -> T) -> T {
         let pipeline = &self.inode.client.state.pipeline;
         (pipeline.access_dropped_writes(self.inode.id, access)).expect("the file is open")

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use fuser::{Errno, FileHandle, FopenFlags, INodeNo, OpenAccMode, OpenFlags, Owner, Request};
+use futures::future::OptionFuture;
 use parking_lot::RwLock;
 use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::fs::OFlags;
@@ -91,19 +92,31 @@ impl FileHandles {
 
     /// Applies [`OpenFile::check_size`] to an `fstat`. Its request names no handle, so the newest one
     /// that the process of `thread` has opened or may have inherited stands for it.
-    pub async fn check_fstat(&self, thread: Caller, attributes: &Attributes) -> RequestResult<()> {
+    ///
+    /// An unknown call may be the `open` of a later writer, which must not fail. It gets the size with
+    /// the dropped bytes, whose reads fail.
+    pub async fn check_fstat(
+        &self, thread: Option<Caller>, attributes: &mut Attributes,
+    ) -> RequestResult<()> {
         if attributes.kind != FileKind::Regular || !self.client.is_writable(attributes.inode) {
             return Ok(());
         }
         let check_size = |open: &Arc<OpenFile>| open.check_size(attributes.size_bytes);
         let is_same_inode = |open: &&Arc<OpenFile>| open.cache.inode == attributes.inode;
         let mut files = Vec::from_iter(self.files.read().values().filter(is_same_inode).cloned());
-        if files.iter().try_for_each(check_size).is_ok()
-            || !(thread.read_system_call(SLEEP_TIMEOUT).await).is_some_and(|call| call.is_fstat())
-        {
+        let Some(writer) = files.iter().find(|open| check_size(open).is_err()) else {
+            return Ok(());
+        };
+        let read = thread.map(|thread| thread.read_system_call(SLEEP_TIMEOUT));
+        let Some(call) = OptionFuture::from(read).await.flatten() else {
+            attributes.size_bytes = writer.file.compute_accepted_size(attributes.size_bytes);
+            // The kernel then passes the reply to its caller, and keeps its own size.
+            return Ok((writer.cache.kernel).invalidate_attributes(INodeNo(attributes.inode.0))?);
+        };
+        if !call.is_fstat() {
             return Ok(());
         }
-        let process_ids = Vec::from_iter(thread.list_process_ids());
+        let process_ids = Vec::from_iter(call.caller.list_process_ids());
         files.retain(|open| {
             let opener = open.opener.get().and_then(|opener| opener.read_status());
             opener.is_none_or(|status| process_ids.contains(&status.tgid))

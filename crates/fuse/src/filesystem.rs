@@ -277,12 +277,12 @@ impl Filesystem for FuseFilesystem {
             |services| {
                 // `SEEK_END` sends a handle, and `stat` does not.
                 let inode_lock = handle.map_or(InodeLock::NotHeld, |_| InodeLock::MayBeHeld);
-                let attributes = services.attributes.get_attributes(node, inode_lock).await?;
+                let mut attributes = services.attributes.get_attributes(node, inode_lock).await?;
                 if let Some(open) = open {
                     open.file.confirm_locks().await?;
                     open.check_size(attributes.size_bytes)?;
-                } else if let Some(thread) = thread_id.and_then(Caller::from_thread_id) {
-                    services.files.check_fstat(thread, &attributes).await?;
+                } else if let Some(thread) = thread_id.map(Caller::from_thread_id) {
+                    services.files.check_fstat(thread, &mut attributes).await?;
                 }
                 if let Some(thread_id) = thread_id {
                     services

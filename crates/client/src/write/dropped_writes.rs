@@ -32,6 +32,8 @@ pub(crate) struct DroppedWrites {
     ranges: RangeSet<u64>,
     /// Appends have no range.
     has_appends: bool,
+    /// Their total length, if `has_appends` is set.
+    appended_bytes: u64,
     report: ErrorReport,
     /// The file's known data version at the latest drop, and the time of that drop.
     latest_drop: Option<(u64, Instant)>,
@@ -40,6 +42,11 @@ pub(crate) struct DroppedWrites {
 impl DroppedWrites {
     pub(super) fn drop_count(&self) -> u64 {
         self.drop_count
+    }
+
+    /// Call it before [`Self::add_ranges`].
+    pub(super) fn add_appended_bytes(&mut self, length_bytes: u64) {
+        self.appended_bytes = u64::from(self.has_appends) * self.appended_bytes + length_bytes;
     }
 
     /// An empty range stands for an append.
@@ -128,6 +135,12 @@ impl DroppedWrites {
 
     pub fn is_incomplete(&self) -> bool {
         self.has_appends || !self.ranges.is_empty()
+    }
+
+    /// Returns the size that a file of `size_bytes` would have with the dropped bytes.
+    pub fn compute_accepted_size(&self, size_bytes: u64) -> u64 {
+        let end_offset = self.ranges.last().map_or(0, |range| range.end);
+        size_bytes.max(end_offset) + u64::from(self.has_appends) * self.appended_bytes
     }
 
     /// Fails if the file is incomplete.

@@ -491,6 +491,7 @@ impl FileState {
         self.queued_sequences.clear();
         (self.queued_bytes, self.queued_since, self.burst_bytes) = (0, None, 0);
         (self.committing_count, self.merge.is_conflicting) = (0, false);
+        self.dropped_writes.add_appended_bytes(self.appended_bytes);
         (self.end_offset, self.appended_bytes) = (0, 0);
         if !ranges.is_empty() {
             self.record_drop(ranges, error);

@@ -15,7 +15,7 @@ use crate::kernel::run_kernel_call;
 use crate::page_cache::PageCache;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
-/// The time for a predecessor to arrive, on a mount that has been moved and so has no barrier.
+/// The time for a predecessor to arrive, on a mount that is detached and so has no barrier.
 const ARRIVAL_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Default)]

@@ -26,6 +26,7 @@ mod kernel_size;
 mod lock_holders;
 mod locks;
 mod loopback;
+mod mount_point;
 mod mount_root;
 mod moved_directories;
 mod node_calls;
@@ -63,6 +64,7 @@ use tokio::sync::{Semaphore, SetOnce};
 use filesystem::FuseFilesystem;
 use kernel::{Kernel, MAX_WRITE_BACK_COUNT};
 use loopback::Loopback;
+use mount_point::MountPoint;
 pub use mount_root::MountRoot;
 use request_barrier::RequestBarrier;
 use services::Services;
@@ -166,18 +168,18 @@ pub fn mount(
     config.clone_fd = true;
 
     let absolute_path = mount_point.canonicalize()?;
-    let loopback = Loopback::new(&absolute_path);
-    let barrier = RequestBarrier::new(absolute_path.clone(), options.thread_count);
     let filesystem = FuseFilesystem::default();
     let first_path = options.staging_directory.as_deref().unwrap_or(mount_point);
     let mut session = Session::new(filesystem.clone(), first_path, &config)?;
+    let device @ (major, minor) = read_device(first_path)?;
+    let location = Arc::new(MountPoint::new(device, absolute_path.clone()));
     let kernel = Arc::new(Kernel {
         features: *filesystem
             .features
             .get()
             .expect("a new session has answered FUSE_INIT"),
-        barrier,
-        loopback,
+        barrier: RequestBarrier::new(location.clone(), options.thread_count),
+        loopback: Loopback::new(location),
         write_back_permits: Semaphore::new(MAX_WRITE_BACK_COUNT),
         notifier: session.notifier(),
         device: session.as_fd().try_clone_to_owned()?,
@@ -185,7 +187,6 @@ pub fn mount(
     let services = filesystem
         .services
         .get_or_init(|| Arc::new(Services::new(client, kernel.clone(), &options, runtime)));
-    let device @ (major, minor) = read_device(first_path)?;
     let mount = Mount {
         mount_point: absolute_path,
         device,

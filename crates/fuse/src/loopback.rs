@@ -21,6 +21,7 @@ use rustix::fs::{AtFlags, CWD, StatxFlags};
 
 use crate::convert::{RequestResult, to_file_attr};
 use crate::kernel::run_kernel_call;
+use crate::mount_point::MountPoint;
 use crate::node_calls::NodeCall;
 use crate::nodes::Nodes;
 use crate::page_cache::PageCache;
@@ -34,7 +35,8 @@ const DIRECTORY_TTL: Duration = Duration::from_secs(u32::MAX as u64);
 const DIRECTORY_LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Loopback {
-    directory: PathBuf,
+    pub mount_point: Arc<MountPoint>,
+    directory_name: PathBuf,
     /// The calls in progress, by thread id.
     calls: RwLock<FxHashMap<u32, LoopbackCall>>,
 }
@@ -90,21 +92,19 @@ fn create_placeholder(ino: INodeNo, kind: FileType, perm: u16, size: u64) -> Fil
 }
 
 impl Loopback {
-    pub fn new(mount_point: &Path) -> Self {
+    pub fn new(mount_point: Arc<MountPoint>) -> Self {
         // A random name hides no entry of the root.
         let name = format!(".shinglefs-{:016x}", RandomState::new().hash_one(()));
         Self {
-            directory: mount_point.join(name),
+            mount_point,
+            directory_name: name.into(),
             calls: RwLock::default(),
         }
     }
 
-    pub fn get_mount_point(&self) -> &Path {
-        self.directory.parent().expect("the path ends in a name")
-    }
-
+    /// The path is relative to the mount point.
     pub fn get_file_path(&self, node: INodeNo) -> PathBuf {
-        self.directory.join(node.0.to_string())
+        self.directory_name.join(node.0.to_string())
     }
 
     /// Returns the call that has sent `request`, if the mount itself has.
@@ -112,19 +112,23 @@ impl Loopback {
         self.calls.read().get(&request.pid()).cloned()
     }
 
-    /// Blocks the calling thread. Fails if the filesystem is no longer at its mount point.
+    /// Blocks the calling thread. Fails if the filesystem has no mount point.
     pub fn look_up_directory(&self) -> io::Result<()> {
-        self.run_call(Some(LoopbackCall::default()), || {
-            read_cached_size(&self.directory).map(drop)
-        })
+        self.run_call(
+            Some(LoopbackCall::default()),
+            &self.directory_name,
+            |path| read_cached_size(path).map(drop),
+        )
     }
 
     /// Runs `function` on a thread without the process's descriptors. If the process is killed,
     /// `/dev/fuse` then closes although that thread waits for a reply, which ends the wait.
     /// Without `call`, its requests are ordinary ones.
     pub fn run_call<T: Send>(
-        &self, call: Option<LoopbackCall>, function: impl FnOnce() -> io::Result<T> + Send,
+        &self, call: Option<LoopbackCall>, relative_path: &Path,
+        function: impl FnOnce(&Path) -> io::Result<T> + Send,
     ) -> io::Result<T> {
+        let path = self.mount_point.find_path()?.join(relative_path);
         let run_isolated = || {
             let (first, flags) = (libc::STDERR_FILENO + 1, libc::CLOSE_RANGE_UNSHARE);
             // SAFETY: other threads keep their descriptors, and `function` uses only those that it opens.
@@ -133,7 +137,7 @@ impl Loopback {
             self.calls
                 .write()
                 .extend(call.clone().map(|call| (thread_id, call)));
-            let result = function();
+            let result = function(&path);
             self.calls.write().remove(&thread_id);
             result
         };
@@ -186,7 +190,7 @@ impl LoopbackCall {
 pub struct LoopbackFile(Arc<PageCache>);
 
 impl LoopbackFile {
-    /// Returns `None` if the mount has been moved, or its root stays locked.
+    /// Returns `None` if the mount is detached, or its root stays locked.
     pub async fn find(cache: &Arc<PageCache>) -> Option<Self> {
         let kernel = cache.kernel.clone();
         let lookup = run_kernel_call(move || kernel.loopback.look_up_directory());
@@ -251,6 +255,6 @@ impl LoopbackFile {
             is_lowering,
             node_call: None,
         });
-        run_kernel_call(move || kernel.loopback.run_call(call, || function(&path))).await
+        run_kernel_call(move || kernel.loopback.run_call(call, &path, function)).await
     }
 }

@@ -165,8 +165,7 @@ impl NodeCalls {
 
     /// Resolves `relative_path` as any other process would.
     pub async fn resolve_path(&self, relative_path: &Path) -> RequestResult<()> {
-        let path = self.kernel.loopback.get_mount_point().join(relative_path);
-        self.run_call(None, path, read_cached_permissions)
+        self.run_call(None, relative_path.into(), read_cached_permissions)
             .await
             .map(drop)
     }
@@ -215,14 +214,13 @@ impl NodeCalls {
             arrival,
             abandonment,
         });
-        let path = self.kernel.loopback.get_mount_point().join(relative_path);
         let expiry = async {
             let _ = timeout(CALL_TIMEOUT, walk.arrival.cancelled()).await;
             tokio::time::sleep(lock_timeout).await;
         };
         tokio::select! {
             biased;
-            result = self.run_call(Some(NodeCall::Directory(walk.clone())), path, function) => {
+            result = self.run_call(Some(NodeCall::Directory(walk.clone())), relative_path, function) => {
                 // The path can lead into another filesystem.
                 Some(if walk.arrival.is_cancelled() { result } else { Err(unreachable) })
             }
@@ -231,10 +229,10 @@ impl NodeCalls {
     }
 
     async fn run_call<T: Send + 'static>(
-        &self, call: Option<NodeCall>, path: PathBuf,
+        &self, call: Option<NodeCall>, relative_path: PathBuf,
         function: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
     ) -> RequestResult<T> {
         let (kernel, call) = (self.kernel.clone(), call.map(Into::into));
-        run_kernel_call(move || kernel.loopback.run_call(call, || function(&path))).await
+        run_kernel_call(move || kernel.loopback.run_call(call, &relative_path, function)).await
     }
 }

@@ -1,6 +1,7 @@
 //! Bounds the number of nodes. By itself, the kernel forgets them only when its host is short of memory.
 
 use std::io;
+use std::path::Path;
 
 use fuser::INodeNo;
 use rustix::fs::CWD;
@@ -42,20 +43,14 @@ impl NodeLimit {
 /// Makes the kernel forget those of `nodes` that are not in use. Before FUSE 7.45 it forgets all unused
 /// nodes, in a remount without a change. It blocks.
 pub fn evict_nodes(kernel: &Kernel, nodes: &[INodeNo]) -> io::Result<()> {
-    let remount = || {
-        let context = fspick(
-            CWD,
-            kernel.loopback.get_mount_point(),
-            FsPickFlags::FSPICK_CLOEXEC,
-        )?;
+    let remount = |path: &Path| {
+        let context = fspick(CWD, path, FsPickFlags::FSPICK_CLOEXEC)?;
         Ok(fsconfig_reconfigure(context)?)
     };
     (nodes.chunks(MAX_NOTIFICATION_NODE_COUNT))
         .try_for_each(|chunk| kernel.notifier.prune(chunk))
         .or_else(|_| {
-            // Another filesystem may be at the mount point.
-            kernel.loopback.look_up_directory()?;
-            kernel.loopback.run_call(None, remount)?;
+            kernel.loopback.run_call(None, Path::new(""), remount)?;
             // The remount has evicted that directory too.
             kernel.loopback.look_up_directory()
         })

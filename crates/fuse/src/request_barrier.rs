@@ -6,16 +6,18 @@
 //! the mount point, which takes no lock in the kernel and needs no RPC.
 
 use std::io;
-use std::path::PathBuf;
+use std::sync::Arc;
 use std::thread::ThreadId;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
+use crate::mount_point::MountPoint;
+
 pub const MARKER_NAME: &str = "system.shinglefs.marker";
 
 pub struct RequestBarrier {
-    mount_point: PathBuf,
+    mount_point: Arc<MountPoint>,
     thread_count: usize,
     /// The sequence number of the latest marker of each FUSE thread.
     sequences: Mutex<FxHashMap<ThreadId, u64>>,
@@ -26,7 +28,7 @@ fn get_last_sequence(sequences: &FxHashMap<ThreadId, u64>) -> u64 {
 }
 
 impl RequestBarrier {
-    pub fn new(mount_point: PathBuf, thread_count: usize) -> Self {
+    pub fn new(mount_point: Arc<MountPoint>, thread_count: usize) -> Self {
         Self {
             mount_point,
             thread_count,
@@ -40,7 +42,7 @@ impl RequestBarrier {
         sequences.insert(std::thread::current().id(), sequence);
     }
 
-    /// Blocks the calling thread. Fails if the filesystem is no longer at its mount point.
+    /// Blocks the calling thread. Fails if the filesystem has no mount point.
     pub fn wait_for_requests(&self) -> io::Result<()> {
         let first_sequence = self.send_marker()?;
         let count_passed_threads = || {
@@ -59,13 +61,13 @@ impl RequestBarrier {
     /// Returns the latest sequence number.
     fn send_marker(&self) -> io::Result<u64> {
         let old_sequence = get_last_sequence(&self.sequences.lock());
-        let result = rustix::fs::getxattr(&self.mount_point, MARKER_NAME, &mut [0_u8; 0]);
+        let result = (self.mount_point.find_path())
+            .map(|path| rustix::fs::getxattr(path, MARKER_NAME, &mut [0_u8; 0]));
         let sequence = get_last_sequence(&self.sequences.lock());
         if sequence == old_sequence {
-            let path = self.mount_point.display();
             tracing::error!(
                 ?result,
-                "cannot wait for mapped pages: {path} is no longer this mount"
+                "cannot wait for mapped pages: the filesystem has no mount point"
             );
             return Err(rustix::io::Errno::IO.into());
         }

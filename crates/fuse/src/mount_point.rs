@@ -1,0 +1,55 @@
+//! Finds the path at which the filesystem is mounted, which a move or a rename can change.
+
+use std::ffi::OsString;
+use std::io;
+use std::os::unix::ffi::OsStringExt;
+use std::path::PathBuf;
+
+use parking_lot::Mutex;
+
+use crate::read_device;
+
+pub struct MountPoint {
+    pub device: (u32, u32),
+    latest_path: Mutex<PathBuf>,
+}
+
+/// Decodes a path of `mountinfo`, in which each backslash precedes three octal digits.
+fn decode_path(field: &[u8]) -> Option<PathBuf> {
+    let mut parts = field.split(|byte| *byte == b'\\');
+    let mut path = parts.next()?.to_vec();
+    for part in parts {
+        let (digits, rest) = part.split_at_checked(3)?;
+        path.push(u8::from_str_radix(str::from_utf8(digits).ok()?, 8).ok()?);
+        path.extend(rest);
+    }
+    Some(OsString::from_vec(path).into())
+}
+
+impl MountPoint {
+    pub fn new(device: (u32, u32), path: PathBuf) -> Self {
+        Self {
+            device,
+            latest_path: path.into(),
+        }
+    }
+
+    /// Blocks the calling thread. Fails if no path of this mount namespace leads to the root.
+    pub fn find_path(&self) -> io::Result<PathBuf> {
+        let is_current = |path: &PathBuf| read_device(path) == Ok(self.device);
+        let latest_path = self.latest_path.lock().clone();
+        if is_current(&latest_path) {
+            return Ok(latest_path);
+        }
+        let device = format!("{}:{}", self.device.0, self.device.1);
+        let parse_line = |line: &[u8]| match Vec::from_iter(line.split(|byte| *byte == b' '))[..] {
+            [_, _, number, b"/", path, ..] if number == device.as_bytes() => decode_path(path),
+            _ => None,
+        };
+        let table = std::fs::read("/proc/self/mountinfo")?;
+        let mut paths = table.split(|byte| *byte == b'\n').filter_map(parse_line);
+        let path = paths.find(is_current).ok_or(rustix::io::Errno::IO)?;
+        *self.latest_path.lock() = path.clone();
+        Ok(path)
+    }
+}

@@ -55,7 +55,7 @@ impl AppendOrder {
         self.0.lock().failed_end_offset = Some(end_offset);
     }
 
-    fn has_predecessor(&self, offset: u64) -> bool {
+    pub fn has_predecessor(&self, offset: u64) -> bool {
         self.0
             .lock()
             .offsets

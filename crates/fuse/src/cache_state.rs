@@ -361,13 +361,20 @@ impl CacheState {
 
     /// Whether the kernel may have `size_bytes`, or may have had it when it built a recent request.
     pub fn may_have_size(&self, size_bytes: u64) -> bool {
+        self.list_possible_sizes().contains(&size_bytes)
+    }
+
+    pub fn list_possible_sizes(&self) -> [u64; 7] {
+        let [first, second, third, fourth] = self.reported_sizes;
         [
             self.written_size_bytes,
             self.max_size_bytes,
             self.padding_offset,
+            first,
+            second,
+            third,
+            fourth,
         ]
-        .contains(&size_bytes)
-            || self.reported_sizes.contains(&size_bytes)
     }
 
     /// Whether a write at `offset` may be a part of an append.

@@ -14,6 +14,7 @@ use std::time::Duration;
 use fuser::Request;
 use procfs::FromRead;
 use procfs::process::{Stat, StatFlags, Status};
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
 /// A request can arrive before its thread has gone to sleep.
 const MAX_YIELD_COUNT: usize = 16;
@@ -188,6 +189,13 @@ impl Caller {
             )
         };
         (length_bytes == content.len() as isize).then_some(content)
+    }
+
+    /// Returns the device and inode number of the thread's `descriptor`, without a request for them.
+    pub fn identify_file(self, descriptor: u32) -> Option<((u32, u32), u64)> {
+        let path = format!("/proc/{}/fd/{descriptor}", self.thread_id);
+        let status = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::INO).ok()?;
+        Some(((status.stx_dev_major, status.stx_dev_minor), status.stx_ino))
     }
 
     /// Whether the kernel may shorten the thread's writes at an `RLIMIT_FSIZE` below `size_bytes`.

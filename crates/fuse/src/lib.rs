@@ -42,6 +42,7 @@ mod replies;
 mod request_barrier;
 mod services;
 mod stalled_writes;
+mod submitted_writes;
 mod watchdog;
 mod write_calls;
 mod writes;

@@ -17,6 +17,7 @@ use tokio::task::JoinHandle;
 
 use crate::cache_state::CacheState;
 use crate::cached_writes::RacingRequests;
+use crate::callers::Caller;
 use crate::convert::RequestResult;
 use crate::kernel::{Kernel, run_kernel_call};
 use crate::kernel_size::SizeChanges;
@@ -103,6 +104,18 @@ impl PageCache {
             range.start - range.start % page_bytes..end.unwrap_or(u64::MAX)
         });
         Ok(RangeSet::from_iter(pages).into_iter().collect())
+    }
+
+    /// Whether `descriptor` of `thread` refers to this file. It blocks.
+    pub fn has_descriptor(&self, thread: Caller, descriptor: u32) -> bool {
+        (thread.identify_file(descriptor))
+            .is_some_and(|(device, number)| self.has_identity(device, number))
+    }
+
+    /// The kernel has the inode id as the number after a `LOOKUP`.
+    pub fn has_identity(&self, device: (u32, u32), inode_number: u64) -> bool {
+        device == self.kernel.loopback.mount_point.device
+            && [self.inode.0, self.inode.to_number()].contains(&inode_number)
     }
 
     pub fn may_have_stores(&self) -> bool {

@@ -1,15 +1,18 @@
 //! The arguments of a write that its requests omit: `RWF_APPEND`, `RWF_NOAPPEND` and the total length.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::task::spawn_blocking;
 
 use crate::callers::{Caller, SystemCall};
 
 const RWF_APPEND: u64 = 0x10;
 const RWF_NOAPPEND: u64 = 0x20;
 /// The longest append that stays whole.
-const MAX_RECORD_BYTES: usize = 64 << 20;
+pub const MAX_RECORD_BYTES: usize = 64 << 20;
 /// The kernel transfers less than this in one call.
 const MAX_CALL_BYTES: usize = 1 << 31;
 /// The kernel ends a direct request after this many pages of the caller's memory.
@@ -19,48 +22,73 @@ const MIN_PAGE_BYTES: usize = 4096;
 /// Bounds the memory of the records that are copied but not buffered yet.
 static RECORD_BUDGET: Semaphore = Semaphore::const_new(MAX_RECORD_BYTES);
 
-/// A call that writes from its caller's memory.
+/// A write from its caller's memory.
 #[derive(Clone, Copy)]
 pub struct WriteCall {
-    call: SystemCall,
-    is_vectored: bool,
+    pub caller: Caller,
+    /// Whether it appends, if its flags override the descriptor's `O_APPEND`.
+    pub append_override: Option<bool>,
+    pub is_asynchronous: bool,
+    /// `None` if it is not known which of an `io_submit`'s appends this is.
+    pub source: Option<WriteSource>,
+}
+
+/// `count` bytes or vectors at `address`.
+#[derive(Clone, Copy, PartialEq)]
+pub struct WriteSource {
+    pub address: usize,
+    pub count: usize,
+    pub is_vectored: bool,
+}
+
+pub fn to_append_override(flags: u64) -> Option<bool> {
+    let flags = flags & (RWF_APPEND | RWF_NOAPPEND);
+    (flags != 0).then_some(flags == RWF_APPEND)
 }
 
 impl WriteCall {
+    /// Returns `None` unless `call` is a synchronous write.
     pub fn new(call: SystemCall) -> Option<Self> {
-        let is_vectored = match call.number {
-            libc::SYS_write | libc::SYS_pwrite64 => false,
-            libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2 => true,
+        let [_, address, count, .., flags] = call.arguments;
+        let (is_vectored, append_override) = match call.number {
+            libc::SYS_write | libc::SYS_pwrite64 => (false, None),
+            libc::SYS_writev | libc::SYS_pwritev => (true, None),
+            libc::SYS_pwritev2 => (true, to_append_override(flags)),
             _ => return None,
         };
-        let write = Self { call, is_vectored };
-        (write.get_append_override().is_none() || !call.caller.is_dumping_core()).then_some(write)
-    }
-
-    /// Returns whether the call appends, if its flags override the descriptor's `O_APPEND`.
-    pub fn get_append_override(&self) -> Option<bool> {
-        let flags = self.call.arguments[5] & (RWF_APPEND | RWF_NOAPPEND);
-        (self.call.number == libc::SYS_pwritev2 && flags != 0).then_some(flags == RWF_APPEND)
+        (append_override.is_none() || !call.caller.is_dumping_core()).then_some(Self {
+            caller: call.caller,
+            append_override,
+            is_asynchronous: false,
+            source: Some(WriteSource {
+                address: address as usize,
+                count: count as usize,
+                is_vectored,
+            }),
+        })
     }
 
     /// Whether a direct request of `request_bytes` may be followed by another of this call.
     pub fn may_exceed_request(&self, request_bytes: usize) -> bool {
-        let count = self.call.arguments[2] as usize;
-        match self.is_vectored {
+        self.source.is_none_or(|source| match source.is_vectored {
             true => {
-                (request_bytes / MIN_PAGE_BYTES).saturating_add(count.saturating_mul(2))
+                (request_bytes / MIN_PAGE_BYTES).saturating_add(source.count.saturating_mul(2))
                     >= MAX_REQUEST_PAGE_COUNT
             }
-            false => count > request_bytes,
-        }
+            false => source.count > request_bytes,
+        })
     }
 
     /// Whether the call's bytes begin with `data`. After an asynchronous write, its thread can be in another.
     pub async fn has_prefix(self, data: &Bytes) -> bool {
-        let buffers = self.list_buffers(data.len()).await.unwrap_or_default();
-        self.read_memory(buffers)
-            .await
-            .is_some_and(|prefix| prefix == *data)
+        let indexes = 0..data.len();
+        let read = spawn_blocking(move || self.read_bytes(indexes));
+        matches!(read.await, Ok(Some(prefix)) if prefix == *data)
+    }
+
+    /// Returns those of the call's bytes that have `indexes`. It blocks.
+    pub fn read_bytes(self, indexes: Range<usize>) -> Option<Vec<u8>> {
+        self.caller.read_memory(&self.list_buffers(indexes)?)
     }
 
     /// Returns all bytes of an append at `offset` if they begin with `data` and exceed it. Otherwise
@@ -68,23 +96,21 @@ impl WriteCall {
     async fn read_record(
         self, offset: u64, data: &Bytes,
     ) -> Result<(Bytes, SemaphorePermit<'static>), usize> {
-        let buffers = self
-            .list_buffers(MAX_CALL_BYTES)
-            .await
-            .ok_or(MAX_CALL_BYTES)?;
+        let buffers = spawn_blocking(move || self.list_buffers(0..MAX_CALL_BYTES)).await;
+        let buffers = buffers.ok().flatten().ok_or(MAX_CALL_BYTES)?;
         let length_bytes: usize = buffers.iter().map(|[_, length_bytes]| length_bytes).sum();
         if !(data.len() + 1..=MAX_RECORD_BYTES).contains(&length_bytes)
             || self
-                .call
                 .caller
                 .has_size_limit_below(offset + length_bytes as u64)
         {
             return Err(length_bytes);
         }
         let permit = RECORD_BUDGET.acquire_many(length_bytes as u32).await;
-        let record = self
-            .read_memory(buffers)
-            .await
+        let record = spawn_blocking(move || self.caller.read_memory(&buffers)).await;
+        let record = record
+            .ok()
+            .flatten()
             .filter(|record| record.starts_with(data));
         Ok((
             record.ok_or(length_bytes)?.into(),
@@ -92,13 +118,17 @@ impl WriteCall {
         ))
     }
 
-    /// Returns the addresses and lengths of the call's first `max_bytes`.
-    async fn list_buffers(self, mut max_bytes: usize) -> Option<Vec<[usize; 2]>> {
-        let [_, address, count, ..] = self.call.arguments.map(|argument| argument as usize);
+    /// Returns the addresses and lengths of the same bytes as [`Self::read_bytes`]. It blocks.
+    fn list_buffers(self, mut indexes: Range<usize>) -> Option<Vec<[usize; 2]>> {
+        let WriteSource {
+            address,
+            count,
+            is_vectored,
+        } = self.source?;
         let mut buffers = vec![[address, count]];
-        if self.is_vectored {
+        if is_vectored {
             let length_bytes = count.min(libc::UIO_MAXIOV as usize) * size_of::<libc::iovec>();
-            let vectors = self.read_memory(vec![[address, length_bytes]]).await?;
+            let vectors = self.caller.read_memory(&[[address, length_bytes]])?;
             let words = Vec::from_iter(
                 vectors
                     .as_chunks()
@@ -109,16 +139,12 @@ impl WriteCall {
             );
             buffers = words.as_chunks().0.to_vec();
         }
-        for [_, length_bytes] in &mut buffers {
-            *length_bytes = max_bytes.min(*length_bytes);
-            max_bytes -= *length_bytes;
+        for [address, length_bytes] in &mut buffers {
+            let [start, end] = [indexes.start, indexes.end].map(|index| index.min(*length_bytes));
+            (*address, *length_bytes) = (address.wrapping_add(start), end - start);
+            indexes = indexes.start - start..indexes.end - end;
         }
         Some(buffers)
-    }
-
-    async fn read_memory(self, buffers: Vec<[usize; 2]>) -> Option<Vec<u8>> {
-        let read = tokio::task::spawn_blocking(move || self.call.caller.read_memory(&buffers));
-        read.await.ok()?
     }
 }
 
@@ -141,6 +167,15 @@ impl WholeAppends {
             .lock()
             .as_ref()
             .is_some_and(|remainder| remainder.data.is_some())
+    }
+
+    /// Whether the latest append of `caller` has a further request at `offset`.
+    pub fn expects_request(&self, caller: Caller, offset: u64) -> bool {
+        self.0.lock().as_ref().is_some_and(|remainder| {
+            let length_bytes = remainder.data.as_ref().map_or(1, Bytes::len) as u64;
+            remainder.caller == caller
+                && (remainder.offset..remainder.offset + length_bytes).contains(&offset)
+        })
     }
 
     /// Call it after a failed request, which is the last of its call.

@@ -11,14 +11,16 @@ use std::time::Duration;
 use fuser::{FallocateFlags, RequestId};
 use shinglefs_client::{ChangeKind, Client, ErrorReport, RangeChange, WritePosition};
 use shinglefs_protocol::Error;
+use tokio::task::spawn_blocking;
 
 use crate::append_order::QueuedAppend;
 use crate::cached_writes::CachedWrite;
-use crate::callers::{Caller, SLEEP_TIMEOUT};
+use crate::callers::{Caller, SLEEP_TIMEOUT, SystemCall};
 use crate::convert::RequestResult;
 use crate::open_file::OpenFile;
 use crate::privileges::UnprivilegedCaller;
 use crate::stalled_writes::{StalledData, StalledWrites};
+use crate::submitted_writes::{SubmittedRequest, hash_data};
 use crate::write_calls::WriteCall;
 
 /// The thread of an asynchronous write need not sleep, unless the write extends the file.
@@ -44,7 +46,9 @@ pub struct WriteRequest {
 pub struct UnfinishedWrite {
     request: WriteRequest,
     change: RangeChange,
-    call: Poll<Option<WriteCall>>,
+    call: Poll<Option<SystemCall>>,
+    /// Set if the call may be an `io_submit`.
+    data_hash: Option<u64>,
     queued_append: Option<QueuedAppend>,
     /// `None` if the data is in the write buffer.
     data: RequestResult<Option<StalledData>>,
@@ -58,36 +62,61 @@ pub struct FileWriter {
 impl WriteRequest {
     /// Whether the thread certainly stays in its call until the reply.
     fn is_awaited(&self, open: &OpenFile) -> bool {
-        self.is_cached || self.is_append || open.cache.state.lock().is_extended_by(&self.range)
+        self.is_cached
+            || self.is_append
+            || open.cache.state.lock().is_extended_by(&self.range)
+            || (self.thread)
+                .is_some_and(|thread| open.whole_appends.expects_request(thread, self.range.start))
     }
 
     /// The call of any other thread is pending, because its read can block.
-    fn poll_call(&self, open: &OpenFile) -> Poll<Option<WriteCall>> {
+    fn poll_call(&self, open: &OpenFile) -> Poll<Option<SystemCall>> {
+        let offset = self.range.start;
         match self.thread {
-            Some(thread) if self.is_awaited(open) => {
-                thread.poll_system_call().map(|call| WriteCall::new(call?))
-            }
-            Some(_) if open.cache.state.lock().may_be_append(self.range.start) => Poll::Pending,
+            Some(thread) if self.is_awaited(open) => thread.poll_system_call(),
+            Some(_) if open.cache.state.lock().may_be_append(offset) => Poll::Pending,
+            Some(_) if open.append_order.has_predecessor(offset) => Poll::Pending,
             _ => Poll::Ready(None),
         }
     }
 
-    async fn read_call(&self, is_awaited: bool) -> Option<WriteCall> {
+    async fn read_call(&self, is_awaited: bool) -> Option<SystemCall> {
         let timeout = match is_awaited {
             true => SLEEP_TIMEOUT,
             false => ASYNCHRONOUS_SLEEP_TIMEOUT,
         };
-        WriteCall::new(self.thread?.read_system_call(timeout).await?)
+        self.thread?.read_system_call(timeout).await
+    }
+
+    /// Returns the write of `call` that has sent this request.
+    async fn find_write(
+        &self, open: &OpenFile, call: Option<SystemCall>, data_hash: Option<u64>, is_awaited: bool,
+    ) -> Option<WriteCall> {
+        let call = call?;
+        if call.number != libc::SYS_io_submit {
+            return WriteCall::new(call);
+        }
+        let request = SubmittedRequest {
+            call,
+            range: self.range.clone(),
+            data_hash: data_hash?,
+            is_append: self.is_append,
+            is_awaited,
+        };
+        let cache = open.cache.clone();
+        spawn_blocking(move || request.find_write(&cache))
+            .await
+            .ok()?
     }
 
     /// Whether the kernel sends each request of `call` after the reply to the previous one.
     fn is_serial(&self, call: Option<WriteCall>) -> bool {
-        self.is_cached || call.is_some() && !self.is_direct
+        self.is_cached || call.is_some_and(|call| !call.is_asynchronous) && !self.is_direct
     }
 
     /// Returns whether that changes `is_append`.
     fn apply_flags(&mut self, call: Option<WriteCall>) -> bool {
-        let is_append = call.and_then(|call| call.get_append_override());
+        let is_append = call.and_then(|call| call.append_override);
         is_append
             .is_some_and(|is_append| std::mem::replace(&mut self.is_append, is_append) != is_append)
     }
@@ -135,7 +164,11 @@ impl FileWriter {
         open.may_undo_write
             .fetch_or(request.is_direct, Ordering::Relaxed);
         let call = request.poll_call(open);
-        let is_placed = call.map(|call| {
+        let write_call = match call {
+            Poll::Ready(Some(call)) if call.number == libc::SYS_io_submit => Poll::Pending,
+            call => call.map(|call| WriteCall::new(call?)),
+        };
+        let is_placed = write_call.map(|call| {
             request.apply_flags(call);
             let is_next = || {
                 request.is_serial(call)
@@ -151,6 +184,7 @@ impl FileWriter {
             && !request.is_fenced
             && is_placed == Poll::Ready(true)
             && !open.whole_appends.has_buffered_remainder();
+        let data_hash = write_call.is_pending().then(|| hash_data(data));
         let attempt = is_ready.then(|| open.file.try_write(request.get_position(), data));
         let data = match attempt.flatten() {
             Some(Ok(())) => {
@@ -166,12 +200,13 @@ impl FileWriter {
             Some(Err(error)) => Err(error.into()),
             None => self.stalled_writes.hold_data(data).map(Some),
         };
-        let queued_append = (request.is_append || call.is_pending())
+        let queued_append = (request.is_append || write_call.is_pending())
             .then(|| open.append_order.add_request(range.start));
         Some(UnfinishedWrite {
             request,
             change,
             call,
+            data_hash,
             queued_append,
             data,
         })
@@ -198,6 +233,7 @@ impl FileWriter {
             mut request,
             mut change,
             call,
+            data_hash,
             queued_append,
             data,
         } = write;
@@ -211,11 +247,14 @@ impl FileWriter {
         });
         if let Some(data) = data? {
             let is_awaited = call.is_ready() || request.is_awaited(open);
-            let mut call = match call {
+            let system_call = match call {
                 Poll::Ready(call) => call,
                 Poll::Pending => request.read_call(is_awaited).await,
             };
-            let append_override = call.and_then(|call| call.get_append_override());
+            let mut call = request
+                .find_write(open, system_call, data_hash, is_awaited)
+                .await;
+            let append_override = call.and_then(|call| call.append_override);
             if let Some(append) = &queued_append
                 && append_override.unwrap_or(request.is_append)
                 && !request.is_serial(call)
@@ -225,6 +264,7 @@ impl FileWriter {
             self.prepare_change(open, &change, request.caller).await?;
             let (mut data, _permit) = data.load_data().await?;
             if let Some(candidate) = call.filter(|_| !is_awaited && append_override.is_some())
+                && !candidate.is_asynchronous
                 && !candidate.has_prefix(&data).await
             {
                 call = None;

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """RWF_APPEND through io_submit overwrites another mount's synced record.
 
 --control opens the file with O_APPEND.

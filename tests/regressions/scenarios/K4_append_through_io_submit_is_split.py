@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Another mount's appends split an append of 2 MiB through io_submit. --control uses write."""
 
 import ctypes

@@ -11,7 +11,6 @@ use fuser::Errno;
 use parking_lot::Mutex;
 
 use crate::convert::RequestResult;
-use crate::kernel::run_kernel_call;
 use crate::page_cache::PageCache;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
@@ -69,8 +68,7 @@ impl QueuedAppend {
     pub async fn wait_for_predecessors(&self, cache: &PageCache) -> RequestResult<()> {
         let may_be_first = || cache.state.lock().may_have_size(self.offset);
         if !cache.state.lock().is_next_append(self.offset) {
-            let kernel = cache.kernel.clone();
-            let result = run_kernel_call(move || kernel.barrier.wait_for_requests()).await;
+            let result = cache.kernel.wait_for_requests().await;
             if result.is_err() && !may_be_first() {
                 tokio::time::sleep(ARRIVAL_TIMEOUT).await;
             }

@@ -81,6 +81,10 @@ pub struct CacheState {
     lowering: Option<Box<Lowering>>,
     /// When the latest truncation on this mount was committed.
     truncation_time: Option<Instant>,
+    /// Of a write that was refused before the kernel's size had been raised above it.
+    pub refused_offset: Option<u64>,
+    /// When the kernel has asked for the file's capabilities, if no change has followed yet.
+    pub capability_query_time: Option<Instant>,
 }
 
 impl CacheState {
@@ -136,6 +140,10 @@ impl CacheState {
 
     pub fn get_min_size(&self) -> u64 {
         self.min_size_bytes
+    }
+
+    pub fn get_padding_offset(&self) -> u64 {
+        self.padding_offset
     }
 
     pub fn get_max_size(&self) -> u64 {
@@ -268,7 +276,17 @@ impl CacheState {
     /// Whether the size in a reply to a request from `request_time` may precede a truncation.
     pub fn is_outdated(&self, size_bytes: u64, data_version: u64, request_time: Instant) -> bool {
         data_version < self.size_version && size_bytes > self.versioned_size_bytes
-            || self.truncation_time >= Some(request_time)
+            || self.is_truncated_since(request_time)
+    }
+
+    /// Whether this mount has truncated the file since `time`.
+    pub fn is_truncated_since(&self, time: Instant) -> bool {
+        self.truncation_time >= Some(time)
+    }
+
+    /// Call it when a `WRITE` or `FALLOCATE` arrives, whose caller has taken the inode's lock.
+    pub fn record_change_request(&mut self) {
+        (self.unapplied_reply, self.capability_query_time) = (None, None);
     }
 
     fn raise_size_version(&mut self, size_bytes: u64, data_version: u64) {

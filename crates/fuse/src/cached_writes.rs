@@ -17,7 +17,7 @@ use crate::open_file::OpenFile;
 /// Only a request between a write's copy and its arrival matters.
 const MAX_REQUEST_COUNT: usize = 256;
 /// A writer holds the lock of its last page until the reply if that page is incomplete, and so unreadable.
-const LOCKED_PAGE_TIMEOUT: Duration = Duration::from_millis(200);
+pub const LOCKED_PAGE_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// The requests on one file that may have overtaken a cached write.
 #[derive(Default)]

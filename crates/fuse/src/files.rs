@@ -1,7 +1,6 @@
 //! Opens and creates regular files, and holds their handles.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use fuser::{Errno, FileHandle, FopenFlags, INodeNo, OpenAccMode, OpenFlags, Owner, Request};
@@ -260,8 +259,7 @@ impl FileHandles {
         if !mode.is_cached {
             file.enable_small_read_cache();
         }
-        let open = OpenFile::new(file, cache, mode);
-        (open.may_undo_write).store(has_flag(flags, OFlags::DIRECT), Ordering::Relaxed);
+        let open = OpenFile::new(file, cache, mode, flags);
         open.revalidate_cache().await?;
         let mut reply_flags = FopenFlags::empty();
         reply_flags.set(

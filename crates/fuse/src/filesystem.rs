@@ -7,6 +7,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::pin::pin;
 use std::sync::{Arc, OnceLock};
+use std::time::Instant;
 
 use bytes::Bytes;
 use fuser::{
@@ -315,6 +316,8 @@ impl Filesystem for FuseFilesystem {
             );
         }
         let (thread, size_bytes) = (Caller::from_request(request), values.size);
+        let cache = self.get_services().nodes.find_cache(InodeId(node.0));
+        let query_time = cache.and_then(|cache| cache.state.lock().capability_query_time.take());
         let truncated_file = values
             .size
             .and(handle)
@@ -337,7 +340,7 @@ impl Filesystem for FuseFilesystem {
             |services| {
                 if let Some((open, size_bytes)) = truncated_file.zip(size_bytes)
                     && let Some(attributes) = open
-                        .check_truncation(&services.client, thread, size_bytes)
+                        .check_truncation(&services.client, thread, size_bytes, query_time)
                         .await?
                 {
                     attributes
@@ -750,6 +753,10 @@ impl Filesystem for FuseFilesystem {
     ) {
         if name == MARKER_NAME {
             self.get_services().kernel.barrier.record_marker();
+        } else if name == "security.capability"
+            && let Some(cache) = self.get_services().nodes.find_cache(InodeId(node.0))
+        {
+            cache.state.lock().capability_query_time = Some(Instant::now());
         }
         if !is_xattr_supported(name.as_bytes()) {
             return reply.error(Errno::EOPNOTSUPP);

@@ -5,7 +5,7 @@
 
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
 use fuser::{Errno, INodeNo, Notifier};
 use tokio::runtime::{Builder, Runtime};
@@ -61,6 +61,12 @@ pub struct Kernel {
 }
 
 impl Kernel {
+    /// See [`RequestBarrier::wait_for_requests`].
+    pub async fn wait_for_requests(self: &Arc<Self>) -> RequestResult<()> {
+        let kernel = self.clone();
+        run_kernel_call(move || kernel.barrier.wait_for_requests()).await
+    }
+
     /// It does not block.
     pub fn invalidate_attributes(&self, node: INodeNo) -> io::Result<()> {
         self.notifier.inval_inode(node, -1, 0)

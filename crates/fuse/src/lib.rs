@@ -5,6 +5,7 @@
 //! caller of a request where it can, and waits only for a process that holds the lock of the same inode.
 
 mod accounting;
+mod ambiguous_writes;
 mod append_order;
 mod attributes;
 mod busy_poll;

@@ -6,7 +6,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use fuser::{Errno, LockOwner};
+use fuser::{Errno, LockOwner, OpenFlags};
+use rustix::fs::OFlags;
 use shinglefs_client::{Access, Client, ErrorReport, File, SeekTarget};
 use shinglefs_protocol::file::Attributes;
 use tokio_util::task::TaskTracker;
@@ -16,7 +17,7 @@ use crate::append_order::AppendOrder;
 use crate::cache_state::HandleMode;
 use crate::callers::{Caller, SLEEP_TIMEOUT};
 use crate::capabilities::KernelFeatures;
-use crate::convert::RequestResult;
+use crate::convert::{RequestResult, has_flag};
 use crate::dispatch::poll_or_spawn;
 use crate::kernel_size::InodeLock;
 use crate::loopback::LoopbackFile;
@@ -25,6 +26,8 @@ use crate::write_calls::{WholeAppends, WriteCall};
 
 /// A thread that has closed the last descriptor of a handle releases it within this time.
 const RELEASE_TIMEOUT: Duration = Duration::from_millis(250);
+/// The request of an `ftruncate` follows its query of the file's capabilities within this time.
+const MAX_TRUNCATION_DELAY: Duration = Duration::from_secs(1);
 
 pub struct OpenFile {
     pub file: File,
@@ -37,6 +40,9 @@ pub struct OpenFile {
     close_count: AtomicU64,
     pub whole_appends: WholeAppends,
     pub opener: OnceLock<Caller>,
+    pub open_time: Instant,
+    /// Whether its `CREATE` has had `O_TRUNC`. An `OPEN` lacks that flag, and precedes a `SETATTR`.
+    pub is_opened_for_rewrite: bool,
     /// Whether the open or any write has had `O_DIRECT`, or a write that bypasses the cache has failed.
     pub may_undo_write: AtomicBool,
     /// The data version at the handle's open, or at its latest lock or correction of the kernel's size.
@@ -44,7 +50,7 @@ pub struct OpenFile {
 }
 
 impl OpenFile {
-    pub fn new(file: File, cache: Arc<PageCache>, mode: HandleMode) -> Self {
+    pub fn new(file: File, cache: Arc<PageCache>, mode: HandleMode, flags: OpenFlags) -> Self {
         cache.state.lock().add_handle(mode);
         Self {
             known_version: file.get_cached_attributes().data_version.into(),
@@ -57,7 +63,9 @@ impl OpenFile {
             close_count: AtomicU64::new(0),
             whole_appends: WholeAppends::default(),
             opener: OnceLock::new(),
-            may_undo_write: AtomicBool::new(false),
+            open_time: Instant::now(),
+            is_opened_for_rewrite: has_flag(flags, OFlags::TRUNC),
+            may_undo_write: has_flag(flags, OFlags::DIRECT).into(),
         }
     }
 
@@ -154,12 +162,16 @@ impl OpenFile {
 
     /// After a direct write has failed, the kernel truncates the file to its own size, which may lack
     /// other mounts' changes. That request is the same as for `ftruncate`, and its result is ignored.
+    /// But only `ftruncate` and a cached write first ask for the capabilities, at `query_time`.
     ///
     /// Returns the attributes if the truncation must be answered without being performed.
     pub async fn check_truncation(
         self: &Arc<Self>, client: &Client, thread: Option<Caller>, size_bytes: u64,
+        query_time: Option<Instant>,
     ) -> RequestResult<Option<Attributes>> {
-        let is_ambiguous = self.may_undo_write.load(Ordering::Relaxed)
+        let is_announced = query_time.is_some_and(|time| time.elapsed() < MAX_TRUNCATION_DELAY);
+        let is_ambiguous = (self.may_undo_write.load(Ordering::Relaxed)
+            || !self.mode.is_cached && !is_announced)
             && self.cache.state.lock().may_have_size(size_bytes);
         if let Some(thread) = thread
             && let Some(call) = thread.read_system_call(SLEEP_TIMEOUT).await
@@ -177,20 +189,21 @@ impl OpenFile {
         }
         let request_time = Instant::now();
         let attributes = client.get_attributes(self.cache.inode).await?;
-        let known_version = self.known_version.load(Ordering::Relaxed);
         if attributes.size_bytes == size_bytes {
             self.cache.record_truncation(&attributes).await;
             Ok(Some(attributes))
-        } else if self
-            .file
-            .is_local_change(known_version, attributes.data_version)
-            .await
-        {
+        } else if !self.has_remote_change(attributes.data_version).await {
             Ok(None)
         } else {
             self.correct_kernel_size(&attributes, request_time).await?;
             Err(Errno::ESTALE.into())
         }
+    }
+
+    /// Whether another mount has changed the file between the handle's known version and `data_version`.
+    pub async fn has_remote_change(&self, data_version: u64) -> bool {
+        let known_version = self.known_version.load(Ordering::Relaxed);
+        !self.file.is_local_change(known_version, data_version).await
     }
 
     /// Makes a repetition of a refused truncation unambiguous. Until the reply, the kernel accepts no

@@ -177,8 +177,7 @@ impl PageCache {
         if self.may_have_stores() && !self.kernel.features.is_write_back_awaited {
             // The kernel sends a page's second write-back only after the reply to its first.
             for _ in 0..2 {
-                let kernel = self.kernel.clone();
-                run_kernel_call(move || kernel.barrier.wait_for_requests()).await?;
+                self.kernel.wait_for_requests().await?;
                 self.client.wait_for_write_backs(self.inode).await;
             }
         }

@@ -13,6 +13,7 @@ use shinglefs_client::{ChangeKind, Client, ErrorReport, RangeChange, WritePositi
 use shinglefs_protocol::Error;
 use tokio::task::spawn_blocking;
 
+use crate::ambiguous_writes::AmbiguousWrite;
 use crate::append_order::QueuedAppend;
 use crate::cached_writes::CachedWrite;
 use crate::callers::{Caller, SLEEP_TIMEOUT, SystemCall};
@@ -49,6 +50,7 @@ pub struct UnfinishedWrite {
     call: Poll<Option<SystemCall>>,
     /// Set if the call may be an `io_submit`.
     data_hash: Option<u64>,
+    ambiguous_write: Option<AmbiguousWrite>,
     queued_append: Option<QueuedAppend>,
     /// `None` if the data is in the write buffer.
     data: RequestResult<Option<StalledData>>,
@@ -159,7 +161,7 @@ impl FileWriter {
     pub fn begin_write(
         &self, open: &OpenFile, mut request: WriteRequest, data: &[u8],
     ) -> Option<UnfinishedWrite> {
-        open.cache.state.lock().unapplied_reply = None;
+        open.cache.state.lock().record_change_request();
         request.caller = filter_caller(open, request.caller);
         open.may_undo_write
             .fetch_or(request.is_direct, Ordering::Relaxed);
@@ -178,7 +180,13 @@ impl FileWriter {
                 || call.is_none_or(|call| !call.may_exceed_request(data.len())) && is_next()
         });
         let (range, change) = (&request.range, request.begin_change(open));
+        let ambiguous_write = match write_call {
+            Poll::Ready(Some(_)) => None,
+            _ if request.is_append => None,
+            _ => AmbiguousWrite::new(open, range),
+        };
         let is_ready = request.caller.is_none()
+            && ambiguous_write.is_none()
             && !change.has_predecessor()
             && !request.is_cached
             && !request.is_fenced
@@ -200,13 +208,15 @@ impl FileWriter {
             Some(Err(error)) => Err(error.into()),
             None => self.stalled_writes.hold_data(data).map(Some),
         };
-        let queued_append = (request.is_append || write_call.is_pending())
-            .then(|| open.append_order.add_request(range.start));
+        let queued_append =
+            (request.is_append || write_call.is_pending() || ambiguous_write.is_some())
+                .then(|| open.append_order.add_request(range.start));
         Some(UnfinishedWrite {
             request,
             change,
             call,
             data_hash,
+            ambiguous_write,
             queued_append,
             data,
         })
@@ -234,6 +244,7 @@ impl FileWriter {
             mut change,
             call,
             data_hash,
+            ambiguous_write,
             queued_append,
             data,
         } = write;
@@ -260,6 +271,11 @@ impl FileWriter {
                 && !request.is_serial(call)
             {
                 append.wait_for_predecessors(cache).await?;
+            }
+            if let Some((write, append)) = ambiguous_write.zip(queued_append.as_ref())
+                && system_call.is_none_or(|call| call.number == libc::SYS_io_uring_enter)
+            {
+                Box::pin(write.check_range(open, append)).await?;
             }
             self.prepare_change(open, &change, request.caller).await?;
             let (mut data, _permit) = data.load_data().await?;
@@ -332,7 +348,7 @@ impl FileWriter {
         } else {
             range.end..range.end
         };
-        open.cache.state.lock().unapplied_reply = None;
+        open.cache.state.lock().record_change_request();
         let change = open
             .file
             .begin_change(ChangeKind::Direct, changed_range.clone());

@@ -1,4 +1,3 @@
-# Expected: failure
 """On a mount in its own pid namespace, RWF_APPEND overwrites another mount's synced record."""
 
 import os

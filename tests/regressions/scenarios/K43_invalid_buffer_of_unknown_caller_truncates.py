@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """On a mount in its own pid namespace, an io_submit from an invalid address truncates another
 mount's bytes. Older kernels do that only with O_DIRECT, which the mount handles.
 """

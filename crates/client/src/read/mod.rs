@@ -118,6 +118,19 @@ impl File {
         inode.prefetch_small_file();
     }
 
+    /// Whether any committed byte lies in `range`.
+    pub async fn has_committed_data(&self, mut range: Range<u64>) -> Result<bool> {
+        range.end = range.end.min(self.get_cached_attributes().size_bytes);
+        while !range.is_empty() {
+            let page = self.inode.get_page(range.start).await?;
+            if !page.find_extents(range.clone()).is_empty() {
+                return Ok(true);
+            }
+            range.start = page.range.end;
+        }
+        Ok(false)
+    }
+
     /// Returns the first offset of `target` at or after `offset`. The end of the file is a hole, and
     /// any other consists of whole blocks.
     pub async fn seek(&self, offset: u64, target: SeekTarget) -> Result<u64> {

@@ -198,6 +198,23 @@ impl Caller {
         Some(((status.stx_dev_major, status.stx_dev_minor), status.stx_ino))
     }
 
+    pub fn list_descriptors(self) -> impl Iterator<Item = u32> {
+        let entries = fs::read_dir(format!("/proc/{}/fd", self.thread_id));
+        (entries.into_iter().flatten())
+            .map_while(|entry| entry.ok()?.file_name().to_str()?.parse().ok())
+    }
+
+    /// Returns the locks and leases of `descriptor`, in the format of `/proc/locks`.
+    pub fn read_locks(self, descriptor: u32) -> Option<String> {
+        let text =
+            fs::read_to_string(format!("/proc/{}/fdinfo/{descriptor}", self.thread_id)).ok()?;
+        Some(
+            text.split_inclusive('\n')
+                .filter_map(|line| line.strip_prefix("lock:"))
+                .collect(),
+        )
+    }
+
     /// Whether the kernel may shorten the thread's writes at an `RLIMIT_FSIZE` below `size_bytes`.
     pub fn has_size_limit_below(self, size_bytes: u64) -> bool {
         let limits = procfs::process::Limits::from_file(format!("/proc/{}/limits", self.thread_id));

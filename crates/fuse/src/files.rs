@@ -86,6 +86,9 @@ impl FileHandles {
     pub fn record_opener(&self, handle: FileHandle, thread: Option<Caller>) {
         if let Some((open, thread)) = self.find_file(handle).zip(thread) {
             open.opener.get_or_init(|| thread);
+            if open.mode.is_mappable {
+                open.cache.openers.add_thread(thread);
+            }
         }
     }
 

@@ -46,6 +46,7 @@ mod stalled_writes;
 mod submitted_writes;
 mod watchdog;
 mod write_calls;
+mod write_leases;
 mod writes;
 mod xattrs;
 

@@ -295,6 +295,9 @@ impl OpenFile {
 
 impl Drop for OpenFile {
     fn drop(&mut self) {
+        if let Some(thread) = self.opener.get().filter(|_| self.mode.is_mappable) {
+            self.cache.openers.remove_thread(*thread);
+        }
         let mut state = self.cache.state.lock();
         state.remove_handle(self.mode);
         if state.take_loopback_name()

@@ -22,6 +22,7 @@ use crate::convert::RequestResult;
 use crate::kernel::{Kernel, run_kernel_call};
 use crate::kernel_size::SizeChanges;
 use crate::loopback::LoopbackFile;
+use crate::write_leases::Openers;
 
 pub const WHOLE_FILE: Range<u64> = 0..u64::MAX;
 
@@ -32,6 +33,7 @@ pub struct PageCache {
     pub kernel: Arc<Kernel>,
     pub size_changes: LazyLock<Box<SizeChanges>>,
     pub racing_requests: LazyLock<Arc<RacingRequests>>,
+    pub openers: Openers,
     /// An open or a lock must not return while another still drops the outdated pages.
     revalidation_lock: tokio::sync::Mutex<()>,
 }
@@ -48,6 +50,7 @@ impl PageCache {
             kernel,
             size_changes: LazyLock::default(),
             racing_requests: LazyLock::default(),
+            openers: Openers::default(),
             revalidation_lock: Default::default(),
         }
     }
@@ -128,7 +131,9 @@ impl PageCache {
             return Ok(());
         }
         let _permit = self.kernel.write_back_permits.acquire().await;
+        let cache = self.clone();
         if self.kernel.features.is_flush_optional
+            && !run_kernel_call(move || Ok(cache.has_write_lease())).await?
             && let Some(file) = LoopbackFile::find(self).await
             && file.write_back_pages(range.clone()).await.is_ok()
         {

@@ -1,4 +1,3 @@
-# Expected: failure
 """An unlock kills a process that holds a write lease on the file, because the mount opens it.
 
 The control takes and releases no lock.

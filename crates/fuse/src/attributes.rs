@@ -35,6 +35,19 @@ impl InodeAttributes {
         &self, node: INodeNo, inode_lock: InodeLock,
     ) -> RequestResult<Attributes> {
         let request_time = Instant::now();
+        let attributes = self.report_attributes(node, inode_lock).await?;
+        // A report that overlaps a truncation raises no size, and the truncating thread may not have run yet.
+        let cache = self.nodes.find_cache(attributes.inode);
+        match cache.is_some_and(|cache| cache.state.lock().is_truncated_since(request_time)) {
+            true => self.report_attributes(node, inode_lock).await,
+            false => Ok(attributes),
+        }
+    }
+
+    async fn report_attributes(
+        &self, node: INodeNo, inode_lock: InodeLock,
+    ) -> RequestResult<Attributes> {
+        let request_time = Instant::now();
         let mut attributes = self.fetch_attributes(node).await?;
         self.nodes
             .prepare_report(&mut attributes, request_time, inode_lock)
@@ -161,6 +174,10 @@ impl InodeAttributes {
         let mode = self
             .nodes
             .access_node(inode, |node| node.permissions.latest.mode);
+        let cache = size_bytes.and_then(|_| self.nodes.find_cache(inode));
+        if let Some(cache) = &cache {
+            cache.state.lock().has_been_extended |= size_bytes > Some(0);
+        }
         let attributes = match caller {
             Some(caller) => {
                 caller
@@ -169,7 +186,7 @@ impl InodeAttributes {
             }
             None => self.client.set_attributes(changes).await?,
         };
-        if let Some(cache) = size_bytes.and_then(|_| self.nodes.find_cache(inode)) {
+        if let Some(cache) = cache {
             cache.record_truncation(&attributes).await;
         }
         Ok(attributes)

@@ -81,6 +81,9 @@ pub struct CacheState {
     lowering: Option<Box<Lowering>>,
     /// When the latest truncation on this mount was committed.
     truncation_time: Option<Instant>,
+    /// Whether this mount has begun a truncation to a size above 0, or an `fallocate`. During those, newer
+    /// kernels limit the size in a `stat` to their own.
+    pub has_been_extended: bool,
     /// Of a write that was refused before the kernel's size had been raised above it.
     pub refused_offset: Option<u64>,
     /// When the kernel has asked for the file's capabilities, if no change has followed yet.
@@ -310,14 +313,15 @@ impl CacheState {
     pub fn begin_raise(
         &mut self, size_bytes: u64, data_version: u64, request_time: Instant,
     ) -> Option<u64> {
-        let sufficient_bytes = if self.has_pages() || self.cached_handle_count > 0 {
-            self.min_size_bytes
-        } else if self.handle_count > 0 {
-            // Only appends and `SEEK_END` use the size. The inode's lock orders them after local writes.
-            self.padding_offset
-        } else {
-            u64::MAX
-        };
+        let sufficient_bytes =
+            if self.has_pages() || self.cached_handle_count > 0 || self.has_been_extended {
+                self.min_size_bytes
+            } else if self.handle_count > 0 {
+                // Only appends and `SEEK_END` use the size. The inode's lock orders them after local writes.
+                self.padding_offset
+            } else {
+                u64::MAX
+            };
         (size_bytes > sufficient_bytes && !self.is_outdated(size_bytes, data_version, request_time))
             .then(|| {
                 self.add_reported_size(size_bytes, data_version);

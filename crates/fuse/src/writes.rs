@@ -349,6 +349,7 @@ impl FileWriter {
             range.end..range.end
         };
         open.cache.state.lock().record_change_request();
+        open.cache.state.lock().has_been_extended |= is_size_extended;
         let change = open
             .file
             .begin_change(ChangeKind::Direct, changed_range.clone());

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """While a mount truncates a file, `stat` there returns the old size after another mount has seen
 the new one.
 

@@ -214,11 +214,10 @@ class Cluster:
         for node in nodes:
             self.start_node(node)
 
-    def start_mount(self, index=0):
+    def start_mount(self, index=0, environment=None):
         path = self.mounts[index]
-        self.start_process(
-            f"mount-{index}", ["mount", "--config", f"{self.directory}/mount.toml", path]
-        )
+        arguments = ["mount", "--config", f"{self.directory}/mount.toml", path]
+        self.start_process(f"mount-{index}", arguments, environment)
         if not wait_until(lambda: path in list_mount_points(), 90, 0.05):
             raise RuntimeError(f"{path} was not mounted within 90 s")
 

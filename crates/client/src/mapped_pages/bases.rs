@@ -12,6 +12,8 @@ const BLOCK_PAGE_COUNT: usize = 64;
 const MAX_BLOCK_COUNT: usize = 64 << 10;
 /// Their copies take 4 GiB of the store, and 64 MiB of memory.
 const MAX_PAGE_COUNT: usize = 1 << 20;
+/// Replaces that limit while the store overflows.
+const REDUCED_PAGE_COUNT: usize = 4 << 10;
 
 struct Block {
     /// The lowest of its pages' versions.
@@ -70,9 +72,14 @@ impl PageBases {
     }
 
     /// Returns whether the caller must invalidate all pages, and then call [`Self::finish_retirement`].
-    pub fn begin_retirement(&mut self) -> bool {
+    pub fn begin_retirement(&mut self, is_store_overflowing: bool) -> bool {
+        let max_page_count = if is_store_overflowing {
+            REDUCED_PAGE_COUNT
+        } else {
+            MAX_PAGE_COUNT
+        };
         let is_due = !self.is_retiring
-            && (self.blocks.len() >= MAX_BLOCK_COUNT || self.page_count >= MAX_PAGE_COUNT);
+            && (self.blocks.len() >= MAX_BLOCK_COUNT || self.page_count >= max_page_count);
         if is_due {
             self.is_retiring = true;
             (self.blocks.values_mut()).for_each(|block| block.is_retired = true);
@@ -114,10 +121,10 @@ mod tests {
     fn retirement_keeps_blocks_that_were_filled_meanwhile() {
         let (mut bases, copies) = (PageBases::default(), [create_copy(1)]);
         for index in 0..MAX_BLOCK_COUNT as u64 {
-            assert!(!bases.begin_retirement());
+            assert!(!bases.begin_retirement(false));
             bases.set_bases(index * BLOCK_BYTES, &copies, 1);
         }
-        assert!(bases.begin_retirement() && !bases.begin_retirement());
+        assert!(bases.begin_retirement(false) && !bases.begin_retirement(false));
         bases.set_bases(BLOCK_BYTES, &copies, 1);
         bases.finish_retirement();
         assert_eq!(Vec::from_iter(bases.blocks.keys()), [&1]);

@@ -1,7 +1,8 @@
 //! Immutable copies of mapped pages: the bases for merges, and the stores that have been refused.
 //!
 //! The kernel reports no eviction and accepts any number of stores. So the copies above
-//! [`MAX_MEMORY_PAGE_COUNT`] are in one unnamed file, which the host caches as memory allows.
+//! [`MAX_MEMORY_PAGE_COUNT`] are in one unnamed file, which the host caches as memory allows. If that
+//! file has no space, they stay in memory, and the mount drops cached pages to free their bases.
 
 use std::fs::File;
 use std::io;
@@ -16,6 +17,10 @@ use rangemap::RangeSet;
 use super::merge::{PAGE_BYTES, Page, hash_page, pad_page};
 
 const MAX_MEMORY_PAGE_COUNT: usize = (64 << 20) / PAGE_BYTES;
+/// Above this count, which only a failure of the file allows, each file keeps few bases.
+const RETIREMENT_PAGE_COUNT: usize = (256 << 20) / PAGE_BYTES;
+/// Above this count, refused stores are dropped, because nothing else bounds their memory.
+const MAX_OVERFLOW_PAGE_COUNT: usize = (1 << 30) / PAGE_BYTES;
 /// The file does not grow into this much free space of its filesystem.
 const MIN_FREE_BYTES: u64 = 1 << 30;
 
@@ -43,8 +48,6 @@ enum Location {
     Memory(Box<Page>, Option<Arc<PageStore>>),
     /// It has the index of its slot.
     File(u64, Arc<PageStore>),
-    /// Only the hash is known.
-    Missing,
 }
 
 impl Drop for Location {
@@ -77,11 +80,12 @@ impl PageCopy {
         self.0.0
     }
 
-    pub fn is_missing(&self) -> bool {
-        matches!(self.0.1, Location::Missing)
+    pub fn exceeds_memory_limit(&self) -> bool {
+        matches!(&self.0.1, Location::Memory(_, Some(store))
+            if store.state.lock().memory_page_count > MAX_OVERFLOW_PAGE_COUNT)
     }
 
-    /// Returns `None` if the file could not store the page.
+    /// Returns `None` if the file has lost the page.
     pub fn read_page(&self) -> Option<Page> {
         let mut page = [0; PAGE_BYTES];
         match &self.0.1 {
@@ -92,7 +96,6 @@ impl PageCopy {
                 let result = file.read_exact_at(&mut page, slot * PAGE_BYTES as u64);
                 (result.is_ok() && hash_page(&page) == self.hash()).then_some(page)
             }
-            Location::Missing => None,
         }
     }
 }
@@ -104,17 +107,19 @@ impl PageStore {
         let last_page = (!rest.is_empty()).then(|| pad_page(rest));
         let is_zero = |page: &Page| *page == [0; PAGE_BYTES];
         let runs = pages.chunk_by(|left, right| is_zero(left) == is_zero(right));
+        let copy_to_memory = |page: &Page| Location::Memory(Box::new(*page), Some(self.clone()));
         let mut copies = Vec::new();
         for mut run in runs.chain([last_page.as_slice()]) {
             while let Some(first) = run.first() {
                 let locations = if is_zero(first) {
                     vec![Location::Zeros]
                 } else if self.reserve_memory() {
-                    vec![Location::Memory(Box::new(*first), Some(self.clone()))]
+                    vec![copy_to_memory(first)]
                 } else {
                     self.spill_pages(run).unwrap_or_else(|error| {
                         tracing::debug!(%error, "cannot spill copies of mapped pages");
-                        run.iter().map(|_| Location::Missing).collect()
+                        self.state.lock().memory_page_count += run.len();
+                        run.iter().map(copy_to_memory).collect()
                     })
                 };
                 let stored_pages;
@@ -124,6 +129,10 @@ impl PageStore {
             }
         }
         copies
+    }
+
+    pub fn is_overflowing(&self) -> bool {
+        self.state.lock().memory_page_count > RETIREMENT_PAGE_COUNT
     }
 
     fn reserve_memory(&self) -> bool {
@@ -201,9 +210,12 @@ mod tests {
     }
 
     #[test]
-    fn page_that_cannot_be_spilled_keeps_its_hash() {
-        let copies = create_full_store().copy_pages(&[1; 2 * PAGE_BYTES]);
-        assert!(copies[0].read_page().is_some() && copies[1].read_page().is_none());
-        assert_eq!(copies[0].hash(), copies[1].hash());
+    fn page_that_cannot_be_spilled_stays_in_memory() {
+        let store = Arc::<PageStore>::default();
+        store.state.lock().memory_page_count = RETIREMENT_PAGE_COUNT;
+        let copies = store.copy_pages(&[1; PAGE_BYTES]);
+        assert!(copies[0].read_page() == Some([1; PAGE_BYTES]) && store.is_overflowing());
+        drop(copies);
+        assert!(!store.is_overflowing());
     }
 }

@@ -185,6 +185,7 @@ impl File {
     /// Returns whether the bases have reached their memory limit. The caller must then drop all of the
     /// kernel's pages, and call [`File::finish_base_retirement`].
     pub fn begin_base_retirement(&self) -> bool {
+        let is_overflowing = self.inode.client.state.page_store.is_overflowing();
         self.inode.is_writable()
             && self
                 .inode
@@ -192,7 +193,7 @@ impl File {
                 .state
                 .lock()
                 .bases
-                .begin_retirement()
+                .begin_retirement(is_overflowing)
     }
 
     pub fn finish_base_retirement(&self) {

@@ -175,7 +175,7 @@ impl FileState {
         }
         let mut dropped_ranges = Vec::new();
         for part in parts.iter().cloned() {
-            match is_refusal(&error) && !part.content.is_missing() {
+            match is_refusal(&error) && !part.content.exceeds_memory_limit() {
                 true => self.refused_stores.add_newest_part(part),
                 false => dropped_ranges.push(part.range),
             }

@@ -139,8 +139,12 @@ impl FileState {
     pub(super) fn keep_refused_stores(&mut self, error: &Error) -> Vec<Range<u64>> {
         let (mut dropped_ranges, mut later_ranges) = (Vec::new(), RangeSet::new());
         for (index, chunk) in self.chunks.iter().enumerate().rev() {
-            let has_copies =
-                |stores: &&Stores| !stores.parts.iter().any(|part| part.content.is_missing());
+            let has_copies = |stores: &&Stores| {
+                !stores
+                    .parts
+                    .iter()
+                    .any(|part| part.content.exceeds_memory_limit())
+            };
             let Some(stores) = chunk
                 .stores
                 .as_deref()

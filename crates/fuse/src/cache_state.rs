@@ -60,6 +60,8 @@ pub struct CacheState {
     padding_offset: u64,
     /// When the latest fill of a padded page through a cached handle ended.
     pub padding_time: Option<Instant>,
+    /// No append that has not arrived yet starts below this offset, whatever raises have followed.
+    min_append_offset: u64,
     /// The kernel's size is at least this.
     min_size_bytes: u64,
     /// The kernel's size is at most this, also after it has applied all replies.
@@ -104,6 +106,9 @@ impl CacheState {
 
     pub fn add_handle(&mut self, mode: HandleMode) {
         self.has_pages_without_base |= mode.is_mappable && !self.is_mappable() && self.has_pages();
+        if self.handle_count == 0 {
+            self.record_inode_lock();
+        }
         self.handle_count += 1;
         self.cached_handle_count += u32::from(mode.is_cached);
         self.mappable_handle_count += u32::from(mode.is_mappable);
@@ -251,6 +256,7 @@ impl CacheState {
     fn limit_size(&mut self, size_bytes: u64) {
         self.padding_offset = self.padding_offset.min(size_bytes);
         self.min_size_bytes = self.min_size_bytes.min(size_bytes);
+        self.min_append_offset = self.min_append_offset.min(size_bytes);
     }
 
     /// Returns `None` if no page of `range` is cached.
@@ -401,7 +407,12 @@ impl CacheState {
 
     /// Whether a write at `offset` may be a part of an append.
     pub fn may_be_append(&self, offset: u64) -> bool {
-        offset >= self.padding_offset || self.may_have_size(offset)
+        offset >= self.min_append_offset || self.may_have_size(offset)
+    }
+
+    /// Records that every later append takes the inode's lock, and reads the size, after this moment.
+    pub fn record_inode_lock(&mut self) {
+        self.min_append_offset = self.padding_offset;
     }
 
     /// Whether a write of `range` extends the kernel's size, so that its thread waits for the reply.

@@ -105,10 +105,21 @@ impl Caller {
 
     /// Whether the thread writes a core file. It then still shows the call that its signal has ended.
     pub fn is_dumping_core(self) -> bool {
+        (self.read_stat()).is_some_and(|stat| stat.flags & StatFlags::PF_DUMPCORE.bits() != 0)
+    }
+
+    /// Returns the clock ticks for which the thread has run.
+    pub async fn read_cpu_ticks(self) -> Option<u64> {
+        let stat = tokio::task::spawn_blocking(move || self.read_stat())
+            .await
+            .ok()??;
+        Some(stat.utime + stat.stime)
+    }
+
+    fn read_stat(self) -> Option<Stat> {
         let bytes =
             fs::read(format!("/proc/{0}/task/{0}/stat", self.thread_id)).unwrap_or_default();
-        let stat = Stat::from_read(String::from_utf8_lossy(&bytes).as_bytes());
-        stat.is_ok_and(|stat| stat.flags & StatFlags::PF_DUMPCORE.bits() != 0)
+        Stat::from_read(String::from_utf8_lossy(&bytes).as_bytes()).ok()
     }
 
     /// Returns the call in which the thread sleeps, or is pending while it runs. It blocks while the
@@ -127,14 +138,21 @@ impl Caller {
 
     /// Does the same for any thread, and waits up to `timeout` until it sleeps.
     pub async fn read_system_call(self, timeout: Duration) -> Option<SystemCall> {
-        for _ in 0..timeout.div_duration_f64(POLL_INTERVAL) as u64 {
-            let poll = tokio::task::spawn_blocking(move || self.poll_system_call());
-            if let Poll::Ready(call) = poll.await.ok()? {
-                return call;
-            }
-            tokio::time::sleep(POLL_INTERVAL).await;
+        match self.wait_for_sleep(timeout).await {
+            Poll::Ready(call) => call,
+            Poll::Pending => None,
         }
-        None
+    }
+
+    /// Does the same, but is pending if the thread still runs after `timeout`.
+    pub async fn wait_for_sleep(self, timeout: Duration) -> Poll<Option<SystemCall>> {
+        for _ in 0..timeout.div_duration_f64(POLL_INTERVAL) as u64 {
+            match tokio::task::spawn_blocking(move || self.poll_system_call()).await {
+                Ok(Poll::Pending) => tokio::time::sleep(POLL_INTERVAL).await,
+                result => return result.unwrap_or(Poll::Ready(None)),
+            }
+        }
+        Poll::Pending
     }
 
     fn read_syscall_file(self, buffer: &mut [u8]) -> io::Result<usize> {

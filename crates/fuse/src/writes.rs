@@ -24,8 +24,9 @@ use crate::stalled_writes::{StalledData, StalledWrites};
 use crate::submitted_writes::{SubmittedRequest, hash_data};
 use crate::write_calls::WriteCall;
 
-/// The thread of an asynchronous write need not sleep, unless the write extends the file.
-const ASYNCHRONOUS_SLEEP_TIMEOUT: Duration = Duration::from_millis(20);
+/// A thread that uses this much CPU time after its request has written asynchronously, and need not sleep.
+const MAX_RUNNING_TICKS: u64 = 2;
+const CPU_TIME_POLL_INTERVAL: Duration = Duration::from_millis(4);
 
 pub struct WriteRequest {
     pub id: RequestId,
@@ -47,6 +48,7 @@ pub struct WriteRequest {
 pub struct UnfinishedWrite {
     request: WriteRequest,
     change: RangeChange,
+    is_awaited: bool,
     call: Poll<Option<SystemCall>>,
     /// Set if the call may be an `io_submit`.
     data_hash: Option<u64>,
@@ -72,10 +74,10 @@ impl WriteRequest {
     }
 
     /// The call of any other thread is pending, because its read can block.
-    fn poll_call(&self, open: &OpenFile) -> Poll<Option<SystemCall>> {
+    fn poll_call(&self, open: &OpenFile, is_awaited: bool) -> Poll<Option<SystemCall>> {
         let offset = self.range.start;
         match self.thread {
-            Some(thread) if self.is_awaited(open) => thread.poll_system_call(),
+            Some(thread) if is_awaited => thread.poll_system_call(),
             Some(_) if open.cache.state.lock().may_be_append(offset) => Poll::Pending,
             Some(_) if open.append_order.has_predecessor(offset) => Poll::Pending,
             _ => Poll::Ready(None),
@@ -83,11 +85,21 @@ impl WriteRequest {
     }
 
     async fn read_call(&self, is_awaited: bool) -> Option<SystemCall> {
-        let timeout = match is_awaited {
-            true => SLEEP_TIMEOUT,
-            false => ASYNCHRONOUS_SLEEP_TIMEOUT,
-        };
-        self.thread?.read_system_call(timeout).await
+        let thread = self.thread?;
+        if is_awaited {
+            return thread.read_system_call(SLEEP_TIMEOUT).await;
+        }
+        let mut first_ticks = None;
+        for _ in 0..SLEEP_TIMEOUT.div_duration_f64(CPU_TIME_POLL_INTERVAL) as u64 {
+            if let Poll::Ready(call) = thread.wait_for_sleep(CPU_TIME_POLL_INTERVAL).await {
+                return call;
+            }
+            let ticks = thread.read_cpu_ticks().await?;
+            if ticks >= *first_ticks.get_or_insert(ticks) + MAX_RUNNING_TICKS {
+                break;
+            }
+        }
+        None
     }
 
     /// Returns the write of `call` that has sent this request.
@@ -165,11 +177,19 @@ impl FileWriter {
         request.caller = filter_caller(open, request.caller);
         open.may_undo_write
             .fetch_or(request.is_direct, Ordering::Relaxed);
-        let call = request.poll_call(open);
+        let is_awaited = request.is_awaited(open);
+        let call = request.poll_call(open, is_awaited);
         let write_call = match call {
             Poll::Ready(Some(call)) if call.number == libc::SYS_io_submit => Poll::Pending,
             call => call.map(|call| WriteCall::new(call?)),
         };
+        if let Poll::Ready(Some(WriteCall {
+            append_override: None,
+            ..
+        })) = write_call
+        {
+            open.cache.state.lock().record_inode_lock();
+        }
         let is_placed = write_call.map(|call| {
             request.apply_flags(call);
             let is_next = || {
@@ -214,6 +234,7 @@ impl FileWriter {
         Some(UnfinishedWrite {
             request,
             change,
+            is_awaited,
             call,
             data_hash,
             ambiguous_write,
@@ -242,6 +263,7 @@ impl FileWriter {
         let UnfinishedWrite {
             mut request,
             mut change,
+            is_awaited,
             call,
             data_hash,
             ambiguous_write,
@@ -257,7 +279,6 @@ impl FileWriter {
             open.file.record_error_report(ErrorReport::Explicit);
         });
         if let Some(data) = data? {
-            let is_awaited = call.is_ready() || request.is_awaited(open);
             let system_call = match call {
                 Poll::Ready(call) => call,
                 Poll::Pending => request.read_call(is_awaited).await,
@@ -266,6 +287,9 @@ impl FileWriter {
                 .find_write(open, system_call, data_hash, is_awaited)
                 .await;
             let append_override = call.and_then(|call| call.append_override);
+            if call.is_some_and(|call| !call.is_asynchronous) && append_override.is_none() {
+                cache.state.lock().record_inode_lock();
+            }
             if let Some(append) = &queued_append
                 && append_override.unwrap_or(request.is_append)
                 && !request.is_serial(call)
@@ -281,6 +305,9 @@ impl FileWriter {
             let (mut data, _permit) = data.load_data().await?;
             if let Some(candidate) = call.filter(|_| !is_awaited && append_override.is_some())
                 && !candidate.is_asynchronous
+                && !open
+                    .whole_appends
+                    .expects_request(candidate.caller, range.start)
                 && !candidate.has_prefix(&data).await
             {
                 call = None;

@@ -11,6 +11,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use fuser::RequestId;
 use parking_lot::Mutex;
+use rangemap::RangeSet;
+use shinglefs_client::{ChangeKind, PAGE_BYTES};
 
 use crate::open_file::OpenFile;
 
@@ -18,6 +20,8 @@ use crate::open_file::OpenFile;
 const MAX_REQUEST_COUNT: usize = 256;
 /// A writer holds the lock of its last page until the reply if that page is incomplete, and so unreadable.
 pub const LOCKED_PAGE_TIMEOUT: Duration = Duration::from_millis(200);
+/// A write-back by invalidation can wait for that page too.
+const WRITE_BACK_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The requests on one file that may have overtaken a cached write.
 #[derive(Default)]
@@ -172,6 +176,31 @@ impl<'a> CachedWrite<'a> {
             .lock()
             .finish_cached_write(self.range.end, is_append);
         cache.racing_requests.record_reply();
+    }
+
+    /// Call it if `data` is refused, after the end of its change. In a dirty page, the kernel's copy may have
+    /// replaced stores, and cannot be undone. So the bytes up to the last such page count as stores.
+    ///
+    /// Returns their number.
+    pub async fn keep_dirty_prefix(&self, id: RequestId, data: &[u8]) -> RequestResult<u32> {
+        let (file, cache, range) = (&self.open.file, self.open.cache.clone(), self.range.clone());
+        let write_back = tokio::spawn(async move { cache.collect_stores(range).await });
+        let _ = tokio::time::timeout(WRITE_BACK_TIMEOUT, write_back).await;
+        let requests = &self.open.cache.racing_requests;
+        let dirty_ranges = RangeSet::from_iter(requests.list_written_ranges(id, &self.range));
+        let start = self.range.start;
+        let prefix = start..dirty_ranges.last().map_or(start, |range| range.end);
+        for gap in Vec::from_iter(dirty_ranges.gaps(&prefix)) {
+            let offset = gap.start - gap.start % PAGE_BYTES as u64;
+            let head_bytes = (gap.start - offset) as usize;
+            let mut pages = file.read(offset, head_bytes).await?.concat();
+            pages.resize(head_bytes, 0);
+            file.read_bases(offset, &mut pages);
+            pages.extend(&data[(gap.start - start) as usize..(gap.end - start) as usize]);
+            let write_back = file.begin_change(ChangeKind::WriteBack, offset..gap.end);
+            file.write_pages(&write_back, offset, &pages).await;
+        }
+        Ok((prefix.end - start) as u32)
     }
 
     /// Call it if the write has failed, whose bytes newer kernels leave in their pages.

@@ -617,8 +617,8 @@ impl Filesystem for FuseFilesystem {
             (self, request, Mutation, node, reply),
             call,
             |services| services.writer.finish_write(&open, write).await?,
-            respond,
-            |_| length_bytes.into()
+            ReplyWrite::written,
+            |written_bytes: &u32| u64::from(*written_bytes)
         );
     }
 

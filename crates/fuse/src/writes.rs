@@ -243,15 +243,18 @@ impl FileWriter {
         })
     }
 
+    /// Returns the number of written bytes.
     pub async fn finish_write(
         &self, open: &Arc<OpenFile>, write: UnfinishedWrite,
-    ) -> RequestResult<()> {
+    ) -> RequestResult<u32> {
         let WriteRequest {
             range, is_cached, ..
         } = &write.request;
         let cached_write = is_cached.then(|| CachedWrite::new(open, range.clone()));
+        let length_bytes = (range.end - range.start) as u32;
         let result = self.apply_write(open, write, cached_write.as_ref()).await;
-        if let Some(cached_write) = cached_write.filter(|_| result.is_err()) {
+        let is_complete = matches!(result, Ok(written_bytes) if written_bytes == length_bytes);
+        if let Some(cached_write) = cached_write.filter(|_| !is_complete) {
             cached_write.undo_copy().await;
         }
         result
@@ -259,7 +262,7 @@ impl FileWriter {
 
     async fn apply_write(
         &self, open: &OpenFile, write: UnfinishedWrite, cached_write: Option<&CachedWrite<'_>>,
-    ) -> RequestResult<()> {
+    ) -> RequestResult<u32> {
         let UnfinishedWrite {
             mut request,
             mut change,
@@ -328,7 +331,24 @@ impl FileWriter {
                 data = cached_write.prepare_data(request.id, data);
             }
             let (data, _record_permit) = record.unwrap_or((data, None));
-            open.file.write_owned(request.get_position(), data).await?;
+            if let Err(error) = open
+                .file
+                .write_owned(request.get_position(), data.clone())
+                .await
+            {
+                drop(change);
+                let written_bytes = match cached_write.filter(|_| !request.is_append) {
+                    Some(write) => Box::pin(write.keep_dirty_prefix(request.id, &data)).await?,
+                    None => 0,
+                };
+                if written_bytes == 0 {
+                    return Err(error.into());
+                } else if request.is_synchronous {
+                    open.file.flush().await?;
+                }
+                scopeguard::ScopeGuard::into_inner(failure_guard);
+                return Ok(written_bytes);
+            }
             change.mark_visible();
             cache
                 .state
@@ -344,7 +364,7 @@ impl FileWriter {
             open.file.flush().await?;
         }
         scopeguard::ScopeGuard::into_inner(failure_guard);
-        Ok(())
+        Ok((range.end - range.start) as u32)
     }
 
     /// Buffers mapped pages. The request has no caller, and no effect on the kernel's size.

@@ -19,6 +19,7 @@ use crate::callers::{Caller, SLEEP_TIMEOUT};
 use crate::capabilities::KernelFeatures;
 use crate::convert::{RequestResult, has_flag, to_entry_error};
 use crate::credentials::Requester;
+use crate::descriptors::find_fstat_handle;
 use crate::directory_nodes::Location;
 use crate::entries::Entries;
 use crate::nodes::Nodes;
@@ -92,8 +93,7 @@ impl FileHandles {
         }
     }
 
-    /// Applies [`OpenFile::check_size`] to an `fstat`. Its request names no handle, so the newest one
-    /// that the process of `thread` has opened or may have inherited stands for it.
+    /// Applies [`OpenFile::check_size`] to an `fstat`, whose request names no handle.
     ///
     /// An unknown call may be the `open` of a later writer, which must not fail. It gets the size with
     /// the dropped bytes, whose reads fail.
@@ -105,25 +105,24 @@ impl FileHandles {
         }
         let check_size = |open: &Arc<OpenFile>| open.check_size(attributes.size_bytes);
         let is_same_inode = |open: &&Arc<OpenFile>| open.cache.inode == attributes.inode;
-        let mut files = Vec::from_iter(self.files.read().values().filter(is_same_inode).cloned());
+        let files = Vec::from_iter(self.files.read().values().filter(is_same_inode).cloned());
         let Some(writer) = files.iter().find(|open| check_size(open).is_err()) else {
             return Ok(());
         };
         let read = thread.map(|thread| thread.read_system_call(SLEEP_TIMEOUT));
-        let Some(call) = OptionFuture::from(read).await.flatten() else {
-            attributes.size_bytes = writer.file.compute_accepted_size(attributes.size_bytes);
-            // The kernel then passes the reply to its caller, and keeps its own size.
-            return Ok((writer.cache.kernel).invalidate_attributes(INodeNo(attributes.inode.0))?);
-        };
-        if !call.is_fstat() {
-            return Ok(());
+        let call = OptionFuture::from(read).await.flatten();
+        let query = call.map(|call| find_fstat_handle(writer.cache.clone(), call));
+        match OptionFuture::from(query).await {
+            Some(Ok(handle)) => handle
+                .and_then(|handle| self.find_file(handle))
+                .as_ref()
+                .map_or(Ok(()), check_size),
+            _ => {
+                attributes.size_bytes = writer.file.compute_accepted_size(attributes.size_bytes);
+                // The kernel then passes the reply to its caller, and keeps its own size.
+                Ok((writer.cache.kernel).invalidate_attributes(INodeNo(attributes.inode.0))?)
+            }
         }
-        let process_ids = Vec::from_iter(call.caller.list_process_ids());
-        files.retain(|open| {
-            let opener = open.opener.get().and_then(|opener| opener.read_status());
-            opener.is_none_or(|status| process_ids.contains(&status.tgid))
-        });
-        (files.iter().max_by_key(|open| open.file.id())).map_or(Ok(()), check_size)
     }
 
     pub fn remove_file(&self, handle: FileHandle) -> Option<Arc<OpenFile>> {

@@ -31,6 +31,7 @@ use crate::convert::{
     READ_BLOCK_BYTES, RequestResult, has_flag, to_bytes, to_file_kind, to_new_inode,
 };
 use crate::credentials::Requester;
+use crate::descriptors::send_handle;
 use crate::dispatch::RequestKind::{Commit, Mutation, Repeatable};
 use crate::dispatch::poll_or_spawn;
 use crate::entries::NewContent;
@@ -116,6 +117,10 @@ impl FuseFilesystem {
         self.services
             .get()
             .expect("the services are set before the session runs")
+    }
+
+    fn is_loopback_request(&self, request: &Request) -> bool {
+        (self.get_services().kernel.loopback.find_call(request)).is_some()
     }
 
     fn create_entry(
@@ -301,13 +306,7 @@ impl Filesystem for FuseFilesystem {
         &self, request: &Request, node: INodeNo, values: SetAttr, handle: Option<FileHandle>,
         is_privilege_cleared: bool, reply: ReplyAttr,
     ) {
-        if self
-            .get_services()
-            .kernel
-            .loopback
-            .find_call(request)
-            .is_some()
-        {
+        if self.is_loopback_request(request) {
             return dispatch!(
                 (self, request, Repeatable, node, reply),
                 Call::start(request, Operation::Stat),
@@ -627,6 +626,9 @@ impl Filesystem for FuseFilesystem {
         &self, request: &Request, node: INodeNo, handle: FileHandle, owner: LockOwner,
         reply: ReplyEmpty,
     ) {
+        if self.is_loopback_request(request) {
+            return reply.ok();
+        }
         let open = find_file!(self, handle, reply);
         let call = Call::start(request, Operation::Close);
         dispatch!(
@@ -793,6 +795,9 @@ impl Filesystem for FuseFilesystem {
         &self, request: &Request, node: INodeNo, handle: FileHandle, owner: LockOwner,
         first_offset: u64, last_offset: u64, lock_type: LockType, reply: ReplyLock,
     ) {
+        if self.is_loopback_request(request) {
+            return send_handle(reply, handle);
+        }
         let open = find_file!(self, handle, reply);
         let lock = create_range_lock(owner, first_offset, last_offset, lock_type, 0);
         dispatch!(

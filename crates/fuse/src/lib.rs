@@ -15,6 +15,7 @@ mod callers;
 mod capabilities;
 mod convert;
 mod credentials;
+mod descriptors;
 mod directories;
 mod directory_nodes;
 mod dispatch;

@@ -121,14 +121,21 @@ impl Loopback {
         )
     }
 
-    /// Runs `function` on a thread without the process's descriptors. If the process is killed,
-    /// `/dev/fuse` then closes although that thread waits for a reply, which ends the wait.
-    /// Without `call`, its requests are ordinary ones.
+    /// Does what [`Self::run_isolated_call`] does, for a `function` on a path of the filesystem.
     pub fn run_call<T: Send>(
         &self, call: Option<LoopbackCall>, relative_path: &Path,
         function: impl FnOnce(&Path) -> io::Result<T> + Send,
     ) -> io::Result<T> {
         let path = self.mount_point.find_path()?.join(relative_path);
+        self.run_isolated_call(call, || function(&path))
+    }
+
+    /// Runs `function` on a thread without the process's descriptors. If the process is killed,
+    /// `/dev/fuse` then closes although that thread waits for a reply, which ends the wait.
+    /// Without `call`, its requests are ordinary ones.
+    pub fn run_isolated_call<T: Send>(
+        &self, call: Option<LoopbackCall>, function: impl FnOnce() -> io::Result<T> + Send,
+    ) -> io::Result<T> {
         let run_isolated = || {
             let (first, flags) = (libc::STDERR_FILENO + 1, libc::CLOSE_RANGE_UNSHARE);
             // SAFETY: other threads keep their descriptors, and `function` uses only those that it opens.
@@ -137,7 +144,7 @@ impl Loopback {
             self.calls
                 .write()
                 .extend(call.clone().map(|call| (thread_id, call)));
-            let result = function(&path);
+            let result = function();
             self.calls.write().remove(&thread_id);
             result
         };

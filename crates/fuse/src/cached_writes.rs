@@ -14,7 +14,9 @@ use parking_lot::Mutex;
 use rangemap::RangeSet;
 use shinglefs_client::{ChangeKind, PAGE_BYTES};
 
+use crate::convert::RequestResult;
 use crate::open_file::OpenFile;
+use crate::pending_requests::PendingRequests;
 
 /// Only a request between a write's copy and its arrival matters.
 const MAX_REQUEST_COUNT: usize = 256;
@@ -25,7 +27,11 @@ const WRITE_BACK_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The requests on one file that may have overtaken a cached write.
 #[derive(Default)]
-pub struct RacingRequests(Mutex<State>);
+pub struct RacingRequests {
+    state: Mutex<State>,
+    /// Of the fills, write-backs and cached writes in progress, for which an invalidation may wait.
+    pub locked_ranges: PendingRequests<Range<u64>>,
+}
 
 #[derive(Default)]
 struct State {
@@ -74,12 +80,12 @@ impl State {
 impl RacingRequests {
     /// Call it before the write-back begins in the client.
     pub fn record_write_back(&self, id: RequestId, range: Range<u64>) {
-        add_request(&mut self.0.lock().write_backs, id.0, range);
+        add_request(&mut self.state.lock().write_backs, id.0, range);
     }
 
     /// Call it before the fill begins in the client.
     pub fn record_fill(&self, range: Range<u64>) {
-        let state = &mut *self.0.lock();
+        let state = &mut *self.state.lock();
         if state.invalidation_count > state.earlier_invalidation_count {
             add_request(&mut state.refills, state.invalidation_count, range);
         }
@@ -87,11 +93,11 @@ impl RacingRequests {
 
     /// Drop the result once the kernel has dropped the pages of `range`.
     pub fn record_invalidation(self: &Arc<Self>, range: Range<u64>) -> impl Drop + use<> {
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         state.invalidation_count += 1;
         let number = state.invalidation_count;
         scopeguard::guard(self.clone(), move |requests| {
-            let mut state = requests.0.lock();
+            let mut state = requests.state.lock();
             state.finished_invalidation_count += 1;
             state.remove_refills(&range, number);
         })
@@ -99,7 +105,7 @@ impl RacingRequests {
 
     /// Returns the parts of `range` that the kernel has written back after it sent the write `id`.
     fn list_written_ranges(&self, id: RequestId, range: &Range<u64>) -> Vec<Range<u64>> {
-        (self.0.lock().write_backs.iter())
+        (self.state.lock().write_backs.iter())
             .filter(|(other_id, _)| *other_id > id.0)
             .filter_map(|(_, other)| intersect_ranges(other, range))
             .collect()
@@ -107,14 +113,14 @@ impl RacingRequests {
 
     /// Returns the part of `range` whose pages may have been filled after the write was copied.
     fn find_refilled_range(&self, range: &Range<u64>) -> Option<Range<u64>> {
-        (self.0.lock().refills.iter())
+        (self.state.lock().refills.iter())
             .filter_map(|(_, refill)| intersect_ranges(refill, range))
             .reduce(|first, second| first.start.min(second.start)..first.end.max(second.end))
     }
 
     /// The inode's lock lets the kernel copy the next write only after the reply to a write or truncation.
     pub fn record_reply(&self) {
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         state.earlier_invalidation_count = state.finished_invalidation_count;
         state.refills.clear();
     }

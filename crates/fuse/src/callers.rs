@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use fuser::Request;
 use procfs::FromRead;
-use procfs::process::{Stat, StatFlags, Status};
+use procfs::process::{MMPermissions, MemoryMaps, Stat, StatFlags, Status};
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
 /// A request can arrive before its thread has gone to sleep.
@@ -214,6 +214,21 @@ impl Caller {
         let path = format!("/proc/{}/fd/{descriptor}", self.thread_id);
         let status = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::INO).ok()?;
         Some(((status.stx_dev_major, status.stx_dev_minor), status.stx_ino))
+    }
+
+    /// Returns the same for each writable shared mapping. It blocks.
+    pub fn list_mapped_files(self) -> Option<Vec<((u32, u32), u64)>> {
+        let bytes = fs::read(format!("/proc/{}/maps", self.thread_id)).ok()?;
+        let mut maps = MemoryMaps::from_read(String::from_utf8_lossy(&bytes).as_bytes())
+            .ok()?
+            .0;
+        maps.retain(|map| {
+            map.perms
+                .contains(MMPermissions::SHARED | MMPermissions::WRITE)
+        });
+        Some(Vec::from_iter(maps.iter().map(|map| {
+            ((map.dev.0 as u32, map.dev.1 as u32), map.inode)
+        })))
     }
 
     pub fn list_descriptors(self) -> impl Iterator<Item = u32> {

@@ -537,6 +537,7 @@ impl Filesystem for FuseFilesystem {
         if length_bytes > READ_BLOCK_BYTES {
             self.get_services().busy_poller.end_series();
         }
+        let thread = Caller::from_request(request);
         let (open, range) = (
             find_file!(self, handle, reply),
             offset..offset + u64::from(length_bytes),
@@ -545,7 +546,9 @@ impl Filesystem for FuseFilesystem {
             (self, request, Repeatable, node, reply),
             Call::start(request, Operation::Read),
             |services| match owner {
-                Some(_) => open.read_directly(range, services.kernel.features).await?,
+                Some(_) =>
+                    open.read_directly(range, services.kernel.features, thread)
+                        .await?,
                 None => open.fill_pages(range).await?,
             },
             send_buffers,

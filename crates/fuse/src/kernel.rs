@@ -11,9 +11,11 @@ use fuser::{Errno, INodeNo, Notifier};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Semaphore;
 
+use crate::callers::Caller;
 use crate::capabilities::KernelFeatures;
 use crate::convert::RequestResult;
 use crate::loopback::Loopback;
+use crate::pending_requests::PendingRequests;
 use crate::request_barrier::RequestBarrier;
 
 const FUSE_NOTIFY_STORE: i32 = 4;
@@ -55,6 +57,7 @@ pub struct Kernel {
     pub barrier: RequestBarrier,
     pub loopback: Loopback,
     pub write_back_permits: Semaphore,
+    pub direct_reads: PendingRequests<Option<Caller>>,
     pub notifier: Notifier,
     /// A descriptor of the session's `/dev/fuse`.
     pub device: OwnedFd,

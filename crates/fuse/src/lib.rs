@@ -36,6 +36,7 @@ mod node_limit;
 mod nodes;
 mod open_file;
 mod page_cache;
+mod pending_requests;
 mod permissions;
 mod privileges;
 mod recent_lookups;
@@ -45,6 +46,7 @@ mod request_barrier;
 mod services;
 mod stalled_writes;
 mod submitted_writes;
+mod unconfirmed_pages;
 mod watchdog;
 mod write_calls;
 mod write_leases;
@@ -185,6 +187,7 @@ pub fn mount(
         barrier: RequestBarrier::new(location.clone(), options.thread_count),
         loopback: Loopback::new(location),
         write_back_permits: Semaphore::new(MAX_WRITE_BACK_COUNT),
+        direct_reads: Default::default(),
         notifier: session.notifier(),
         device: session.as_fd().try_clone_to_owned()?,
     });

@@ -21,11 +21,10 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::callers::Caller;
 use crate::convert::RequestResult;
 use crate::open_file::OpenFile;
-use crate::page_cache::WHOLE_FILE;
+use crate::unconfirmed_pages::drop_unconfirmed_pages;
 
 /// A mount doubts a session well over this long before its shard can grant its locks again.
 const CONFIRMATION_TTL: Duration = Duration::from_millis(2);
-const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// The kernel reports the last close of a file only after `close` has returned.
 const RELEASE_GRACE_PERIOD: Duration = Duration::from_millis(50);
 
@@ -67,20 +66,6 @@ struct State {
 pub struct LockHolders {
     client: Client,
     state: Mutex<State>,
-}
-
-/// Keeps the kernel from answering reads by itself once the file's locks may have ended.
-async fn drop_unconfirmed_pages(open: Weak<OpenFile>) {
-    loop {
-        sleep(POLL_INTERVAL).await;
-        if let Some(open) = open.upgrade()
-            && open.file.has_unconfirmed_locks()
-            && (!open.cache.may_have_stores() || open.file.confirm_locks().await.is_err())
-        {
-            // The next round repeats a failed attempt.
-            let _ = open.cache.drop_pages(WHOLE_FILE).await;
-        }
-    }
 }
 
 impl LockHolders {

@@ -91,8 +91,9 @@ impl OpenFile {
     }
 
     pub async fn read_directly(
-        &self, range: Range<u64>, features: KernelFeatures,
+        &self, range: Range<u64>, features: KernelFeatures, thread: Option<Caller>,
     ) -> RequestResult<Vec<Bytes>> {
+        let _request = self.cache.kernel.direct_reads.add_request(thread);
         // Such a kernel does not write the range back for a handle that bypasses its pages.
         if !features.is_direct_handle_mappable && !self.mode.is_cached {
             self.cache.collect_stores(range.clone()).await?;
@@ -120,6 +121,11 @@ impl OpenFile {
     /// Reads into the kernel's page cache.
     pub async fn fill_pages(self: &Arc<Self>, range: Range<u64>) -> RequestResult<Vec<Bytes>> {
         self.cache.racing_requests.record_fill(range.clone());
+        let _request = self
+            .cache
+            .racing_requests
+            .locked_ranges
+            .add_request(range.clone());
         self.cache.state.lock().may_be_mapped |= self.mode.is_mappable;
         let (_fill, mut may_lower_size) = (self.fills.token(), true);
         loop {

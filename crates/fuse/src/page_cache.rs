@@ -26,6 +26,13 @@ use crate::write_leases::Openers;
 
 pub const WHOLE_FILE: Range<u64> = 0..u64::MAX;
 
+/// Returns the pages that `range` overlaps, if any.
+pub fn round_to_pages(range: &Range<u64>) -> Option<Range<u64>> {
+    let page_bytes = rustix::param::page_size() as u64;
+    let end = range.end.checked_next_multiple_of(page_bytes);
+    (!range.is_empty()).then(|| range.start - range.start % page_bytes..end.unwrap_or(u64::MAX))
+}
+
 pub struct PageCache {
     pub inode: InodeId,
     pub state: Mutex<CacheState>,
@@ -100,12 +107,9 @@ impl PageCache {
             mount_id: self.client.mount_id(),
         };
         let changes = self.client.cluster().call_shard(&request).await?.changes;
-        let page_bytes = rustix::param::page_size() as u64;
-        let ranges = changes.into_iter().map(|change| change.range);
-        let pages = ranges.filter(|range| !range.is_empty()).map(|range| {
-            let end = range.end.checked_next_multiple_of(page_bytes);
-            range.start - range.start % page_bytes..end.unwrap_or(u64::MAX)
-        });
+        let pages = changes
+            .iter()
+            .filter_map(|change| round_to_pages(&change.range));
         Ok(RangeSet::from_iter(pages).into_iter().collect())
     }
 

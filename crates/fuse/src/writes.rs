@@ -251,6 +251,12 @@ impl FileWriter {
             range, is_cached, ..
         } = &write.request;
         let cached_write = is_cached.then(|| CachedWrite::new(open, range.clone()));
+        let _request = is_cached.then(|| {
+            open.cache
+                .racing_requests
+                .locked_ranges
+                .add_request(range.end - 1..range.end)
+        });
         let length_bytes = (range.end - range.start) as u32;
         let result = self.apply_write(open, write, cached_write.as_ref()).await;
         let is_complete = matches!(result, Ok(written_bytes) if written_bytes == length_bytes);
@@ -372,6 +378,11 @@ impl FileWriter {
         &self, open: &OpenFile, write_back: RangeChange, range: Range<u64>,
         data: RequestResult<StalledData>,
     ) -> RequestResult<()> {
+        let _request = open
+            .cache
+            .racing_requests
+            .locked_ranges
+            .add_request(range.clone());
         let (pages, _permit) = (async { data?.load_data().await }.await).inspect_err(|error| {
             let reason = format!("cannot hold the mapped pages {range:?}: {error:?}");
             (open.file).record_dropped_range(range.clone(), Error::Unavailable { reason });

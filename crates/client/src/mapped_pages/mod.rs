@@ -231,6 +231,8 @@ impl File {
             .buffer
             .access_refused_stores(|stores| stores.check_empty())
         {
+            // The file's pages are being dropped, which must not wait. The commit checks the lock.
+            Ok(()) if self.has_unconfirmed_locks() => Ok(()),
             Ok(()) => {
                 self.prepare_write(WritePosition::At(offset), pages.len() as u64)
                     .await

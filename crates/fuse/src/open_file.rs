@@ -142,9 +142,11 @@ impl OpenFile {
                 return Ok(buffers);
             }
             // After a failed readahead, the kernel requests the page that it needs by itself.
-            if end_offset == range.start
-                && range.end - range.start > rustix::param::page_size() as u64
-                && range.start > self.file.get_cached_attributes().size_bytes
+            // On a detached mount, that keeps a reader's short fills from overlapping each other.
+            if range.end - range.start > rustix::param::page_size() as u64
+                && (end_offset == range.start
+                    && range.start > self.file.get_cached_attributes().size_bytes
+                    || !may_lower_size && self.cache.kernel.loopback.mount_point.is_detached())
             {
                 return Err(Errno::ENODATA.into());
             }

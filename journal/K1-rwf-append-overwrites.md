@@ -16,16 +16,35 @@ A `WRITE` has only the descriptor's flags, and the kernel's outdated size as its
 
 The mount reads the call's flags from `/proc/TID/syscall`. It waits only for that thread, and a call that it cannot read keeps its descriptor's flags.
 
-So the bug remains for `io_uring`, `io_submit` and callers in another pid namespace. Their request is identical to that of a `pwrite` at the same offset, which must overwrite.
+An extending write of `io_submit` ends before that call continues, so the mount reads its control blocks. It matches a request to one by the descriptor's inode and the request's bytes.
+
+The request of an unknown caller is that of a `pwrite` at the kernel's size. If another mount has committed bytes in its range, the mount raises that size and returns `EINTR`.
+Most runtimes repeat the call, and the offset of the repetition is right for both kinds.
 
 ## Failed attempts
 
-Refusing the ambiguous writes of unknown callers failed ordinary concurrent rewrites; see [unknown-calls.md](unknown-calls.md).
+Failing every ambiguous write at its commit failed ordinary concurrent rewrites; see [unknown-calls.md](unknown-calls.md).
+
+## Why it stays open
+
+`generic_write_checks` replaces an append's offset by the kernel's size, and `fuse_write_flags` omits `IOCB_APPEND` (Linux 6.12.124). No reply makes the kernel repeat a call.
+So in three cases an unknown `RWF_APPEND` sends the same requests as a common use that must succeed at that offset:
+
+| The append | The common use |
+|---|---|
+| Is still buffered when another mount appends | Overlapping writes, such as `cp` on two hosts to one new name |
+| Follows its mount's truncation of the open file | Ranks that all rewrite one file with `O_TRUNC` |
+| Meets a hole | Rank 0 writes its range after rank 1 |
+
+Recalling the kernel's size before another mount's commit is acknowledged was not built. It would cost each commit a message to every writer of the file, and two hosts can still read the same size at once.
 
 ## Cost
 
 One read of `/proc` for each write; [fuse-gaps.md](fuse-gaps.md) measured 3.8 µs. At a load average of 140, the median 4 KiB write took 18 and 22 µs in two runs, and 16 µs before.
 
+An extending write of `io_submit` is copied once more and hashed. That of an unknown caller without `O_TRUNC` needs the file's leased attributes, so it waits during an outage. Such a caller's
+plain overwrite at exactly the old size gets the `EINTR` too.
+
 ## Tests
 
-The two regression scenarios of K1.
+The `K1` scenarios, of which `buffered_rwf_append_of_unknown_caller_is_replaced` is expected to fail.

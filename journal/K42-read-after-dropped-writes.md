@@ -14,7 +14,10 @@ Only writes and flushes checked the error.
 
 ## Fix
 
-A read that overlaps a dropped range fails through each handle that was open at the drop. So does a writer's query of the size through its handle, as for `SEEK_END`. `fstat` names no handle, so the mount reads the caller's system call, and applies that check to the process's newest handle. For an unknown caller it still shows the committed size.
+A read that overlaps a dropped range fails through each handle that was open at the drop. So does a writer's query of the size through its handle, as for `SEEK_END`. `fstat` names no handle, so the mount [finds that of the caller's descriptor](K144-fstat-checks-wrong-descriptor.md).
+
+An unknown caller's `fstat` sends the same request as the `open` of a later writer, so it cannot fail. While a handle has the error, such a request gets the size with the dropped bytes, whose reads fail.
+The mount first invalidates the attributes, so that the kernel passes this size to the caller and keeps its own.
 
 ## Failed attempts
 
@@ -23,7 +26,7 @@ SQLite took the size 0 for an empty journal, rolled nothing back, and kept its c
 
 ## Cost
 
-A reader that was open at the drop gets the error too.
+A reader that was open at the drop gets the error too. Until the writer closes the file, the `stat` of every unknown caller on its mount includes the dropped bytes.
 
 ## Tests
 

@@ -16,7 +16,13 @@ The kernel undoes a failed extending write by the request of an `ftruncate` to i
 
 The mount reads the caller's system call, and performs only an `ftruncate`. For an unknown caller, the request is suspect if the handle has had `O_DIRECT` or a failed write, and the size may be the kernel's. It is then skipped if the file has that size, and refused if another mount has changed the file.
 
-One case remains: an unknown caller whose write fails inside the kernel, on a handle that has shown neither. Refusing that would fail plain truncations.
+A write from an invalid buffer fails inside newer kernels on any direct handle, without a `WRITE`. But `do_truncate` first asks for `security.capability`, and `fuse_do_truncate` does not.
+So the request is also suspect on a direct handle unless that query has preceded it within 1 s.
+
+## Why it stays open
+
+A cached write sends the same query. So if `fcntl` adds `O_DIRECT` to an `O_RDWR` descriptor whose next write has an invalid address, both calls send `GETXATTR` and then the same `SETATTR`.
+Refusing those would fail a plain `ftruncate` to the last size that the host saw, which is K13. Another process's query of the file's capabilities within that second hides the undo too.
 
 ## Failed attempts
 
@@ -28,4 +34,4 @@ One read of `/proc` for each `ftruncate`.
 
 ## Tests
 
-The regression scenarios of K43, and of K13 for the false `ESTALE`.
+The regression scenarios of K43, of which `invalid_buffer_after_fcntl_truncates` is expected to fail, and that of K13 for the false `ESTALE`.

@@ -24,9 +24,12 @@ An open or a lock drops only the pages that the shard lists as changed by other 
 
 Caching every reader beside any mapping with stores gave zeros and delays to the followers of unrelated logs. The name in the mount's own directory kept a deleted inode alive, and so withheld `IN_DELETE_SELF`; the last release now removes it.
 
-## What remains
+The mount's `open` broke a write lease with `SIGIO`. It now looks for one in the `fdinfo` of a process that has opened the file, and then drops the pages instead.
+`/proc/locks` is only the fallback, because a read of it took 24 to 40 ms.
 
-The mount's `open` breaks a write lease, which the scenario `K45_unlock_breaks_lease` shows.
+## Why it stays open
+
+Neither file shows the lease of a process outside the mount's pid namespace. `do_dentry_open` breaks a lease before it reaches the filesystem, and `sync_file_range` needs an open file.
 
 A read that still bypasses the cache loses its bytes if the page must be dropped for another reason; `docs/semantics.md` lists them. The kernel pins the buffer before it queues the request, a
 write-back can clean a pinned page, and `invalidate_complete_folio2` then removes it without any request. So the mount can neither see nor delay that. An `O_DIRECT` read of another filesystem never reaches it.
@@ -47,4 +50,4 @@ The second column includes the other fixes of that build.
 
 ## Tests
 
-The `K45` scenarios, of which `direct_read_beside_direct_mapping` is expected to fail, `page_cache::write_back_keeps_pages_that_direct_read_fills` and `page_cache::failed_write_leaves_no_bytes_in_cache`.
+The `K45` scenarios, of which `direct_read_beside_direct_mapping` and `unlock_of_unknown_caller_breaks_lease` are expected to fail, `page_cache::write_back_keeps_pages_that_direct_read_fills` and `page_cache::failed_write_leaves_no_bytes_in_cache`.

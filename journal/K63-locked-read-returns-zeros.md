@@ -17,9 +17,16 @@ Only a short fill lowered the kernel's size. The kernel ignores its size if anyt
 The mount keeps an upper bound on the kernel's size, and answers no fill that ends below it. It first lowers the size by a lookup [of its own](K45-read-into-mapping-is-lost.md), and reads it back with `statx`.
 It does the same before it reports a smaller size, because a caller that applies one truncates the pages at an unknown later time.
 
+A mount that was moved finds its path in `mountinfo`, by its device number. After a lazy unmount it has none. It then fails the readahead across the new end, so that the kernel requests that page alone and accepts its size.
+
 ## Failed attempts
 
 The lookup that lowers the size waits for the fill's page. As the first lookup of its name, it also blocked the `statx`, until the timeout. The mount now reads the size first.
+
+## Why it stays open
+
+On a detached mount, the kernel still ignores the size of that fill if a write or another short fill overlaps it. Up to 3 of 40 reads are wrong, against 26 to 32 before, and all 40 beside a writer.
+No notification lowers a size, and a descriptor of its own root would keep the mount from being unmounted.
 
 ## Cost
 

@@ -16,13 +16,14 @@ Model-run tests of the metadata shards and of applications, and a model's review
 1. `SetAttributes` overtook the rename's intent, which then set the time.
 2. A mount orders a directory's states by their change time, which followed the leader's clock.
 3. The mount reported the time of the last write, and the commit stored the leader's time.
+4. During a truncation, Linux 7.3 gives `stat` the smaller of the reply's size and its own. A minimal FUSE server showed that.
 
 ## Fix
 
 1. A change of the modification time waits for the earlier intents on the directory's entries.
 2. A directory's change time rises with every change. Its modification time still follows the clock.
 3. The commit carries the time that the mount has reported.
-4. Not fixed. The result has the new change time, so the kernel appears to substitute its own size.
+4. Once the mount has extended a file, each report raises the kernel's size first, also without a handle. A report that overlaps a truncation is repeated.
 
 ## Cost
 
@@ -31,4 +32,4 @@ After a backward step, a directory's change time is ahead of the clock. A write'
 ## Tests
 
 `modification_time_of_a_directory_follows_an_earlier_intent`, `change_time_of_a_directory_rises_while_the_clock_steps_back`,
-`write_advances_the_change_time_and_its_commit_keeps_it`, and the four regression scenarios, of which the last is expected to fail.
+`write_advances_the_change_time_and_its_commit_keeps_it`, and the four regression scenarios.

@@ -31,19 +31,31 @@ def call_kernel(*arguments):
         raise OSError(ctypes.get_errno(), f"system call {arguments[0]} failed")
 
 
-def write_asynchronously(descriptor, address, length_bytes, offset):
+def write_asynchronously(descriptor, address, length_bytes, offset, flags=0):
     """Write with io_submit and wait for the result. Return the errno name or the byte count."""
+    return submit_writes([(descriptor, address, length_bytes, offset, flags)])[0]
+
+
+def submit_writes(writes):
+    """Do the same for several writes in one call."""
     io_setup, io_submit, io_getevents = {"x86_64": (206, 209, 208), "aarch64": (0, 2, 4)}[
         platform.machine()
     ]
     if not AIO_CONTEXT.value:
-        call_kernel(io_setup, 1, ctypes.addressof(AIO_CONTEXT))
-    fields = (0, 0, 0, IOCB_CMD_PWRITE, 0, descriptor, address, length_bytes, offset, 0, 0, 0)
-    iocb = ctypes.create_string_buffer(struct.pack("QIIHhIQQqQII", *fields))
-    iocb_pointer, event = ctypes.pointer(iocb), (ctypes.c_long * 4)()
-    call_kernel(io_submit, AIO_CONTEXT.value, 1, ctypes.addressof(iocb_pointer))
-    call_kernel(io_getevents, AIO_CONTEXT.value, 1, 1, ctypes.addressof(event), 0)
-    return errno.errorcode[-event[2]] if event[2] < 0 else event[2]
+        call_kernel(io_setup, 16, ctypes.addressof(AIO_CONTEXT))
+    iocbs = [
+        ctypes.create_string_buffer(
+            struct.pack("Q4xIH2xIQQq16x", index, flags, IOCB_CMD_PWRITE, *fields)
+        )
+        for index, (*fields, flags) in enumerate(writes)
+    ]
+    count = len(iocbs)
+    pointers = (ctypes.c_void_p * count)(*map(ctypes.addressof, iocbs))
+    events = (ctypes.c_long * 4 * count)()
+    call_kernel(io_submit, AIO_CONTEXT.value, count, ctypes.addressof(pointers))
+    call_kernel(io_getevents, AIO_CONTEXT.value, count, count, ctypes.addressof(events), 0)
+    results = [result for _, _, result, _ in sorted(map(tuple, events))]
+    return [errno.errorcode[-result] if result < 0 else result for result in results]
 
 
 def create_skewed_environment(output_directory, offset_seconds):

@@ -1,7 +1,7 @@
 """After dropped writes, fstat gives the result for the process's newest descriptor of the file.
 
-A later reader hides the error from the writer, and an earlier reader gets the writer's error. In the
-control, the readers open another file.
+A later reader hides the error from the writer, and an earlier reader gets the writer's error.
+In the control, the readers open another file.
 """
 
 import os

@@ -1,3 +1,4 @@
+# Expected: failure in some runs
 """After a lazy unmount, a locked read of a shortened file ends in zeros."""
 
 from harness.libc import LIBC, MNT_DETACH

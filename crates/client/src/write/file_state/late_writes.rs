@@ -98,11 +98,11 @@ impl FileState {
         self.close_tail();
     }
 
-    /// Returns the version after which another mount's change may conflict with the oldest chunk.
+    /// Returns the version after which another mount's change may conflict with a committing chunk.
     pub(crate) fn get_base_version(&self) -> u64 {
-        let version =
-            (self.chunks.front()).map_or(self.known_version, |chunk| chunk.order.data_version);
-        self.local_versions.advance_version(version)
+        let chunks = self.chunks.range(..self.committing_count);
+        let version = chunks.map(|chunk| chunk.order.data_version).min();
+        (self.local_versions).advance_version(version.unwrap_or(self.known_version))
     }
 
     /// Whether the oldest chunk is older than [`MAX_COMMIT_DELAY`].

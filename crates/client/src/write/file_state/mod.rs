@@ -401,8 +401,6 @@ impl FileState {
             update.modification_time = chunk.time;
             if let Some(stores) = &chunk.stores {
                 update.preconditions.extend(self.list_preconditions(stores));
-            } else if update.preconditions.is_empty() {
-                update.preconditions = vec![Precondition::RangesUnchanged(self.get_base_version())];
             }
             let append_offset = update.extents.last().map_or(0, Extent::end_offset);
             let offset = chunk.position.get_offset().unwrap_or(append_offset);
@@ -420,6 +418,10 @@ impl FileState {
             chunk_count += 1;
         }
         self.committing_count = chunk_count;
+        if chunk_count > 0 && self.chunks[0].stores.is_none() {
+            let update = updates.last_mut().expect("an update was pushed");
+            update.preconditions = vec![Precondition::RangesUnchanged(self.get_base_version())];
+        }
         self.is_commit_in_flight = chunk_count > 0;
         self.is_commit_in_flight
     }

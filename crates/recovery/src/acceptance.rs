@@ -1,20 +1,15 @@
 //! Keeps a recovery from losing more than the plan that the operator has read.
 //!
 //! The command that displays a plan and the one that executes it are separate processes, and each
-//! plans for itself. So the first leaves a summary in the memory of every node.
-
-use std::collections::BTreeMap;
+//! plans for itself. So the first leaves a summary on every metadata drive.
 
 use futures::future::try_join_all;
-use shinglefs_protocol::{GroupId, Result};
-use shinglefs_replication::LogPosition;
+use shinglefs_protocol::Result;
+use shinglefs_replication::{LogPosition, PlanSummary};
 
 use crate::messages::{CALL_TIMEOUT, SetDisplayedPlan};
 use crate::retry::run_with_retries;
 use crate::{GroupPlan, Survey, create_refusal};
-
-/// The position from which each group starts again. It is empty if there is no plan.
-pub(crate) type PlanSummary = BTreeMap<GroupId, LogPosition>;
 
 /// A cached map has no log position, so maps are ordered by their versions.
 fn get_start_position(plan: &GroupPlan) -> LogPosition {
@@ -24,12 +19,21 @@ fn get_start_position(plan: &GroupPlan) -> LogPosition {
     })
 }
 
-/// Makes `plans` the limit for [`check_accepted_loss`]. Empty `plans` remove the limit.
+/// Makes `plans` the limit for [`check_accepted_loss`].
 pub async fn record_displayed_plans(survey: &Survey, plans: &[GroupPlan]) -> Result<()> {
     let positions = plans
         .iter()
         .map(|plan| (plan.group, get_start_position(plan)));
-    let request = &SetDisplayedPlan(positions.collect());
+    send_summary(survey, Some(positions.collect())).await
+}
+
+/// Removes the limit, after a recovery.
+pub async fn clear_displayed_plans(survey: &Survey) -> Result<()> {
+    send_summary(survey, None).await
+}
+
+async fn send_summary(survey: &Survey, summary: Option<PlanSummary>) -> Result<()> {
+    let request = &SetDisplayedPlan(summary);
     let mut calls = Vec::new();
     for (inspection, _) in survey.nodes.values() {
         calls.push(run_with_retries(|| {
@@ -39,14 +43,15 @@ pub async fn record_displayed_plans(survey: &Survey, plans: &[GroupPlan]) -> Res
     try_join_all(calls).await.map(drop)
 }
 
-/// Fails if `plans` lose more than the displayed plan or, without one, skip a more recent source.
+/// Fails if `plans` lose more than the displayed plan or, without one, may skip a more recent source.
 pub fn check_accepted_loss(survey: &Survey, plans: &[GroupPlan]) -> Result<()> {
     let summaries = (survey.nodes.values()).map(|(inspection, _)| &inspection.displayed_plan);
-    let summaries = Vec::from_iter(summaries.filter(|summary| !summary.is_empty()));
+    let summaries = Vec::from_iter(summaries.flatten());
     let is_accepted = |plan: &GroupPlan| {
         if summaries.is_empty() {
-            return (plan.damaged_sources.iter())
-                .all(|(source, _)| source.get_position() <= plan.source.get_position());
+            return !survey.may_have_later_replica(plan.group, plan.source.get_position())
+                && (plan.damaged_sources.iter())
+                    .all(|(source, _)| source.get_position() <= plan.source.get_position());
         }
         summaries.iter().all(|summary| {
             (summary.get(&plan.group)).is_some_and(|position| *position <= get_start_position(plan))

@@ -18,7 +18,7 @@ mod service;
 mod survey;
 mod transfer_table;
 
-pub use acceptance::{check_accepted_loss, record_displayed_plans};
+pub use acceptance::{check_accepted_loss, clear_displayed_plans, record_displayed_plans};
 pub use archive::ArchiveHeader;
 pub use copy_schedule::DEFAULT_COPY_PERIOD;
 pub use export::export_metadata;

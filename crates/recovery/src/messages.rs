@@ -9,11 +9,10 @@ use shinglefs_protocol::cluster::ClusterMap;
 use shinglefs_protocol::{
     Address, ClusterId, DriveId, GroupId, NodeId, ShardId, ZoneId, define_requests,
 };
-use shinglefs_replication::{LogPosition, Member, ReplicaSummary};
+use shinglefs_replication::{LogPosition, Member, PlanSummary, ReplicaSummary};
 use shinglefs_storage::ZoneHeader;
 
 use crate::ArchiveHeader;
-use crate::acceptance::PlanSummary;
 
 /// The timeout of a request that reads one chunk at most.
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -34,12 +33,12 @@ pub(crate) struct ReplicaInspection {
     pub replicas: Vec<ReplicaSummary>,
     pub failed_replicas: Vec<(GroupId, LogPosition)>,
     pub revoked_serials: BTreeSet<u64>,
-    pub displayed_plan: PlanSummary,
+    pub displayed_plan: Option<PlanSummary>,
 }
 
-/// Replaces the plan that the node keeps in memory as the last one that an operator has read.
+/// Replaces the plan that the node stores as the last one that an operator has read.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct SetDisplayedPlan(pub PlanSummary);
+pub(crate) struct SetDisplayedPlan(pub Option<PlanSummary>);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ScanDataDrives;

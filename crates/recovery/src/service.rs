@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use parking_lot::Mutex;
 use shinglefs_cluster::{ClusterClient, ClusterConfig};
 use shinglefs_environment::Environment;
 use shinglefs_protocol::cluster::MetadataDriveFault;
@@ -14,7 +13,6 @@ use shinglefs_rpc::Router;
 use shinglefs_storage::StorageService;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::acceptance::PlanSummary;
 use crate::archive::{ArchiveHeader, ByteStream, encode_archive};
 use crate::copy_schedule::CopyKeeper;
 use crate::copy_store::{CopyStore, StoredCopy, load_headers};
@@ -36,7 +34,6 @@ pub struct RecoveryService {
     exports: TransferTable<ByteStream>,
     restored_states: TransferTable<RestoredState>,
     stored_replicas: TransferTable<StoredReplica>,
-    displayed_plan: Mutex<PlanSummary>,
     _copy_task: AbortOnDropHandle<()>,
 }
 
@@ -59,7 +56,6 @@ impl RecoveryService {
             restored_states: TransferTable::new(&environment),
             stored_replicas: TransferTable::new(&environment),
             environment,
-            displayed_plan: Mutex::default(),
             _copy_task: AbortOnDropHandle::new(tokio::spawn(async move {
                 futures::join!(
                     copies.refresh_periodically(copy_period),
@@ -83,7 +79,7 @@ impl RecoveryService {
             replicas: self.host.list_summaries(),
             failed_replicas: self.host.list_failed_replicas(),
             revoked_serials: self.host.get_revoked_serials(),
-            displayed_plan: self.displayed_plan.lock().clone(),
+            displayed_plan: self.host.get_displayed_plan(),
         }
     }
 
@@ -137,7 +133,7 @@ impl RecoveryService {
             Ok(headers)
         });
         self.add_route(router, |service, SetDisplayedPlan(summary)| async move {
-            *service.displayed_plan.lock() = summary;
+            service.host.save_displayed_plan(summary).await;
             Ok(())
         });
         self.add_route(router, |service, _: RefreshCopies| async move {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::future::join_all;
 use shinglefs_protocol::cluster::ClusterMap;
 use shinglefs_protocol::{Address, ClusterId, Error, GroupId, NodeId, Result};
-use shinglefs_replication::{Member, ReplicaSummary};
+use shinglefs_replication::{LogPosition, Member, ReplicaSummary};
 use shinglefs_rpc::RpcClient;
 
 use crate::messages::{
@@ -108,6 +108,24 @@ impl Survey {
         let inspections = self.nodes.values().map(|(inspection, _)| inspection);
         let inspections = inspections.filter(|inspection| !inspection.is_metadata_drive_usable);
         inspections.map(|inspection| inspection.node).collect()
+    }
+
+    /// Whether a metadata drive that has failed may hold entries of `group` after `position`.
+    pub(crate) fn may_have_later_replica(&self, group: GroupId, position: LogPosition) -> bool {
+        self.nodes.values().any(|(inspection, _)| {
+            let failed_replicas = &inspection.failed_replicas;
+            // The node has never read its drive.
+            let are_logs_unknown = !inspection.is_metadata_drive_usable
+                && failed_replicas.is_empty()
+                && inspection.replicas.is_empty();
+            let is_voter = inspection
+                .cached_map
+                .get_voters(group)
+                .contains(&inspection.node);
+            (are_logs_unknown && (is_voter || inspection.cached_map.version == 0))
+                || (failed_replicas.iter())
+                    .any(|replica| replica.0 == group && replica.1 > position)
+        })
     }
 
     /// Lists the revocations that any node knows.

@@ -175,6 +175,7 @@ impl ReplicaHost {
             *context.candidates.lock() = current.candidates.lock().clone();
             *context.directory.lock() = current.directory.lock().clone();
             (context.store).add_revoked_serials(&current.store.get_revoked_serials());
+            (context.store).set_displayed_plan(current.store.get_displayed_plan());
             *current = context;
         }
         self.start_stored_replicas();

@@ -39,5 +39,5 @@ pub use restore::{
     is_term_superseded,
 };
 pub use state_machine::StateMachine;
-pub use store::{MarkBuffer, MarkFile, MarkStorage};
+pub use store::{MarkBuffer, MarkFile, MarkStorage, PlanSummary};
 pub use types::{Member, ReplicaId, VOTER_COUNT};

@@ -137,6 +137,21 @@ impl ReplicaHost {
         )
     }
 
+    pub fn get_displayed_plan(&self) -> Option<crate::PlanSummary> {
+        self.get_context().store.get_displayed_plan()
+    }
+
+    /// If the metadata drive has failed or hangs, `plan` is only kept in memory.
+    pub async fn save_displayed_plan(&self, plan: Option<crate::PlanSummary>) {
+        const TIMEOUT: std::time::Duration = std::time::Duration::from_secs(5);
+        let store = &self.get_context().store;
+        store.set_displayed_plan(plan);
+        let result = tokio::time::timeout(TIMEOUT, store.save_displayed_plan()).await;
+        if !matches!(result, Ok(Ok(()))) {
+            tracing::warn!(?result, "cannot store the plan of a recovery");
+        }
+    }
+
     /// Returns the last positions of the replicas on a metadata drive that has failed since the start.
     pub fn list_failed_replicas(&self) -> Vec<(GroupId, LogPosition)> {
         let logs = self.get_context().store.list_failed_logs().into_iter();

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Without a displayed plan, `metadata recover --accept-loss` restores an old copy while the drives
 of all current replicas have a temporary fault.
 

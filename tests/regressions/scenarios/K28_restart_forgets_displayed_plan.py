@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """After a restart of all nodes, `metadata recover --accept-loss` restores an old copy although the
 displayed plan named a current replica.
 

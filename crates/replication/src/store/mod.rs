@@ -6,6 +6,7 @@
 //! - Commands and snapshots leave a reserve of free zones, so votes and reclamation still succeed
 //!   on a full drive.
 
+mod displayed_plan;
 mod entry_table;
 mod frame;
 #[cfg(test)]
@@ -35,6 +36,7 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
+pub use displayed_plan::PlanSummary;
 use mark::LogMark;
 pub use mark::{MarkBuffer, MarkFile, MarkStorage};
 pub use raft_log::RaftLog;
@@ -123,6 +125,7 @@ struct StoreState {
     logs: ReplicaLogs,
     mark: LogMark,
     revoked_serials: BTreeSet<u64>,
+    displayed_plan: Option<PlanSummary>,
     snapshots: BTreeMap<ReplicaId, Arc<SnapshotFile>>,
     /// Number of the batch that `queue` will become.
     batch: u64,

@@ -10,6 +10,7 @@ use openraft::{EntryPayload, LogIdOptionExt};
 use serde::{Deserialize, Serialize};
 use shinglefs_protocol::{GroupId, codec};
 
+use super::PlanSummary;
 use super::StoreError;
 use super::entry_table::{EntryTable, StoredEntry};
 use super::snapshot::SnapshotLayout;
@@ -35,6 +36,8 @@ pub enum Record {
     Delete,
     /// Adds to the node's revoked certificates. Its replica id is `NULL_REPLICA`, which has no log.
     RevokedSerials(BTreeSet<u64>),
+    /// Replaces the plan of a recovery that an operator has read. Its replica id is the same.
+    DisplayedPlan(Option<PlanSummary>),
 }
 
 /// Appends `record` to `batch`, prefixed with its length.
@@ -143,7 +146,9 @@ pub fn apply_record(logs: &mut ReplicaLogs, replica: ReplicaId, record: Record, 
             }
         }
         Record::Truncate(index) => log.remove_entries(index..u64::MAX),
-        Record::Delete | Record::RevokedSerials(_) => drop(logs.remove(&replica)),
+        Record::Delete | Record::RevokedSerials(_) | Record::DisplayedPlan(_) => {
+            drop(logs.remove(&replica))
+        }
     }
 }
 

@@ -13,13 +13,14 @@ use super::frame::{FrameHeader, FrameKind, FrameReader, Position};
 use super::record::{Record, ReplicaLogs, apply_record, decode_record};
 use super::snapshot::SnapshotFile;
 use super::writer::{LogWriter, LogZone};
-use super::{Store, StoreError};
+use super::{PlanSummary, Store, StoreError};
 
 #[derive(Default)]
 struct Replay {
     logs: ReplicaLogs,
     /// Of every valid batch, also in a corrupt log, because no revocation is ever undone.
     revoked_serials: BTreeSet<u64>,
+    displayed_plan: Option<PlanSummary>,
     zones: VecDeque<LogZone>,
     /// Sequence of the first frame of the current run.
     first_sequence: u64,
@@ -70,8 +71,10 @@ impl Replay {
             let mut records = batch.as_slice();
             while !records.is_empty() {
                 let (replica, record) = decode_record(&mut records)?;
-                if let Record::RevokedSerials(serials) = &record {
-                    self.revoked_serials.extend(serials);
+                match &record {
+                    Record::RevokedSerials(serials) => self.revoked_serials.extend(serials),
+                    Record::DisplayedPlan(plan) => self.displayed_plan = plan.clone(),
+                    _ => {}
                 }
                 apply_record(&mut self.logs, replica, record, self.batch);
             }
@@ -135,6 +138,7 @@ pub async fn replay_log(store: &Store) -> Result<LogWriter, StoreError> {
         log_reports.insert(zone, report);
     }
     store.add_revoked_serials(&replay.revoked_serials);
+    store.set_displayed_plan(replay.displayed_plan.take());
     let mut next_sequence = replay.max_sequence + 1;
     if let Some(last) = replay.last_header
         && (replay.first_sequence > last.tag || last.sequence != replay.max_sequence)

@@ -73,6 +73,7 @@ impl LogWriter {
     fn measure_log(&self, store: &Store, state: &StoreState) -> (u64, u64) {
         const HEADER_ALLOWANCE_BYTES: u64 = 1024;
         const ENCODED_SERIAL_BYTES: u64 = 9;
+        const ENCODED_GROUP_PLAN_BYTES: u64 = 32;
         let live_bytes: u64 = state
             .logs
             .values()
@@ -90,7 +91,9 @@ impl LogWriter {
         let older_bytes = self.zones.len().saturating_sub(1) as u64 * store.pool.zone_size_bytes;
         (
             older_bytes,
-            live_bytes + ENCODED_SERIAL_BYTES * state.revoked_serials.len() as u64,
+            live_bytes
+                + ENCODED_SERIAL_BYTES * state.revoked_serials.len() as u64
+                + ENCODED_GROUP_PLAN_BYTES * state.displayed_plan.iter().flatten().count() as u64,
         )
     }
 
@@ -254,6 +257,9 @@ fn relocate_records(state: &mut StoreState, last_batch: u64) -> bool {
             state.queue_record(replica, Record::Replica(header));
         }
         state.queue_revoked_serials();
+        if state.displayed_plan.is_some() {
+            state.queue_displayed_plan();
+        }
     }
     is_complete
 }

@@ -14,7 +14,8 @@ use shinglefs_protocol::file::Timestamp;
 use shinglefs_protocol::{Error, GroupId, NodeId};
 use shinglefs_recovery::{
     DRIVE_SCAN_TIMEOUT, GroupPlan, RecoveryOptions, RefreshCopies, Source, Survey,
-    check_accepted_loss, export_metadata, plan_recovery, record_displayed_plans, restore_groups,
+    check_accepted_loss, clear_displayed_plans, export_metadata, plan_recovery,
+    record_displayed_plans, restore_groups,
 };
 use shinglefs_rpc::RpcClient;
 
@@ -246,7 +247,7 @@ async fn recover_groups(arguments: RecoverArguments) -> Result<()> {
             result => break result.map(|()| (survey, plans))?,
         }
     };
-    record_displayed_plans(&survey, &[]).await?;
+    clear_displayed_plans(&survey).await?;
     let cluster = connector.connect_to_leader(DRIVE_SCAN_TIMEOUT).await?;
     wait_for_completion(None, async || {
         let status = fetch_status(&cluster).await?;

@@ -431,7 +431,6 @@ fn loss_above_the_displayed_plan_is_refused() {
     cluster.run_for(COPY_PERIOD * 3 / 2);
     write_files(&mut cluster, &[5000]);
     let voters = list_voters(&mut cluster, ROOT_GROUP);
-    destroy_metadata_drives(&mut cluster, &voters[..3]);
     let check_and_display_plan = |cluster: &mut Cluster| {
         let mut survey = collect_survey(cluster);
         cluster.run_on_admin(async move |_| {
@@ -441,6 +440,10 @@ fn loss_above_the_displayed_plan_is_refused() {
             check_accepted_loss(&survey, &plans)
         })
     };
+    // This plan restores no group, and outlives the restart of all nodes.
+    check_and_display_plan(&mut cluster).unwrap();
+    destroy_metadata_drives(&mut cluster, &voters[..3]);
+    check_and_display_plan(&mut cluster).unwrap_err();
     check_and_display_plan(&mut cluster).unwrap();
     for &node in &voters[3..] {
         cluster.hosts[node].drives[0].inject_fault(Fault::DeadDrive);

@@ -1,10 +1,12 @@
 //! Decides which groups are lost, and from what and where each starts again. It changes nothing.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use shinglefs_cluster::{VoterPlanner, decode_map_snapshot, list_groups};
+use shinglefs_metadata::state::SnapshotChunk;
 use shinglefs_protocol::cluster::{ClusterMap, ShardInfo};
 use shinglefs_protocol::{Address, Error, GroupId, NodeId, Result, ShardId};
 use shinglefs_replication::{LogPosition, RESTORE_TERM_MARGIN};
@@ -104,6 +106,37 @@ impl Source {
         }
         Ok(map)
     }
+
+    /// Whether the shard `group` has data on a drive of `survey`. A drive that held data gets another id
+    /// when it is erased, and `create` accepts only blank ones.
+    async fn has_data_on_drives(&self, survey: &Survey, group: GroupId) -> Result<bool> {
+        let drives = BTreeSet::from_iter(survey.nodes.values().flat_map(|(_, scan)| &scan.drives));
+        let mut reader = self.open_archive(survey, group).await?;
+        while let Some(reader) = &mut reader
+            && let Some(chunk) = reader.read_chunk().await?
+        {
+            if SnapshotChunk::decode(&chunk)?
+                .list_segments_mut()
+                .any(|segment| {
+                    segment.committed_block_count > 0
+                        && segment
+                            .layout
+                            .list_drives()
+                            .any(|drive| drives.contains(&drive))
+                })
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
+
+fn ignore_damage<T: Default>(result: Result<T>) -> Result<T> {
+    match result {
+        Err(error) if is_damage(&error) => Ok(T::default()),
+        result => result,
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -128,6 +161,7 @@ pub async fn plan_recovery(
     let map = Planner {
         survey,
         files: &files,
+        is_export_verified: false,
     }
     .find_map()
     .await?
@@ -149,11 +183,20 @@ pub async fn plan_recovery(
             errors.join("; ")
         )));
     }
-    let planner = Planner {
+    let mut planner = Planner {
         survey,
         files: &files,
+        is_export_verified: false,
     };
-    planner.check_export().await?;
+    planner.is_export_verified = files.is_empty() || planner.verify_export_origin().await?;
+    let has_data = (survey.nodes.values()).any(|(_, scan)| scan.max_allocation_term > 0);
+    if has_data && !planner.is_export_verified && !options.is_empty_shard_allowed {
+        return Err(create_refusal(format!(
+            "the export may belong to another filesystem of {}, because none of its data is on the drives; \
+             with --allow-empty, it is used for the groups that have no other source",
+            survey.cluster
+        )));
+    }
     let map_choice = planner.find_map().await?;
     let Some(mut map) = map_choice.map.as_deref().cloned() else {
         return Err(map_choice.create_absence_error(GroupId::ClusterMap, "supply an export"));
@@ -250,9 +293,17 @@ impl SourceChoice {
 struct Planner<'a> {
     survey: &'a Survey,
     files: &'a [(PathBuf, ArchiveHeader)],
+    /// If false, the positions in `files` cannot be compared with those of other sources.
+    is_export_verified: bool,
 }
 
 impl Planner<'_> {
+    fn list_files(&self, group: GroupId) -> impl Iterator<Item = Source> {
+        (self.files.iter())
+            .filter(move |(_, header)| header.group == group)
+            .map(|(path, header)| Source::File(path.clone(), *header))
+    }
+
     /// The most recent source is first.
     fn list_sources(&self, group: GroupId) -> Vec<Source> {
         let replicas = (self.survey.list_replicas(group).into_iter())
@@ -260,11 +311,11 @@ impl Planner<'_> {
             .map(|replica| Source::Replica(replica.member.node, replica.position));
         let copies = (self.survey.list_copies(group).into_iter())
             .map(|(node, header)| Source::Copy(node, header));
-        let files = (self.files.iter())
-            .filter(|(_, header)| header.group == group)
-            .map(|(path, header)| Source::File(path.clone(), *header));
-        let mut sources = Vec::from_iter(replicas.chain(copies).chain(files));
-        sources.sort_by_key(|source| std::cmp::Reverse(source.get_position()));
+        let mut sources = Vec::from_iter(replicas.chain(copies).chain(self.list_files(group)));
+        sources.sort_by_key(|source| {
+            let is_verified = self.is_export_verified || !matches!(source, Source::File(..));
+            std::cmp::Reverse((is_verified, source.get_position()))
+        });
         sources
     }
 
@@ -325,33 +376,40 @@ impl Planner<'_> {
         Ok(choice)
     }
 
-    /// Refuses an export of an erased filesystem. The cluster's id survives `format` and `create`.
-    async fn check_export(&self) -> Result<()> {
+    /// Returns whether the export is known to belong to this filesystem, and fails if it is known not to.
+    /// The cluster's id survives `format` and `create`.
+    async fn verify_export_origin(&self) -> Result<bool> {
         let (survey, group) = (self.survey, GroupId::ClusterMap);
-        let Some((path, header)) = self.files.iter().find(|(_, header)| header.group == group)
-        else {
-            return Ok(());
-        };
-        let source = Source::File(path.clone(), *header);
-        let exported_map = match source.verify_archive(survey, group).await {
-            Err(error) if is_damage(&error) => None,
-            result => result?,
-        };
-        let stored_map = Planner { survey, files: &[] }.find_map().await?.map;
-        // Without creation times, only the ids of the erased drives differ.
-        if let Some((exported, stored)) = exported_map.zip(stored_map)
-            && (exported.creation_time != stored.creation_time
-                || !exported
-                    .drives
-                    .keys()
-                    .any(|drive| stored.drives.contains_key(drive)))
+        let stored_map = Planner {
+            files: &[],
+            ..*self
+        }
+        .find_map()
+        .await?
+        .map;
+        if let Some((source, stored)) = self.list_files(group).next().zip(stored_map)
+            && let Some(exported) = ignore_damage(source.verify_archive(survey, group).await)?
         {
+            // Without creation times, only the ids of the erased drives differ.
+            if exported.creation_time == stored.creation_time
+                && (exported.drives.keys()).any(|drive| stored.drives.contains_key(drive))
+            {
+                return Ok(true);
+            }
             return Err(create_refusal(format!(
                 "{source} belongs to another filesystem of {}",
                 survey.cluster
             )));
         }
-        Ok(())
+        for (path, header) in self.files {
+            let source = Source::File(path.clone(), *header);
+            if header.group != group
+                && ignore_damage(source.has_data_on_drives(survey, header.group).await)?
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Adds the shards that are newer than `map`, and updates the voters of all.

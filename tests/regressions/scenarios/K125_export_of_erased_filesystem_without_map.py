@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Formats and creates a cluster again, loses all metadata drives, and supplies the first
 filesystem's export before the right one.
 

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """An export of an erased filesystem replaces current replicas if it lacks its cluster-map file.
 
 --control keeps that file.

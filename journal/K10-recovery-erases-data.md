@@ -14,6 +14,7 @@ The new leader could also add an old replica as a learner, which gave the old gr
 ## Fix
 - The recovery lists the shard's zone headers, and corrects the table in the snapshot that it uploads. It adopts a zone only if its last committed block is valid.
   So the shard never runs with an old location, and no command changes.
+- A drive that was absent then offers its orphans from before the restore to the shard, which adopts those whose columns are missing, damaged or placeholders.
 - A restore raises the term by 4,096. The map leader records a rise of over 2,048 in `ClusterMap::min_terms`, so an interrupted command, or a recovery by an earlier release, gets its fence too.
 - With that map, a node deletes superseded replicas, its drives refuse their resets, and callers drop routes to them. `CreateReplica` never returns one.
   A superseded map leader learns of its successor from the replies to its announcements.
@@ -21,7 +22,7 @@ The new leader could also add an old replica as a learner, which gave the old gr
 ## Cost
 - A shard's recovery reads every zone header that is not in memory, at a seek each, and the command holds the shard's headers in memory.
 - The map has a new field and a new command.
-- A column that moved to a drive which is absent during the recovery counts as missing.
+- Each orphan zone from before a restore costs a read and two requests before its reset.
 - Old voters of the map that reach no other node cannot know of the recovery.
 
 ## Tests

@@ -187,6 +187,7 @@ impl MetadataService {
         self.add_route(router, ShardLeader::find_name);
         self.add_route(router, ShardLeader::repair_namespace);
         self.add_route(router, ShardLeader::find_orphan_zones);
+        self.add_route(router, ShardLeader::adopt_column);
         self.add_route(router, ShardLeader::report_damaged_column);
         self.add_route(router, ShardLeader::mark_extents_lost);
         self.add_route(router, ShardLeader::list_absent_zones);

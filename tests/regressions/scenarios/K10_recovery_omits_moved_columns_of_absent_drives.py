@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Three columns move after the metadata copy, and their new drives are absent during the recovery.
 The file stays unreadable after those drives return.
 

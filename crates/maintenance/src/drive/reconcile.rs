@@ -15,8 +15,9 @@ use futures::{StreamExt, stream};
 use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::drive::{ColumnLocation, FinishZone, IoClass, ResetZone};
 use shinglefs_protocol::loss::ListAbsentZones;
-use shinglefs_protocol::maintenance::{FindOrphanZones, ListedColumn};
-use shinglefs_protocol::{Error, NodeId, Result, ShardId, ZoneId};
+use shinglefs_protocol::maintenance::{AdoptColumn, FindOrphanZones, ListedColumn};
+use shinglefs_protocol::worker::ColumnReference;
+use shinglefs_protocol::{Error, GroupId, NodeId, Result, ShardId, ZoneId};
 use shinglefs_storage::{DriveService, ZoneState, ZoneSummary};
 use tokio::time::{Instant, sleep};
 
@@ -257,6 +258,28 @@ impl Reconciler {
         Ok(())
     }
 
+    /// A restored shard does not know where columns have moved, if their drives were absent during the
+    /// recovery. Returns whether the shard has adopted the zone.
+    async fn offer_orphan(&self, location: ColumnLocation) -> Result<bool> {
+        let group = GroupId::Shard(location.allocation.shard());
+        if location.allocation.term() < self.cluster.get_map().get_min_term(group)
+            && let Some(header) = self.drive.load_header(location.zone).await?
+            && let Some(row) = find_segment(&self.cluster, header.segment).await?
+            && row.committed_block_count > 0
+            && let Some(current) = row.list_columns().nth(header.column.into())
+        {
+            let reference = ColumnReference {
+                location,
+                ..current
+            };
+            return Ok(
+                inspect_column(&self.drive, reference, IoClass::Repair).await?
+                    && query_shard(&self.cluster, AdoptColumn(reference)).await?,
+            );
+        }
+        Ok(false)
+    }
+
     async fn reset_orphans(
         &mut self,
         zones: &BTreeMap<ZoneId, ZoneSummary>,
@@ -306,7 +329,9 @@ impl Reconciler {
                     zones: batch.to_vec(),
                 };
                 for location in query_shard(&self.cluster, request).await? {
-                    self.drive.reset_zone(ResetZone { location }).await?;
+                    if !self.offer_orphan(location).await? {
+                        self.drive.reset_zone(ResetZone { location }).await?;
+                    }
                 }
             }
         }

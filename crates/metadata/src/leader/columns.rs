@@ -8,7 +8,7 @@ use shinglefs_protocol::cluster::{ClusterMap, DriveHealth, PlaceColumn};
 use shinglefs_protocol::drive::{AllocationClass, BindZone, ColumnLocation, ResetZone};
 use shinglefs_protocol::loss::{ListAbsentZones, MarkExtentsLost};
 use shinglefs_protocol::maintenance::{
-    AllocateColumn, FindOrphanZones, ReplaceColumn, ReportDamagedColumn,
+    AdoptColumn, AllocateColumn, FindOrphanZones, ReplaceColumn, ReportDamagedColumn,
 };
 use shinglefs_protocol::segment::{Segment, SegmentLayout, SegmentState};
 use shinglefs_protocol::{
@@ -87,6 +87,43 @@ impl ShardLeader {
             self.group.wait_for_live_voters().await?;
         }
         Ok(orphans)
+    }
+
+    pub(crate) async fn adopt_column(
+        self: Arc<Self>,
+        AdoptColumn(reference): AdoptColumn,
+    ) -> Result<bool> {
+        let (segment, column, destination) =
+            (reference.segment, reference.column, reference.location);
+        let _segment_guard = self.segment_mutex.lock(segment).await;
+        self.confirm_leadership().await?;
+        let row = self.read_settled(|_, state| {
+            let has_task = state.zone_tasks().contains_key(&destination);
+            Ok(state
+                .get_segment(segment)
+                .ok()
+                .filter(|_| !has_task)
+                .cloned())
+        })?;
+        let map = self.cluster.get_map();
+        if let Some(row) = row
+            && row.state == SegmentState::Sealed
+            && row.committed_block_count == reference.committed_block_count
+            && let Some(&source) = row.layout.columns.get(usize::from(column))
+            && source != destination
+            && (row.is_column_damaged(column)
+                || !map.get_drive_health(source.drive).is_readable()
+                || row.list_losses().any(|(&index, _)| index == column))
+        {
+            self.commit_action(Action::ReplaceColumn {
+                expected_layout: row.layout.clone(),
+                column,
+                destination,
+                loss: Default::default(),
+            })
+            .await?;
+        }
+        self.read_settled(|_, state| Ok(state.find_column(segment, destination).is_some()))
     }
 
     pub(crate) async fn report_damaged_column(

@@ -123,6 +123,7 @@ pub struct ScrubStatus {
     pub wrong_parity_column_count: u64,
     pub verified_bytes: u64,
     pub damaged_column_count: u64,
+    pub damaged_label_count: u64,
     /// Damaged logs and snapshots on the metadata drive.
     pub metadata_damage_count: u64,
 }

@@ -524,6 +524,29 @@ impl DriveService {
         }
     }
 
+    /// Returns whether both copies of the label are intact. Damage counts as a read error.
+    pub async fn verify_label(&self) -> Result<bool> {
+        use shinglefs_zone::{LABEL_ZONE, decode_label};
+        let read = {
+            let mut state = self.lock_state(self.id())?;
+            self.queue_read(
+                &mut state,
+                LABEL_ZONE,
+                0..2 * BLOCK_BYTES,
+                IoClass::Scrub,
+                Instant::now(),
+            )
+        };
+        let is_intact = match read.await {
+            Ok(Some(blocks)) => (blocks.chunks(BLOCK_BYTES as usize))
+                .all(|block| decode_label(LABEL_ZONE, block).ok() == Some(self.shared.label)),
+            Ok(None) | Err(Error::ZoneFailed { .. }) => false,
+            Err(error) => return Err(error),
+        };
+        self.shared.state.lock().read_error_count += u64::from(!is_intact);
+        Ok(is_intact)
+    }
+
     pub async fn load_header_as(&self, zone: ZoneId, class: IoClass) -> Result<Option<ZoneHeader>> {
         loop {
             let generation = {

@@ -231,7 +231,8 @@ async fn read_zone_label(device: &dyn ZonedDevice, zone: ZoneId) -> Result<Drive
     }
 }
 
-fn decode_label(zone: ZoneId, block: &[u8]) -> Result<DriveLabel, LabelError> {
+/// Returns the label in `block`, which is one of the first two of `zone`.
+pub fn decode_label(zone: ZoneId, block: &[u8]) -> Result<DriveLabel, LabelError> {
     if let Ok((cluster, drive, header_zone, IgnoredAny)) = decode_record(ZONE_HEADER_MAGIC, block)
         && zone == header_zone
     {

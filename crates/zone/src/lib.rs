@@ -19,7 +19,8 @@ pub use emulator::{DriveImage, Emulator, Fault, TimingModel};
 pub use error::ZoneError;
 pub use label::{
     DriveKind, DriveLabel, IDLE_PROBE_INTERVAL, LABEL_ZONE, LabelError, ZONE_HEADER_MAGIC,
-    erase_drive, list_unlabelled_zones, load_or_create_label, probe_drive, read_label,
+    decode_label, erase_drive, list_unlabelled_zones, load_or_create_label, probe_drive,
+    read_label,
 };
 pub use linux::{erase_conventional_zones, read_hardware};
 pub use open::{OpenedDevice, SIGNATURE_AREA_BYTES, open_device};

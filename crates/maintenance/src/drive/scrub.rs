@@ -99,6 +99,7 @@ impl Scrubber {
         status.skipped_zone_count += state.counters.skipped_zone_count;
         status.verified_bytes += state.counters.verified_bytes;
         status.damaged_column_count += state.counters.damaged_column_count;
+        status.damaged_label_count += state.counters.damaged_label_count;
         status.wrong_parity_column_count += state.counters.wrong_parity_column_count;
     }
 
@@ -220,7 +221,12 @@ impl Scrubber {
     }
 
     /// Leaves zones that are unreferenced or have no valid header to reconciliation.
+    /// The label is verified with the first data zone.
     async fn verify_zone(&self, zone: ZoneId) -> Result<()> {
+        if zone == ZoneId(1) && !self.drive.verify_label().await? {
+            tracing::error!(drive = %self.drive.id(), "the label is damaged");
+            self.state.lock().counters.damaged_label_count += 1;
+        }
         let Some(header) = self.drive.load_header(zone).await? else {
             self.drive.record_invalid_header(zone);
             return Ok(());

@@ -45,6 +45,8 @@ async fn sum_progress(
         total.pending_drive_count += status.pending_drive_count;
         total.wrong_parity_column_count +=
             (status.wrong_parity_column_count).saturating_sub(baseline.wrong_parity_column_count);
+        total.damaged_label_count +=
+            (status.damaged_label_count).saturating_sub(baseline.damaged_label_count);
         total.verified_bytes += status
             .verified_bytes
             .saturating_sub(baseline.verified_bytes);
@@ -105,6 +107,11 @@ pub async fn run_scrub(arguments: ScrubArguments) -> Result<()> {
         let count = progress.metadata_damage_count;
         print_line(format!(
             "Found {count} damaged logs or snapshots on metadata drives; their nodes write them again."
+        ))?;
+    }
+    if let count @ 1.. = progress.damaged_label_count {
+        print_line(format!(
+            "Found {count} drives with a damaged label. `shinglefs status` names them; drain and format them."
         ))?;
     }
     if progress.wrong_parity_column_count > 0 {

@@ -42,8 +42,15 @@ def check_healthy_cluster(page: Page) -> None:
     expect(page.locator("#bursts")).to_contain_text('/<img src="z">8.0 MiB')
     expect(page.locator("img")).to_have_count(0)
     expect(page.locator("#repair-value")).to_have_text("Nothing pending")
+    expect(page.locator("#capacity-detail")).to_contain_text("0 B in the trash")
     expect(page.locator("progress:visible")).to_have_id("capacity-bar")
     expect(page.locator("svg")).to_contain_text(re.compile("iB/s02 min agonow"))
+
+    for node in range(5):
+        drives = page.request.get(f"{URL}/zones/{node}").json()
+        marks = page.locator("#nodes tr").nth(node).locator("i:not(.metadata)")
+        for index, drive in enumerate(drives):
+            expect(marks.nth(index)).to_have_attribute("title", re.compile(drive["drive"]))
 
     selected = page.locator("#zones figcaption").nth(1)
     page.get_by_role("link", name="node 3").focus()
@@ -81,6 +88,20 @@ def check_deployment_on_phone(page: Page) -> None:
     expect(page.locator("#zones")).to_contain_text(f"{ZONE_COUNT // 2} finished")
 
 
+def check_waiting_states(page: Page) -> None:
+    status = page.request.get(f"{URL}/status.json").json()
+    status |= {"degraded_segment_count": 214, "pending_repair_bytes": 0}
+    page.route("**/status.json", lambda route: route.fulfill(json=status))
+    page.route("**/zones/2", lambda route: None)
+    page.goto(URL)
+    expect(page.locator("#repair-value")).to_have_text("Waiting")
+    expect(page.locator("#zones canvas")).to_have_count(2)
+    page.get_by_role("link", name="node 2").click()
+    expect(page.locator("#zones")).to_have_text("Loading…")
+    page.route("**/status.json", lambda route: None)
+    expect(page.locator("#problems")).to_contain_text("The status is late")
+
+
 def check_failures(page: Page) -> None:
     page.goto(f"{URL}/#node-1")
     expect(page.locator("#actions")).to_contain_text("Start node 1 at")
@@ -106,7 +127,7 @@ def check_failures(page: Page) -> None:
     expect(page.locator("#actions")).to_contain_text("Start the stopped nodes")
 
     send_signal(0, signal.SIGKILL)
-    expect(page.locator("#actions")).to_contain_text("another node. Those at 127.")
+    expect(page.locator("#actions")).to_contain_text(re.compile(r"Those on [\d., ]+ were up"))
     expect(page.locator("#age")).to_have_text(re.compile(r"is \d+ (s|min) old"))
     expect(page.locator("#nodes tr:visible")).to_have_count(5)
 
@@ -115,7 +136,7 @@ def main() -> None:
     expect.set_options(timeout=60_000)
     errors: list[Exception] = []
     checks = {
-        "healthy": [check_healthy_cluster, check_deployment_on_phone],
+        "healthy": [check_healthy_cluster, check_deployment_on_phone, check_waiting_states],
         "failures": [check_failures],
     }
     with sync_playwright() as playwright:

@@ -463,7 +463,7 @@ pub struct GroupReport {
 pub enum DelayCause {
     #[error("is flapping: its heartbeats stop repeatedly")]
     Outages,
-    #[error("is flapping: its process pauses repeatedly")]
+    #[error("is flapping: its process has paused")]
     Pauses,
     #[error("has a slow or flapping link")]
     Link,
@@ -513,6 +513,8 @@ pub struct ClusterStatus {
     /// The cluster map's group, then the shards.
     pub groups: Vec<GroupReport>,
     pub metadata_drive_faults: BTreeMap<NodeId, MetadataDriveFault>,
+    /// The index of each drive in its node's configuration, the metadata drive being the first.
+    pub slot_indexes: BTreeMap<DriveId, usize>,
     /// The running or latest one since this map leader's election.
     pub last_rebuild: Option<RebuildProgress>,
 }

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """`status` is not healthy while nothing can be written."""
 
 import time

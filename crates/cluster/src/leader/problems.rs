@@ -564,7 +564,7 @@ impl HealthCheck<'_> {
             }
         }
         if usage.capacity_bytes > 0 && usage.available_bytes() == 0 {
-            problems.add_problem(Health::Healthy, "the cluster is full", action);
+            problems.add_problem(Health::Degraded, "the cluster is full", action);
         } else if usage.capacity_bytes > 0 && !self.status.can_rebuild_largest_node {
             problems.add_problem(
                 Health::Healthy,

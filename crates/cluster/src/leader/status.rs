@@ -45,6 +45,10 @@ impl Monitor {
             metadata_drive_faults: (self.nodes.iter())
                 .filter_map(|(&node, record)| Some((node, record.metadata_drive_fault.clone()?)))
                 .collect(),
+            slot_indexes: (self.nodes.values())
+                .flat_map(|record| record.drive_slots.iter().enumerate())
+                .filter_map(|(index, slot)| Some((slot.drive?, index)))
+                .collect(),
             last_rebuild: self.rebuilds.get_progress(now),
         };
         let check = HealthCheck {

@@ -89,6 +89,7 @@ function renderRebuild(status) {
     ? `\nRebuilt or moved ${formatBytes(rebuild.rebuilt_bytes)} in ${formatDuration(rebuild.duration_seconds)}, ` +
       `${formatDuration(rebuild.age_seconds)} ago`
     : "";
+  if (status.degraded_segment_count > 0) return renderCard("repair", "Waiting", `${degraded} wait for their drives or for a rebuild${history}`);
   renderCard("repair", "Nothing pending", degraded + history);
 }
 
@@ -103,7 +104,8 @@ export function renderCards(status) {
   renderCard(
     "capacity",
     `${formatBytes(used)} of ${formatBytes(used + available)}`,
-    `${formatBytes(available)} available\n${status.inode_count.toLocaleString("en")} inodes in ${status.shards.length} shards`,
+    `${formatBytes(available)} available, ${formatBytes(status.trash.bytes)} in the trash\n` +
+      `${status.inode_count.toLocaleString("en")} inodes in ${status.shards.length} shards`,
     used / (used + available),
   );
   const { writable_segment_count: writable, target_writable_segment_count: target } = status;

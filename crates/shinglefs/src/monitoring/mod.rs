@@ -108,6 +108,9 @@ fn encode_page_status((status, activity): &(ClusterStatus, ActivitySummary)) -> 
     });
     let mut value = encode_status(status);
     value["bursts"] = bursts.collect();
+    let slot_indexes = status.slot_indexes.iter();
+    value["slot_indexes"] =
+        (slot_indexes.map(|(drive, &index)| (format_hex_id(drive.0), index))).collect();
     value
 }
 

@@ -23,8 +23,11 @@ function createDriveStrip(node, drives) {
 }
 
 export function renderNodes(status, selectedNode) {
+  // The order of the drive panel. A drive that its node has not found is last.
+  const getSlotIndex = (drive) => status.slot_indexes[drive.drive] ?? Number.MAX_SAFE_INTEGER;
   const rows = status.nodes.map((node) => {
     const drives = status.drives.filter((drive) => drive.node === node.node);
+    drives.sort((left, right) => getSlotIndex(left) - getSlotIndex(right));
     const readable = drives.filter((drive) => ["healthy", "draining"].includes(drive.health));
     const zoneCount = sumValues(readable, (drive) => drive.zone_count);
     const usedCount = zoneCount - sumValues(readable, (drive) => drive.empty_zone_count);

@@ -11,7 +11,7 @@ const AGE_INTERVAL_MS = 500;
 const MAX_STATUS_AGE_MS = 2 * STATUS_INTERVAL_MS;
 // Above the timeouts of the node's own requests.
 const REQUEST_TIMEOUT_MS = 15000;
-const MAX_LISTED_ADDRESS_COUNT = 5;
+const MAX_LISTED_HOST_COUNT = 5;
 
 // The last status that the cluster map has answered, and the time of its arrival.
 let latest = { status: null, time: Date.now() };
@@ -29,11 +29,15 @@ async function fetchJson(path) {
 function describeSilence() {
   const { nodes = [], serving_node: servingNode } = latest.status ?? {};
   const others = nodes.filter((node) => node.node !== servingNode && node.liveness === "up");
-  const addresses = others.slice(0, MAX_LISTED_ADDRESS_COUNT).map((node) => node.address);
+  // The port in a node's address serves no page.
+  const hosts = [...new Set(others.map((node) => node.address.replace(/:\d+$/, "")))].slice(0, MAX_LISTED_HOST_COUNT);
+  const description = reply.error
+    ? `The node that serves this page does not answer: ${reply.error.message}`
+    : "The status is late. The cluster map or the node that serves this page may be unavailable.";
   return {
     health: "unknown",
-    problems: [{ description: `The node that serves this page does not answer${reply.error ? `: ${reply.error.message}` : "."}` }],
-    actions: others.length ? [`Open the page of another node. Those at ${addresses.join(", ")} were up.`] : [],
+    problems: [{ description }],
+    actions: others.length ? [`Open the page of another node, at its status_listen address. Those on ${hosts.join(", ")} were up.`] : [],
   };
 }
 
@@ -88,11 +92,13 @@ async function refreshStatus() {
 
 async function refreshDrives() {
   const node = getSelectedNode();
+  const title = `Drives of node ${node}`;
+  const isShown = getElement("zones-title").textContent === title;
+  setContent("zones-title", title);
+  if (!isShown) setContent("zones", "Loading…");
   const result = await fetchJson(`zones/${node}`).catch((error) => error);
   if (node !== getSelectedNode()) return;
-  const title = `Drives of node ${node}`;
-  const isKept = getElement("zones-title").textContent === title && getElement("cluster").classList.contains("outdated");
-  setContent("zones-title", title);
+  const isKept = isShown && getElement("cluster").classList.contains("outdated");
   if (Array.isArray(result)) renderDrives(latest.status, node, result);
   else if (!isKept) setContent("zones", result.message);
 }

@@ -32,6 +32,7 @@ struct TestShard {
     term: u64,
     time: Timestamp,
     memory_cap_bytes: u64,
+    rules_version: RulesVersion,
     max_removed_extent_count: Option<u32>,
     session: SessionId,
     last_sequence: u64,
@@ -90,6 +91,7 @@ impl TestShard {
             },
             memory_cap_bytes: u64::MAX,
             max_removed_extent_count: None,
+            rules_version: RulesVersion::default(),
             session: SessionId(0),
             last_sequence: 0,
         };
@@ -114,7 +116,7 @@ impl TestShard {
             time: self.time,
             memory_cap_bytes: self.memory_cap_bytes,
             max_removed_extent_count: self.max_removed_extent_count,
-            rules_version: Some(RulesVersion::default()),
+            rules_version: Some(self.rules_version),
             is_usage_unconfirmed: false,
             action,
         };

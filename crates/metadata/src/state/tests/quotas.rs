@@ -56,3 +56,37 @@ fn scan_includes_a_prepared_entry_of_an_empty_directory() {
         [inode]
     );
 }
+
+#[test]
+fn logged_link_above_an_inode_quota_keeps_the_result_of_its_release() {
+    for (rules_version, expected) in [
+        (RulesVersion::V1, None),
+        (RulesVersion::V2, None),
+        (RulesVersion::V3, Some(FileError::QuotaExceeded.into())),
+    ] {
+        let mut shard = TestShard::new(ShardId::ROOT);
+        shard.rules_version = rules_version;
+        let request = CreateInode {
+            handle_sequence: Some(1),
+            ..build_create(InodeId::ROOT, "", FileKind::Regular)
+        };
+        let created: CreatedEntry = shard.run_operation(Operation::Create(request)).unwrap();
+        let change = ChangeQuota {
+            subject: QuotaSubject::User(created.attributes.uid),
+            change: QuotaChange::Set {
+                bytes: None,
+                inode_count: Some(0),
+            },
+        };
+        shard
+            .apply(Action::Quota(QuotaAction::Change(change)))
+            .unwrap();
+        let link = Operation::Link(CreateLink {
+            parent: InodeId::ROOT,
+            name: "file".into(),
+            inode: created.attributes.inode,
+        });
+        let actual = shard.run_operation::<CreatedEntry>(link).err();
+        assert_eq!(actual, expected, "{rules_version:?}");
+    }
+}

@@ -229,9 +229,18 @@ impl<'a> Recovery<'a> {
             let result = self.convert_reply(peer.replica, reply, round_time);
             poll_results.insert(peer.replica, result);
         }
-        if round.witnesses.iter().any(Option::is_none) {
+        if let silent_count @ 1.. = round
+            .witnesses
+            .iter()
+            .filter(|reply| reply.is_none())
+            .count()
+        {
             let result = self.convert_silence(round_time - self.start_time);
-            poll_results.insert(NULL_REPLICA, result);
+            // Retired nodes stay among the seeds, so only a partition blocks without a time limit.
+            let is_partitioned = 2 * silent_count > poll_results.len() + round.witnesses.len();
+            if result != PollResult::TimedOut || is_partitioned {
+                poll_results.insert(NULL_REPLICA, result);
+            }
         }
         // A replica from before a restore would pass the restored term on to its former peers.
         let is_superseded = (self.best.last_log_id)

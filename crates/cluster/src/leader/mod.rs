@@ -99,7 +99,7 @@ async fn run_tick(context: &Context, group: &Group<MapState>) -> Result<()> {
     // A leader that is cut off from its quorum must not count the nodes' silence.
     group.confirm_leadership().await?;
     let changes = context.with_monitor(|monitor, now| {
-        let tick = TICK_INTERVAL * u32::from(monitor.has_recent_heartbeat());
+        let tick = TICK_INTERVAL * u32::from(monitor.has_recent_heartbeat(now));
         Ok(monitor.advance_time(tick, now))
     })?;
     if changes.is_empty() {

@@ -266,10 +266,13 @@ impl Monitor {
 
     /// Whether another node's heartbeat has arrived recently. A leader with a quorum has running
     /// peers, so if it hears none, the fault is its own.
-    pub fn has_recent_heartbeat(&self) -> bool {
+    pub fn has_recent_heartbeat(&self, now: Instant) -> bool {
         let max_silence = self.config.down_timeout / 2;
-        (self.nodes.iter())
-            .any(|(&node, record)| node != self.config.node && record.silence < max_silence)
+        (self.nodes.iter()).any(|(&node, record)| {
+            let is_refused = (record.duplicate_refusal.as_ref())
+                .is_some_and(|(_, time)| now < *time + max_silence);
+            node != self.config.node && (record.silence < max_silence || is_refused)
+        })
     }
 
     /// Withholds whole maps and tables beyond a rate. After a power cut all nodes need them at once, and

@@ -24,7 +24,7 @@ const MAX_PURGED_ITEM_COUNT: u64 = 4096;
 
 #[derive(Default)]
 pub struct TrashLimits {
-    /// Of the last `PurgeTrash`.
+    /// Of a running `PurgeTrash`.
     purge_time_ns: AtomicU64,
     /// For the live state and the trash together. It follows the peak of the live state in this term.
     memory_bytes: AtomicU64,
@@ -116,11 +116,15 @@ impl ShardLeader {
         self.synchronize_shard().await?;
         let now = self.environment.get_wall_time().into();
         let time_ns = self.group.read(|state| state.trash().get_next_time_ns(now)) - 1;
-        self.trash_limits.purge_time_ns.fetch_max(time_ns, Relaxed);
+        // After a clock step, `time_ns` can lie in the future.
+        let leader = self.clone();
+        let _guard =
+            self.create_guard(move |_| leader.trash_limits.purge_time_ns.store(0, Relaxed));
         while self
             .group
             .read(|state| state.trash().has_item_up_to(time_ns))
         {
+            self.trash_limits.purge_time_ns.fetch_max(time_ns, Relaxed);
             tokio::time::sleep(GARBAGE_INTERVAL).await;
         }
         Ok(())

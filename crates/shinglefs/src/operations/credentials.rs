@@ -46,9 +46,12 @@ pub enum CredentialsCommand {
     Revoke {
         #[command(flatten)]
         admin: AdminArguments,
-        /// Revoke it even if this command or a running node uses it, or its serial has a wrong checksum
+        /// Revoke it even if this command or a running node uses it, or a node does not answer
         #[arg(long = "force")]
         is_forced: bool,
+        /// Accept a serial without a valid checksum, as early releases issued them
+        #[arg(long = "no-checksum")]
+        is_checksum_ignored: bool,
         /// As `credentials show` prints it
         #[arg(value_parser = |text: &str| parse_hex_id(text).map(CertificateSerial))]
         serial: CertificateSerial,
@@ -137,8 +140,16 @@ pub async fn run_credentials(command: CredentialsCommand) -> Result<()> {
         CredentialsCommand::Revoke {
             admin,
             is_forced,
+            is_checksum_ignored,
             serial,
-        } => revoke_certificate(&admin, serial, is_forced).await,
+        } => {
+            ensure!(
+                is_checksum_ignored || serial.has_valid_checksum(),
+                "refused: serial {serial} has a wrong checksum; compare it with the output of \
+                 `credentials show`, and use --no-checksum if they are equal"
+            );
+            revoke_certificate(&admin, serial, is_forced).await
+        }
     }
 }
 
@@ -150,11 +161,6 @@ async fn revoke_certificate(
     let connector = admin.create_connector()?;
     let cluster = connector.connect_to_leader(CALL_TIMEOUT).await?;
     if !is_forced {
-        ensure!(
-            serial.has_valid_checksum(),
-            "refused: serial {serial} has a wrong checksum; compare it with the output of \
-             `credentials show`, and use --force if they are equal"
-        );
         let advice = "renew those credentials first, or use --force";
         let own_serial = Credentials::load(&connector.access.credentials)?
             .get_info()

@@ -144,14 +144,10 @@ impl EntryWriter {
         {
             return Ok(false);
         }
-        if expected.xattrs.is_empty() {
-            return Ok(true);
-        }
         let xattrs = self.client.get_xattrs(existing.inode).await?;
-        Ok(expected
-            .xattrs
-            .iter()
-            .all(|xattr| !is_xattr_supported(&xattr.0) || xattrs.contains(xattr)))
+        let expected_xattrs =
+            (expected.xattrs.iter().cloned()).filter(|(name, _)| is_xattr_supported(name));
+        Ok(std::collections::BTreeMap::from_iter(xattrs) == expected_xattrs.collect())
     }
 
     /// Returns whether `inode` has the bytes of `content`. If not, the equal chunks that the

@@ -6,14 +6,16 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 macro_rules! define_id {
-    ($(#[$attribute:meta])* $name:ident($integer:ty), $format:literal) => {
+    ($(#[$attribute:meta])* $name:ident($integer:ty), $format:literal $(, $convert:ident)?) => {
         $(#[$attribute])*
         #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
         pub struct $name(pub $integer);
 
         impl fmt::Display for $name {
             fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-                write!(formatter, $format, self.0)
+                let id = *self;
+                $(let id = Self(id.$convert());)?
+                write!(formatter, $format, id.0)
             }
         }
 
@@ -41,7 +43,7 @@ define_id!(
 define_id!(ShardId(u16), "shard {}");
 define_id!(
     /// The owning shard in the top 12 bits, then a sequence number that is never reused.
-    InodeId(u64), "inode {:#x}"
+    InodeId(u64), "inode {:#x}", to_number
 );
 define_id!(
     /// Assigned by a shard and never reused on it.

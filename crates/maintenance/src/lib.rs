@@ -26,7 +26,8 @@ pub use quotas::{change_quota, fetch_quota_report};
 pub use removals::Omission;
 pub use service::{MaintenanceConfig, MaintenanceService};
 pub use trash::{
-    RestoreRequest, RestoreSummary, describe_trash, list_trash, purge_trash, restore_path,
+    RestoreRequest, RestoreSummary, describe_trash, has_removed_contents, list_trash, purge_trash,
+    restore_path,
 };
 
 /// The steps of cleaning a sealed victim, in order, at which fault tests interrupt a node.

@@ -17,10 +17,19 @@ const MAX_WRITE_AGE: Duration = Duration::from_secs(60);
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Omission {
     NameExists,
-    /// It was written just before its removal, and its name recurs or extends another file's name.
+    /// A directory whose name was removed again later.
+    NameRemovedAgain,
+    /// Its name recurs or extends another file's name, and one of the two was written just before its removal.
     TemporaryFile,
     /// A program was writing to a file that remains in its directory.
     ActiveDirectory,
+}
+
+impl Omission {
+    /// Whether the entry can be restored only under another name.
+    pub fn is_name_taken(self) -> bool {
+        matches!(self, Self::NameExists | Self::NameRemovedAgain)
+    }
 }
 
 /// Returns the last of `removed_entries`, which are sorted by time, for each name.
@@ -60,16 +69,19 @@ pub(crate) fn classify_removals(
         let start_ns = entry
             .time_ns
             .saturating_sub(MAX_WRITE_AGE.as_nanos() as u64);
-        let has_outlived_entry = |stem: &[u8]| {
-            live_inodes.contains_key(stem)
-                || removals
-                    .get(stem)
-                    .and_then(|entries| entries.last())
-                    .is_some_and(|other| other.time_ns > entry.time_ns)
+        let find_surviving_inode = |stem: &[u8]| {
+            let removal = (removals.get(stem).and_then(|entries| entries.last()))
+                .filter(|other| other.time_ns > entry.time_ns);
+            (live_inodes.get(stem).copied()).or(removal.map(|other| other.target.inode))
         };
-        let extends_other_name = (1..name.len())
-            .any(|index| name[index].is_ascii_punctuation() && has_outlived_entry(&name[..index]));
-        if write_time_ns >= start_ns && (is_recurring || extends_other_name) {
+        let is_recent = write_time_ns >= start_ns;
+        let extends_active_name = (1..name.len())
+            .filter(|&index| name[index].is_ascii_punctuation())
+            .filter_map(|index| find_surviving_inode(&name[..index]))
+            .any(|inode| {
+                is_recent || get_file_times_ns(inode).is_some_and(|times| times[0] >= start_ns)
+            });
+        if (is_recent && is_recurring) || extends_active_name {
             return Some(Omission::TemporaryFile);
         }
         // A file that an earlier restore has brought back has only a later change time.

@@ -3,7 +3,7 @@
 //! Each entry is restored by its own transaction, parents first, and only into the directory that it
 //! was removed from. So an interrupted restore leaves a valid tree, whose contents a second one completes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -89,7 +89,32 @@ pub async fn describe_trash(
     Ok(attributes)
 }
 
-/// Returns the last removal of each name in `directory`, and its live and restorable subdirectories.
+/// Lists the directories in `entries` that had contents, and whose names were removed again.
+async fn list_hidden_directories(
+    cluster: &ClusterClient,
+    entries: &[TrashEntry],
+) -> Result<Vec<TrashEntry>> {
+    let (mut later_names, mut directories) = (BTreeSet::new(), Vec::new());
+    for entry in entries.iter().rev() {
+        if !later_names.insert(&entry.name)
+            && !entry.name.is_empty()
+            && has_removed_contents(cluster, entry).await?
+        {
+            directories.push(entry.clone());
+        }
+    }
+    Ok(directories)
+}
+
+/// Whether `entry` is a directory with entries in the trash.
+pub async fn has_removed_contents(cluster: &ClusterClient, entry: &TrashEntry) -> Result<bool> {
+    Ok(entry.target.kind == FileKind::Directory
+        && !list_trash(cluster, entry.target.inode, true)
+            .await?
+            .is_empty())
+}
+
+/// Returns the removals in `directory` that a restore undoes or names, and its live and restorable subdirectories.
 async fn list_removals(
     cluster: &ClusterClient,
     directory: InodeId,
@@ -102,11 +127,14 @@ async fn list_removals(
     if !inodes.is_empty() {
         inodes.extend(live_entries.iter().map(|entry| entry.target.inode));
     }
-    let removals = classify_removals(
+    let mut removals = classify_removals(
         &removed_entries,
         &live_entries,
         &describe_trash(cluster, inodes).await?,
     );
+    for entry in list_hidden_directories(cluster, &removed_entries).await? {
+        removals.push((entry, Some(Omission::NameRemovedAgain)));
+    }
     let subdirectories = (removals.iter())
         .filter(|(_, omission)| omission.is_none())
         .map(|(entry, _)| (entry.target, entry.name.clone()))
@@ -146,11 +174,13 @@ impl RestorePlan {
         let (mut plan, mut directories) = (Self::default(), vec![request.directory]);
         for (index, name) in request.names.iter().enumerate() {
             let parent = directories.pop().ok_or(FileError::NotFound)?;
-            let mut entries = list_trash(cluster, parent, true).await?.into_iter();
-            let mut entry = entries
-                .rfind(|entry| entry.name == name)
-                .ok_or(FileError::NotFound)?;
+            let mut entries = list_trash(cluster, parent, true).await?;
+            entries.retain(|entry| entry.name == name);
+            let mut entry = entries.last().cloned().ok_or(FileError::NotFound)?;
             if index + 1 == request.names.len() {
+                for entry in list_hidden_directories(cluster, &entries).await? {
+                    plan.omissions.push((entry, Omission::NameRemovedAgain));
+                }
                 entry.name = request.new_name.clone().unwrap_or(entry.name);
             }
             plan.locations
@@ -183,8 +213,7 @@ impl RestorePlan {
                 }
                 match omission {
                     Some(omission)
-                        if omission == Omission::NameExists
-                            || !request.includes_ambiguous_removals =>
+                        if omission.is_name_taken() || !request.includes_ambiguous_removals =>
                     {
                         plan.omissions.push((entry, omission))
                     }

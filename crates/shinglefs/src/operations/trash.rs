@@ -10,7 +10,8 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use shinglefs_cluster::ClusterClient;
 use shinglefs_maintenance::{
-    Omission, RestoreRequest, describe_trash, list_trash, purge_trash, restore_path,
+    Omission, RestoreRequest, describe_trash, has_removed_contents, list_trash, purge_trash,
+    restore_path,
 };
 use shinglefs_protocol::file::Attributes;
 use shinglefs_protocol::trash::TrashEntry;
@@ -206,6 +207,9 @@ async fn run_restore(arguments: RestoreArguments) -> Result<()> {
     for (path, omission) in &summary.omissions {
         let reason = match omission {
             Omission::NameExists => NAME_EXISTS_REASON,
+            Omission::NameRemovedAgain => {
+                "an earlier directory had that name too; restore its path with --as"
+            }
             Omission::TemporaryFile => {
                 "it may be a journal or a lock file, whose return can damage other files"
             }
@@ -222,7 +226,7 @@ async fn run_restore(arguments: RestoreArguments) -> Result<()> {
     if summary
         .omissions
         .iter()
-        .any(|(_, omission)| *omission != Omission::NameExists)
+        .any(|(_, omission)| !omission.is_name_taken())
     {
         eprintln!(
             "To undo an ambiguous removal, restore that file by its path. --all undoes all of them."
@@ -248,5 +252,17 @@ async fn run_restore(arguments: RestoreArguments) -> Result<()> {
         "{} exists, and nothing was removed from it; --as restores an earlier directory of that name",
         path.display()
     );
+    if directory == path
+        && let Some((parent, name)) = path.parent().zip(path.file_name())
+        && let Ok(parent) = resolve_directory(&cluster, parent).await
+    {
+        for entry in list_trash(&cluster, parent, true).await? {
+            ensure!(
+                entry.name != name.as_bytes() || !has_removed_contents(&cluster, &entry).await?,
+                "left out an earlier directory {}; --as restores it",
+                path.display()
+            );
+        }
+    }
     Ok(())
 }

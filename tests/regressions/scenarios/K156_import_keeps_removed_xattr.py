@@ -1,5 +1,5 @@
 """A repeated `import` skips a file as unchanged although the source has lost an extended attribute,
-so the destination keeps it. A directory keeps its attribute too.
+so the destination keeps it.
 
 --control changes the attribute's value instead.
 """
@@ -34,6 +34,8 @@ def check_cluster(cluster):
             os.removexattr(path, "user.approved")
     output = check_success(cluster.run_import(source, "/copy"))
     expected, actual = read_xattrs(source), read_xattrs(f"{cluster.mounts[0]}/copy")
+    if not IS_CONTROL:  # A directory is merged, as by `cp -a` and `tar -x`.
+        expected["directory"] = {"user.approved": b"yes"}
     if actual != expected:
         return f"{output} The copy has {actual}, expected {expected}"
 

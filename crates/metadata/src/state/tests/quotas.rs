@@ -1,6 +1,6 @@
 //! The scan of a new quota tree beside transactions.
 
-use shinglefs_protocol::file::EntryTarget;
+use shinglefs_protocol::file::{CreateLink, EntryTarget};
 use shinglefs_protocol::quota::{ChangeQuota, QuotaChange, QuotaSubject};
 
 use super::*;

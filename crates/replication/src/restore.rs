@@ -197,7 +197,7 @@ impl ReplicaHost {
         let applied = adapter.applied.read();
         Ok((
             LogPosition::new(applied.meta.last_log_id),
-            applied.state.clone_state().encode_chunks(),
+            applied.state.clone_for_export().encode_chunks(),
         ))
     }
 

@@ -41,6 +41,9 @@ pub trait StateMachine: Clone + Send + Sync + 'static {
     /// Returns chunks of about 1 MiB or less.
     fn encode_snapshot(self) -> impl Iterator<Item = Vec<u8>> + Send;
 
+    /// Drops what only a continuation of this log needs.
+    fn prepare_export(&mut self) {}
+
     /// Called for each chunk in order, starting on [`Self::new`].
     fn restore_chunk(&mut self, chunk: &[u8]) -> Result<()>;
 
@@ -58,6 +61,7 @@ pub trait StateMachine: Clone + Send + Sync + 'static {
 pub(crate) trait ErasedState: Any + Send + Sync {
     fn apply_encoded(&mut self, term: u64, command: &[u8]) -> Result<Box<dyn Any + Send>>;
     fn clone_state(&self) -> Box<dyn ErasedState>;
+    fn clone_for_export(&self) -> Box<dyn ErasedState>;
     fn encode_chunks(self: Box<Self>) -> Box<dyn Iterator<Item = Vec<u8>> + Send>;
     fn decode_chunk(&mut self, chunk: &[u8]) -> Result<(), StoreError>;
     fn skip_ids(&mut self, term: u64);
@@ -71,6 +75,12 @@ impl<S: StateMachine> ErasedState for S {
 
     fn clone_state(&self) -> Box<dyn ErasedState> {
         Box::new(self.clone())
+    }
+
+    fn clone_for_export(&self) -> Box<dyn ErasedState> {
+        let mut state = self.clone();
+        state.prepare_export();
+        Box::new(state)
     }
 
     fn encode_chunks(self: Box<Self>) -> Box<dyn Iterator<Item = Vec<u8>> + Send> {

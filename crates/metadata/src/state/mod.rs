@@ -348,6 +348,11 @@ impl StateMachine for ShardState {
         self.encode_chunks()
     }
 
+    /// A recovery must see the segments, whose columns may have moved.
+    fn prepare_export(&mut self) {
+        self.provisional_log = None;
+    }
+
     fn restore_chunk(&mut self, chunk: &[u8]) -> Result<()> {
         self.restore_records(chunk)
     }

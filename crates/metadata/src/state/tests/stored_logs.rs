@@ -92,6 +92,9 @@ fn replay_logs(release: &str) {
             );
             if !entry.snapshot_chunks.is_empty() {
                 state = restore_state(shard, state.encode_snapshot());
+                let mut export = state.clone();
+                export.prepare_export();
+                assert!(export.encode_snapshot().eq(encode_tables(state.clone())));
                 let expected = restore_state(shard, entry.snapshot_chunks.iter());
                 assert!(
                     !is_compared || encode_tables(state.clone()) == encode_tables(expected),

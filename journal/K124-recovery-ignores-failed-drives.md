@@ -12,7 +12,7 @@ A node with a failed drive listed no replica.
 ## Fix
 The node reports where each log ended when the drive failed. The plan names those that are ahead, and `--accept-loss` refuses until that plan has been displayed ([K28](K28-recovery-discards-a-source.md)).
 
-That also holds if the plan's source is a copy or an export.
+That also holds if the plan's source is a copy or an export. The plan of an earlier outage does not count, because its positions differ.
 
 ## Cost
 A node that restarts with its drive still failed does not know its logs. The plan then only names the drive, and must be displayed too.

@@ -19,11 +19,22 @@ fn get_start_position(plan: &GroupPlan) -> LogPosition {
     })
 }
 
+/// Returns the position of the most recent source, also if it is unreadable.
+fn find_latest_position(survey: &Survey, plan: &GroupPlan) -> LogPosition {
+    (plan.damaged_sources.iter())
+        .map(|(source, _)| source.get_position())
+        .chain(survey.list_failed_positions(plan.group))
+        .fold(plan.source.get_position(), Ord::max)
+}
+
 /// Makes `plans` the limit for [`check_accepted_loss`].
 pub async fn record_displayed_plans(survey: &Survey, plans: &[GroupPlan]) -> Result<()> {
-    let positions = plans
-        .iter()
-        .map(|plan| (plan.group, get_start_position(plan)));
+    let positions = plans.iter().map(|plan| {
+        (
+            plan.group,
+            (get_start_position(plan), find_latest_position(survey, plan)),
+        )
+    });
     send_summary(survey, Some(positions.collect())).await
 }
 
@@ -43,19 +54,19 @@ async fn send_summary(survey: &Survey, summary: Option<PlanSummary>) -> Result<(
     try_join_all(calls).await.map(drop)
 }
 
-/// Fails if `plans` lose more than the displayed plan or, without one, may skip a more recent source.
+/// Fails if `plans` lose more than the displayed plan, or skip a more recent source that it has not named.
 pub fn check_accepted_loss(survey: &Survey, plans: &[GroupPlan]) -> Result<()> {
     let summaries = (survey.nodes.values()).map(|(inspection, _)| &inspection.displayed_plan);
     let summaries = Vec::from_iter(summaries.flatten());
     let is_accepted = |plan: &GroupPlan| {
-        if summaries.is_empty() {
-            return !survey.may_have_later_replica(plan.group, plan.source.get_position())
-                && (plan.damaged_sources.iter())
-                    .all(|(source, _)| source.get_position() <= plan.source.get_position());
-        }
-        summaries.iter().all(|summary| {
-            (summary.get(&plan.group)).is_some_and(|position| *position <= get_start_position(plan))
-        })
+        let (start, latest) = (get_start_position(plan), find_latest_position(survey, plan));
+        let is_latest = latest == plan.source.get_position();
+        // The displayed plan may be that of an earlier outage.
+        let covers_plan = |displayed: &(LogPosition, LogPosition)| {
+            *displayed == (start, latest) || (is_latest && displayed.0 <= start)
+        };
+        (is_latest || !summaries.is_empty())
+            && (summaries.iter()).all(|summary| summary.get(&plan.group).is_some_and(covers_plan))
     };
     match plans.iter().find(|plan| !is_accepted(plan)) {
         None => Ok(()),

@@ -110,22 +110,28 @@ impl Survey {
         inspections.map(|inspection| inspection.node).collect()
     }
 
-    /// Whether a metadata drive that has failed may hold entries of `group` after `position`.
-    pub(crate) fn may_have_later_replica(&self, group: GroupId, position: LogPosition) -> bool {
-        self.nodes.values().any(|(inspection, _)| {
-            let failed_replicas = &inspection.failed_replicas;
-            // The node has never read its drive.
+    /// Lists where the logs of `group` on failed metadata drives may end.
+    pub(crate) fn list_failed_positions(&self, group: GroupId) -> Vec<LogPosition> {
+        let mut positions = Vec::new();
+        for (node, (inspection, _)) in &self.nodes {
+            let (map, failed_replicas) = (&inspection.cached_map, &inspection.failed_replicas);
+            positions.extend(
+                failed_replicas
+                    .iter()
+                    .filter(|replica| replica.0 == group)
+                    .map(|replica| replica.1),
+            );
             let are_logs_unknown = !inspection.is_metadata_drive_usable
                 && failed_replicas.is_empty()
                 && inspection.replicas.is_empty();
-            let is_voter = inspection
-                .cached_map
-                .get_voters(group)
-                .contains(&inspection.node);
-            (are_logs_unknown && (is_voter || inspection.cached_map.version == 0))
-                || (failed_replicas.iter())
-                    .any(|replica| replica.0 == group && replica.1 > position)
-        })
+            if are_logs_unknown && (map.version == 0 || map.get_voters(group).contains(node)) {
+                positions.push(LogPosition {
+                    term: u64::MAX,
+                    index: u64::MAX,
+                });
+            }
+        }
+        positions
     }
 
     /// Lists the revocations that any node knows.

@@ -9,8 +9,8 @@ use super::{Store, StoreError, StoreState};
 use crate::LogPosition;
 use crate::types::NULL_REPLICA;
 
-/// The position from which each lost group starts again.
-pub type PlanSummary = BTreeMap<GroupId, LogPosition>;
+/// The position from which each lost group starts again, and that of its most recent source.
+pub type PlanSummary = BTreeMap<GroupId, (LogPosition, LogPosition)>;
 
 impl StoreState {
     pub(super) fn queue_displayed_plan(&mut self) {

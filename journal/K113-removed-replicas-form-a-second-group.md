@@ -16,7 +16,10 @@ The poll asked only the voters in the old logs. The other two answered that they
 
 The poll includes the voters in the cluster map, so it finds the later membership, whose log the replica must then reach before it votes. The map's own replicas ask the seeds, and the voters in their peers' maps.
 
+## Why it stays open
+
 One case remains, for the map's group alone: the same faults together with a restart of all nodes, if no seed and no former voter has a later replica.
+The three replicas then have the same state and answers as the majority of a group with two blank drives, which must start.
 
 ## Cost
 

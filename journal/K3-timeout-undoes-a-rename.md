@@ -17,8 +17,15 @@ After that timeout, any majority of answers sufficed.
 A replica that is not known to be current proceeds only if the silent, blank and possibly old voters are no majority. Otherwise it waits, and `metadata recover` counts it as absent.
 So the operator's way out is the existing recovery, which also fences the late voters and skips their ids. It now needs only three nodes.
 
+## Why it stays open
+
 Two whole nodes that are set back, two that were down at the commit, and a silent fifth leave the same drives as a power cut that destroys one node. No rule can tell them apart,
 so that case still proceeds after the timeout, unless the [log marks](K20-restart-waits-for-a-dead-voter.md) show the old drives.
+
+Those are three faults. Waiting instead would stop a cluster for good after a power cut and one fault.
+
+A node that returns to a former host, with that host's old drive and old mark, has the same state as one that was only restarted. The same holds for a restored image of a whole machine.
+So only the silent voters can tell, and waiting for them is K20.
 
 Not tried: commits on four voters, with a mark on the data drives before any commit on three. It would keep a power cut with two destroyed voters automatic, but every commit would wait for the second slowest voter.
 

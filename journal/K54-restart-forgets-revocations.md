@@ -16,6 +16,10 @@ running nodes have stored it. A restored map gets the union of all nodes' sets, 
 ## Failed attempts
 None. A copy on the data drives would outlive a metadata drive, but finding it would cost a seek per zone at every start.
 
+## Why it stays open
+A node that was down during a revocation, and reaches no node that knows of it, has the same state and input as without the revocation. It must serve both cases or neither,
+and neither would end recovery, which runs without a quorum. So `credentials revoke` refuses while a node does not answer, unless it is forced.
+
 ## Cost
 A new log record, `RevokedSerials`. A node that was down during the revocation, or has a blank metadata drive, cannot know it before its first map.
 

@@ -31,7 +31,7 @@ def check_cluster(cluster):
     cluster.check_admin(f"metadata recover --accept-loss --from {cluster.directory}/export")
     cluster.start_mount()
     bad_files = cluster.dataset.find_bad_files(sizes)
-    if len(bad_files) > len(sizes) // 2:
+    if bad_files:
         return f"{len(bad_files)} of {len(sizes)} files are unreadable after the recovery"
 
 

@@ -14,7 +14,7 @@ The leader kept the newest item's time as its horizon for the whole term.
 
 ## Fix
 
-The horizon ends with the purge.
+That horizon ends with the purge. Only the purge's wall time remains, unless the clock steps back. Without it, a file that was unlinked just before stayed in the trash.
 
 ## Cost
 

@@ -26,6 +26,8 @@ const MAX_PURGED_ITEM_COUNT: u64 = 4096;
 pub struct TrashLimits {
     /// Of a running `PurgeTrash`.
     purge_time_ns: AtomicU64,
+    /// The wall time of the last one. It covers the files that were unlinked, but not yet in the trash.
+    last_purge_ns: AtomicU64,
     /// For the live state and the trash together. It follows the peak of the live state in this term.
     memory_bytes: AtomicU64,
     expiry_clock: Mutex<ExpiryClock>,
@@ -68,7 +70,13 @@ impl ShardLeader {
             let count = excess_bytes.div_ceil(ITEM_BYTES).min(MAX_PURGED_ITEM_COUNT);
             state.trash().list_items().take(count as usize).last()
         });
+        let now = shinglefs_protocol::file::Timestamp::from(self.environment.get_wall_time());
+        if limits.last_purge_ns.load(Relaxed) > now.to_nanoseconds() as u64 {
+            // The clock has stepped back.
+            limits.last_purge_ns.store(0, Relaxed);
+        }
         (excess_item.unwrap_or_default().0)
+            .max(limits.last_purge_ns.load(Relaxed))
             .max(expiry_ns)
             .max(limits.purge_time_ns.load(Relaxed))
     }
@@ -116,6 +124,7 @@ impl ShardLeader {
         self.synchronize_shard().await?;
         let now = self.environment.get_wall_time().into();
         let time_ns = self.group.read(|state| state.trash().get_next_time_ns(now)) - 1;
+        (self.trash_limits.last_purge_ns).store(now.to_nanoseconds() as u64, Relaxed);
         // After a clock step, `time_ns` can lie in the future.
         let leader = self.clone();
         let _guard =

@@ -92,8 +92,8 @@ impl HealthMonitor {
     async fn test_write(&self, empty_zone: ZoneId, length_bytes: usize) -> Result<(), ZoneError> {
         let blocks = vec![0; length_bytes].into();
         self.device.write(empty_zone, 0, vec![blocks]).await?;
-        self.device.flush().await?;
-        self.device.reset_zone(empty_zone).await
+        let flush_result = self.device.flush().await;
+        self.device.reset_zone(empty_zone).await.and(flush_result)
     }
 
     /// Ends `is_filesystem_full` if a whole transfer fits. No zone is bound meanwhile.

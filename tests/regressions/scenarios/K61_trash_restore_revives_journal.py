@@ -33,6 +33,7 @@ def check_restore(cluster):
     for path in checkpoint_paths if IS_CONTROL else [directory]:
         code, output = cluster.run_admin("trash", "restore", path)
     log(f"trash restore exited with {code}: {output}", sorted(os.listdir(directory))[-3:])
+    assert all(os.path.exists(path) or path in output for path in checkpoint_paths)
     with contextlib.closing(sqlite3.connect(f"{cluster.mounts[1]}/run/trials.db")) as connection:
         row_count = connection.execute("select count(*) from trials").fetchone()[0]
     if row_count != TRANSACTION_COUNT:

@@ -152,3 +152,8 @@ fn full_shard_of_2004859_keeps_its_files() {
 fn full_shard_of_8881a29_that_2004859_continued_keeps_the_files_of_the_latter() {
     verify_full_shard("full-8881a29-2004859");
 }
+
+#[test]
+fn full_shard_of_15e23cc_keeps_its_files() {
+    verify_full_shard("full-15e23cc");
+}

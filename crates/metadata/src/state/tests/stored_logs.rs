@@ -119,3 +119,8 @@ fn logs_of_2004859_keep_their_results() {
 fn log_of_8881a29_that_2004859_continued_keeps_the_results_of_the_latter() {
     replay_logs("8881a29-2004859");
 }
+
+#[test]
+fn logs_of_15e23cc_keep_their_results() {
+    replay_logs("15e23cc");
+}

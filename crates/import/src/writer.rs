@@ -145,9 +145,8 @@ impl EntryWriter {
             return Ok(false);
         }
         let xattrs = self.client.get_xattrs(existing.inode).await?;
-        let expected_xattrs =
-            (expected.xattrs.iter().cloned()).filter(|(name, _)| is_xattr_supported(name));
-        Ok(std::collections::BTreeMap::from_iter(xattrs) == expected_xattrs.collect())
+        let expected_xattrs = (expected.xattrs.iter()).filter(|(name, _)| is_xattr_supported(name));
+        Ok(std::collections::BTreeMap::from_iter(xattrs) == expected_xattrs.cloned().collect())
     }
 
     /// Returns whether `inode` has the bytes of `content`. If not, the equal chunks that the

@@ -1,4 +1,4 @@
-"""A job recreates a directory during `rm -rf`, so the user repeats the command. `trash restore` then
+"""A job recreates a directory during `rm -rf`, so the user repeats it. `trash restore` then
 restores only the second, nearly empty directory. It does not name the first, and exits with 0.
 
 --control lets the job create a directory with another name.

@@ -1,4 +1,4 @@
-"""After a power cut with two blank voters, the cluster map waits without a limit for a removed node.
+"""After a power cut with two blank voters, the cluster map waits for ever for a removed node.
 
 That node was drained and removed, but the other nodes' `seeds` still list it. They take it for a
 silent witness, although all five voters answer and three have their metadata drives.

@@ -86,7 +86,8 @@ fn describe_entry(root: &Path, path: &Path) -> Result<(SourceEntry, Metadata)> {
         access_time: Some(metadata.accessed()?.into()),
         modification_time: metadata.modified()?.into(),
         xattrs: read_xattrs(path)?,
-    };
+    }
+    .apply_acl(b"");
     let path = path.strip_prefix(root)?.to_owned();
     Ok((
         SourceEntry {

@@ -6,6 +6,7 @@
 //! - The entries that use one path, also as the target of a hard link, take effect in source order.
 //! - An existing entry is replaced only by a complete one, and no name outside the destination changes.
 
+mod acl;
 mod directories;
 mod directory_source;
 mod entry;

@@ -183,7 +183,12 @@ fn describe_attributes(member: &Member) -> Result<EntryAttributes> {
             },
         },
         xattrs: xattrs.into_iter().collect(),
-    })
+    }
+    .apply_acl(
+        member
+            .get_record("SCHILY.acl.access")
+            .map_or(&[], |text| &text[..]),
+    ))
 }
 
 /// GNU tar encodes only `%` and `=` in an attribute's name, and Python's `tarfile` nothing.

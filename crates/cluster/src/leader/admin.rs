@@ -112,6 +112,15 @@ impl Monitor {
                 .filter(|report| report.voters.contains(&node));
             groups.map(|report| report.group).collect()
         };
+        let check_replica_count = |count| {
+            // A node that has not reported yet is taken to have the smallest drive.
+            let records = self.nodes.values();
+            let min_limit = records.filter_map(|record| record.max_replica_count).min();
+            let limits = (next_map.nodes.iter())
+                .filter(|(_, info)| info.mode != NodeMode::Draining)
+                .filter_map(|(node, _)| self.nodes.get(node)?.max_replica_count.or(min_limit));
+            check_replica_limits(count, &Vec::from_iter(limits))
+        };
         match *action {
             AdminAction::SetShardCount(count) => {
                 let min_count = usize::from(next_state.target_shard_count);
@@ -120,13 +129,7 @@ impl Monitor {
                         "the shard count is {count}, but it cannot decrease from {min_count} or exceed {MAX_SHARD_COUNT}"
                     )));
                 }
-                // A node that has not reported yet is taken to have the smallest drive.
-                let records = self.nodes.values();
-                let min_limit = records.filter_map(|record| record.max_replica_count).min();
-                let limits = (map.nodes.iter())
-                    .filter(|(_, info)| info.mode != NodeMode::Draining)
-                    .filter_map(|(node, _)| self.nodes.get(node)?.max_replica_count.or(min_limit));
-                check_replica_limits(count, &Vec::from_iter(limits))?;
+                check_replica_count(count)?;
             }
             AdminAction::SetNodeMode(node, mode) => {
                 let info = get_node(map, node)?;
@@ -147,6 +150,10 @@ impl Monitor {
                         )));
                     }
                     effect.moved_groups = list_groups_with_voter(node);
+                    // The drain of a node that is down also starts the rebuild of its data.
+                    if info.liveness == NodeLiveness::Up && !effect.moved_groups.is_empty() {
+                        check_replica_count(next_state.target_shard_count)?;
+                    }
                     effect.moved_column_count =
                         count_drained_columns(&status, usable_bytes, |drive| {
                             map.drives[&drive].node == node

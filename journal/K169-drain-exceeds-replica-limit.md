@@ -1,0 +1,25 @@
+# K169: a drain whose voters did not fit never ended
+
+## Found by
+
+A model-run test of the operator's tools.
+
+## Symptom
+
+With 40 shards on six small metadata drives, 25 voters stayed on the drained node.
+
+## Cause
+
+Only `create` and `set-shards` checked the replica limits.
+
+## Fix
+
+The drain of a running node makes the same check.
+
+## Cost
+
+None.
+
+## Tests
+
+The regression scenario `K169`.

@@ -126,6 +126,7 @@ impl CopyKeeper {
         let mut damaged_count = 0;
         for copy in self.store.scan_drives().await?.0 {
             let read_copy = async {
+                copy.verify_zone_headers().await?;
                 let (_, mut reader) = ArchiveReader::open(copy.into_bytes()).await?;
                 while reader.read_chunk().await?.is_some() {}
                 Ok(())

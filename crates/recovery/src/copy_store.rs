@@ -129,6 +129,27 @@ impl StoredCopy {
         self.0.iter().map(|(zone, _)| zone.location.drive)
     }
 
+    /// Reads the zone headers from the drives. A restart would not find a copy with a damaged one.
+    pub async fn verify_zone_headers(&self) -> Result<()> {
+        for (
+            CopyZone {
+                drive, location, ..
+            },
+            _,
+        ) in &self.0
+        {
+            if drive
+                .read_header(location.zone, IoClass::Scrub)
+                .await?
+                .is_none()
+            {
+                let reason = format!("the header of {location:?} is invalid");
+                return Err(Error::DamagedMetadata { reason });
+            }
+        }
+        Ok(())
+    }
+
     pub fn into_bytes(self) -> ByteStream {
         let reads = self.0.into_iter().flat_map(|(zone, part)| {
             let end = BLOCK_PAYLOAD_BYTES + part.map_or(0, |part| part.length_bytes as usize);

@@ -10,10 +10,10 @@ Both names were one inode after the recovery, without a notice. Writing the old 
 The restored shard had the old name and the intact shard the new one. The repair raised the link count, and described no such change.
 
 ## Fix
-The recovery prints both paths, and what to do. It removes neither name, because a lost `link` leaves exactly the same state as a lost `rename`.
+The recovery replaces one name by a copy of the file. It removes neither name, because a lost `link` leaves exactly the same state as a lost `rename`.
 
 ## Cost
-The operator must decide.
+The space and time of the copy. A hard link that was made after the source of the recovery is separated too.
 
 ## Tests
 The regression scenario `K121`.

@@ -34,6 +34,7 @@ use entry::{BUFFERED_CHUNK_COUNT, CHUNK_BYTES, Content};
 use path_order::PathOrder;
 pub use tar_source::read_archive;
 use writer::EntryWriter;
+pub use writer::replace_with_copy;
 
 /// Concurrent entries share stripes and commits. A session limits its pending mutations.
 const MAX_TASK_COUNT: usize = MAX_PENDING_MUTATION_COUNT as usize * 3 / 4;

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Renames a file to another shard after a metadata copy, recovers the source's shard, and writes
 the old name again.
 
@@ -34,7 +33,7 @@ def check_cluster(cluster):
     cluster.replace_metadata_drives(re.search(r"shard 1 +yes +(\S+)", listing)[1].split(","))
     output = cluster.check_admin("metadata recover --accept-loss")
     cluster.start_mount()
-    assert "model.pt" in output or not os.path.exists(source), output
+    assert "release.pt" in output or not os.path.exists(source), output
     cluster.log_admin("fsck")
     assert read_file(target) == expected
     log("link count of release.pt:", os.stat(target).st_nlink)

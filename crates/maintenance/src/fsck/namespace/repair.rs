@@ -105,11 +105,19 @@ impl Namespace {
     }
 }
 
+#[derive(Default)]
+pub struct RepairReport {
+    /// Of each name that was removed or added.
+    pub descriptions: Vec<String>,
+    /// The parent, name and path of each hard link that may be the result of a lost rename.
+    pub surplus_links: Vec<(InodeId, Bytes, String)>,
+}
+
 struct Repairer<'a> {
     cluster: &'a ClusterClient,
     /// The directory for inodes without a path, and its name.
     adoptive_parent: Option<(InodeId, String)>,
-    descriptions: &'a mut Vec<String>,
+    report: &'a mut RepairReport,
 }
 
 impl Repairer<'_> {
@@ -143,15 +151,18 @@ impl Repairer<'_> {
 
     async fn apply_remedies(&mut self, namespace: &Namespace, remedies: Remedies) -> Result<()> {
         let mut paths = BTreeMap::from([(InodeId::ROOT, String::new())]);
-        let mut file_paths = BTreeMap::<InodeId, Vec<String>>::new();
-        namespace.walk_entries(|path, _, entry| {
+        let mut file_paths = BTreeMap::<InodeId, Vec<_>>::new();
+        namespace.walk_entries(|path, parent, entry| {
             if entry.target.kind == FileKind::Directory {
                 paths.insert(entry.target.inode, path.to_owned());
-            } else if remedies.contains_key(&entry.target.inode) {
-                file_paths
-                    .entry(entry.target.inode)
-                    .or_default()
-                    .push(path.to_owned());
+            } else if entry.target.kind == FileKind::Regular
+                && remedies.contains_key(&entry.target.inode)
+            {
+                file_paths.entry(entry.target.inode).or_default().push((
+                    parent,
+                    entry.name.clone(),
+                    path.to_owned(),
+                ));
             }
         });
         let mut repairs = BTreeMap::<ShardId, Vec<_>>::new();
@@ -170,7 +181,7 @@ impl Repairer<'_> {
                             .cloned()
                             .unwrap_or_else(|| parent.to_string());
                         let text = String::from_utf8_lossy(&name);
-                        self.descriptions.push(format!(
+                        self.report.descriptions.push(format!(
                             "removed the name {path}/{text}, whose {inode} {reason}"
                         ));
                         add_repair(
@@ -190,7 +201,7 @@ impl Repairer<'_> {
                         inode.to_number().to_string(),
                         Some(EntryTarget { inode, kind }),
                     );
-                    self.descriptions.push(format!(
+                    self.report.descriptions.push(format!(
                         "gave the name /{parent_name}/{name} to {inode}, which had none"
                     ));
                     add_repair(
@@ -204,14 +215,13 @@ impl Repairer<'_> {
                     );
                 }
                 Remedy::SetLinks { link_count, parent } => {
-                    // A lost rename and a lost link leave the same state, so only the operator can decide.
-                    if let Some(paths) = file_paths.get(&inode)
-                        && link_count > namespace.inodes[&inode].link_count.max(1)
-                    {
-                        self.descriptions.push(format!(
-                            "{} are now hard links of {inode}; if it was renamed, remove the old name before writing to it",
-                            paths.join(" and ")
-                        ));
+                    // A lost rename and a lost link leave the same state.
+                    if let Some(mut links) = file_paths.remove(&inode) {
+                        links.sort_by_key(|(parent, ..)| parent.shard() != inode.shard());
+                        let known_count = namespace.inodes[&inode].link_count.max(1) as usize;
+                        self.report
+                            .surplus_links
+                            .extend(links.into_iter().skip(known_count));
                     }
                     add_repair(
                         inode,
@@ -241,15 +251,12 @@ impl Repairer<'_> {
     }
 }
 
-/// `descriptions` gets each name that it removes or adds, also if it fails. Needs admin credentials.
-pub async fn repair_namespace(
-    cluster: &ClusterClient,
-    descriptions: &mut Vec<String>,
-) -> Result<()> {
+/// Fills `report` also if it fails. Needs admin credentials.
+pub async fn repair_namespace(cluster: &ClusterClient, report: &mut RepairReport) -> Result<()> {
     let mut repairer = Repairer {
         cluster,
         adoptive_parent: None,
-        descriptions,
+        report,
     };
     let mut earlier_remedies = Remedies::new();
     for _ in 0..MAX_LISTING_COUNT {

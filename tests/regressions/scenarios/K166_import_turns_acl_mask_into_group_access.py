@@ -1,4 +1,4 @@
-"""`import` drops an ACL but keeps its mask as the group's mode, without a warning. A private file that
+"""`import` drops an ACL but keeps its mask as the group's mode. A private file that
 was shared with one user becomes readable and writable for its whole group.
 
 --control sets no ACL.

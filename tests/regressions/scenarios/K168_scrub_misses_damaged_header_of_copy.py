@@ -1,4 +1,4 @@
-"""`scrub --wait` does not verify the zone header of a metadata copy. It reports nothing, and the copy
+"""`scrub` does not verify the zone header of a metadata copy. It reports nothing, and the copy
 is gone after the next restart of its node.
 
 --control damages the following block instead.

@@ -1,4 +1,4 @@
-"""`drain` accepts a node whose voters do not fit on the other nodes' metadata drives, and never ends.
+"""`drain` accepts a node whose voters do not fit on the other metadata drives, and never ends.
 
 --control has so few shards that five nodes can hold them.
 """

@@ -87,7 +87,10 @@ impl ArchiveReader {
         let expected_hash = self.hasher.finish();
         match self.read_record().await? {
             Record::Chunk(chunk) => Ok(Some(chunk)),
-            Record::End(hash) if hash == expected_hash => Ok(None),
+            Record::End(hash) if hash == expected_hash => {
+                // The sender keeps the transfer until it has reported the end.
+                self.bytes.try_next().await.map(|_| None)
+            }
             _ => Err(create_damage_error("its hash does not match")),
         }
     }

@@ -32,13 +32,13 @@ use shinglefs_session::{Leases, Sessions};
 pub use activity::{ActivityRecorder, CompletedFlush};
 pub use directory::Directory;
 pub use file::{Access, File};
-pub use locks::LockRequest;
+pub use locks::{ExclusiveLock, LockRequest};
 pub use mapped_pages::{ChangeKind, PAGE_BYTES, RangeChange};
 pub use namespace::NewInode;
 pub use read::{Fingerprint, SeekTarget};
 pub use shinglefs_session::OpenHandle;
 pub use space::SpaceStatistics;
-pub use write::{ErrorReport, WritePosition};
+pub use write::{ErrorReport, LockRequirement, WritePosition};
 
 use byte_cache::ByteCache;
 use directory_scans::DirectoryScans;

@@ -7,6 +7,7 @@
 //! - I/O waits while the session that holds a lock is in doubt. Once that session has ended, I/O
 //!   fails until the inode's last handle is closed.
 
+mod exclusive_locks;
 mod requests;
 
 use std::collections::BTreeMap;
@@ -27,10 +28,11 @@ use shinglefs_protocol::{Error, FileError, Result, SessionId};
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::timeout;
 
+pub use exclusive_locks::ExclusiveLock;
 pub use requests::LockRequest;
 
-use crate::File;
 use crate::open_inodes::OpenInode;
+use crate::{File, LockRequirement};
 
 /// How long a cancelled request still tries to take a lock that is free.
 const CANCELLED_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
@@ -66,6 +68,8 @@ struct HeldLocks {
     holders: BTreeMap<OwnerKey, Holder>,
     /// The session that holds the ranges of `holders`, if there are any.
     session: Option<SessionId>,
+    /// By owner and handle.
+    exclusive_locks: BTreeMap<(OwnerKey, u64), Arc<ExclusiveLock>>,
 }
 
 #[derive(Default)]
@@ -89,6 +93,33 @@ impl HeldLocks {
             self.holders.remove(&key);
         }
         self.session = (!self.holders.is_empty()).then_some(session);
+    }
+
+    /// Call it after [`Self::apply_lock`], with the same arguments.
+    fn update_exclusive_locks(
+        &mut self,
+        lock: &FileLock,
+        file_id: u64,
+        create_lock: impl FnOnce() -> Arc<ExclusiveLock>,
+    ) {
+        let key = (lock.is_flock, lock.owner);
+        if lock.mode == LockMode::Exclusive {
+            (self.exclusive_locks.entry((key, file_id))).or_insert_with(create_lock);
+            return;
+        }
+        let mut ranges = self.holders.get(&key).into_iter().flat_map(Holder::iter);
+        let owner_keys = (key, 0)..=(key, u64::MAX);
+        if self
+            .exclusive_locks
+            .range(owner_keys.clone())
+            .next()
+            .is_some()
+            && ranges.all(|(_, (mode, _))| *mode != LockMode::Exclusive)
+        {
+            for (_, lock) in self.exclusive_locks.extract_if(owner_keys, |_, _| true) {
+                lock.record_release();
+            }
+        }
     }
 
     /// Returns the requests, with their handles, that give up what `lock` would add.
@@ -193,6 +224,9 @@ impl OpenInode {
                     }
                     let mut held = self.locks.held.lock();
                     held.apply_lock(&lock, file_id, session);
+                    held.update_exclusive_locks(&lock, file_id, || {
+                        ExclusiveLock::new(sessions.clone(), self.id.shard(), session)
+                    });
                     self.buffer.require_session(held.session);
                     return Ok(());
                 }
@@ -297,6 +331,17 @@ impl File {
     pub fn is_lock_holder(&self, lock: &FileLock) -> bool {
         let held = self.inode.locks.held.lock();
         held.holders.contains_key(&(lock.is_flock, lock.owner))
+    }
+
+    /// Returns the exclusive lock that the owner of `lock` has taken through this handle.
+    pub fn find_exclusive_lock(&self, lock: &FileLock) -> Option<Arc<ExclusiveLock>> {
+        let (held, key) = (self.inode.locks.held.lock(), (lock.is_flock, lock.owner));
+        held.exclusive_locks.get(&(key, self.id)).cloned()
+    }
+
+    /// Until the result is dropped, the writes and stores to this file commit only if `lock` is not lost.
+    pub fn require_lock(&self, lock: Arc<ExclusiveLock>) -> LockRequirement {
+        self.inode.buffer.require_lock(lock)
     }
 
     /// Whether this mount holds a lock on the inode under a session that may have expired.

@@ -44,7 +44,7 @@ thread_local! {
     static SYSCALL_FILE: RefCell<Option<(Caller, File)>> = const { RefCell::new(None) };
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Caller {
     thread_id: u32,
 }

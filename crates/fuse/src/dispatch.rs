@@ -29,6 +29,8 @@ pub enum RequestKind {
     Repeatable,
     /// It may still take effect, and fails with `EIO`.
     Mutation,
+    /// The same, for a request that applies its sender's fence itself.
+    Write,
     /// The same, for a request that only completes earlier changes.
     Commit,
 }
@@ -63,7 +65,7 @@ impl Dispatcher {
         let _context = self.runtime.enter();
         let errno = match kind {
             RequestKind::Repeatable => Errno::EINTR,
-            RequestKind::Mutation | RequestKind::Commit => Errno::EIO,
+            RequestKind::Mutation | RequestKind::Write | RequestKind::Commit => Errno::EIO,
         };
         poll_or_spawn(async move {
             let abandonment = async {

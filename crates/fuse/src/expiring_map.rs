@@ -11,7 +11,7 @@ pub struct ExpiringMap<K, V> {
     records: RwLock<FxHashMap<K, (V, Instant)>>,
 }
 
-impl<K: Eq + Hash, V: Copy> ExpiringMap<K, V> {
+impl<K: Eq + Hash, V: Clone> ExpiringMap<K, V> {
     pub fn new(lifetime: Duration) -> Self {
         Self {
             lifetime,
@@ -30,7 +30,7 @@ impl<K: Eq + Hash, V: Copy> ExpiringMap<K, V> {
     }
 
     pub fn get(&self, key: &K) -> Option<V> {
-        let (value, time) = *self.records.read().get(key)?;
+        let (value, time) = self.records.read().get(key)?.clone();
         (time.elapsed() < self.lifetime).then_some(value)
     }
 }

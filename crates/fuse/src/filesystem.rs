@@ -32,7 +32,7 @@ use crate::convert::{
 };
 use crate::credentials::Requester;
 use crate::descriptors::send_handle;
-use crate::dispatch::RequestKind::{Commit, Mutation, Repeatable};
+use crate::dispatch::RequestKind::{Commit, Mutation, Repeatable, Write};
 use crate::dispatch::poll_or_spawn;
 use crate::entries::NewContent;
 use crate::files::{OpenRequest, get_required_access};
@@ -67,10 +67,7 @@ macro_rules! dispatch {
     (($self:ident, $request:ident, $kind:expr, $node:expr, $reply:ident), $call:expr, |$services:ident| $operation:expr, $respond:expr, $count_bytes:expr) => {{
         let $services = $self.get_services().clone();
         let (entries, call) = ($services.entries.clone(), $call);
-        let (requester, lock_holders) = (
-            Sender::from_request($request),
-            $services.lock_holders.clone(),
-        );
+        let (requester, fence_services) = (Sender::from_request($request), $services.clone());
         $self.get_services().dispatcher.run_request(
             requester.caller,
             $kind,
@@ -80,7 +77,8 @@ macro_rules! dispatch {
                     RequestResult::Ok(value)
                 };
                 let requester = matches!($kind, Mutation).then_some(requester);
-                lock_holders.run_fenced(requester, pin!(operation)).await
+                let fence = fence_services.create_fence(requester);
+                fence.run_change(pin!(operation)).await
             },
             move |result| match result {
                 Ok(value) => {
@@ -208,7 +206,7 @@ impl FuseFilesystem {
                     is_blocking.then(|| services.dispatcher.wait_for_interrupt(id)),
                 )
                 .await?;
-                services.lock_holders.add_lock(&open, holder, lock.mode);
+                services.lock_holders.add_lock(&open, holder, &lock);
             },
             send_empty
         );
@@ -452,7 +450,7 @@ impl Filesystem for FuseFilesystem {
             return call.answer_open(reply);
         }
         let requester = Requester::from_request(request);
-        let thread = Caller::from_request(request);
+        let sender = Sender::from_request(request);
         let respond = |reply: ReplyOpen, (handle, flags)| reply.opened(handle, flags);
         dispatch!(
             (self, request, Repeatable, node, reply),
@@ -463,7 +461,7 @@ impl Filesystem for FuseFilesystem {
                     .check_access(requester, node, get_required_access(flags))?;
                 services.entries.prepare_open(node).await;
                 let handle = services.files.open_file(InodeId(node.0), flags).await?;
-                services.files.record_opener(handle.0, thread);
+                services.record_opener(handle.0, sender);
                 handle
             },
             respond
@@ -482,14 +480,14 @@ impl Filesystem for FuseFilesystem {
             owner,
         );
         let open = OpenRequest::new(request, owner, flags, is_unprivileged);
-        let thread = Caller::from_request(request);
+        let sender = Sender::from_request(request);
         dispatch!(
             (self, request, Mutation, parent, reply),
             Call::start(request, Operation::Create),
             |services| {
                 let (attributes, handle) =
                     services.files.create_file(parent, new_inode, open).await?;
-                services.files.record_opener(handle.0, thread);
+                services.record_opener(handle.0, sender);
                 (attributes, handle)
             },
             send_created_file
@@ -542,6 +540,9 @@ impl Filesystem for FuseFilesystem {
             find_file!(self, handle, reply),
             offset..offset + u64::from(length_bytes),
         );
+        if owner.is_none() {
+            (self.get_services().lock_holders).add_mapper(&open, Sender::from_request(request));
+        }
         dispatch!(
             (self, request, Repeatable, node, reply),
             Call::start(request, Operation::Read),
@@ -587,21 +588,22 @@ impl Filesystem for FuseFilesystem {
             return dispatch!(
                 (self, request, Commit, node, reply),
                 call,
-                |services| services
-                    .writer
-                    .write_back_pages(&open, write_back, range, data)
-                    .await?,
+                |services| {
+                    let _locks = services.require_locks(&open, None).await;
+                    (services.writer)
+                        .write_back_pages(&open, write_back, range, data)
+                        .await?
+                },
                 respond,
                 |_| length_bytes.into()
             );
         }
         let is_unprivileged = write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID);
         let requester = Sender::from_request(request);
+        let locks = (self.get_services().lock_holders).try_require_locks(&open, requester);
         let write = WriteRequest {
             thread: requester.caller,
-            is_fenced: (self.get_services().lock_holders)
-                .find_unconfirmed_lock(requester)
-                .is_some(),
+            is_fenced: locks.is_none(),
             is_direct: has_flag(flags, OFlags::DIRECT),
             id: request.request_id(),
             range,
@@ -616,9 +618,13 @@ impl Filesystem for FuseFilesystem {
             return call.record_reply(client, length_bytes.into());
         };
         dispatch!(
-            (self, request, Mutation, node, reply),
+            (self, request, Write, node, reply),
             call,
-            |services| services.writer.finish_write(&open, write).await?,
+            |services| {
+                let _locks = services.require_locks(&open, Some(requester)).await;
+                let fence = services.create_fence(Some(requester));
+                services.writer.finish_write(&open, write, fence).await?
+            },
             ReplyWrite::written,
             |written_bytes: &u32| u64::from(*written_bytes)
         );
@@ -637,9 +643,15 @@ impl Filesystem for FuseFilesystem {
         dispatch!(
             (self, request, Commit, node, reply),
             call,
-            |services| call
-                .record_flush(&services, &open, open.flush_descriptor(owner))
-                .await?,
+            |services| {
+                // Stores under a lost lock must not stay in the kernel until their holder has none.
+                if services.lock_holders.has_unconfirmed_lock(handle.0) {
+                    let publisher = &services.publisher;
+                    let _ = Box::pin(publisher.collect_stores(publisher.list_mapped_files())).await;
+                }
+                call.record_flush(&services, &open, open.flush_descriptor(owner))
+                    .await?
+            },
             send_empty
         );
     }
@@ -650,8 +662,8 @@ impl Filesystem for FuseFilesystem {
         _: bool, reply: ReplyEmpty,
     ) {
         let services = self.get_services();
-        services.lock_holders.remove_handle(handle.0);
-        let open = services.files.remove_file(handle);
+        let open = (services.files.remove_file(handle))
+            .inspect(|open| services.lock_holders.remove_handle(open));
         reply.ok();
         if let Some(open) = open {
             let _context = services.dispatcher.runtime.enter();

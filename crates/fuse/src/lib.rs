@@ -39,6 +39,7 @@ mod page_cache;
 mod pending_requests;
 mod permissions;
 mod privileges;
+mod processes;
 mod recent_lookups;
 mod renames;
 mod replies;

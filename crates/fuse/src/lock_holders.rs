@@ -2,31 +2,36 @@
 //!
 //! A lock can protect other files than its own, as SQLite's protects the journal. So while the session
 //! of an exclusive lock is in doubt, each change by its holder waits. Once the session has ended, each
-//! fails until the holder closes the locked file.
+//! fails until the holder closes the locked file. The commits of its buffered writes and stores wait and
+//! fail in the same way.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::poll_fn;
 use std::pin::Pin;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
 use fuser::Request;
 use parking_lot::Mutex;
-use shinglefs_client::Client;
-use shinglefs_protocol::file::LockMode;
+use shinglefs_client::{Client, ExclusiveLock, LockRequirement};
+use shinglefs_protocol::InodeId;
+use shinglefs_protocol::file::{FileLock, LockMode};
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::callers::Caller;
 use crate::convert::RequestResult;
+use crate::files::FileHandles;
 use crate::open_file::OpenFile;
+use crate::processes::{InheritedFiles, ProcessIds, Processes};
 use crate::unconfirmed_pages::drop_unconfirmed_pages;
 
 /// A mount doubts a session well over this long before its shard can grant its locks again.
 const CONFIRMATION_TTL: Duration = Duration::from_millis(2);
 /// The kernel reports the last close of a file only after `close` has returned.
 const RELEASE_GRACE_PERIOD: Duration = Duration::from_millis(50);
+const MAX_MAPPER_COUNT: usize = 64;
 
 /// The sender of a request.
 #[derive(Clone, Copy)]
@@ -44,120 +49,285 @@ impl Sender {
     }
 }
 
-/// A handle through which a lock has been taken.
+/// A process, as far as the mount can identify it.
+#[derive(Clone, PartialEq, Eq)]
+enum Process {
+    Known(ProcessIds),
+    /// It stands for all unknown processes of this user.
+    Unknown(Option<u32>),
+}
+
+/// Those who hold an exclusive lock.
 struct Holder {
-    open: Weak<OpenFile>,
-    /// The processes that have opened the handle or taken an exclusive lock through it. Their
-    /// descendants count as holders too.
+    lock: Arc<ExclusiveLock>,
+    inode: InodeId,
+    handle: u64,
+    /// The processes that have opened the handle or taken the lock. Their descendants count as holders
+    /// too, as do those of a process that has inherited a descriptor of the file.
     process_ids: BTreeSet<i32>,
-    /// The users of such processes that are unknown. Each stands for all of its unknown processes.
+    /// The users of such processes that are unknown.
     uids: BTreeSet<Option<u32>>,
-    _cache_task: AbortOnDropHandle<()>,
 }
 
 #[derive(Default)]
 struct State {
-    /// By handle.
-    holders: BTreeMap<u64, Holder>,
+    holders: Vec<Holder>,
+    /// By the handle through which any lock has been taken.
+    cache_tasks: BTreeMap<u64, AbortOnDropHandle<()>>,
+    /// By inode and mappable handle: its opener, and then the processes that have filled pages.
+    mappers: BTreeMap<(InodeId, u64), Vec<Process>>,
     /// When no session of `holders` was last found to be in doubt.
     confirmation_time: Option<Instant>,
 }
 
 pub struct LockHolders {
     client: Client,
+    processes: Processes,
     state: Mutex<State>,
 }
 
+fn is_valid(lock: &ExclusiveLock) -> bool {
+    lock.poll_validity() == Poll::Ready(Ok(()))
+}
+
+impl Holder {
+    fn is_related_to(&self, process: &Process) -> bool {
+        match process {
+            Process::Known(ids) => ids.iter().any(|id| self.process_ids.contains(id)),
+            Process::Unknown(uid) => self.uids.contains(uid),
+        }
+    }
+}
+
 impl LockHolders {
-    pub fn new(client: Client) -> Self {
+    pub fn new(client: Client, device: (u32, u32)) -> Self {
         Self {
             client,
+            processes: Processes::new(device),
             state: Mutex::default(),
         }
     }
 
-    /// Records that `sender` has taken a lock through `open`.
-    pub fn add_lock(&self, open: &Arc<OpenFile>, sender: Sender, mode: LockMode) {
-        if mode == LockMode::Unlocked {
+    /// Records that `sender` has set `request` through `open`.
+    pub fn add_lock(&self, open: &Arc<OpenFile>, sender: Sender, request: &FileLock) {
+        if request.mode == LockMode::Unlocked {
             return;
         }
-        let is_exclusive = mode == LockMode::Exclusive;
-        let callers = [sender.caller, open.opener.get().copied()]
-            .into_iter()
-            .flatten();
-        let process_ids = Vec::from_iter(
-            (callers.filter(|_| is_exclusive))
-                .filter_map(|caller| caller.list_process_ids().next()),
-        );
-        let mut state = self.state.lock();
-        let holder = state
-            .holders
-            .entry(open.file.id())
-            .or_insert_with(|| Holder {
-                open: Arc::downgrade(open),
+        let (inode, handle) = (open.cache.inode, open.file.id());
+        (self.state.lock().cache_tasks.entry(handle)).or_insert_with(|| {
+            AbortOnDropHandle::new(tokio::spawn(drop_unconfirmed_pages(Arc::downgrade(open))))
+        });
+        let lock = open.file.find_exclusive_lock(request);
+        let Some(lock) = lock.filter(|_| request.mode == LockMode::Exclusive) else {
+            return;
+        };
+        let threads = [sender.caller, open.opener.get().copied()];
+        let process_ids =
+            threads.map(|thread| self.processes.list_process_ids(thread?).first().copied());
+        let holders = &mut self.state.lock().holders;
+        holders.retain(|holder| !holder.lock.is_released());
+        let index = (holders.iter()).position(|holder| Arc::ptr_eq(&holder.lock, &lock));
+        let index = index.unwrap_or_else(|| {
+            holders.push(Holder {
+                lock,
+                inode,
+                handle,
                 process_ids: BTreeSet::new(),
                 uids: BTreeSet::new(),
-                _cache_task: AbortOnDropHandle::new(tokio::spawn(drop_unconfirmed_pages(
-                    Arc::downgrade(open),
-                ))),
             });
-        holder.process_ids.extend(process_ids);
-        if is_exclusive && sender.caller.is_none() {
-            holder.uids.insert(sender.uid);
+            holders.len() - 1
+        });
+        (holders[index].process_ids).extend(process_ids.into_iter().flatten());
+        if sender.caller.is_none() {
+            holders[index].uids.insert(sender.uid);
         }
     }
 
-    pub fn remove_handle(&self, handle: u64) {
-        self.state.lock().holders.remove(&handle);
+    /// Records that `sender` has opened `open` or filled pages through it. A write-back names no sender.
+    pub fn add_mapper(&self, open: &OpenFile, sender: Sender) {
+        if !open.mode.is_mappable {
+            return;
+        }
+        let (process, key) = (
+            self.identify_process(sender),
+            (open.cache.inode, open.file.id()),
+        );
+        let mut state = self.state.lock();
+        let mappers = state.mappers.entry(key).or_default();
+        if !mappers.contains(&process) {
+            if mappers.len() == MAX_MAPPER_COUNT {
+                mappers.remove(1);
+            }
+            mappers.push(process);
+        }
     }
 
-    /// Returns a handle whose exclusive lock `sender` may have lost.
-    pub fn find_unconfirmed_lock(&self, sender: Sender) -> Option<Arc<OpenFile>> {
+    pub fn remove_handle(&self, open: &OpenFile) {
+        let (mut state, handle) = (self.state.lock(), open.file.id());
+        state.mappers.remove(&(open.cache.inode, handle));
+        if state.cache_tasks.remove(&handle).is_some() {
+            state.holders.retain(|holder| holder.handle != handle);
+        }
+    }
+
+    /// Whether an exclusive lock of `handle` may have been lost.
+    pub fn has_unconfirmed_lock(&self, handle: u64) -> bool {
+        let holders = &self.state.lock().holders;
+        (holders.iter()).any(|holder| holder.handle == handle && !is_valid(&holder.lock))
+    }
+
+    /// Does what [`Self::require_locks`] does. Returns `None` if that or the write would have to wait.
+    pub fn try_require_locks(
+        &self, open: &OpenFile, sender: Sender,
+    ) -> Option<Vec<LockRequirement>> {
+        if !self.has_holders() {
+            return Some(Vec::new());
+        }
+        let locks = self.try_list_locks(&self.identify_process(sender))?;
+        let require_lock = |lock| open.file.require_lock(lock);
+        (locks.iter().all(|lock| is_valid(lock)))
+            .then(|| locks.into_iter().map(require_lock).collect())
+    }
+
+    /// Until the result is dropped, the writes to `open` depend on the exclusive locks of `sender`.
+    /// `None` stands for the processes that may have mapped the file.
+    pub async fn require_locks(
+        &self, open: &OpenFile, sender: Option<Sender>, files: &FileHandles,
+    ) -> Vec<LockRequirement> {
+        let (mut requirements, inode) = (Vec::new(), open.cache.inode);
+        let processes = match sender {
+            _ if !self.has_holders() => Vec::new(),
+            Some(sender) => vec![self.identify_process(sender)],
+            None => (self
+                .state
+                .lock()
+                .mappers
+                .range((inode, 0)..=(inode, u64::MAX)))
+            .flat_map(|(_, mappers)| mappers.clone())
+            .collect(),
+        };
+        for process in processes {
+            let locks = Box::pin(self.list_locks(&process, files)).await;
+            requirements.extend(locks.into_iter().map(|lock| open.file.require_lock(lock)));
+        }
+        requirements
+    }
+
+    /// Waits until the exclusive locks of `sender` are certain, and returns them.
+    async fn confirm_locks(
+        &self, sender: Sender, files: &FileHandles,
+    ) -> RequestResult<Vec<Arc<ExclusiveLock>>> {
+        let (process, mut has_waited) = (self.identify_process(sender), false);
+        loop {
+            let locks = self.list_locks(&process, files).await;
+            match (locks.iter().find(|lock| !is_valid(lock))).map(|lock| lock.poll_validity()) {
+                None => return Ok(locks),
+                Some(Poll::Ready(Err(error))) if has_waited => return Err(error.into()),
+                Some(_) => sleep(RELEASE_GRACE_PERIOD).await,
+            }
+            has_waited = true;
+        }
+    }
+
+    fn has_holders(&self) -> bool {
+        (self.state.lock().holders.iter()).any(|holder| !holder.lock.is_released())
+    }
+
+    fn are_all_locks_valid(&self) -> bool {
         let (mut state, now) = (self.state.lock(), Instant::now());
         let environment = self.client.cluster().environment();
         let is_recent = |time| environment.is_lease_valid(time, CONFIRMATION_TTL);
         if state.holders.is_empty() || state.confirmation_time.is_some_and(is_recent) {
-            return None;
+            return true;
         }
-        let holders =
-            (state.holders.values()).filter_map(|holder| Some((holder, holder.open.upgrade()?)));
-        let unconfirmed =
-            Vec::from_iter(holders.filter(|(_, open)| open.file.has_unconfirmed_locks()));
-        if unconfirmed.is_empty() {
-            state.confirmation_time = Some(now);
-            return None;
-        }
-        let process_ids =
-            BTreeSet::from_iter(sender.caller.into_iter().flat_map(Caller::list_process_ids));
-        let is_sender = |holder: &Holder| match sender.caller {
-            Some(_) => !holder.process_ids.is_disjoint(&process_ids),
-            None => holder.uids.contains(&sender.uid),
-        };
-        (unconfirmed.into_iter()).find_map(|(holder, open)| is_sender(holder).then_some(open))
+        let are_valid = state.holders.iter().all(|holder| is_valid(&holder.lock));
+        state.confirmation_time = are_valid.then_some(now);
+        are_valid
     }
 
+    fn identify_process(&self, sender: Sender) -> Process {
+        match sender.caller {
+            Some(thread) => Process::Known(self.processes.list_process_ids(thread)),
+            None => Process::Unknown(sender.uid),
+        }
+    }
+
+    /// Returns the processes whose descriptors can give `process` a further lock.
+    fn list_scan_targets<'a>(&self, process: &'a Process) -> &'a [i32] {
+        let is_decided =
+            |holder: &Holder| holder.lock.is_released() || holder.is_related_to(process);
+        match process {
+            Process::Known(ids) if !self.state.lock().holders.iter().all(is_decided) => ids,
+            _ => &[],
+        }
+    }
+
+    /// Returns `None` if that needs a scan of descriptors.
+    fn try_list_locks(&self, process: &Process) -> Option<Vec<Arc<ExclusiveLock>>> {
+        let inherited_files: Vec<_> = (self.list_scan_targets(process).iter())
+            .map(|id| self.processes.find_inherited_files(*id))
+            .collect::<Option<_>>()?;
+        Some(self.select_locks(process, &inherited_files))
+    }
+
+    async fn list_locks(&self, process: &Process, files: &FileHandles) -> Vec<Arc<ExclusiveLock>> {
+        let (ids, mut inherited_files) = (self.list_scan_targets(process), Vec::new());
+        for index in 0..ids.len() {
+            inherited_files.push(
+                self.processes
+                    .list_inherited_files(&ids[index..], files)
+                    .await,
+            );
+        }
+        self.select_locks(process, &inherited_files)
+    }
+
+    fn select_locks(
+        &self, process: &Process, inherited_files: &[InheritedFiles],
+    ) -> Vec<Arc<ExclusiveLock>> {
+        let is_holder = |holder: &&Holder| {
+            holder.is_related_to(process)
+                || (inherited_files.iter()).any(|inodes| inodes.contains(&holder.inode.0))
+        };
+        (self.state.lock().holders.iter().filter(is_holder))
+            .map(|holder| holder.lock.clone())
+            .collect()
+    }
+}
+
+/// Guards the change of one request. Without a `sender`, it does nothing.
+pub struct Fence<'a> {
+    pub holders: &'a LockHolders,
+    pub files: &'a FileHandles,
+    pub sender: Option<Sender>,
+}
+
+impl Fence<'_> {
     /// Polls `change` only while the exclusive locks of `sender` are certain. So it is not sent again
     /// under a later session.
-    pub async fn run_fenced<T>(
-        &self, sender: Option<Sender>, mut change: Pin<&mut impl Future<Output = RequestResult<T>>>,
+    pub async fn run_change<T>(
+        &self, mut change: Pin<&mut impl Future<Output = RequestResult<T>>>,
     ) -> RequestResult<T> {
+        let Some(sender) = self.sender else {
+            return change.await;
+        };
+        // They are listed once any lock of the mount is in doubt.
+        let mut locks: Option<Vec<Arc<ExclusiveLock>>> = None;
         loop {
             let step = poll_fn(|context| {
-                match sender.and_then(|sender| self.find_unconfirmed_lock(sender)) {
-                    Some(open) => Poll::Ready(Err(open)),
-                    None => change.as_mut().poll(context).map(Ok),
+                let is_certain = match &locks {
+                    Some(locks) => locks.iter().all(|lock| is_valid(lock)),
+                    None => self.holders.are_all_locks_valid(),
+                };
+                match is_certain {
+                    true => change.as_mut().poll(context).map(Some),
+                    false => Poll::Ready(None),
                 }
             });
-            let open = match step.await {
-                Ok(result) => return result,
-                Err(open) => open,
-            };
-            let result = open.file.confirm_locks().await;
-            // After a success, the next keep-alive ends the doubt.
-            sleep(RELEASE_GRACE_PERIOD).await;
-            if self.state.lock().holders.contains_key(&open.file.id()) {
-                result?;
+            if let Some(result) = step.await {
+                return result;
             }
+            locks = Some(Box::pin(self.holders.confirm_locks(sender, self.files)).await?);
         }
     }
 }

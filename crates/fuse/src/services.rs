@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use shinglefs_client::Client;
+use fuser::FileHandle;
+use shinglefs_client::{Client, LockRequirement};
 use tokio::runtime::Handle;
 
 use crate::MountOptions;
@@ -13,9 +14,10 @@ use crate::dispatch::Dispatcher;
 use crate::entries::Entries;
 use crate::files::FileHandles;
 use crate::kernel::Kernel;
-use crate::lock_holders::LockHolders;
+use crate::lock_holders::{Fence, LockHolders, Sender};
 use crate::node_calls::NodeCalls;
 use crate::nodes::Nodes;
+use crate::open_file::OpenFile;
 use crate::permissions::PermissionChecker;
 use crate::renames::Publisher;
 use crate::stalled_writes::StalledWrites;
@@ -57,7 +59,10 @@ impl Services {
             nodes: nodes.clone(),
         });
         Self {
-            lock_holders: Arc::new(LockHolders::new(client.clone())),
+            lock_holders: Arc::new(LockHolders::new(
+                client.clone(),
+                kernel.loopback.mount_point.device,
+            )),
             busy_poller: BusyPoller::default(),
             dispatcher: Arc::new(Dispatcher::new(runtime)),
             files: FileHandles {
@@ -91,5 +96,29 @@ impl Services {
             permissions,
             attributes,
         }
+    }
+
+    pub fn record_opener(&self, handle: FileHandle, sender: Sender) {
+        self.files.record_opener(handle, sender.caller);
+        if let Some(open) = self.files.find_file(handle) {
+            self.lock_holders.add_mapper(&open, sender);
+        }
+    }
+
+    pub fn create_fence(&self, sender: Option<Sender>) -> Fence<'_> {
+        Fence {
+            holders: &self.lock_holders,
+            files: &self.files,
+            sender,
+        }
+    }
+
+    /// See [`LockHolders::require_locks`].
+    pub async fn require_locks(
+        &self, open: &OpenFile, sender: Option<Sender>,
+    ) -> Vec<LockRequirement> {
+        self.lock_holders
+            .require_locks(open, sender, &self.files)
+            .await
     }
 }

@@ -3,6 +3,7 @@
 //! A write appends if its descriptor has `O_APPEND`, unless the flags of its call say otherwise.
 
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::task::Poll;
@@ -18,6 +19,7 @@ use crate::append_order::QueuedAppend;
 use crate::cached_writes::CachedWrite;
 use crate::callers::{Caller, SLEEP_TIMEOUT, SystemCall};
 use crate::convert::RequestResult;
+use crate::lock_holders::Fence;
 use crate::open_file::OpenFile;
 use crate::privileges::UnprivilegedCaller;
 use crate::stalled_writes::{StalledData, StalledWrites};
@@ -245,7 +247,7 @@ impl FileWriter {
 
     /// Returns the number of written bytes.
     pub async fn finish_write(
-        &self, open: &Arc<OpenFile>, write: UnfinishedWrite,
+        &self, open: &Arc<OpenFile>, write: UnfinishedWrite, fence: Fence<'_>,
     ) -> RequestResult<u32> {
         let WriteRequest {
             range, is_cached, ..
@@ -258,7 +260,10 @@ impl FileWriter {
                 .add_request(range.end - 1..range.end)
         });
         let length_bytes = (range.end - range.start) as u32;
-        let result = self.apply_write(open, write, cached_write.as_ref()).await;
+        let result = {
+            let change = pin!(self.apply_write(open, write, cached_write.as_ref()));
+            fence.run_change(change).await
+        };
         let is_complete = matches!(result, Ok(written_bytes) if written_bytes == length_bytes);
         if let Some(cached_write) = cached_write.filter(|_| !is_complete) {
             cached_write.undo_copy().await;

@@ -90,6 +90,11 @@ impl Sessions {
             .is_some_and(|time| environment.is_lease_valid(time, SESSION_TIMEOUT))
     }
 
+    /// Whether this process has learned that `session` has ended.
+    pub fn has_ended(&self, shard: ShardId, session: SessionId) -> bool {
+        self.get_link(shard).find_session(session).is_none()
+    }
+
     /// Executes `mutation` at most once. `Error::SessionExpired` means that the outcome is unknown.
     pub async fn mutate<M: Mutation>(&self, mutation: M) -> Result<M::Response> {
         let _guard = self.leases().begin_mutation(mutation.list_changed_keys());

@@ -12,6 +12,7 @@ mod incomplete_files;
 mod local_versions;
 mod packing;
 mod refused_stores;
+mod required_locks;
 mod shard_buffer;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -34,6 +35,7 @@ pub(crate) use dropped_writes::DroppedWrites;
 pub use dropped_writes::ErrorReport;
 use file_state::FileState;
 pub(crate) use file_state::stores::{ConflictingChunk, PagePart, Stores};
+pub use required_locks::LockRequirement;
 use shard_buffer::ShardBuffer;
 
 /// Charged to the budget for each write, to bound the bookkeeping of tiny writes.

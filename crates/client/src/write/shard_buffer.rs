@@ -137,6 +137,7 @@ impl ShardBuffer {
         file.dropped_writes.check_handle(handle.drop_count)?;
         file.known_version = (file.known_version).max(handle.known_version.load(Ordering::Relaxed));
         let previous_bytes = count_bulk_bytes(file, parameters);
+        file.remove_unused_locks();
         push(file);
         state.bulk_bytes += count_bulk_bytes(file, parameters).saturating_sub(previous_bytes);
         let was_clean = state.dirty_inodes.is_empty();

@@ -3,7 +3,7 @@
 pub(super) mod late_writes;
 pub(super) mod stores;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,7 +19,7 @@ use tokio::time::Instant;
 use super::dropped_writes::DroppedWrites;
 use super::local_versions::LocalVersions;
 use super::refused_stores::RefusedStores;
-use super::{PendingWrites, WritePosition};
+use super::{LockRequirement, PendingWrites, WritePosition};
 use late_writes::WriteOrder;
 use stores::{MergeState, Stores};
 
@@ -48,6 +48,8 @@ pub(super) struct FileState {
     /// Whether a caller without `CAP_FSETID` has written since the file was last clean.
     has_unprivileged_write: bool,
     pub(super) required_session: Option<SessionId>,
+    /// By the address of their lock.
+    pub(super) required_locks: BTreeMap<usize, LockRequirement>,
     pub(super) commit_count: u64,
     pub(super) local_versions: LocalVersions,
     /// The latest data version that this mount has received.
@@ -366,7 +368,10 @@ impl FileState {
         leases: &mut BTreeSet<SegmentLease>,
         extent_allowance: &mut usize,
     ) -> bool {
-        if self.is_commit_in_flight || self.has_committing_chunks() {
+        if self.is_commit_in_flight
+            || self.has_committing_chunks()
+            || !self.confirm_required_locks()
+        {
             return false;
         }
         if let Some(session) = self.required_session

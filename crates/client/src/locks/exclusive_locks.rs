@@ -1,0 +1,48 @@
+//! The state of an exclusive lock, on which its holder's changes to any file depend.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::Poll;
+
+use shinglefs_protocol::{Error, Result, SessionId, ShardId};
+use shinglefs_session::Sessions;
+
+/// The exclusive ranges that one owner has set through one handle.
+pub struct ExclusiveLock {
+    sessions: Sessions,
+    shard: ShardId,
+    session: SessionId,
+    is_released: AtomicBool,
+}
+
+impl ExclusiveLock {
+    pub(super) fn new(sessions: Sessions, shard: ShardId, session: SessionId) -> Arc<Self> {
+        Arc::new(Self {
+            sessions,
+            shard,
+            session,
+            is_released: AtomicBool::new(false),
+        })
+    }
+
+    pub(super) fn record_release(&self) {
+        self.is_released.store(true, Ordering::Relaxed);
+    }
+
+    /// Whether the shard has accepted an unlock or downgrade of each range. A lost lock has none.
+    pub fn is_released(&self) -> bool {
+        self.is_released.load(Ordering::Relaxed)
+    }
+
+    /// Is pending while the lock's session may have expired, and fails once it has.
+    pub fn poll_validity(&self) -> Poll<Result<()>> {
+        let (shard, session) = (self.shard, self.session);
+        if self.is_released() || self.sessions.is_current(shard, session) {
+            Poll::Ready(Ok(()))
+        } else if self.sessions.has_ended(shard, session) {
+            Poll::Ready(Err(Error::SessionExpired { session }))
+        } else {
+            Poll::Pending
+        }
+    }
+}

@@ -9,9 +9,10 @@ use parking_lot::Mutex;
 use shinglefs_cluster::ClusterClient;
 use shinglefs_erasure::{BlockAddress, reconstruct_column, verify_block};
 use shinglefs_maintenance::{FsckReport, check_filesystem, purge_trash};
-use shinglefs_protocol::BLOCK_SIZE_BYTES;
+use shinglefs_protocol::{BLOCK_SIZE_BYTES, SegmentId};
 use shinglefs_protocol::cluster::{ClusterStatus, GetClusterStatus, Health};
 use shinglefs_protocol::drive::ColumnLocation;
+use shinglefs_protocol::loss::append_range;
 use shinglefs_protocol::maintenance::ListSegments;
 use shinglefs_protocol::segment::{Segment, SegmentState};
 use shinglefs_protocol::worker::{GetScrubStatus, StartScrub};
@@ -59,6 +60,14 @@ impl Auditor {
     /// Returns the index of the node whose drive holds a written column.
     pub fn get_node_index(&self, location: ColumnLocation) -> usize {
         self.history.lock().columns[&location].node_index
+    }
+
+    /// Returns the indexes of the nodes that have ever held a column of `segment`.
+    pub(crate) fn list_segment_nodes(&self, segment: SegmentId) -> BTreeSet<usize> {
+        (self.history.lock().columns.values())
+            .filter(|column| column.header.segment == segment)
+            .map(|column| column.node_index)
+            .collect()
     }
 
     /// Lists the segments of all shards, and checks I2, I3, I6, I7 and I8 on each.
@@ -141,18 +150,22 @@ impl Auditor {
             .entry(segment.layout.columns.clone())
             .or_default();
         if *first_block >= block_count
-            || segment.loss.is_some()
             || columns.iter().any(|column| column.reset_id.is_some())
         {
             return;
         }
-        let range =
-            *first_block as usize * BLOCK_SIZE_BYTES..block_count as usize * BLOCK_SIZE_BYTES;
-        let blocks: Vec<_> = columns
-            .iter()
-            .map(|column| &column.blocks[range.clone()])
-            .collect();
-        check_codewords(segment, *first_block, &blocks);
+        let mut ranges = Vec::new();
+        for block in *first_block..block_count {
+            let mut lost_ranges = segment.list_losses().flat_map(|(_, loss)| &loss.blocks);
+            if !lost_ranges.any(|range| range.contains(&block)) {
+                append_range(&mut ranges, block..block + 1);
+            }
+        }
+        for range in ranges {
+            let offsets = range.start as usize * BLOCK_SIZE_BYTES..range.end as usize * BLOCK_SIZE_BYTES;
+            let blocks = columns.iter().map(|column| &column.blocks[offsets.clone()]);
+            check_codewords(segment, range.start, &Vec::from_iter(blocks));
+        }
         *first_block = block_count;
     }
 

@@ -5,13 +5,14 @@
 pub use shinglefs_maintenance::CLEANING_STEPS;
 pub use shinglefs_metadata::TRANSACTION_STEPS;
 
-/// Other namespace changes, commits, sealing, and the steps of rebuild and snapshot transfer.
+/// Other namespace changes, commits, sealing, resets, and the steps of rebuild and snapshot transfer.
 pub const OTHER_STEPS: &[&str] = &[
     "CreateLink",
     "RemoveEntry",
     "CommitWrites",
     "SealSegment",
     "FinishZone",
+    "ResetZone",
     "AllocateColumn",
     "RebuildColumn",
     "ReplaceColumn",

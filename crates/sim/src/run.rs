@@ -41,8 +41,9 @@ pub fn run_seed(seed: u64, log_level: Option<Level>) -> Outcome {
     let mut cluster = Cluster::start(seed, profile.cluster.clone());
     tracing::info!(?profile, "the cluster has started");
     let (model_profile, observer) = (profile.clone(), cluster.observer.clone());
+    let auditor = cluster.get_auditor();
     let model = cluster.run_on_client(0, async |client| {
-        let model = Model::create(&client, model_profile, observer).await;
+        let model = Model::create(&client, model_profile, observer, auditor).await;
         client
             .close()
             .await
@@ -54,6 +55,7 @@ pub fn run_seed(seed: u64, log_level: Option<Level>) -> Outcome {
         cluster.get_auditor().run_audit_loop(),
     );
     let admin_index = cluster.get_admin_index();
+    cluster.spawn_task(admin_index, model.clone().watch_usage());
     let tenant = model
         .clone()
         .run_tenant(cluster.get_auditor().cluster, admin_index);
@@ -66,7 +68,6 @@ pub fn run_seed(seed: u64, log_level: Option<Level>) -> Outcome {
         injector.cluster.run_on_admin(Auditor::wait_until_repaired);
     }
     if profile.is_tolerance_exceeded {
-        model.conditions.lock().is_tolerance_exceeded = true;
         injector.exceed_tolerance();
     }
     tracing::info!("stopping the workloads");

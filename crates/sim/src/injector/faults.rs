@@ -10,7 +10,7 @@ use shinglefs_protocol::cluster::{AdminAction, NodeMode};
 use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, BLOCK_SIZE_BYTES, NodeId, ZoneId};
 use shinglefs_zone::{Fault, ZonedDevice};
 
-use super::Injector;
+use super::{EXEMPTION_MS, Injector};
 use crate::crash_points::{CLEANING_STEPS, OTHER_STEPS, TRANSACTION_STEPS};
 use crate::platform::observer::CrashTrigger;
 use crate::profile::choose_value;
@@ -208,7 +208,8 @@ impl Injector {
         }
         if duration_ms > MAX_HARMLESS_SILENCE_MS {
             duration_ms = 28_000 + duration_ms % 10_000;
-            self.model.conditions.lock().silenced_hosts.insert(index);
+            let end_ms = self.get_time_ms() + duration_ms + EXEMPTION_MS;
+(self.model.conditions.lock().expiry_end_times_ms).insert(index, end_ms);
         }
         match kind {
             FaultKind::ClientPause => self.cluster.set_paused(index, true),

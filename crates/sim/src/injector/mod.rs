@@ -26,6 +26,8 @@ use crate::workload::Model;
 const EXEMPTION_MS: u64 = 4000;
 /// The time from a node's start to its first heartbeat.
 const REJOIN_MS: u64 = 500;
+/// A node reopens its failed drives at this interval.
+const DRIVE_REOPEN_MS: u64 = 10_000;
 
 pub struct Injector {
     pub cluster: Cluster,
@@ -142,8 +144,10 @@ impl Injector {
         let node_count = self.generator.random_range(3..=5);
         let duration_ms = self.generator.random_range(5000..25_000);
         tracing::info!(node_count, "exceeding the fault tolerance");
+        self.model.conditions.lock().outage_end_ms = self.get_time_ms() + duration_ms + DRIVE_REOPEN_MS;
         let mut dead_drives = Vec::new();
         for node in self.choose_nodes(node_count) {
+            self.model.conditions.lock().outage_nodes.insert(node);
             if self.generator.random_bool(0.3) {
                 self.cluster.cut_power(node);
                 self.schedule_return(node, duration_ms);
@@ -241,7 +245,7 @@ impl Injector {
             return self.cluster.start_node(index);
         }
         let model = self.model.clone();
-        model.conditions.lock().silenced_hosts.remove(&index);
+        model.conditions.lock().expiry_end_times_ms.remove(&index);
         let task = self
             .cluster
             .start_client(index, move |client| model.run_workloads(client, index));

@@ -137,12 +137,6 @@ impl SimulatedDrive {
 
     /// Flips `bit` of a written block and keeps its outer CRC valid, as a faulty writer would.
     pub fn flip_bit_under_crc(&self, zone: ZoneId, block: u32, bit: u32) {
-        if let Some(&location) = self.contents.lock().columns.get(&zone) {
-            // Block 0 of the zone is its header.
-            self.history
-                .lock()
-                .record_damage_under_crc(location, block - 1, bit);
-        }
         let mut difference = [0; BLOCK_SIZE_BYTES - size_of::<u32>()];
         let zero_crc = crc_fast::crc32_iscsi(&difference);
         difference[bit as usize / 8] = 1 << (bit % 8);

@@ -1,14 +1,14 @@
 //! Files to which all clients append records.
 //!
 //! A record appears whole and at most once (I11), in its writer's order (I4), and always if it was
-//! flushed or seen before the reader opened the file (P1, P3).
+//! flushed or seen before the reader opened the file (P1, P3). It never appears late after `ENOSPC`.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::Mutex;
 use rand::Rng;
-use shinglefs_client::{Access, WritePosition};
-use shinglefs_protocol::{InodeId, Result};
+use shinglefs_client::{Access, File, WritePosition};
+use shinglefs_protocol::{FileError, InodeId, Result};
 
 use super::Application;
 use crate::files::{generate_content, get_content_id, read_to_end};
@@ -25,6 +25,10 @@ struct Record {
 struct LogState {
     records: BTreeMap<u64, Record>,
     durable_ids: BTreeSet<u64>,
+    /// The records whose handle has been closed after `ENOSPC`.
+    refused_ids: BTreeSet<u64>,
+    /// Those of them that a later reader has not seen.
+    dropped_ids: BTreeSet<u64>,
     /// The longest sequence of record ids that a reader has seen.
     observed_ids: Vec<u64>,
 }
@@ -52,6 +56,19 @@ impl Application {
         }
         let file = self.client.open_file(log.inode, Access::ReadWrite).await?;
         let mut ids = Vec::new();
+        let result = self.append_records(log, &file, &mut ids).await;
+        let close_result = file.close().await;
+        let (refusal, mut state) = (Err(FileError::NoSpace.into()), log.state.lock());
+        let results = [&result, &close_result];
+        if results.iter().all(|result| result.is_ok()) {
+            state.durable_ids.extend(ids);
+        } else if (results.iter()).all(|result| result.is_ok() || **result == refusal) {
+            state.refused_ids.extend(ids);
+        }
+        result.and(close_result)
+    }
+
+    async fn append_records(&mut self, log: &Log, file: &File, ids: &mut Vec<u64>) -> Result<()> {
         for _ in 0..self.generator.random_range(1..=4) {
             let (id, length_bytes) = (self.generate_id(), self.generate_length(MAX_RECORD_BYTES));
             let record = Record {
@@ -64,16 +81,15 @@ impl Application {
                 .await?;
             if self.generator.random_bool(0.3) {
                 file.flush().await?;
-                log.state.lock().durable_ids.extend(&ids);
+                log.state.lock().durable_ids.extend(&*ids);
             }
         }
-        file.close().await?;
-        log.state.lock().durable_ids.extend(ids);
         Ok(())
     }
 
     pub(super) async fn verify_log(&mut self, log: &Log) -> Result<()> {
         let (inode, expected_ids) = (log.inode, log.state.lock().durable_ids.clone());
+        let refused_ids = log.state.lock().refused_ids.clone();
         let file = self.client.open_file(inode, Access::ReadOnly).await?;
         let content = read_to_end(&file, 1 << 20).await?;
         let mut state = log.state.lock();
@@ -109,7 +125,10 @@ impl Application {
         if ids.len() > state.observed_ids.len() {
             state.observed_ids = ids;
         }
+        state.dropped_ids.extend(refused_ids.difference(&id_set));
         state.durable_ids.append(&mut id_set);
+        let late_id = state.dropped_ids.intersection(&state.durable_ids).next();
+        assert_eq!(late_id, None, "I4: {inode} got a record after its refusal");
         Ok(())
     }
 }

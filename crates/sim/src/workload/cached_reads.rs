@@ -12,7 +12,7 @@ use shinglefs_protocol::{Error, FileError, InodeId, Result};
 use tokio::time::sleep;
 
 use super::Application;
-use crate::files::{Path, create_path, list_directory};
+use crate::files::{Path, create_path, find_inode, list_directory};
 
 const BURST_LENGTH: usize = 12;
 
@@ -71,8 +71,8 @@ impl Application {
             return Ok(());
         };
         let (parent, name) = entry.get_path(&self.model.directories, version);
-        let result = self.client.look_up(parent, name.clone()).await;
-        assert!(result.is_err(), "P2: {name:?} exists after its rename");
+        let inode = find_inode(&self.client, &(parent, name.clone())).await?;
+        assert_eq!(inode, None, "P2: {name:?} exists after its rename");
         let listing = list_directory(&self.client, parent).await?;
         assert!(
             listing.iter().all(|listed| listed.name != name),

@@ -103,7 +103,16 @@ impl Application {
                 end_time: None,
             },
         );
-        change.await?;
+        change.await.inspect_err(|error| {
+            if matches!(error, Error::File(_)) {
+                let version = slot.register.lock().versions.remove(&start_time);
+                assert!(
+                    version.is_some_and(|version| version.end_time.is_none()),
+                    "P2: a change of {:?} took effect, but failed with {error}",
+                    slot.path
+                );
+            }
+        })?;
         slot.register
             .lock()
             .mark_effective(start_time, self.generate_id());
@@ -246,32 +255,35 @@ impl Application {
             }
         }
         let mut files = Vec::new();
-        let mut result = Ok(());
-        while result.is_ok() && !self.model.conditions.lock().is_stopping {
+        let mut is_written = true;
+        while is_written && !self.model.conditions.lock().is_stopping {
             let (path, id) = (self.generate_path("fill"), self.generate_id());
             let length_bytes = self.generate_length(24 * zone_size_bytes);
-            result = write_file(&self.client, &path, &generate_content(id, length_bytes)).await;
-            files.push((path, result.is_ok().then_some((id, length_bytes))));
+            let start_ms = self.get_time_ms();
+            let result = write_file(&self.client, &path, &generate_content(id, length_bytes)).await;
+            is_written = (result.inspect_err(|error| self.check_error("a fill", start_ms, error))).is_ok();
+            files.push((path, is_written.then_some((id, length_bytes))));
         }
         sleep(self.generate_delay(10_000)).await;
         for (path, content) in files {
+            let start_ms = self.get_time_ms();
             if let Some((id, length_bytes)) = content.filter(|_| self.generator.random_bool(0.3)) {
                 match read_file(&self.client, &path).await {
                     Ok(content) => assert!(
                         content == generate_content(id, length_bytes),
                         "P5: {path:?} has wrong bytes"
                     ),
-                    Err(error) => self.check_error(None, &error),
+                    Err(error) => self.check_error("a read", start_ms, &error),
                 }
             }
             match remove_path(&self.client, &path, false).await {
                 Err(Error::File(FileError::NotFound)) if content.is_none() => {}
                 Err(Error::File(FileError::NoSpace)) => panic!("unlink needs space"),
-                Err(error) => self.check_error(None, &error),
+                Err(error) => self.check_error("an unlink", start_ms, &error),
                 Ok(()) => {}
             }
         }
         sleep(self.generate_delay(20_000)).await;
-        result
+        Ok(())
     }
 }

@@ -1,19 +1,19 @@
 //! The applications that run on the clients, and the model of what they were promised.
 //!
 //! An operation enters the model before it is sent, and is marked as complete when it returns. An
-//! operation that fails, is cancelled or loses its client stays in doubt: it may take effect at any
-//! later time, or never.
+//! operation that is cancelled, or loses its client or its session, stays in doubt: it may take effect
+//! at any later time, or never. One that fails with a `FileError` has no later effect.
 
 mod append_log;
 mod cached_reads;
 mod checkpoint;
+mod conditions;
 mod locked_file;
 mod mapped_file;
 mod name_race;
 mod namespace;
 pub mod tenant;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,9 +22,11 @@ use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 use shinglefs_client::Client;
 use shinglefs_protocol::file::FileKind;
-use shinglefs_protocol::{Error, FileError, InodeId, Result, ShardId};
+use shinglefs_protocol::{Error, InodeId, Result, ShardId};
 use tokio::time::sleep;
 
+use self::conditions::Conditions;
+use crate::audit::Auditor;
 use crate::files::{Path, create_path, describe_inode, list_directory, remove_path};
 use crate::platform::observer::Observer;
 use crate::profile::{Profile, choose_value};
@@ -63,21 +65,11 @@ impl WorkloadKind {
     ];
 }
 
-/// What the simulation tells the applications.
-#[derive(Default)]
-pub struct Conditions {
-    pub is_stopping: bool,
-    pub is_tolerance_exceeded: bool,
-    /// During its scan, the directories are in different trees.
-    pub has_root_quota: bool,
-    /// The hosts whose sessions may have expired since their process started.
-    pub silenced_hosts: BTreeSet<usize>,
-}
-
 pub struct Model {
     pub conditions: Mutex<Conditions>,
     profile: Profile,
     observer: Arc<Observer>,
+    auditor: Auditor,
     /// Directories that never move, on random shards.
     directories: Vec<InodeId>,
     slots: Vec<checkpoint::Slot>,
@@ -109,6 +101,7 @@ impl Model {
         client: &Client,
         profile: Profile,
         observer: Arc<Observer>,
+        auditor: Auditor,
     ) -> Result<Arc<Self>> {
         let mut directories = Vec::new();
         for index in 0..DIRECTORY_COUNT {
@@ -157,6 +150,7 @@ impl Model {
             conditions: Mutex::default(),
             profile,
             observer,
+            auditor,
             directories,
             slots,
             logs,
@@ -248,6 +242,7 @@ impl Application {
             } else {
                 Duration::MAX
             };
+            let start_ms = self.get_time_ms();
             let operation = async {
                 match kind {
                     Some(WorkloadKind::Checkpoint) => self.run_checkpoint().await,
@@ -264,7 +259,7 @@ impl Application {
             };
             match tokio::time::timeout(timeout, operation).await {
                 Ok(Ok(())) => self.model.observer.count_event("application operation"),
-                Ok(Err(error)) => self.check_error(kind, &error),
+                Ok(Err(error)) => self.check_error(&format!("workload {kind:?}"), start_ms, &error),
                 Err(_) => self
                     .model
                     .observer
@@ -274,34 +269,8 @@ impl Application {
         }
     }
 
-    /// Panics unless the conditions permit `error`.
-    fn check_error(&self, kind: Option<WorkloadKind>, error: &Error) {
-        let conditions = self.model.conditions.lock();
-        let (event, is_permitted) = match error {
-            // An unlinked file ends with the session that held it open.
-            Error::SessionExpired { .. } | Error::File(FileError::StaleInode) => (
-                "application error: session expired",
-                conditions.silenced_hosts.contains(&self.host_index),
-            ),
-            Error::File(FileError::NoSpace) => (
-                "application error: no space",
-                self.model.profile.is_filling || conditions.is_tolerance_exceeded,
-            ),
-            Error::File(FileError::CrossesQuotaTrees) => (
-                "application error: quota boundary",
-                conditions.has_root_quota,
-            ),
-            Error::Undecodable { .. } => (
-                "application error: undecodable",
-                conditions.is_tolerance_exceeded,
-            ),
-            _ => ("", false),
-        };
-        assert!(
-            is_permitted,
-            "workload {kind:?} failed within the fault tolerance: {error}"
-        );
-        self.model.observer.count_event(event);
+    fn get_time_ms(&self) -> u64 {
+        self.model.observer.get_time_ms()
     }
 
     fn generate_id(&self) -> u64 {

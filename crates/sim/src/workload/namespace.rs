@@ -112,7 +112,12 @@ impl Application {
                     model.observer.count_event("rename refused as a loop");
                     state.possible_paths.pop();
                 }
-                Err(error) => return Err(error),
+                Err(error) => {
+                    if matches!(error, Error::File(_)) {
+                        state.possible_paths.pop();
+                    }
+                    return Err(error);
+                }
                 Ok(()) => {
                     (state.possible_paths, state.previous_path) =
                         (vec![target], Some(source.clone()))

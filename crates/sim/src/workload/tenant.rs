@@ -44,16 +44,15 @@ impl Model {
         let client = Client::new(cluster.clone(), self.profile.cluster.client);
         let mut application = Application::new(client.clone(), host_index, self.clone());
         while !self.conditions.lock().is_stopping {
+            let start_ms = application.get_time_ms();
             let mut result = application.run_tenant_tree().await;
             if result.is_ok() && cluster.environment().generate_u64().is_multiple_of(4) {
-                self.conditions.lock().has_root_quota = true;
                 result = set_tree_quota(&cluster, InodeId::ROOT, Amount::UNLIMITED)
                     .await
                     .map(drop);
             }
-            match result {
-                Err(error) if !error.is_transient() => application.check_error(None, &error),
-                _ => {}
+            if let Err(error) = result {
+                application.check_error("the tenant", start_ms, &error);
             }
             sleep(Duration::from_secs(2) + application.generate_delay(4000)).await;
         }
@@ -79,10 +78,8 @@ impl Application {
                 target_name: name.clone(),
                 mode: RenameMode::Replace,
             };
-            match self.client.rename_entry(request).await {
-                Err(error) if error == FileError::CrossesQuotaTrees.into() => {}
-                result => *parent = result.map(|()| target_parent)?,
-            }
+            self.client.rename_entry(request).await?;
+            *parent = target_parent;
         }
         Ok(())
     }
@@ -125,6 +122,7 @@ impl Application {
         );
         self.model.observer.count_event("quota enforced");
 
+        let removal_time_ms = self.get_time_ms();
         remove_tree(&client, directory).await?;
         remove_path(&client, &top, true).await?;
         sleep(self.generate_delay(6000)).await;
@@ -135,11 +133,19 @@ impl Application {
             max_age: Some(Duration::MAX),
             includes_ambiguous_removals: true,
         };
-        // The trash may have yielded to space, or have expired by a clock step.
-        let summary = match restore_path(client.cluster(), request).await {
-            Err(Error::File(FileError::NotFound)) => return Ok(()),
-            result => result?,
-        };
+        let result = restore_path(client.cluster(), request).await;
+        let is_purged = result.as_ref().err() == Some(&FileError::NotFound.into());
+        if is_purged || (result.as_ref()).is_ok_and(|summary| !summary.failures.is_empty()) {
+            assert!(
+                removal_time_ms < self.model.conditions.lock().scarcity_end_ms,
+                "the trash of {removal_time_ms} ms is gone at {} ms although no zone was needed: {result:?}",
+                self.get_time_ms()
+            );
+        }
+        if is_purged {
+            return Ok(());
+        }
+        let summary = result?;
         let is_complete = summary.restored_count == usage.inode_count;
         assert_eq!(is_complete, summary.failures.is_empty(), "{summary:?}");
         tracing::info!(?summary, "restored a tree");

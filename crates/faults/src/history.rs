@@ -11,6 +11,7 @@ use std::sync::LazyLock;
 use std::time::{Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use crate::content::{ContentId, Run};
@@ -106,7 +107,7 @@ pub enum Outcome {
     Exists,
     /// `EINVAL` from `rename`: the target is below the source.
     Loop,
-    /// Any other errno. The operation may take effect at any later time.
+    /// Any other errno. The operation may take effect at any later time, unless it was refused.
     Failed(i32),
     /// The operation never returned, and may take effect at any later time.
     Pending,
@@ -123,12 +124,16 @@ pub struct SystemCall {
 /// The errors that the documentation allows during an injected fault.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ExemptionScope {
-    /// Any error on a mount that died or whose session expired.
+    /// The errors of a mount that died.
     Mount(String),
+    /// `EIO` and `ESTALE` on a mount whose session expired.
+    Session(String),
     /// `EIO` from `read`, while more than two columns are lost.
     Reads,
     /// `EIO` on a locked file, after an outage longer than the session timeout.
     Locks,
+    /// `ENOSPC` in an operation that writes, while the cluster is full.
+    Space,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -203,9 +208,14 @@ impl Operation {
         matches!(self.outcome, Outcome::Failed(_) | Outcome::Pending)
     }
 
+    /// Such an operation changes no name, and writes no byte after it has returned.
+    pub fn is_refused(&self) -> bool {
+        self.outcome == Outcome::Failed(Errno::NOSPC.raw_os_error())
+    }
+
     /// The latest time at which the operation can take effect.
     pub fn get_effect_deadline(&self) -> Time {
-        if self.has_unknown_outcome() {
+        if self.has_unknown_outcome() && !self.is_refused() {
             Time::MAX
         } else {
             self.end_time

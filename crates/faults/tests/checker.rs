@@ -8,6 +8,11 @@ use shinglefs_faults::history::*;
 use shinglefs_faults::workload::{self, ClientOptions, WorkloadOptions};
 
 const EIO: Outcome = Outcome::Failed(5);
+const EACCES: Outcome = Outcome::Failed(13);
+const ENOSPC: Outcome = Outcome::Failed(28);
+const ENOTCONN: Outcome = Outcome::Failed(107);
+/// The content id of an unreadable run in `create_read`.
+const UNREADABLE: u64 = 0;
 
 fn create_operation(
     times: (Time, Time),
@@ -15,7 +20,7 @@ fn create_operation(
     action: Action,
     outcome: Outcome,
 ) -> Operation {
-    let errno = (outcome == EIO).then_some(5);
+    let errno = match outcome { Outcome::Failed(errno) => Some(errno), _ => None };
     Operation {
         mount: format!("0.{}", times.0),
         path: path.to_owned(),
@@ -66,7 +71,7 @@ fn create_replace(times: (Time, Time), content: u64, outcome: Outcome) -> Operat
 /// Each run is a content id, an offset and a length.
 fn create_read(times: (Time, Time), runs: &[(u64, u64, u64)]) -> Operation {
     let create_run = |&(content, offset_bytes, length_bytes)| Run {
-        source: Source::Content(content, offset_bytes),
+        source: match content { UNREADABLE => Source::Unreadable, _ => Source::Content(content, offset_bytes) },
         length_bytes,
     };
     let runs = runs.iter().map(create_run).collect();
@@ -174,15 +179,103 @@ fn checker_validates_rewrites_and_overwrites() {
     );
 }
 
+fn create_append(times: (Time, Time), content: u64, outcome: Outcome) -> Operation {
+    let action = FileAction::Append(create_write(content, 0, 16));
+    create_file_operation(times, action, outcome)
+}
+
+#[test]
+fn checker_validates_the_readable_parts_of_a_log() {
+    let appends = [1, 2, 3].map(|id| create_append((2 * id, 2 * id + 1), id as u64, Outcome::Done));
+    let [first, second, third] = [1, 2, 3].map(|content| (content, 0, 16));
+    let create_gap = |length_bytes| (UNREADABLE, 0, length_bytes);
+    for (runs, expected) in [
+        (&[(1, 0, 8), create_gap(32), (3, 8, 8)][..], None),
+        (&[(1, 0, 4), create_gap(4), (1, 8, 8), second, third], None),
+        (&[first, create_gap(16), (9, 0, 16)], Some(Rule::CorrectBytes)),
+        (&[create_gap(16), second, (3, 8, 8)], Some(Rule::CorrectBytes)),
+        (&[third, create_gap(16), first], Some(Rule::AtomicAppends)),
+        (&[first, create_gap(32), first], Some(Rule::AtomicAppends)),
+        (&[(1, 0, 4), create_gap(4), second, third], Some(Rule::AtomicAppends)),
+        (&[first, second, (3, 0, 4), create_gap(4)], Some(Rule::AtomicAppends)),
+        (&[first, create_gap(16)], Some(Rule::AcknowledgedWrites)),
+    ] {
+        let rules = list_rules(&appends, &[create_read((8, 9), runs)]);
+        assert_eq!(rules, expected.as_slice(), "{runs:?}");
+    }
+    let reads = [
+        create_read((8, 9), &[first, create_gap(32)]),
+        create_read((8, 9), &[create_gap(8), second, create_gap(24)]),
+    ];
+    assert_eq!(list_rules(&appends, &reads), [Rule::AtomicAppends]);
+}
+
+#[test]
+fn refused_operation_has_no_later_effect() {
+    let replace_file = |outcome| {
+        vec![
+            create_replace((0, 1), 1, outcome),
+            create_read((2, 3), &[(1, 0, 16)]),
+        ]
+    };
+    let append_record = |outcome| {
+        vec![
+            create_append((0, 1), 1, outcome),
+            create_append((2, 3), 2, Outcome::Done),
+            create_read((4, 5), &[(2, 0, 16), (1, 0, 16)]),
+        ]
+    };
+    let overwrite_file = |outcome| {
+        let [first, second] = [1, 2].map(|id| FileAction::Overwrite(create_write(id, 0, 16)));
+        vec![
+            create_file_operation((0, 1), first, outcome),
+            create_file_operation((2, 3), second, Outcome::Done),
+            create_read((4, 5), &[(1, 0, 16)]),
+        ]
+    };
+    let create_name = |outcome| {
+        vec![
+            create_name_operation((0, 1), "a", NameAction::Create, outcome),
+            create_name_operation((2, 3), "a", NameAction::Open, Outcome::Number(7)),
+        ]
+    };
+    for create_history in [replace_file, append_record, overwrite_file, create_name] {
+        assert_eq!(list_rules(&create_history(EIO), &[]), []);
+        assert_ne!(list_rules(&create_history(ENOSPC), &[]), []);
+    }
+    let rewrite = FileAction::Rewrite(create_write(1, 0, 24));
+    let partial_write = [
+        create_file_operation((0, 1), rewrite, ENOSPC),
+        create_read((2, 3), &[(1, 0, 8)]),
+    ];
+    assert_eq!(list_rules(&partial_write, &[]), []);
+}
+
+#[test]
+fn exemption_permits_only_the_errors_of_its_fault() {
+    use ExemptionScope::*;
+    let write = FileAction::Rewrite(create_write(1, 0, 8));
+    for (scope, action, outcome, is_permitted) in [
+        (Mount("0.0".into()), &write, ENOTCONN, true),
+        (Mount("0.0".into()), &write, EACCES, false),
+        (Mount("0.0".into()), &write, ENOSPC, false),
+        (Session("0.0".into()), &write, EIO, true),
+        (Session("0.0".into()), &write, ENOTCONN, false),
+        (Session("0.0".into()), &write, Outcome::Pending, false),
+        (Space, &write, ENOSPC, true),
+        (Space, &write, EIO, false),
+        (Space, &FileAction::Remove, ENOSPC, false),
+    ] {
+        let operation = create_file_operation((0, 1), action.clone(), outcome);
+        let description = format!("{scope:?}: {operation}");
+        let exemption = Exemption { scope, start_time: 0, end_time: 9 };
+        let rules = list_all_rules(vec![operation], vec![exemption]);
+        assert_eq!(!rules.contains(&Rule::NoErrors), is_permitted, "{description}");
+    }
+}
+
 #[test]
 fn checker_validates_appends() {
-    let create_append = |times, content, outcome| {
-        create_file_operation(
-            times,
-            FileAction::Append(create_write(content, 0, 16)),
-            outcome,
-        )
-    };
     let appends = [
         create_append((0, 1), 1, Outcome::Done),
         create_append((2, 3), 2, Outcome::Done),

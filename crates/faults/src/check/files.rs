@@ -18,6 +18,8 @@ struct Change {
     range: Range<u64>,
     start_time: Time,
     end_time: Time,
+    /// It may have been applied partly or not at all, but not after `end_time`.
+    is_refused: bool,
     is_in_place: bool,
     is_overwrite: bool,
 }
@@ -27,6 +29,7 @@ const INITIAL_ABSENCE: Change = Change {
     range: 0..0,
     start_time: Time::MIN,
     end_time: Time::MIN,
+    is_refused: false,
     is_in_place: false,
     is_overwrite: false,
 };
@@ -40,9 +43,11 @@ fn get_change(operation: &Operation) -> Option<Change> {
     let mut change = Change {
         start_time: operation.start_time,
         end_time: operation.get_effect_deadline(),
+ is_refused: operation.is_refused(),
         ..INITIAL_ABSENCE
     };
     let write = match action {
+        FileAction::Remove | FileAction::Replace { .. } if change.is_refused => return None,
         FileAction::Remove => return Some(change),
         FileAction::Replace { write, .. } => {
             if operation.outcome != Outcome::Pending {
@@ -65,7 +70,7 @@ fn get_change(operation: &Operation) -> Option<Change> {
 
 /// Returns the changes that `read` may return.
 fn list_candidates<'a>(changes: &'a [Change], read: &Operation) -> Vec<&'a Change> {
-    let acknowledged = (changes.iter()).filter(|change| change.end_time < read.start_time);
+    let acknowledged = (changes.iter()).filter(|change| !change.is_refused && change.end_time < read.start_time);
     let latest_start_time = acknowledged.map(|change| change.start_time).max();
     let is_candidate = |change: &&Change| {
         change.start_time <= read.end_time && Some(change.end_time) >= latest_start_time
@@ -123,7 +128,7 @@ fn check_whole_read(read: &Operation, runs: Option<&[Run]>, changes: &[Change]) 
     let contents = list_contents(runs, &(0..u64::MAX))?;
     check_sources(&contents, changes, &candidates)?;
     let is_allowed = |change: &&Change| {
-        let is_in_progress = change.is_in_place && change.end_time >= read.start_time;
+        let is_in_progress = change.is_in_place && (change.is_refused || change.end_time >= read.start_time);
         let is_complete = change.content.is_some()
             && change.range.end == sum_lengths(runs)
             && (contents.iter()).all(|&content| change.content == Some(content));

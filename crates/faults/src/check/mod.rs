@@ -1,7 +1,7 @@
 //! Checks a history against the promises. It uses no code of the filesystem.
 //!
 //! Invariant: an operation that failed or never returned may take effect at any time after its
-//! invocation, or never. No check assumes either.
+//! invocation, or never. No check assumes either, unless the operation was refused.
 
 mod counter;
 mod files;
@@ -137,16 +137,25 @@ fn list_failed_calls(operation: &Operation) -> impl Iterator<Item = &SystemCall>
 }
 
 fn is_exempt(history: &History, operation: &Operation, call: Option<&SystemCall>) -> bool {
-    let is_eio = call.is_some_and(|call| call.errno == Some(Errno::IO.raw_os_error()));
+    let errno = call.and_then(|call| call.errno.map(Errno::from_raw_os_error));
+    let is_eio = errno == Some(Errno::IO);
+    let is_write = matches!(&operation.action, Action::File(action)
+        if !matches!(action, FileAction::Read | FileAction::Remove));
+    let is_session_error = matches!(errno, Some(Errno::IO | Errno::STALE));
+    // A detached mount lacks the workload's directory.
+    let is_mount_error = matches!(errno, None | Some(Errno::NOTCONN | Errno::CONNABORTED))
+        || call.is_some_and(|call| call.name == "open_root");
     let is_read = call.is_some_and(|call| call.name == "pread");
     let is_locked = matches!(operation.action, Action::File(FileAction::AddToCounter(_)));
     history.exemptions.iter().any(|exemption| {
         operation.start_time <= exemption.end_time
             && exemption.start_time <= operation.end_time
             && match &exemption.scope {
-                ExemptionScope::Mount(mount) => *mount == operation.mount,
+                ExemptionScope::Mount(mount) => *mount == operation.mount && (is_mount_error || is_session_error),
+ExemptionScope::Session(mount) => *mount == operation.mount && is_session_error,
                 ExemptionScope::Reads => is_eio && is_read,
                 ExemptionScope::Locks => is_eio && is_locked,
+ExemptionScope::Space => errno == Some(Errno::NOSPC) && is_write,
             }
     })
 }

@@ -6,7 +6,7 @@
 use std::fs::{self, File};
 use std::io::Read;
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -52,13 +52,14 @@ fn wait_for_conversion(harness: &Harness, subcommand: &str, arguments: &[&str]) 
     .with_context(|| format!("{subcommand} {arguments:?} still shows a staging segment"))
 }
 
-/// Parses the rows `COLUMN NODE DRIVE ZONE STATE` of `file-info`.
-fn list_column_nodes(harness: &Harness, path: &Path) -> Result<Vec<usize>> {
-    let path = path.to_string_lossy();
-    let text = (harness.cluster.admin()).run_subcommand("file-info", &[&path])?;
-    let rows = text.lines().skip_while(|row| !row.starts_with("COLUMN"));
-    let nodes = rows.filter_map(|row| row.split_whitespace().nth(1)?.parse().ok());
-    Ok(nodes.collect())
+/// The trash keeps a converted segment for its unlinked file, which is deleted only after a delay.
+fn wait_until_freed(harness: &Harness) -> Result<()> {
+    let admin = harness.cluster.admin();
+    wait_for_value(STEP_TIMEOUT, || {
+        admin.run_subcommand("trash", &["purge"])?;
+        Ok((!admin.run_subcommand("space", &[])?.contains("Staging")).then_some(()))
+    })
+    .context("a staging segment remains after `trash purge`")
 }
 
 impl Round {
@@ -74,7 +75,7 @@ impl Round {
         }
         Ok(Self {
             stale_reader: File::open(directories[1].join("opened"))?,
-            victim_nodes: list_column_nodes(harness, &directories[0].join("opened"))?,
+            victim_nodes: (harness.list_segment_nodes(&directories[0].join("opened"))?).concat(),
             directories,
             contents,
         })
@@ -109,6 +110,8 @@ impl Round {
             "file-info",
             &[&get_path("truncated").to_string_lossy()],
         )?;
+        // The stale reader must meet freed zones.
+        wait_until_freed(harness)?;
         let mut opened = Vec::new();
         self.stale_reader.read_to_end(&mut opened)?;
         let [overwritten, truncated, _, expected_opened] = &self.contents;

@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io::{Read, Seek, SeekFrom};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::thread::sleep;
 use std::time::Duration;
@@ -68,6 +68,11 @@ pub fn list_nodes() -> Vec<usize> {
 /// Returns the scope of errors on a mount of the running workload.
 pub fn get_mount_scope(mount: usize) -> ExemptionScope {
     ExemptionScope::Mount(format!("{WORKLOAD_CLIENT_ID}.{mount}"))
+}
+
+/// Returns the scope of errors after the sessions of such a mount have expired.
+pub fn get_session_scope(mount: usize) -> ExemptionScope {
+    ExemptionScope::Session(format!("{WORKLOAD_CLIENT_ID}.{mount}"))
 }
 
 /// Whether an operation in `text`, a suffix of a history file, began after `time` and succeeded.
@@ -226,6 +231,16 @@ impl Harness {
             victims.push(self.choose_victim(&victims)?);
         }
         Ok(victims)
+    }
+
+    /// Returns the nodes of each segment of a file, from the tables `COLUMN NODE ...` of `file-info`.
+    pub fn list_segment_nodes(&self, path: &Path) -> Result<Vec<Vec<usize>>> {
+        let text = (self.cluster.admin()).run_subcommand("file-info", &[&path.to_string_lossy()])?;
+        let list_nodes = |table: &str| {
+            let rows = table.lines().skip(1);
+            Vec::from_iter(rows.map_while(|row| row.split_whitespace().nth(1)?.parse().ok()))
+        };
+        Ok(text.split("\nCOLUMN").skip(1).map(list_nodes).collect())
     }
 
     /// Allows the errors of `scope` in operations that overlap the time since `start_time`.

@@ -17,8 +17,6 @@ use crate::history::{ExemptionScope, get_time};
 
 /// The limit for ending a process or a mount, neither of which needs the cluster.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long a call still waits for the cluster after a signal.
-const SIGNAL_DELAY: Duration = Duration::from_secs(30);
 /// Fits in a pipe, so the driver never blocks.
 const PART_BYTES: u64 = 32 << 10;
 
@@ -67,7 +65,7 @@ pub fn run_outage(harness: &mut Harness) -> Result<()> {
     kill_blocked_process(&mut reader, "a process in open")?;
     kill_blocked_process(&mut closing_writer, "a process in close")?;
     kill_blocked_process(&mut idle_writer, "a process with buffered writes")?;
-    wait_for_exit(&mut reader, SIGNAL_DELAY + EXIT_TIMEOUT).context("open was not interrupted")?;
+    wait_for_exit(&mut reader, EXIT_TIMEOUT).context("open was not interrupted")?;
     wait_for_exit(&mut closing_writer, EXIT_TIMEOUT).context("close was not interrupted")?;
     wait_for_exit(&mut idle_writer, EXIT_TIMEOUT).context("a killed writer did not exit")?;
     let mut unmount = Command::new("fusermount3");

@@ -15,7 +15,7 @@ use shinglefs_metadata::TRANSACTION_STEPS;
 use super::cleaning::{crash_at_each_step, race_with_delayed_copies};
 use super::drives::Corruption;
 use super::harness::{
-    Harness, MOUNT_COUNT, ZONE_SIZE_BYTES, get_mount_scope, list_nodes, log_step,
+    Harness, MOUNT_COUNT, ZONE_SIZE_BYTES, get_mount_scope, get_session_scope, list_nodes, log_step,
 };
 use super::node_faults::{
     DriveKind, NODE_FAULTS, NodeFault, erase_drives, list_drive_paths, run_fault_pair,
@@ -142,7 +142,7 @@ fn pause_mount(harness: &mut Harness) -> Result<()> {
         if duration == BEYOND_SESSION_TIMEOUT {
             // The mount learns of the expiry only from its next request to each shard.
             sleep(Duration::from_secs(1));
-            harness.record_exemption(get_mount_scope(0), start_time)?;
+            harness.record_exemption(get_session_scope(0), start_time)?;
         }
         harness.wait_for_progress()?;
     }
@@ -259,8 +259,9 @@ fn crash_cluster_and_lose_two_nodes(harness: &mut Harness) -> Result<()> {
     harness.start_nodes(&list_nodes())
 }
 
-/// Reads everything back. Some ranges must fail and others must not. Returns the affected paths.
-fn read_back_with_losses(harness: &mut Harness) -> Result<BTreeSet<String>> {
+/// Reads everything back. Some ranges must fail, but only in files with a segment on all `victims`.
+/// Returns the affected paths.
+fn read_back_with_losses(harness: &mut Harness, victims: &[usize]) -> Result<BTreeSet<String>> {
     let mount_prefix = harness.read_back_files()?;
     let history = History::load(&[harness.get_history_directory()], 0)?;
     let mut affected_paths = BTreeSet::new();
@@ -270,6 +271,12 @@ fn read_back_with_losses(harness: &mut Harness) -> Result<BTreeSet<String>> {
             && operation.mount.starts_with(&mount_prefix)
         {
             if runs.iter().any(|run| run.source == Source::Unreadable) {
+                let path = (harness.cluster.mount_path(0).join(ROOT_NAME)).join(&operation.path);
+                let segments = harness.list_segment_nodes(&path)?;
+                ensure!(
+                    (segments.iter()).any(|nodes| victims.iter().all(|node| nodes.contains(node))),
+                    "{operation}, although its segments are on the nodes {segments:?}"
+                );
                 partial_count += usize::from(runs.len() > 1);
                 affected_paths.insert(format!("/{ROOT_NAME}/{}", operation.path));
             } else {
@@ -317,7 +324,7 @@ fn lose_three_columns(harness: &mut Harness) -> Result<()> {
     harness.sleep_random_duration(3000, 5000);
     harness.wait_for_threads(&["checkpoint", "churn", "names"])?;
     harness.stop_workload()?;
-    let affected_paths = read_back_with_losses(harness)?;
+    let affected_paths = read_back_with_losses(harness, &victims)?;
     let lost_paths = list_lost_paths(harness)?;
     let unlisted_paths: Vec<_> = affected_paths.difference(&lost_paths).collect();
     ensure!(
@@ -343,7 +350,7 @@ fn corrupt_three_columns(harness: &mut Harness) -> Result<()> {
         .map(|path| Corruption::corrupt_drive(path, ZONE_SIZE_BYTES))
         .collect::<Result<Vec<_>>>()?;
     harness.start_all_processes()?;
-    read_back_with_losses(harness)?;
+    read_back_with_losses(harness, &victims)?;
     harness.kill_nodes(&list_nodes())?;
     corruptions
         .into_iter()

@@ -95,12 +95,20 @@ pub fn run_slow_nodes(harness: &mut Harness) -> Result<()> {
 }
 
 fn check_call_durations(harness: &Harness, start_time: Time) -> Result<()> {
-    for operation in History::load(&[harness.get_history_directory()], 0)?.operations {
-        // A lock waits for several calls of other holders.
-        for call in (operation.calls.iter())
-            .filter(|call| call.start_time >= start_time && !call.name.contains("lock"))
-        {
-            let duration = Duration::from_micros(call.end_time.abs_diff(call.start_time));
+    let operations = History::load(&[harness.get_history_directory()], 0)?.operations;
+    // An operation's second `flock` is its unlock.
+    let unlocks = Vec::from_iter(operations.iter().filter_map(|operation| {
+        (operation.calls.iter().filter(|call| call.name == "flock")).nth(1)
+    }));
+    for operation in &operations {
+        let lock = operation.calls.iter().find(|call| call.name == "flock");
+        for call in (operation.calls.iter()).filter(|call| call.start_time >= start_time) {
+            // The wait for a lock counts from the previous holder's unlock.
+            let is_lock = lock.is_some_and(|lock| std::ptr::eq(lock, call));
+            let ready_time = (unlocks.iter())
+                .filter(|unlock| is_lock && unlock.start_time < call.end_time)
+                .fold(call.start_time, |time, unlock| time.max(unlock.end_time));
+            let duration = Duration::from_micros((call.end_time - ready_time).max(0) as u64);
             ensure!(
                 duration <= MAX_CALL_DURATION,
                 "{} took {duration:?} in {operation}, expected at most {MAX_CALL_DURATION:?}",

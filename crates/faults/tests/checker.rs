@@ -20,7 +20,10 @@ fn create_operation(
     action: Action,
     outcome: Outcome,
 ) -> Operation {
-    let errno = match outcome { Outcome::Failed(errno) => Some(errno), _ => None };
+    let errno = match outcome {
+        Outcome::Failed(errno) => Some(errno),
+        _ => None,
+    };
     Operation {
         mount: format!("0.{}", times.0),
         path: path.to_owned(),
@@ -71,7 +74,10 @@ fn create_replace(times: (Time, Time), content: u64, outcome: Outcome) -> Operat
 /// Each run is a content id, an offset and a length.
 fn create_read(times: (Time, Time), runs: &[(u64, u64, u64)]) -> Operation {
     let create_run = |&(content, offset_bytes, length_bytes)| Run {
-        source: match content { UNREADABLE => Source::Unreadable, _ => Source::Content(content, offset_bytes) },
+        source: match content {
+            UNREADABLE => Source::Unreadable,
+            _ => Source::Content(content, offset_bytes),
+        },
         length_bytes,
     };
     let runs = runs.iter().map(create_run).collect();
@@ -192,12 +198,24 @@ fn checker_validates_the_readable_parts_of_a_log() {
     for (runs, expected) in [
         (&[(1, 0, 8), create_gap(32), (3, 8, 8)][..], None),
         (&[(1, 0, 4), create_gap(4), (1, 8, 8), second, third], None),
-        (&[first, create_gap(16), (9, 0, 16)], Some(Rule::CorrectBytes)),
-        (&[create_gap(16), second, (3, 8, 8)], Some(Rule::CorrectBytes)),
+        (
+            &[first, create_gap(16), (9, 0, 16)],
+            Some(Rule::CorrectBytes),
+        ),
+        (
+            &[create_gap(16), second, (3, 8, 8)],
+            Some(Rule::CorrectBytes),
+        ),
         (&[third, create_gap(16), first], Some(Rule::AtomicAppends)),
         (&[first, create_gap(32), first], Some(Rule::AtomicAppends)),
-        (&[(1, 0, 4), create_gap(4), second, third], Some(Rule::AtomicAppends)),
-        (&[first, second, (3, 0, 4), create_gap(4)], Some(Rule::AtomicAppends)),
+        (
+            &[(1, 0, 4), create_gap(4), second, third],
+            Some(Rule::AtomicAppends),
+        ),
+        (
+            &[first, second, (3, 0, 4), create_gap(4)],
+            Some(Rule::AtomicAppends),
+        ),
         (&[first, create_gap(16)], Some(Rule::AcknowledgedWrites)),
     ] {
         let rules = list_rules(&appends, &[create_read((8, 9), runs)]);
@@ -268,9 +286,17 @@ fn exemption_permits_only_the_errors_of_its_fault() {
     ] {
         let operation = create_file_operation((0, 1), action.clone(), outcome);
         let description = format!("{scope:?}: {operation}");
-        let exemption = Exemption { scope, start_time: 0, end_time: 9 };
+        let exemption = Exemption {
+            scope,
+            start_time: 0,
+            end_time: 9,
+        };
         let rules = list_all_rules(vec![operation], vec![exemption]);
-        assert_eq!(!rules.contains(&Rule::NoErrors), is_permitted, "{description}");
+        assert_eq!(
+            !rules.contains(&Rule::NoErrors),
+            is_permitted,
+            "{description}"
+        );
     }
 }
 

@@ -9,13 +9,13 @@ use parking_lot::Mutex;
 use shinglefs_cluster::ClusterClient;
 use shinglefs_erasure::{BlockAddress, reconstruct_column, verify_block};
 use shinglefs_maintenance::{FsckReport, check_filesystem, purge_trash};
-use shinglefs_protocol::{BLOCK_SIZE_BYTES, SegmentId};
 use shinglefs_protocol::cluster::{ClusterStatus, GetClusterStatus, Health};
 use shinglefs_protocol::drive::ColumnLocation;
 use shinglefs_protocol::loss::append_range;
 use shinglefs_protocol::maintenance::ListSegments;
 use shinglefs_protocol::segment::{Segment, SegmentState};
 use shinglefs_protocol::worker::{GetScrubStatus, StartScrub};
+use shinglefs_protocol::{BLOCK_SIZE_BYTES, SegmentId};
 use shinglefs_zone::ZonedDevice;
 use tokio::time::{Instant, sleep};
 
@@ -149,9 +149,7 @@ impl Auditor {
         let first_block = verified_block_counts
             .entry(segment.layout.columns.clone())
             .or_default();
-        if *first_block >= block_count
-            || columns.iter().any(|column| column.reset_id.is_some())
-        {
+        if *first_block >= block_count || columns.iter().any(|column| column.reset_id.is_some()) {
             return;
         }
         let mut ranges = Vec::new();
@@ -162,7 +160,8 @@ impl Auditor {
             }
         }
         for range in ranges {
-            let offsets = range.start as usize * BLOCK_SIZE_BYTES..range.end as usize * BLOCK_SIZE_BYTES;
+            let offsets =
+                range.start as usize * BLOCK_SIZE_BYTES..range.end as usize * BLOCK_SIZE_BYTES;
             let blocks = columns.iter().map(|column| &column.blocks[offsets.clone()]);
             check_codewords(segment, range.start, &Vec::from_iter(blocks));
         }
@@ -236,6 +235,24 @@ impl Auditor {
                 );
                 healthy_count = 0;
             }
+        }
+    }
+
+    /// Waits until no live byte has a column on `drives`, which are node and drive indexes.
+    pub(crate) async fn wait_until_evacuated(self, drives: BTreeSet<(usize, usize)>) {
+        let deadline = Instant::now() + RECOVERY_TIMEOUT;
+        let is_listed = |location| {
+            let column = &self.history.lock().columns[&location];
+            drives.contains(&(column.node_index, column.drive_index))
+        };
+        while let Some(segment) = (self.audit_segments().await.iter()).find(|segment| {
+            segment.live_bytes > 0 && segment.layout.columns.iter().copied().any(is_listed)
+        }) {
+            assert!(
+                Instant::now() < deadline,
+                "the dead drives {drives:?} are not rebuilt after {RECOVERY_TIMEOUT:?}: {segment:?}"
+            );
+            sleep(POLL_INTERVAL).await;
         }
     }
 

@@ -242,7 +242,7 @@ impl Cluster {
         SimulatedDrive::new(
             geometry,
             options.data_drive_timing.filter(|_| drive_index > 0),
-            node_index,
+            (node_index, drive_index),
             options.max_drive_latency_ms,
             environment,
             self.history.clone(),

@@ -15,6 +15,9 @@ use crate::ClusterOptions;
 use crate::injector::FaultKind;
 use crate::workload::WorkloadKind;
 
+/// Lower seeds keep the profiles and schedules with which tests and the journal name them.
+pub const FIRST_EXTENDED_SEED: u64 = 10_000_000;
+
 #[derive(Clone, Debug)]
 pub struct Profile {
     pub cluster: ClusterOptions,
@@ -30,6 +33,10 @@ pub struct Profile {
     pub round_count: usize,
     /// Whether the last round fails more nodes than the cluster tolerates.
     pub is_tolerance_exceeded: bool,
+    /// Whether the cluster is 85% full throughout.
+    pub has_ballast: bool,
+    /// Whether dead drives must be rebuilt before they return, and metadata drives recover without a restart.
+    pub is_repair_unaided: bool,
 }
 
 pub fn choose_value<T: Copy>(generator: &mut ChaCha8Rng, values: &[T]) -> T {
@@ -89,6 +96,35 @@ impl Profile {
             is_filling,
             round_count: generator.random_range(1..=2),
             is_tolerance_exceeded: generator.random_bool(0.15),
+            has_ballast: false,
+            is_repair_unaided: false,
+        }
+    }
+
+    /// Adds the faults, topologies and checks of the seeds from [`FIRST_EXTENDED_SEED`] on.
+    pub fn add_extensions(&mut self, generator: &mut ChaCha8Rng) {
+        self.faults
+            .extend(choose_subset(generator, &FaultKind::EXTENDED, 4));
+        self.workloads.push(WorkloadKind::Probe);
+        self.is_repair_unaided = generator.random();
+        let cluster = &mut self.cluster;
+        let zones_per_drive = 168 / cluster.data_drives_per_node as u32;
+        match generator.random_range(0..10) {
+            _ if self.is_filling => {}
+            // Each metadata drive holds 10 to 20 replicas.
+            0 | 1 if cluster.node_count <= 7 => {
+                cluster.shard_count = cluster.node_count as u16 * generator.random_range(2..=4);
+                cluster.data_geometry.zone_count = zones_per_drive;
+                cluster.data_geometry.max_open_zone_count = 128;
+            }
+            // On fewer zones, the reserve alone takes a tenth.
+            2 => {
+                self.has_ballast = true;
+                self.max_file_bytes = self.max_file_bytes.min(96 << 10);
+                cluster.data_geometry.zone_count = zones_per_drive;
+                cluster.data_geometry.zone_size_bytes = 32 << 10;
+            }
+            _ => {}
         }
     }
 }

@@ -12,8 +12,9 @@ use tracing::Level;
 use crate::Cluster;
 use crate::audit::Auditor;
 use crate::injector::Injector;
-use crate::profile::Profile;
-use crate::workload::{Model, remove_tree};
+use crate::profile::{FIRST_EXTENDED_SEED, Profile};
+use crate::workload::probe::MAX_STALL;
+use crate::workload::{Model, WorkloadKind, remove_tree};
 
 /// The result of a seed that passed.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +38,9 @@ impl Outcome {
 pub fn run_seed(seed: u64, log_level: Option<Level>) -> Outcome {
     let mut generator = ChaCha8Rng::seed_from_u64(seed);
     let mut profile = Profile::generate(&mut generator);
+    if seed >= FIRST_EXTENDED_SEED {
+        profile.add_extensions(&mut generator);
+    }
     profile.cluster.log_level = log_level;
     let mut cluster = Cluster::start(seed, profile.cluster.clone());
     tracing::info!(?profile, "the cluster has started");
@@ -59,16 +63,30 @@ pub fn run_seed(seed: u64, log_level: Option<Level>) -> Outcome {
     let tenant = model
         .clone()
         .run_tenant(cluster.get_auditor().cluster, admin_index);
-    let tenant_task = cluster.spawn_task(admin_index, tenant);
+    let mut admin_tasks = Vec::new();
+    if profile.has_ballast {
+        admin_tasks.push(cluster.spawn_task(admin_index, model.clone().run_ballast(admin_index)));
+        cluster.wait_until("the ballast", || model.conditions.lock().has_full_ballast);
+    }
+    admin_tasks.push(cluster.spawn_task(admin_index, tenant));
 
+    let verify_repair = |cluster: &mut Cluster| {
+        cluster.run_on_admin(Auditor::wait_until_repaired);
+        if profile.workloads.contains(&WorkloadKind::Probe) {
+            model.conditions.lock().repair_time_ms = Some(cluster.observer.get_time_ms());
+            cluster.run_for(MAX_STALL + Duration::from_secs(1));
+            model.conditions.lock().repair_time_ms = None;
+        }
+    };
     let mut injector = Injector::new(cluster, model.clone(), generator);
     injector.cluster.run_for(Duration::from_secs(2));
     for _ in 0..profile.round_count {
         injector.run_round(&profile.faults);
-        injector.cluster.run_on_admin(Auditor::wait_until_repaired);
+        verify_repair(&mut injector.cluster);
     }
     if profile.is_tolerance_exceeded {
         injector.exceed_tolerance();
+        verify_repair(&mut injector.cluster);
     }
     tracing::info!("stopping the workloads");
     model.conditions.lock().is_stopping = true;
@@ -77,7 +95,7 @@ pub fn run_seed(seed: u64, log_level: Option<Level>) -> Outcome {
         workload_tasks,
         ..
     } = injector;
-    for task in workload_tasks.into_values().chain([tenant_task]) {
+    for task in workload_tasks.into_values().chain(admin_tasks) {
         cluster.wait_for_task("a client's workloads", task);
     }
     cluster.run_on_admin(Auditor::wait_until_repaired);

@@ -43,7 +43,7 @@ fn get_change(operation: &Operation) -> Option<Change> {
     let mut change = Change {
         start_time: operation.start_time,
         end_time: operation.get_effect_deadline(),
- is_refused: operation.is_refused(),
+        is_refused: operation.is_refused(),
         ..INITIAL_ABSENCE
     };
     let write = match action {
@@ -70,7 +70,8 @@ fn get_change(operation: &Operation) -> Option<Change> {
 
 /// Returns the changes that `read` may return.
 fn list_candidates<'a>(changes: &'a [Change], read: &Operation) -> Vec<&'a Change> {
-    let acknowledged = (changes.iter()).filter(|change| !change.is_refused && change.end_time < read.start_time);
+    let acknowledged =
+        (changes.iter()).filter(|change| !change.is_refused && change.end_time < read.start_time);
     let latest_start_time = acknowledged.map(|change| change.start_time).max();
     let is_candidate = |change: &&Change| {
         change.start_time <= read.end_time && Some(change.end_time) >= latest_start_time
@@ -128,7 +129,8 @@ fn check_whole_read(read: &Operation, runs: Option<&[Run]>, changes: &[Change]) 
     let contents = list_contents(runs, &(0..u64::MAX))?;
     check_sources(&contents, changes, &candidates)?;
     let is_allowed = |change: &&Change| {
-        let is_in_progress = change.is_in_place && (change.is_refused || change.end_time >= read.start_time);
+        let is_in_progress =
+            change.is_in_place && (change.is_refused || change.end_time >= read.start_time);
         let is_complete = change.content.is_some()
             && change.range.end == sum_lengths(runs)
             && (contents.iter()).all(|&content| change.content == Some(content));

@@ -75,10 +75,14 @@ fn locate_records(
 
 /// Whether each record has one position, and each position one record.
 fn are_records_compatible(first: &Records, second: &Records) -> bool {
-    first.iter().all(|(content, range)| match second.get(content) {
-        Some(other) => other == range,
-        None => (second.values()).all(|other| other.end <= range.start || range.end <= other.start),
-    })
+    first
+        .iter()
+        .all(|(content, range)| match second.get(content) {
+            Some(other) => other == range,
+            None => {
+                (second.values()).all(|other| other.end <= range.start || range.end <= other.start)
+            }
+        })
 }
 
 pub fn check_log(operations: &[&Operation], report: &mut Report) {

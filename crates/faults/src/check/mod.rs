@@ -151,11 +151,13 @@ fn is_exempt(history: &History, operation: &Operation, call: Option<&SystemCall>
         operation.start_time <= exemption.end_time
             && exemption.start_time <= operation.end_time
             && match &exemption.scope {
-                ExemptionScope::Mount(mount) => *mount == operation.mount && (is_mount_error || is_session_error),
-ExemptionScope::Session(mount) => *mount == operation.mount && is_session_error,
+                ExemptionScope::Mount(mount) => {
+                    *mount == operation.mount && (is_mount_error || is_session_error)
+                }
+                ExemptionScope::Session(mount) => *mount == operation.mount && is_session_error,
                 ExemptionScope::Reads => is_eio && is_read,
                 ExemptionScope::Locks => is_eio && is_locked,
-ExemptionScope::Space => errno == Some(Errno::NOSPC) && is_write,
+                ExemptionScope::Space => errno == Some(Errno::NOSPC) && is_write,
             }
     })
 }

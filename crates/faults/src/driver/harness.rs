@@ -87,13 +87,18 @@ fn has_progress(text: &str, time: Time) -> bool {
 
 impl Harness {
     /// Starts a cluster, fills it to about half, and starts the workload.
-    pub fn start(options: &ScenarioOptions, uses_partitions: bool) -> Result<Self> {
+    pub fn start(
+        options: &ScenarioOptions,
+        uses_partitions: bool,
+        shard_count: usize,
+    ) -> Result<Self> {
         let cluster_options = ClusterOptions {
             node_count: NODE_COUNT,
             drives_per_node: DRIVES_PER_NODE,
             zones_per_drive: 128,
             zone_size_bytes: ZONE_SIZE_BYTES,
             metadata_drive_size_bytes: 128 << 20,
+            shard_count,
             mount_count: MOUNT_COUNT + 1,
             ..ClusterOptions::default()
         };
@@ -235,7 +240,8 @@ impl Harness {
 
     /// Returns the nodes of each segment of a file, from the tables `COLUMN NODE ...` of `file-info`.
     pub fn list_segment_nodes(&self, path: &Path) -> Result<Vec<Vec<usize>>> {
-        let text = (self.cluster.admin()).run_subcommand("file-info", &[&path.to_string_lossy()])?;
+        let text =
+            (self.cluster.admin()).run_subcommand("file-info", &[&path.to_string_lossy()])?;
         let list_nodes = |table: &str| {
             let rows = table.lines().skip(1);
             Vec::from_iter(rows.map_while(|row| row.split_whitespace().nth(1)?.parse().ok()))

@@ -5,7 +5,9 @@
 
 mod cleaning;
 mod drives;
+mod full_cluster;
 mod harness;
+mod links;
 mod network;
 mod node_faults;
 mod nodes;
@@ -136,7 +138,11 @@ pub fn run_scenarios(options: &RunOptions) -> Result<()> {
 
 pub fn run_scenario(options: &ScenarioOptions) -> Result<()> {
     let scenario = find_scenario(&options.name)?;
-    let mut harness = Harness::start(options, scenario.uses_partitions())?;
+    let mut harness = Harness::start(
+        options,
+        scenario.uses_partitions(),
+        scenario.get_shard_count(),
+    )?;
     let result = scenario
         .run_steps(&mut harness)
         .and_then(|()| harness.verify_recovery());

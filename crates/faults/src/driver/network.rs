@@ -46,3 +46,44 @@ pub fn isolate_node(node: usize, includes_clients: bool) -> Result<()> {
 pub fn heal_partitions() -> Result<()> {
     run_nft("flush chain inet faults partitions")
 }
+
+pub fn break_link(first_node: usize, second_node: usize) -> Result<()> {
+    let marks = 1 << first_node | 1 << second_node;
+    run_nft(&format!(
+        "add rule inet faults partitions ct mark and {marks} == {marks} drop"
+    ))
+}
+
+/// Drops the packets to a listener. The connections that its process opens still work.
+pub fn block_port(port: u16) -> Result<()> {
+    run_nft(&format!(
+        "add rule inet faults partitions tcp dport {port} drop"
+    ))
+}
+
+fn run_tc(arguments: &str) -> Result<()> {
+    run_command(Command::new("tc").args(arguments.split(' ')), STEP_TIMEOUT)
+}
+
+/// Makes all clients share one link for both directions, with a queue of 40 ms.
+pub fn limit_client_rate(rate_mbit: u32) -> Result<()> {
+    run_command(
+        Command::new("ip").args(["link", "set", "lo", "mtu", "9000"]),
+        STEP_TIMEOUT,
+    )?;
+    run_tc("qdisc add dev lo root handle 1: htb")?;
+    run_tc(&format!(
+        "class add dev lo parent 1: classid 1:10 htb rate {rate_mbit}mbit burst 128k cburst 128k quantum 60000"
+    ))?;
+    run_tc(&format!(
+        "qdisc add dev lo parent 1:10 bfifo limit {}",
+        rate_mbit * 125 * 40
+    ))?;
+    run_nft(&format!(
+        "add rule inet faults marks ct mark and {CLIENT_MARK} != 0 meta priority set 1:10"
+    ))
+}
+
+pub fn clear_client_rate() -> Result<()> {
+    run_tc("qdisc delete dev lo root")
+}

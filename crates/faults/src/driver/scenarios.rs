@@ -14,9 +14,11 @@ use shinglefs_metadata::TRANSACTION_STEPS;
 
 use super::cleaning::{crash_at_each_step, race_with_delayed_copies};
 use super::drives::Corruption;
+use super::full_cluster::run_full_cluster;
 use super::harness::{
     Harness, MOUNT_COUNT, ZONE_SIZE_BYTES, get_mount_scope, get_session_scope, list_nodes, log_step,
 };
+use super::links::{block_ports, break_leader_links, limit_mount_links};
 use super::node_faults::{
     DriveKind, NODE_FAULTS, NodeFault, erase_drives, list_drive_paths, run_fault_pair,
     set_drive_faults,
@@ -40,26 +42,36 @@ type Script = fn(&mut Harness) -> Result<()>;
 pub enum Scenario {
     Pair([NodeFault; 2]),
     Script(Script),
-    SlowNodes,
+    /// A script that needs the packet filter.
+    NetworkScript(Script),
+    ManyShards,
 }
 
 impl Scenario {
     pub fn uses_partitions(self) -> bool {
-        matches!(self, Self::SlowNodes)
+        matches!(self, Self::NetworkScript(_))
             || matches!(self, Self::Pair(faults) if faults.contains(&NodeFault::Partition))
+    }
+
+    pub fn get_shard_count(self) -> usize {
+        match self {
+            // Each metadata drive holds 20 replicas.
+            Self::ManyShards => 47,
+            _ => 4,
+        }
     }
 
     pub fn run_steps(self, harness: &mut Harness) -> Result<()> {
         match self {
             Self::Pair(faults) => run_fault_pair(harness, faults),
-            Self::Script(script) => script(harness),
-            Self::SlowNodes => run_slow_nodes(harness),
+            Self::Script(script) | Self::NetworkScript(script) => script(harness),
+            Self::ManyShards => fail_shared_metadata_drives(harness),
         }
     }
 }
 
 pub fn list_scenarios() -> Vec<(String, Scenario)> {
-    let scripts: [(&str, Script); 13] = [
+    let scripts: [(&str, Script); 14] = [
         ("quick", run_quick_faults),
         ("outage", run_outage),
         ("mount-pause", pause_mount),
@@ -73,10 +85,21 @@ pub fn list_scenarios() -> Vec<(String, Scenario)> {
         ("cluster-crash-two-lost", crash_cluster_and_lose_two_nodes),
         ("three-dead", lose_three_columns),
         ("three-corrupt", corrupt_three_columns),
+        ("full-cluster", run_full_cluster),
+    ];
+    let network_scripts: [(&str, Script); 4] = [
+        ("slow-nodes", run_slow_nodes),
+        ("leader-links", break_leader_links),
+        ("blocked-ports", block_ports),
+        ("slow-mount-links", limit_mount_links),
     ];
     let mut scenarios: Vec<_> = (scripts.into_iter())
         .map(|(name, script)| (name.to_owned(), Scenario::Script(script)))
-        .chain([("slow-nodes".to_owned(), Scenario::SlowNodes)])
+        .chain(
+            network_scripts
+                .map(|(name, script)| (name.to_owned(), Scenario::NetworkScript(script))),
+        )
+        .chain([("many-shards".to_owned(), Scenario::ManyShards)])
         .collect();
     for (index, &(first_name, first)) in NODE_FAULTS.iter().enumerate() {
         for &(second_name, second) in &NODE_FAULTS[index..] {
@@ -98,6 +121,16 @@ fn run_quick_faults(harness: &mut Harness) -> Result<()> {
         harness,
         [NodeFault::Kill, NodeFault::EmptyDrives(DriveKind::Data)],
     )
+}
+
+fn fail_shared_metadata_drives(harness: &mut Harness) -> Result<()> {
+    let faults = [NodeFault::EmptyDrives, NodeFault::OldDrives];
+    run_fault_pair(
+        harness,
+        faults.map(|create_fault| create_fault(DriveKind::Metadata)),
+    )?;
+    harness.wait_until_healthy()?;
+    crash_cluster_and_lose_two_nodes(harness)
 }
 
 fn kill_mount(harness: &mut Harness) -> Result<()> {

@@ -177,6 +177,10 @@ impl MemoryNetwork {
         (self.latency.lock().host_rates).insert(host.into(), (bytes_per_second, [None; 2]));
     }
 
+    pub fn clear_host_rate(&self, host: &str) {
+        self.latency.lock().host_rates.remove(host);
+    }
+
     /// Holds the traffic from `source` to `destination`.
     pub fn partition_one_way(&self, source: &str, destination: &str) {
         self.update_partitions(|state| {

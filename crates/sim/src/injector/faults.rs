@@ -15,7 +15,7 @@ use crate::crash_points::{CLEANING_STEPS, OTHER_STEPS, TRANSACTION_STEPS};
 use crate::platform::observer::CrashTrigger;
 use crate::profile::choose_value;
 
-/// A client that is silent for less than this keeps its sessions.
+/// Longer silences of a client are extended beyond its sessions, unless their kind is `ClientSilence`.
 const MAX_HARMLESS_SILENCE_MS: u64 = 8000;
 const HEAD_COUNT: NonZeroU32 = NonZeroU32::new(18).unwrap();
 
@@ -47,6 +47,17 @@ pub enum FaultKind {
     EmptyDrives,
     Drain,
     AddShard,
+    /// The link between a victim and one leader fails, in one direction or both.
+    LeaderLink,
+    /// The link between a victim and one client fails, also for longer than a session lasts.
+    ClientLink,
+    /// A victim accepts no connection, but its own work.
+    BlockedPorts,
+    /// A victim's link drops large packets.
+    PacketSizeLimit,
+    SlowClientLink,
+    /// A pause or isolation of 8 to 27 s, which the client's sessions survive.
+    ClientSilence,
 }
 
 impl FaultKind {
@@ -73,6 +84,14 @@ impl FaultKind {
         Self::EmptyDrives,
         Self::Drain,
         Self::AddShard,
+    ];
+    pub const EXTENDED: [Self; 6] = [
+        Self::LeaderLink,
+        Self::ClientLink,
+        Self::BlockedPorts,
+        Self::PacketSizeLimit,
+        Self::SlowClientLink,
+        Self::ClientSilence,
     ];
 }
 
@@ -103,7 +122,13 @@ impl Injector {
         let is_victim_present = !self.return_times_ms.contains_key(&victim);
         let (hosts, network) = (&self.cluster.hosts, &self.cluster.network);
         match kind {
-            FaultKind::NodeCrash | FaultKind::NodePause | FaultKind::Partition
+            FaultKind::NodeCrash
+            | FaultKind::NodePause
+            | FaultKind::Partition
+            | FaultKind::LeaderLink
+            | FaultKind::ClientLink
+            | FaultKind::BlockedPorts
+            | FaultKind::PacketSizeLimit
                 if !is_victim_present => {}
             FaultKind::NodeCrash => {
                 self.crash_host(victim);
@@ -131,6 +156,34 @@ impl Injector {
                         network.partition_one_way(&peer.name, &hosts[victim].name);
                     }
                 }
+                self.schedule_return(victim, duration_ms);
+            }
+            FaultKind::LeaderLink | FaultKind::ClientLink => {
+                let peers = match kind {
+                    FaultKind::LeaderLink => {
+                        Vec::from_iter(leaders.iter().copied().filter(|node| *node != victim))
+                    }
+                    _ => Vec::from_iter(node_count..self.cluster.get_admin_index()),
+                };
+                let Some(&peer) = peers.choose(&mut self.generator) else {
+                    return;
+                };
+                let mut names = [&hosts[victim].name, &hosts[peer].name];
+                names.shuffle(&mut self.generator);
+                let is_symmetric = self.generator.random();
+                tracing::info!(?names, is_symmetric, "breaking a link");
+                match is_symmetric {
+                    true => network.partition_hosts(names[0], names[1]),
+                    false => network.partition_one_way(names[0], names[1]),
+                }
+                self.schedule_return(victim, duration_ms);
+            }
+            FaultKind::BlockedPorts => {
+                network.block_ports(&hosts[victim].name);
+                self.schedule_return(victim, duration_ms);
+            }
+            FaultKind::PacketSizeLimit => {
+                network.limit_packet_size(&hosts[victim].name, 1500);
                 self.schedule_return(victim, duration_ms);
             }
             FaultKind::CrashAtDriveCommand => {
@@ -175,9 +228,11 @@ impl Injector {
                     .wall_clock_offset_ms
                     .store(offset_ms, Ordering::Relaxed);
             }
-            FaultKind::ClientCrash | FaultKind::ClientPause | FaultKind::ClientIsolation => {
-                self.inject_client_fault(kind, duration_ms)
-            }
+            FaultKind::ClientCrash
+            | FaultKind::ClientPause
+            | FaultKind::ClientIsolation
+            | FaultKind::SlowClientLink
+            | FaultKind::ClientSilence => self.inject_client_fault(kind, duration_ms),
             FaultKind::OldDrives | FaultKind::EmptyDrives => {
                 self.revert_drives(victim, kind == FaultKind::OldDrives)
             }
@@ -185,7 +240,7 @@ impl Injector {
         }
     }
 
-    fn inject_client_fault(&mut self, kind: FaultKind, mut duration_ms: u64) {
+    fn inject_client_fault(&mut self, mut kind: FaultKind, mut duration_ms: u64) {
         let index = self
             .generator
             .random_range(self.cluster.options.node_count..self.cluster.get_admin_index());
@@ -206,10 +261,23 @@ impl Injector {
         if kind == FaultKind::ClientCrash {
             return self.crash_host(index);
         }
-        if duration_ms > MAX_HARMLESS_SILENCE_MS {
+        if kind == FaultKind::SlowClientLink {
+            let rate = choose_value(&mut self.generator, &[50_000, 200_000, 1_000_000]);
+            let (network, host) = (&self.cluster.network, &self.cluster.hosts[index].name);
+            tracing::info!(host, rate, "limiting a client's link");
+            network.set_host_rate(host, NonZeroU32::new(rate).expect("the rate is positive"));
+            return self.schedule_return(index, duration_ms);
+        }
+        if kind == FaultKind::ClientSilence {
+            kind = choose_value(
+                &mut self.generator,
+                &[FaultKind::ClientPause, FaultKind::ClientIsolation],
+            );
+            duration_ms = self.generator.random_range(MAX_HARMLESS_SILENCE_MS..27_000);
+        } else if duration_ms > MAX_HARMLESS_SILENCE_MS {
             duration_ms = 28_000 + duration_ms % 10_000;
             let end_ms = self.get_time_ms() + duration_ms + EXEMPTION_MS;
-(self.model.conditions.lock().expiry_end_times_ms).insert(index, end_ms);
+            (self.model.conditions.lock().expiry_end_times_ms).insert(index, end_ms);
         }
         match kind {
             FaultKind::ClientPause => self.cluster.set_paused(index, true),
@@ -277,6 +345,10 @@ impl Injector {
                     _ => drive.set_attached(false),
                 }
                 self.dead_drives.insert((node, drive_index));
+                // No probe finds that only writes fail, and those columns stay readable.
+                if drive_index > 0 && variant % 4 != 2 {
+                    self.unreadable_drives.insert((node, drive_index));
+                }
             }
             FaultKind::DeadZone if drive_index > 0 && variant % 3 == 0 => {
                 drive.inject_fault(Fault::DeadHead {
@@ -311,7 +383,9 @@ impl Injector {
                 }
             }
         }
-        if drive_index == 0 {
+        let needs_restart = !self.model.profile.is_repair_unaided
+            || (kind == FaultKind::DeadDrive && variant % 4 == 3);
+        if drive_index == 0 && needs_restart {
             self.damaged_nodes.insert(node);
         }
     }

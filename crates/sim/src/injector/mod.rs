@@ -11,13 +11,14 @@ use std::sync::Arc;
 use rand::Rng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
-use shinglefs_protocol::NodeId;
 use shinglefs_protocol::cluster::{AdminAction, ChangeCluster, NodeMode};
+use shinglefs_protocol::{MIN_COLUMN_COUNT, NodeId};
 use shinglefs_zone::Fault;
 use tokio::task::JoinHandle;
 
 pub use self::faults::FaultKind;
 use crate::Cluster;
+use crate::audit::Auditor;
 use crate::platform::drive::{DriveSnapshot, PendingFaults, SimulatedDrive};
 use crate::profile::choose_value;
 use crate::workload::Model;
@@ -44,6 +45,8 @@ pub struct Injector {
     exemption_end_times_ms: BTreeMap<usize, u64>,
     /// Node and drive indexes.
     dead_drives: BTreeSet<(usize, usize)>,
+    /// The data drives among those that serve no read.
+    unreadable_drives: BTreeSet<(usize, usize)>,
     /// Nodes whose metadata drive has damage that only a restart finds.
     damaged_nodes: BTreeSet<usize>,
     admin_tasks: Vec<JoinHandle<()>>,
@@ -61,6 +64,7 @@ impl Injector {
             return_times_ms: BTreeMap::new(),
             exemption_end_times_ms: BTreeMap::new(),
             dead_drives: BTreeSet::new(),
+            unreadable_drives: BTreeSet::new(),
             damaged_nodes: BTreeSet::new(),
             admin_tasks: Vec::new(),
         };
@@ -103,7 +107,16 @@ impl Injector {
             let kind = choose_value(&mut self.generator, kinds);
             self.inject_fault(kind, &leaders);
         }
+        if self.model.profile.is_repair_unaided {
+            self.wait_for_rebuilds();
+        }
         self.end_faults();
+        if self.model.profile.is_repair_unaided {
+            // The next round must find no latent damage on a metadata drive.
+            self.cluster.run_on_admin(Auditor::wait_until_repaired);
+            self.cluster
+                .run_on_admin(async |auditor| auditor.scrub_drives().await);
+        }
         self.wait_for_admin_tasks();
         for node in self.victims.clone() {
             self.start_admin_task(AdminAction::SetNodeMode(
@@ -144,7 +157,8 @@ impl Injector {
         let node_count = self.generator.random_range(3..=5);
         let duration_ms = self.generator.random_range(5000..25_000);
         tracing::info!(node_count, "exceeding the fault tolerance");
-        self.model.conditions.lock().outage_end_ms = self.get_time_ms() + duration_ms + DRIVE_REOPEN_MS;
+        self.model.conditions.lock().outage_end_ms =
+            self.get_time_ms() + duration_ms + DRIVE_REOPEN_MS;
         let mut dead_drives = Vec::new();
         for node in self.choose_nodes(node_count) {
             self.model.conditions.lock().outage_nodes.insert(node);
@@ -166,6 +180,34 @@ impl Injector {
         self.end_faults();
     }
 
+    /// Waits until no live byte has a column on a drive that is still unreadable.
+    fn wait_for_rebuilds(&mut self) {
+        let drives = std::mem::take(&mut self.unreadable_drives);
+        let profile = &self.model.profile;
+        // The data must fit on the other nodes, and a node without its metadata drive reports no drive.
+        if drives.is_empty()
+            || profile.is_filling
+            || profile.has_ballast
+            || profile.cluster.node_count < MIN_COLUMN_COUNT + self.victims.len()
+            || self
+                .dead_drives
+                .iter()
+                .any(|(_, drive_index)| *drive_index == 0)
+        {
+            return;
+        }
+        let rebuild = self.cluster.get_auditor().wait_until_evacuated(drives);
+        let task = self
+            .cluster
+            .spawn_task(self.cluster.get_admin_index(), rebuild);
+        while !task.is_finished() {
+            self.run_for(100);
+        }
+        self.cluster
+            .wait_for_task("the rebuild of dead drives", task);
+        self.cluster.observer.count_event("dead drive rebuilt");
+    }
+
     fn end_faults(&mut self) {
         tracing::info!("ending the faults");
         self.cluster.observer.set_crash_trigger(None);
@@ -174,7 +216,9 @@ impl Injector {
         }
         for (node, drive_index) in std::mem::take(&mut self.dead_drives) {
             self.cluster.hosts[node].drives[drive_index].clear_faults();
-            if drive_index == 0 || self.generator.random() {
+            if (drive_index == 0 && !self.model.profile.is_repair_unaided)
+                || self.generator.random()
+            {
                 self.damaged_nodes.insert(node);
             }
             if self.damaged_nodes.contains(&node) && self.generator.random() {
@@ -234,6 +278,7 @@ impl Injector {
         self.cluster
             .network
             .heal_host(&self.cluster.hosts[index].name);
+        (self.cluster.network).clear_host_rate(&self.cluster.hosts[index].name);
         self.cluster.set_paused(index, false);
         if self.cluster.hosts[index].process.is_none() {
             self.start_host(index);
@@ -265,6 +310,7 @@ impl Injector {
     fn replace_drive(&mut self, node: usize, drive_index: usize) {
         tracing::info!(node, drive_index, "replacing a drive with an empty one");
         self.cluster.kill_process(node);
+        self.unreadable_drives.remove(&(node, drive_index));
         // The auditor reads the old drive for as long as a segment refers to it.
         self.cluster.hosts[node].drives[drive_index].inject_fault(Fault::DeadDrive);
         self.cluster.hosts[node].drives[drive_index] = self.cluster.create_drive(node, drive_index);

@@ -57,6 +57,7 @@ pub struct SimulatedDrive {
     /// `None` while the drive is off the bus.
     device_number: Mutex<Option<u64>>,
     node_index: usize,
+    drive_index: usize,
     max_latency_ms: u64,
     environment: Environment,
     contents: Mutex<ZoneContents>,
@@ -67,7 +68,7 @@ impl SimulatedDrive {
     pub fn new(
         geometry: DeviceGeometry,
         timing: Option<TimingModel>,
-        node_index: usize,
+        (node_index, drive_index): (usize, usize),
         max_latency_ms: u64,
         environment: Environment,
         history: Arc<Mutex<WriteHistory>>,
@@ -77,6 +78,7 @@ impl SimulatedDrive {
             pending_faults: Mutex::default(),
             device_number: Mutex::new(Some(0)),
             node_index,
+            drive_index,
             max_latency_ms,
             environment,
             contents: Mutex::default(),
@@ -190,6 +192,7 @@ impl SimulatedDrive {
             let column = WrittenColumn {
                 header,
                 node_index: self.node_index,
+                drive_index: self.drive_index,
                 emulator: self.emulator.clone(),
                 blocks: Vec::new(),
                 flushed_block_count: 0,

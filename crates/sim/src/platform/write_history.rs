@@ -14,6 +14,7 @@ use shinglefs_zone::record::decode_record;
 pub struct WrittenColumn {
     pub header: ZoneHeader,
     pub node_index: usize,
+    pub drive_index: usize,
     pub emulator: Emulator,
     /// The blocks after the zone header. A reset discards them.
     pub blocks: Vec<u8>,

@@ -261,7 +261,8 @@ impl Application {
             let length_bytes = self.generate_length(24 * zone_size_bytes);
             let start_ms = self.get_time_ms();
             let result = write_file(&self.client, &path, &generate_content(id, length_bytes)).await;
-            is_written = (result.inspect_err(|error| self.check_error("a fill", start_ms, error))).is_ok();
+            is_written =
+                (result.inspect_err(|error| self.check_error("a fill", start_ms, error))).is_ok();
             files.push((path, is_written.then_some((id, length_bytes))));
         }
         sleep(self.generate_delay(10_000)).await;

@@ -19,6 +19,9 @@ const USAGE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 #[derive(Default)]
 pub struct Conditions {
     pub is_stopping: bool,
+    pub has_full_ballast: bool,
+    /// Since when the cluster has been repaired and without faults.
+    pub repair_time_ms: Option<u64>,
     /// Until when each client host may use a session that has expired.
     pub expiry_end_times_ms: BTreeMap<usize, u64>,
     /// The nodes that have failed together beyond the fault tolerance.

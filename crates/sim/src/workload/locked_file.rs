@@ -180,8 +180,8 @@ impl Application {
         {
             let mut state = model.state.lock();
             if let Some(other_host) = state.holder.upgrade() {
-                let is_silenced =
-                    (self.model.conditions.lock()).may_have_expired(*other_host, state.lock_time_ms);
+                let is_silenced = (self.model.conditions.lock())
+                    .may_have_expired(*other_host, state.lock_time_ms);
                 assert!(
                     is_silenced,
                     "hosts {other_host} and {holder} both hold the exclusive lock of {inode}"
@@ -196,7 +196,7 @@ impl Application {
                 flushed_content: content.clone(),
                 pending_changes: Vec::new(),
                 holder: Arc::downgrade(&holder),
- lock_time_ms: self.get_time_ms(),
+                lock_time_ms: self.get_time_ms(),
             };
         }
         // Many changes are small and mostly buffered, which fragments the file.

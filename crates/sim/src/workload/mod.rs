@@ -5,6 +5,7 @@
 //! at any later time, or never. One that fails with a `FileError` has no later effect.
 
 mod append_log;
+mod ballast;
 mod cached_reads;
 mod checkpoint;
 mod conditions;
@@ -12,6 +13,7 @@ mod locked_file;
 mod mapped_file;
 mod name_race;
 mod namespace;
+pub mod probe;
 pub mod tenant;
 
 use std::sync::Arc;
@@ -44,6 +46,7 @@ pub enum WorkloadKind {
     NameRace,
     MappedFile,
     CachedReads,
+    Probe,
 }
 
 impl WorkloadKind {
@@ -67,7 +70,7 @@ impl WorkloadKind {
 
 pub struct Model {
     pub conditions: Mutex<Conditions>,
-    profile: Profile,
+    pub profile: Profile,
     observer: Arc<Observer>,
     auditor: Auditor,
     /// Directories that never move, on random shards.
@@ -254,6 +257,7 @@ impl Application {
                     Some(WorkloadKind::NameRace) => self.run_name_race().await,
                     Some(WorkloadKind::MappedFile) => self.run_mapped_file().await,
                     Some(WorkloadKind::CachedReads) => self.run_cached_reads().await,
+                    Some(WorkloadKind::Probe) => self.run_probe().await,
                     None => self.run_fill().await,
                 }
             };

@@ -59,7 +59,8 @@ pub fn check_group(group: &str, operations: &[&Operation], clock_skew: Time, rep
     // An operation that could not open the workload's directory was never issued.
     let is_issued = |operation: &&Operation| !matches!(&operation.calls[..], [call] if call.name == "open_root");
     let can_be_observed = |operation: &&Operation| {
-        !operation.has_unknown_outcome() || (*get_name_action(operation) != NameAction::Open && !operation.is_refused())
+        !operation.has_unknown_outcome()
+            || (*get_name_action(operation) != NameAction::Open && !operation.is_refused())
     };
     let operations: Vec<_> = (operations.iter().copied())
         .filter(is_issued)

@@ -1,0 +1,55 @@
+//! Files that keep the cluster 85% full. They are written in the administrator's process, which has no
+//! faults, so their model is exact.
+
+use std::sync::Arc;
+
+use rand::Rng;
+use shinglefs_client::Client;
+use tokio::time::sleep;
+
+use super::{Application, Model};
+use crate::files::{generate_content, read_file, remove_path, write_file};
+
+const FILL_PERCENTAGE: u64 = 85;
+
+impl Model {
+    pub async fn run_ballast(self: Arc<Self>, host_index: usize) {
+        let client = Client::new(self.auditor.cluster.clone(), self.profile.cluster.client);
+        let mut application = Application::new(client.clone(), host_index, self.clone());
+        let zone_size_bytes = self.profile.cluster.data_geometry.zone_size_bytes as usize;
+        let (mut files, mut capacity_bytes) = (Vec::new(), 0);
+        while !self.conditions.lock().is_stopping {
+            let (start_ms, usage) = (application.get_time_ms(), client.cluster().get_usage());
+            // No file is deleted because a node is lost.
+            capacity_bytes = usage.capacity_bytes.max(capacity_bytes);
+            let result = if usage.live_bytes * 100 <= capacity_bytes * FILL_PERCENTAGE {
+                let path = application.generate_path("ballast");
+                let length_bytes = application.generate_length(16 * zone_size_bytes);
+                let content = generate_content(application.generate_id(), length_bytes);
+                let result = write_file(&client, &path, &content).await;
+                match result {
+                    Ok(()) => files.push((path, content)),
+                    Err(_) => drop(remove_path(&client, &path, false).await),
+                }
+                result
+            } else {
+                self.conditions.lock().has_full_ballast = true;
+                sleep(application.generate_delay(1000)).await;
+                if files.is_empty() {
+                    continue;
+                }
+                let index = application.generator.random_range(0..files.len());
+                let (path, content) = files.swap_remove(index);
+                let result = (read_file(&client, &path).await)
+                    .map(|actual| assert!(actual == content, "P5: {path:?} has wrong bytes"));
+                remove_path(&client, &path, false).await.and(result)
+            };
+            if let Err(error) = result {
+                application.check_error("the ballast", start_ms, &error);
+                self.conditions.lock().has_full_ballast = true;
+                sleep(application.generate_delay(40_000)).await;
+            }
+        }
+        client.close().await.expect("no file is open");
+    }
+}

@@ -103,9 +103,11 @@ impl Replica {
             // Never twice in succession, or an overloaded group would hold no election.
             was_paused = !was_paused && wake_time.elapsed() > heartbeat_interval;
             if raft.is_leader() {
-                self.election_timer
-                    .lock()
-                    .record_leader(self.member.replica, 2 * lease);
+                let mut timer = self.election_timer.lock();
+                timer.record_leader(self.member.replica, lease);
+                // A candidate can depose this leader and still lose. Only this replica then knows that
+                // the group has no leader, so excess terms do not lengthen its timeout.
+                timer.start_time = Instant::now() + 2 * lease;
             } else if was_paused {
                 // The leader's messages may be unread.
                 self.election_timer

@@ -46,8 +46,8 @@ pub async fn write_file(client: &Client, path: &Path, content: &[u8]) -> Result<
     let file = client
         .create_file(describe_inode(path), Access::ReadWrite)
         .await?;
-    file.write(WritePosition::At(0), content).await?;
-    file.close().await
+    let result = file.write(WritePosition::At(0), content).await;
+    result.and(file.close().await)
 }
 
 /// Returns `None` if the name does not exist.

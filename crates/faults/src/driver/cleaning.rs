@@ -56,7 +56,7 @@ fn wait_for_conversion(harness: &Harness, subcommand: &str, arguments: &[&str]) 
 fn wait_until_freed(harness: &Harness) -> Result<()> {
     let admin = harness.cluster.admin();
     wait_for_value(STEP_TIMEOUT, || {
-        admin.run_subcommand("trash", &["purge"])?;
+        admin.run_subcommand("trash purge", &[])?;
         Ok((!admin.run_subcommand("space", &[])?.contains("Staging")).then_some(()))
     })
     .context("a staging segment remains after `trash purge`")

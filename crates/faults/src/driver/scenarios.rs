@@ -24,6 +24,7 @@ use super::node_faults::{
     set_drive_faults,
 };
 use super::outage::run_outage;
+use super::process::{STEP_TIMEOUT, wait_for_value};
 use super::slow_nodes::run_slow_nodes;
 use crate::content::Source;
 use crate::history::{ExemptionScope, History, Outcome, get_time};
@@ -292,9 +293,45 @@ fn crash_cluster_and_lose_two_nodes(harness: &mut Harness) -> Result<()> {
     harness.start_nodes(&list_nodes())
 }
 
-/// Reads everything back. Some ranges must fail, but only in files with a segment on all `victims`.
-/// Returns the affected paths.
-fn read_back_with_losses(harness: &mut Harness, victims: &[usize]) -> Result<BTreeSet<String>> {
+/// Lists the churned files of one directory that have no segment on all `victims`.
+fn list_decodable_paths(harness: &Harness, victims: &[usize]) -> Result<BTreeSet<String>> {
+    let mut paths = BTreeSet::new();
+    for entry in std::fs::read_dir(harness.cluster.mount_path(0).join(ROOT_NAME).join("0"))? {
+        let entry = entry?;
+        let path = format!("0/{}", entry.file_name().display());
+        let has_all_victims = |nodes: &Vec<usize>| victims.iter().all(|node| nodes.contains(node));
+        if path.contains("churn")
+            && !harness
+                .list_segment_nodes(&entry.path())?
+                .iter()
+                .any(has_all_victims)
+        {
+            paths.insert(path);
+        }
+    }
+    Ok(paths)
+}
+
+/// Repeats [`list_decodable_paths`] until no data has moved meanwhile.
+fn wait_for_decodable_paths(harness: &Harness, victims: &[usize]) -> Result<BTreeSet<String>> {
+    let count_moved_bytes = || {
+        let status = harness.cluster.admin().get_status();
+        status.map(|status| status.cleaner_bytes_written + status.repair_bytes_written)
+    };
+    wait_for_value(STEP_TIMEOUT, || {
+        let (moved_bytes, result) = (count_moved_bytes()?, list_decodable_paths(harness, victims));
+        (count_moved_bytes()? == moved_bytes)
+            .then_some(result)
+            .transpose()
+    })
+    .context("cannot list the files that stay decodable")
+}
+
+/// Reads everything back. Some ranges must fail, but none of `decodable_paths`. Returns the affected paths.
+fn read_back_with_losses(
+    harness: &mut Harness,
+    decodable_paths: &BTreeSet<String>,
+) -> Result<BTreeSet<String>> {
     let mount_prefix = harness.read_back_files()?;
     let history = History::load(&[harness.get_history_directory()], 0)?;
     let mut affected_paths = BTreeSet::new();
@@ -304,11 +341,9 @@ fn read_back_with_losses(harness: &mut Harness, victims: &[usize]) -> Result<BTr
             && operation.mount.starts_with(&mount_prefix)
         {
             if runs.iter().any(|run| run.source == Source::Unreadable) {
-                let path = (harness.cluster.mount_path(0).join(ROOT_NAME)).join(&operation.path);
-                let segments = harness.list_segment_nodes(&path)?;
                 ensure!(
-                    (segments.iter()).any(|nodes| victims.iter().all(|node| nodes.contains(node))),
-                    "{operation}, although its segments are on the nodes {segments:?}"
+                    !decodable_paths.contains(&operation.path),
+                    "{operation}, although no segment of it lacks three columns"
                 );
                 partial_count += usize::from(runs.len() > 1);
                 affected_paths.insert(format!("/{ROOT_NAME}/{}", operation.path));
@@ -357,7 +392,8 @@ fn lose_three_columns(harness: &mut Harness) -> Result<()> {
     harness.sleep_random_duration(3000, 5000);
     harness.wait_for_threads(&["checkpoint", "churn", "names"])?;
     harness.stop_workload()?;
-    let affected_paths = read_back_with_losses(harness, &victims)?;
+    let decodable_paths = wait_for_decodable_paths(harness, &victims)?;
+    let affected_paths = read_back_with_losses(harness, &decodable_paths)?;
     let lost_paths = list_lost_paths(harness)?;
     let unlisted_paths: Vec<_> = affected_paths.difference(&lost_paths).collect();
     ensure!(
@@ -373,6 +409,7 @@ fn lose_three_columns(harness: &mut Harness) -> Result<()> {
 fn corrupt_three_columns(harness: &mut Harness) -> Result<()> {
     let victims = harness.choose_victims(3)?;
     harness.stop_workload()?;
+    let decodable_paths = wait_for_decodable_paths(harness, &victims)?;
     harness.kill_all_processes()?;
     let start_time = get_time();
     log_step(format_args!(
@@ -383,7 +420,7 @@ fn corrupt_three_columns(harness: &mut Harness) -> Result<()> {
         .map(|path| Corruption::corrupt_drive(path, ZONE_SIZE_BYTES))
         .collect::<Result<Vec<_>>>()?;
     harness.start_all_processes()?;
-    read_back_with_losses(harness, &victims)?;
+    read_back_with_losses(harness, &decodable_paths)?;
     harness.kill_nodes(&list_nodes())?;
     corruptions
         .into_iter()

@@ -9,9 +9,11 @@ use crate::fixture::{
 };
 
 const TREE_SCRIPT: &str = "mkdir -p tree/run/empty && head -c 5000000 /dev/urandom > tree/run/model \
-    && seq 20 | split -l 1 - tree/part- && ln tree/part-aa tree/run/link && ln tree/part-ab outside \
+    && seq 200 | split -l 1 - tree/part- && ln tree/part-aa tree/run/link && ln tree/part-ab outside \
     && ln -s run/model tree/symlink && mkfifo tree/fifo && chmod 2750 tree/run && chmod 400 tree/part-ac";
-const DESCRIPTION_SCRIPT: &str = "find tree -printf '%p %y %m %U %G %s %l\\n' -type f -printf '%p %n %T@\\n' \
+/// A directory's link count is exact once `ls` has opened it.
+const DESCRIPTION_SCRIPT: &str = "ls -R tree \
+    && find tree -printf '%p %y %m %U %G %n %s %l\\n' -type f -printf '%p %T@\\n' \
     | sort && find tree -type f -exec cksum {} + | sort";
 
 fn run_script(directory: &Path, script: &str) -> String {

@@ -50,6 +50,6 @@ impl Model {
                 sleep(application.generate_delay(40_000)).await;
             }
         }
-        client.close().await.expect("no file is open");
+        application.close_client(0).await;
     }
 }

@@ -27,13 +27,17 @@ pub struct Conditions {
     /// The nodes that have failed together beyond the fault tolerance.
     pub outage_nodes: BTreeSet<usize>,
     pub outage_end_ms: u64,
-    /// Until when `statfs` showed less than a tenth of the capacity as available.
+    /// Until when `statfs` showed less than a tenth of the capacity as available, or no segment was writable.
     full_end_ms: u64,
     /// Until when the cleaner needed zones, to which the trash yields.
     pub(super) scarcity_end_ms: u64,
 }
 
 impl Conditions {
+    pub(super) fn may_lack_space(&self, start_ms: u64) -> bool {
+        start_ms < self.outage_end_ms.max(self.full_end_ms)
+    }
+
     pub(super) fn may_have_expired(&self, host_index: usize, start_ms: u64) -> bool {
         (self.expiry_end_times_ms.get(&host_index)).is_some_and(|end_ms| start_ms < *end_ms)
     }
@@ -43,7 +47,7 @@ impl Model {
     fn record_usage(&self, usage: &ClusterUsage) {
         let end_ms = self.observer.get_time_ms() + USAGE_DELAY_MS;
         let mut conditions = self.conditions.lock();
-        if usage.available_bytes() < usage.capacity_bytes / 10 {
+        if usage.available_bytes() < usage.capacity_bytes / 10 || usage.space_timeout.is_some() {
             conditions.full_end_ms = end_ms;
         }
         if usage.capacity_bytes > 0
@@ -76,9 +80,7 @@ impl Application {
             ),
             Error::File(FileError::NoSpace) => (
                 "application error: no space",
-                has_outage
-                    || start_ms < conditions.full_end_ms
-                    || usage.available_bytes() < usage.capacity_bytes / 10,
+                conditions.may_lack_space(start_ms),
             ),
             Error::Undecodable { segment, .. } => {
                 let nodes = model.auditor.list_segment_nodes(*segment);

@@ -61,8 +61,8 @@ impl Change {
         }
     }
 
-    /// Whether a leading part of this write turns `content` into `observed`.
-    fn is_partly_applied(self, content: &[u8], observed: &[u8]) -> bool {
+    /// Whether a leading part of this write turns `content` into `observed`, after `later_changes`.
+    fn is_partly_applied(self, content: &[u8], later_changes: &[Self], observed: &[u8]) -> bool {
         let Self::Write {
             offset,
             length_bytes,
@@ -78,8 +78,14 @@ impl Change {
             .count();
         let mut content = content.to_vec();
         write_bytes(&mut content, offset, &data[..common_bytes]);
-        content == observed
+        apply_changes(&content, later_changes) == observed
     }
+}
+
+fn apply_changes(content: &[u8], changes: &[Change]) -> Vec<u8> {
+    let mut content = content.to_vec();
+    changes.iter().for_each(|change| change.apply(&mut content));
+    content
 }
 
 #[derive(Default)]
@@ -92,10 +98,17 @@ struct FileState {
 }
 
 impl FileState {
-    fn is_possible(&self, observed: &[u8]) -> bool {
+    /// If `may_lack_space`, truncations can succeed after earlier writes were dropped.
+    fn is_possible(&self, observed: &[u8], may_lack_space: bool) -> bool {
         let mut content = self.flushed_content.clone();
-        for change in &self.pending_changes {
-            if content == observed || change.is_partly_applied(&content, observed) {
+        for (index, change) in self.pending_changes.iter().enumerate() {
+            let mut truncations = self.pending_changes[index..].to_vec();
+            truncations.retain(|change| matches!(change, Change::Truncate { .. }));
+            let is_result = |later_changes| {
+                apply_changes(&content, later_changes) == observed
+                    || change.is_partly_applied(&content, later_changes, observed)
+            };
+            if is_result(&[]) || (may_lack_space && is_result(&truncations)) {
                 return true;
             }
             change.apply(&mut content);
@@ -187,8 +200,13 @@ impl Application {
                     "hosts {other_host} and {holder} both hold the exclusive lock of {inode}"
                 );
             }
+            let may_lack_space = self
+                .model
+                .conditions
+                .lock()
+                .may_lack_space(state.lock_time_ms);
             assert!(
-                state.is_possible(&content),
+                state.is_possible(&content, may_lack_space),
                 "P1, P3 or I4: {inode} is not its flushed content with a prefix of {:?}",
                 state.pending_changes
             );

@@ -167,6 +167,7 @@ impl Model {
     /// Runs the profile's workloads until `is_stopping` is set, and then closes the client.
     pub async fn run_workloads(self: Arc<Self>, client: Client, host_index: usize) {
         let create_application = || Application::new(client.clone(), host_index, self.clone());
+        let start_ms = self.observer.get_time_ms();
         let mut tasks = tokio::task::JoinSet::new();
         for &kind in &self.profile.workloads {
             tasks.spawn(create_application().repeat_workload(Some(kind)));
@@ -175,7 +176,7 @@ impl Model {
             tasks.spawn(create_application().repeat_workload(None));
         }
         tasks.join_all().await;
-        client.close().await.expect("no file is open");
+        create_application().close_client(start_ms).await;
     }
 
     /// On an idle, healthy cluster: compares every file and name with the model.
@@ -270,6 +271,13 @@ impl Application {
                     .count_event("application operation cancelled"),
             }
             sleep(self.generate_delay(self.model.profile.max_idle_ms)).await;
+        }
+    }
+
+    /// That reports every write that the client has dropped since `start_ms`.
+    async fn close_client(&self, start_ms: u64) {
+        if let Err(error) = self.client.close().await {
+            self.check_error("closing the client", start_ms, &error);
         }
     }
 

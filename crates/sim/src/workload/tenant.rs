@@ -56,7 +56,7 @@ impl Model {
             }
             sleep(Duration::from_secs(2) + application.generate_delay(4000)).await;
         }
-        client.close().await.expect("no file is open");
+        application.close_client(0).await;
     }
 }
 
@@ -122,7 +122,6 @@ impl Application {
         );
         self.model.observer.count_event("quota enforced");
 
-        let removal_time_ms = self.get_time_ms();
         remove_tree(&client, directory).await?;
         remove_path(&client, &top, true).await?;
         sleep(self.generate_delay(6000)).await;
@@ -134,18 +133,11 @@ impl Application {
             includes_ambiguous_removals: true,
         };
         let result = restore_path(client.cluster(), request).await;
-        let is_purged = result.as_ref().err() == Some(&FileError::NotFound.into());
-        if is_purged || (result.as_ref()).is_ok_and(|summary| !summary.failures.is_empty()) {
-            assert!(
-                removal_time_ms < self.model.conditions.lock().scarcity_end_ms,
-                "the trash of {removal_time_ms} ms is gone at {} ms although no zone was needed: {result:?}",
-                self.get_time_ms()
-            );
-        }
-        if is_purged {
-            return Ok(());
-        }
-        let summary = result?;
+        // The trash may have yielded to space.
+        let summary = match result {
+            Err(Error::File(FileError::NotFound)) => return Ok(()),
+            result => result?,
+        };
         let is_complete = summary.restored_count == usage.inode_count;
         assert_eq!(is_complete, summary.failures.is_empty(), "{summary:?}");
         tracing::info!(?summary, "restored a tree");

@@ -120,7 +120,9 @@ fn writers_finish_and_survive_a_kill_while_open_zones_are_exhausted() {
             .iter()
             .any(|drive| drive.refused_bind_count > 0)
     });
-    cluster.cut_power(first_host + 1);
+    for host in [first_host + 1, 0, 1] {
+        cluster.cut_power(host);
+    }
     for task in tasks.into_iter().step_by(2) {
         cluster.wait_for_task("a surviving writer", task);
     }

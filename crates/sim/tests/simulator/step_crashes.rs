@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use shinglefs_client::{Access, File, WritePosition};
+use shinglefs_maintenance::purge_trash;
 use shinglefs_protocol::file::{RenameEntry, RenameMode, SetAttributes};
 use shinglefs_protocol::segment::{Segment, Stream};
 use shinglefs_protocol::{Error, FileError, InodeId, SegmentId};
@@ -16,9 +17,7 @@ use shinglefs_sim::{Cluster, ClusterOptions, CrashTrigger};
 use shinglefs_zone::Fault;
 use tokio::time::sleep;
 
-use crate::fixture::{
-    create_options_without_trash, get_path, list_column_nodes, list_live_segments, write_files,
-};
+use crate::fixture::{get_path, list_column_nodes, list_live_segments, write_files};
 
 /// Runs until a node emits `event` and loses power, and restarts that node.
 fn crash_at_event(cluster: &mut Cluster, event: &'static str) {
@@ -106,9 +105,15 @@ fn find_staging_segment(cluster: &mut Cluster) -> Segment {
     victim.expect("small files are staged").clone()
 }
 
+/// The trash keeps the copied victim for its unlinked file, so it is purged then.
 fn wait_until_freed(cluster: &mut Cluster, victim: SegmentId) {
     cluster.run_on_admin(async move |auditor| {
-        while (auditor.audit_segments().await.iter()).any(|segment| segment.layout.id == victim) {
+        while let Some(segment) =
+            (auditor.audit_segments().await.iter()).find(|segment| segment.layout.id == victim)
+        {
+            if segment.is_retained() {
+                purge_trash(&auditor.cluster).await.unwrap();
+            }
             sleep(Duration::from_millis(500)).await;
         }
     });
@@ -179,7 +184,7 @@ fn files_are_intact_after_a_crash_at_each_step_of_cleaning() {
         let options = ClusterOptions {
             node_count: 5,
             shard_count: 1,
-            ..create_options_without_trash()
+            ..ClusterOptions::default()
         };
         let mut cluster = Cluster::start(seed, options);
         let (victim, open_file) = write_victim(&mut cluster);
@@ -201,7 +206,7 @@ fn delayed_copy_loses_no_change_and_survives_rebuild() {
             node_count: 12,
             shard_count: 1,
             lost_timeout: Duration::from_secs(2),
-            ..create_options_without_trash()
+            ..ClusterOptions::default()
         };
         let mut cluster = Cluster::start(seed, options);
         // The rebuild has these segments to repair, whether or not the victim is freed first.
@@ -251,7 +256,7 @@ fn exchange_directories(seed: u64) {
     let options = ClusterOptions {
         node_count: 5,
         shard_count: 3,
-        ..create_options_without_trash()
+        ..ClusterOptions::default()
     };
     let mut cluster = Cluster::start(seed, options);
     let paths = cluster.run_on_client(0, async |client| {

@@ -23,4 +23,4 @@ None seen: 25 to 32 terms in two minutes, against 27 to 32.
 
 ## Tests
 
-That test. On the same 12 seeds, its longest call takes 1.2 to 2.4 s.
+`excess_terms_delay_a_follower_but_not_a_deposed_leader`. On the same 12 seeds, the longest call takes 1.2 to 2.4 s.

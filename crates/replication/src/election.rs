@@ -74,6 +74,13 @@ impl ElectionTimer {
         (previous.filter(|(previous, _)| *previous == leader))
             .map_or(Duration::ZERO, |(_, time)| now - time)
     }
+
+    /// A candidate can depose this leader and still lose. Only this replica then knows that the
+    /// group has no leader, so excess terms do not lengthen its timeout.
+    fn record_own_leadership(&mut self, replica: ReplicaId, lease: Duration) {
+        self.record_leader(replica, lease);
+        self.start_time = Instant::now() + 2 * lease;
+    }
 }
 
 impl Replica {
@@ -103,11 +110,9 @@ impl Replica {
             // Never twice in succession, or an overloaded group would hold no election.
             was_paused = !was_paused && wake_time.elapsed() > heartbeat_interval;
             if raft.is_leader() {
-                let mut timer = self.election_timer.lock();
-                timer.record_leader(self.member.replica, lease);
-                // A candidate can depose this leader and still lose. Only this replica then knows that
-                // the group has no leader, so excess terms do not lengthen its timeout.
-                timer.start_time = Instant::now() + 2 * lease;
+                self.election_timer
+                    .lock()
+                    .record_own_leadership(self.member.replica, lease);
             } else if was_paused {
                 // The leader's messages may be unread.
                 self.election_timer
@@ -127,5 +132,20 @@ impl Replica {
                 timer.retry_factor = MAX_RETRY_FACTOR.min(2 * timer.retry_factor);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn excess_terms_delay_a_follower_but_not_a_deposed_leader() {
+        let (mut timer, lease) = (ElectionTimer::new(), Duration::from_millis(360));
+        (1..20).for_each(|term| timer.record_term(term));
+        timer.record_leader(1, lease);
+        assert!(timer.start_time - Instant::now() >= 5 * lease);
+        timer.record_own_leadership(2, lease);
+        assert_eq!(timer.start_time - Instant::now(), 2 * lease);
     }
 }

@@ -14,6 +14,7 @@ use crate::profile::choose_value;
 impl Application {
     pub(super) async fn run_name_race(&mut self) -> Result<()> {
         for _ in 0..4 {
+            let has_dropped_writes = self.client.count_incomplete_files() > 0;
             match self.change_shared_name().await {
                 Ok(()) => self.model.observer.count_event("racing name changed"),
                 Err(Error::File(
@@ -26,6 +27,8 @@ impl Application {
                     | FileError::InvalidArgument
                     | FileError::NotPermitted,
                 )) => {}
+                // A rename or link of an incomplete file repeats the error of its dropped writes.
+                Err(error) if has_dropped_writes => self.check_error("a racing change", 0, &error),
                 Err(error) => return Err(error),
             }
         }

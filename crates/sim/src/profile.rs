@@ -101,6 +101,11 @@ impl Profile {
         }
     }
 
+    /// Returns the size limit of the filler's files, which is also that of any write.
+    pub fn get_max_write_bytes(&self) -> u64 {
+        24 * self.cluster.data_geometry.zone_size_bytes
+    }
+
     /// Adds the faults, topologies and checks of the seeds from [`FIRST_EXTENDED_SEED`] on.
     pub fn add_extensions(&mut self, generator: &mut ChaCha8Rng) {
         self.faults

@@ -245,7 +245,7 @@ impl Application {
 
     /// Writes files until the cluster is full, and then verifies and deletes them.
     pub(super) async fn run_fill(&mut self) -> Result<()> {
-        let zone_size_bytes = self.model.profile.cluster.data_geometry.zone_size_bytes as usize;
+        let max_bytes = self.model.profile.get_max_write_bytes() as usize;
         // The files of a crashed predecessor would keep the cluster full.
         for &directory in &self.model.directories {
             for entry in list_directory(&self.client, directory).await? {
@@ -258,7 +258,7 @@ impl Application {
         let mut is_written = true;
         while is_written && !self.model.conditions.lock().is_stopping {
             let (path, id) = (self.generate_path("fill"), self.generate_id());
-            let length_bytes = self.generate_length(24 * zone_size_bytes);
+            let length_bytes = self.generate_length(max_bytes);
             let start_ms = self.get_time_ms();
             let result = write_file(&self.client, &path, &generate_content(id, length_bytes)).await;
             is_written =

@@ -27,7 +27,7 @@ pub struct Conditions {
     /// The nodes that have failed together beyond the fault tolerance.
     pub outage_nodes: BTreeSet<usize>,
     pub outage_end_ms: u64,
-    /// Until when `statfs` showed less than a tenth of the capacity as available, or no segment was writable.
+    /// Until when `statfs` showed less than a tenth of the capacity or the largest write, or no segment was writable.
     full_end_ms: u64,
     /// Until when the cleaner needed zones, to which the trash yields.
     pub(super) scarcity_end_ms: u64,
@@ -47,7 +47,8 @@ impl Model {
     fn record_usage(&self, usage: &ClusterUsage) {
         let end_ms = self.observer.get_time_ms() + USAGE_DELAY_MS;
         let mut conditions = self.conditions.lock();
-        if usage.available_bytes() < usage.capacity_bytes / 10 || usage.space_timeout.is_some() {
+        let min_bytes = (usage.capacity_bytes / 10).max(self.profile.get_max_write_bytes());
+        if usage.available_bytes() < min_bytes || usage.space_timeout.is_some() {
             conditions.full_end_ms = end_ms;
         }
         if usage.capacity_bytes > 0

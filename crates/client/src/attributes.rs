@@ -9,7 +9,7 @@
 use bytes::Bytes;
 use shinglefs_protocol::file::{
     Attributes, GetXattrs, MAX_FILE_SIZE_BYTES, MAX_XATTR_BYTES, SetAttributes, SetXattr,
-    clear_privilege_bits, compute_change_time,
+    clear_privilege_bits, compute_change_time, is_modified_later,
 };
 use shinglefs_protocol::session::Mutation;
 use shinglefs_protocol::{FileError, InodeId, Result};
@@ -156,7 +156,10 @@ impl Client {
             // An upper bound: archivers skip the data of a file that reports no blocks.
             attributes.allocated_bytes =
                 (attributes.allocated_bytes + pending.end_offset).min(attributes.size_bytes);
-            attributes.modification_time = pending.modification_time;
+            let write_time = pending.modification_time;
+            if !is_modified_later(attributes.modification_time, write_time, self.get_time()) {
+                attributes.modification_time = write_time;
+            }
             attributes.change_time =
                 compute_change_time(attributes.change_time, pending.change_time);
         }

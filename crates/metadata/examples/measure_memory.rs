@@ -44,6 +44,7 @@ fn apply_action(state: &mut ShardState, action: Action) -> Applied {
         max_removed_extent_count: None,
         rules_version: Some(Default::default()),
         is_usage_unconfirmed: false,
+        term_time: None,
         action,
     };
     state.apply(TERM, command).expect("the action is valid")
@@ -148,6 +149,7 @@ impl Loader {
             preconditions: Vec::new(),
             is_privilege_cleared: false,
             change_time: None,
+            is_time_implicit: false,
             modification_time: Default::default(),
         }];
         let request = CommitWrites {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::file::{Attributes, Timestamp};
+use crate::session::TermTime;
 use crate::{InodeId, define_queries};
 
 /// Stands for the range of an append, which only a truncation overlaps.
@@ -33,14 +34,18 @@ pub struct DataChange {
     pub range: Range<u64>,
     pub kind: DataChangeKind,
     pub age: Duration,
+    /// The change was proposed at or before this time.
+    pub proposal_time: Option<TermTime>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum DataChangeKind {
-    /// It has replaced each byte of its range, and has set this modification time.
+    /// It has replaced each byte of its range, which its mount accepted up to this wall time.
     Write(Timestamp),
     /// Its range ends at `u64::MAX`.
     Truncation,
+    /// A truncation above the committed size. Its range starts at the new size.
+    Extension,
     /// Each of its pages has a store, and may repeat old bytes around that.
     MappedPages,
     Hole,

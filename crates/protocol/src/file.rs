@@ -373,6 +373,19 @@ pub struct FileUpdate {
     /// The time of the mount's last change, for [`compute_change_time`]. If `None`, the leader's time is used.
     #[serde(default)]
     pub change_time: Option<Timestamp>,
+    /// Whether `modification_time` is the time of a write, and so yields to that of a later change.
+    #[serde(default)]
+    pub is_time_implicit: bool,
+}
+
+/// Whether a file's `modification_time` stems from a change after the write at `write_time`. A time in
+/// the future was set explicitly, and proves no order.
+pub fn is_modified_later(
+    modification_time: Timestamp,
+    write_time: Timestamp,
+    now: Timestamp,
+) -> bool {
+    write_time < modification_time && modification_time <= now
 }
 
 /// Returns the change time of a file with `old_time` after a buffered change at `time`. The mount reports

@@ -118,7 +118,7 @@ pub struct CloseSession {
 /// Renews a session and updates the leader's set of its open inodes.
 ///
 /// The leader also keeps every inode that was opened with a `handle_sequence` above this
-/// request's. So there is no close request. The response is the leader's term.
+/// request's. So there is no close request. The response is the leader's time.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct KeepAlive {
     pub shard: ShardId,
@@ -131,6 +131,14 @@ pub struct KeepAlive {
     /// grace period waits for a keep-alive with its own term here, because a resent keep-alive
     /// can be older than the previous leader's last open.
     pub asserted_term: u64,
+}
+
+/// A reading of the monotonic clock of one shard leader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TermTime {
+    pub term: u64,
+    /// The time since that leader started.
+    pub elapsed: Duration,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -146,5 +154,5 @@ pub enum InodeList {
 define_queries! {
     400: OpenSession => SessionId, Client, |request| request.shard;
     401: CloseSession => (), Client, |request| request.shard;
-    402: KeepAlive => u64, Client, |request| request.shard, IS_POINT_READ;
+    402: KeepAlive => TermTime, Client, |request| request.shard, IS_POINT_READ;
 }

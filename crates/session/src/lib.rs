@@ -10,6 +10,7 @@ mod handles;
 mod lease_cache;
 mod leases;
 mod shard_link;
+mod term_clocks;
 mod window;
 
 use std::collections::BTreeMap;
@@ -20,10 +21,11 @@ use parking_lot::Mutex;
 use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::file::{CreateInode, CreateLeasedFile, CreatedEntry, ExtentPage, OpenFile};
 use shinglefs_protocol::session::{
-    CloseSession, Mutation, SESSION_TIMEOUT, SessionRequest, WORKER_MOUNT_ID,
+    CloseSession, Mutation, SESSION_TIMEOUT, SessionRequest, TermTime, WORKER_MOUNT_ID,
 };
 use shinglefs_protocol::{Error, FileError, InodeId, Result, SessionId, ShardId};
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 
 pub use change_clock::ChangeClock;
 pub use handles::OpenHandle;
@@ -81,6 +83,14 @@ impl Sessions {
 
     pub async fn wait_for_session(&self, shard: ShardId) -> SessionId {
         self.get_link(shard).wait_for_session().await.id
+    }
+
+    /// Returns an instant that is not before the `time` of a leader of `shard`.
+    pub fn find_upper_bound(&self, shard: ShardId, time: TermTime) -> Option<Instant> {
+        self.get_link(shard)
+            .term_clocks
+            .lock()
+            .find_upper_bound(time)
     }
 
     /// Whether `session` is certain not to have expired.

@@ -7,13 +7,14 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use shinglefs_cluster::ClusterClient;
-use shinglefs_protocol::session::{CloseSession, InodeList, KeepAlive, OpenSession};
+use shinglefs_protocol::session::{CloseSession, InodeList, KeepAlive, OpenSession, TermTime};
 use shinglefs_protocol::{Error, InodeId, SessionId, ShardId};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::handles::HandleSet;
 use crate::leases::MutationGuard;
+use crate::term_clocks::TermClocks;
 use crate::window::Window;
 
 /// The interval between keep-alives while handles change. It delays the freeing of unlinked files.
@@ -39,6 +40,7 @@ pub(crate) struct ShardLink {
     /// When the session was last asked for or had a handle. It is locked while an idle session is discarded.
     use_time: Mutex<Instant>,
     session_requested: Notify,
+    pub(crate) term_clocks: Mutex<TermClocks>,
 }
 
 impl ShardLink {
@@ -49,6 +51,7 @@ impl ShardLink {
             handles: Arc::default(),
             use_time: Mutex::new(Instant::now()),
             session_requested: Notify::new(),
+            term_clocks: Mutex::default(),
         }
     }
 
@@ -176,7 +179,8 @@ impl ShardLink {
             };
             let send_time = Instant::now();
             match cluster.call_shard(&request).await {
-                Ok(term) => {
+                Ok(time @ TermTime { term, .. }) => {
+                    self.term_clocks.lock().record_reading(time, Instant::now());
                     *session.renewal_time.lock() = send_time;
                     if term != leader_term {
                         leader_term = term;

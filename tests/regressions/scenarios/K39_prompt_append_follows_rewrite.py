@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """An append that commits within 5 s lands in a file that another mount has rewritten since."""
 
 import os

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """A buffered write that commits within 5 s, but after a failover, replaces another mount's later
 synced write.
 

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """After a restart of all nodes, a write is dropped because of another mount's earlier truncation.
 
 The control truncates on the writer's mount.

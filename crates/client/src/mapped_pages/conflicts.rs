@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use shinglefs_protocol::data_changes::DataChangeKind;
 use shinglefs_protocol::file::Precondition;
 use shinglefs_protocol::segment::hash_extents;
 use shinglefs_protocol::{Error, FileError, Result};
@@ -16,7 +17,7 @@ use tokio::task::yield_now;
 use super::PageCopy;
 use super::merge::{PAGE_BYTES, Page, apply_changes, list_changed_ranges, pad_page, recover_base};
 use crate::open_inodes::OpenInode;
-use crate::write::{ConflictingChunk, PagePart};
+use crate::write::{ChangeReport, ConflictingChunk, DatedChange, PagePart};
 
 const MAX_CONCURRENT_READ_COUNT: usize = 32;
 /// Each range of a merge costs an extent. Beyond these limits, the other mount's bytes between the
@@ -48,6 +49,16 @@ impl OpenInode {
         }));
         let snapshots = stream::iter(reads).buffered(MAX_CONCURRENT_READ_COUNT);
         let snapshots: Vec<_> = snapshots.try_collect().await?;
+        let sessions = &self.client.state.sessions;
+        let data_version = chunks.iter().map(|chunk| chunk.stores.data_version).min();
+        let report = ChangeReport::fetch(sessions, self.id, data_version.unwrap_or(0)).await?;
+        let mut replacements = report.date_changes(sessions);
+        replacements.retain(|dated| {
+            matches!(
+                dated.change.kind,
+                DataChangeKind::Write(_) | DataChangeKind::Truncation | DataChangeKind::Hole
+            )
+        });
         let mut first_dropped_range = None;
         for (chunk, snapshot) in chunks.iter_mut().zip(snapshots) {
             let may_split = chunk.stores.parts.len() < MAX_CHUNK_PART_COUNT;
@@ -59,7 +70,11 @@ impl OpenInode {
                 // The file may have been truncated.
                 part.range.end = part.range.end.min(snapshot.size_bytes);
                 let is_merged = part.range.is_empty()
-                    || base.is_some_and(|base| merge_part(chunk, &part, &base, &page, may_split));
+                    || base.is_some_and(|base| {
+                        !(replacements.iter())
+                            .any(|change| may_replace_stores(change, chunk, &part, &base))
+                            && merge_part(chunk, &part, &base, &page, may_split)
+                    });
                 if !is_merged {
                     first_dropped_range.get_or_insert(part.range.clone());
                     (self.buffer).record_dropped_range(part.range, FileError::WriteConflict.into());
@@ -89,6 +104,24 @@ fn find_base(part: &PagePart, stored: &[u8], committed_page: &Page) -> Option<Pa
     }
     let base = part.base.as_ref()?;
     (base.read_page()).or_else(|| recover_base(&stored_page, committed_page, base.hash()))
+}
+
+/// Whether `dated` covers a byte of `part` that differs from `base_page`, and may follow that store.
+/// Values alone do not show a change that has repeated the bytes of the base, such as zeros.
+fn may_replace_stores(
+    dated: &DatedChange,
+    chunk: &ConflictingChunk,
+    part: &PagePart,
+    base_page: &Page,
+) -> bool {
+    let change = dated.change;
+    let overlap = part.range.start.max(change.range.start)..part.range.end.min(change.range.end);
+    !overlap.is_empty()
+        && change.data_version > chunk.stores.data_version
+        && part
+            .min_store_time
+            .is_none_or(|time| dated.may_follow(time))
+        && !base_page[overlap.start as usize % PAGE_BYTES..].starts_with(&chunk.get_bytes(&overlap))
 }
 
 /// Adds the ranges of `part` that `chunk` must still commit. Returns `false` if the changes overlap.
@@ -121,6 +154,7 @@ fn merge_part(
         range: offset + indexes.start as u64..offset + indexes.end as u64,
         base: Some(base.clone()),
         content: content.clone(),
+        min_store_time: part.min_store_time,
     };
     chunk
         .stores

@@ -13,6 +13,7 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use rangemap::RangeSet;
+use tokio::time::Instant;
 
 use super::merge::{PAGE_BYTES, Page, hash_page, pad_page};
 
@@ -40,7 +41,7 @@ struct StoreState {
 }
 
 #[derive(Clone)]
-pub(crate) struct PageCopy(Arc<(u64, Location)>);
+pub(crate) struct PageCopy(Arc<(u64, Location, Instant)>);
 
 enum Location {
     Zeros,
@@ -73,7 +74,11 @@ impl PageCopy {
     }
 
     fn new(page: &Page, location: Location) -> Self {
-        Self(Arc::new((hash_page(page), location)))
+        Self(Arc::new((hash_page(page), location, Instant::now())))
+    }
+
+    pub fn creation_time(&self) -> Instant {
+        self.0.2
     }
 
     pub fn hash(&self) -> u64 {

@@ -288,6 +288,7 @@ impl File {
                 range,
                 base: base.clone(),
                 content: content.clone(),
+                min_store_time: base.as_ref().map(PageCopy::creation_time),
             };
             // A page that was filled again after the kernel's copy still has the bytes of its base.
             for copied in copied_ranges.overlapping(&range) {

@@ -86,7 +86,11 @@ impl DroppedWrites {
     /// Records those of other mounts' `changes` that are younger than `max_age`.
     pub(super) fn remove_changed_ranges(&mut self, changes: &[DataChange], max_age: Duration) {
         for change in changes.iter().filter(|change| change.age < max_age) {
-            if let DataChangeKind::Write(_) | DataChangeKind::Truncation = change.kind {
+            if let DataChangeKind::Write(_)
+            | DataChangeKind::Truncation
+            | DataChangeKind::Extension
+            | DataChangeKind::Hole = change.kind
+            {
                 self.remove_range(change.range.clone());
             }
         }

@@ -34,6 +34,7 @@ use tokio_util::task::AbortOnDropHandle;
 pub(crate) use dropped_writes::DroppedWrites;
 pub use dropped_writes::ErrorReport;
 use file_state::FileState;
+pub(crate) use file_state::late_writes::{ChangeReport, DatedChange};
 pub(crate) use file_state::stores::{ConflictingChunk, PagePart, Stores};
 pub use required_locks::LockRequirement;
 use shard_buffer::ShardBuffer;

@@ -8,6 +8,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
+use shinglefs_protocol::file::Timestamp;
 use shinglefs_protocol::{Error, FileError, Result};
 
 use super::file_state::FileState;
@@ -171,7 +172,8 @@ impl FileState {
     pub(super) fn refuse_parts(&mut self, parts: &[PagePart], error: Error) {
         self.refused_stores.error = Some(error.clone());
         if self.refused_stores.is_empty() {
-            self.refused_stores.order = Some(WriteOrder::new(self.known_version));
+            self.refused_stores.order =
+                Some(WriteOrder::new(self.known_version, Timestamp::default()));
         }
         let mut dropped_ranges = Vec::new();
         for part in parts.iter().cloned() {
@@ -262,6 +264,7 @@ mod tests {
             range: 0..PAGE_BYTES as u64,
             base: Some(PageCopy::from_page([base_byte; PAGE_BYTES])),
             content: PageCopy::from_page([byte; PAGE_BYTES]),
+            min_store_time: None,
         }
     }
 

@@ -7,7 +7,6 @@ use std::sync::atomic::Ordering;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use shinglefs_protocol::activity::WaitCause;
-use shinglefs_protocol::data_changes::ListDataChanges;
 use shinglefs_protocol::file::{Attributes, CommitWrites, MAX_EXTENT_COUNT};
 use shinglefs_protocol::segment::Lifetime;
 use shinglefs_protocol::{Error, FileError, InodeId, Result, ShardId};
@@ -17,6 +16,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::dispatch::{self, Batch, BatchCounts, BatchDelay, MAX_QUEUE_TIME, count_bulk_bytes};
 use super::file_state::FileState;
+use super::file_state::late_writes::ChangeReport;
 use super::{Context, Registration};
 
 /// Commits of different files that may be in flight at once.
@@ -369,19 +369,15 @@ impl ShardBuffer {
     }
 
     async fn resolve_conflict(&self, inode: InodeId) {
-        let (sessions, request_time) = (&self.context.sessions, Instant::now());
-        let request = ListDataChanges {
-            inode,
-            data_version: self.access_file(inode, |file| file.get_base_version()),
-            mount_id: sessions.mount_id(),
-        };
-        let result = sessions.cluster().call_shard(&request).await;
+        let sessions = &self.context.sessions;
+        let base_version = self.access_file(inode, |file| file.get_base_version());
+        let result = ChangeReport::fetch(sessions, inode, base_version).await;
         let mut state = self.state.lock();
         let file = state.get_file(inode);
         file.is_commit_in_flight = false;
         match result {
             _ if !file.has_committing_chunks() => {}
-            Ok(reply) => file.order_writes(&reply, request_time, sessions.cluster().environment()),
+            Ok(report) => file.order_writes(&report, base_version, sessions),
             Err(error) => file.fail_writes(error),
         }
         state.release_file(inode);

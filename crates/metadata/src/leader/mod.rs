@@ -20,6 +20,7 @@ mod leased_reads;
 mod leases;
 mod lock_queue;
 mod participant;
+mod pending_changes;
 mod quota_ledger;
 mod quota_refusals;
 mod quotas;
@@ -45,7 +46,7 @@ use shinglefs_protocol::drive::ColumnLocation;
 use shinglefs_protocol::maintenance::{RelocateExtents, RepairNamespace};
 use shinglefs_protocol::segment::{Segment, SegmentState};
 use shinglefs_protocol::session::WORKER_MOUNT_ID;
-use shinglefs_protocol::session::{RequestId, ShardRequest};
+use shinglefs_protocol::session::{RequestId, ShardRequest, TermTime};
 use shinglefs_protocol::{
     AllocationId, Error, FileError, GroupId, InodeId, Result, SegmentId, SessionId, ShardId, codec,
 };
@@ -109,6 +110,7 @@ pub struct ShardLeader {
     term_end: CancellationToken,
     soft_state: Mutex<SoftState>,
     leases: Leases,
+    pending_changes: pending_changes::PendingChanges,
     intent_finished: Notify,
     lock_changed: Notify,
     /// Nothing else is locked while this is.
@@ -220,6 +222,7 @@ impl ShardLeader {
             term_end: CancellationToken::new(),
             soft_state: Mutex::new(soft_state),
             leases: Leases::new(term),
+            pending_changes: Default::default(),
             intent_finished: Notify::new(),
             announced_closes: Mutex::default(),
             lock_changed: Notify::new(),
@@ -247,6 +250,13 @@ impl ShardLeader {
 
     pub fn term(&self) -> u64 {
         self.term
+    }
+
+    fn get_term_time(&self) -> TermTime {
+        TermTime {
+            term: self.term,
+            elapsed: self.start_time.elapsed(),
+        }
     }
 
     /// Returns the report without its `maintenance` part.
@@ -352,11 +362,17 @@ impl ShardLeader {
     ) -> Result<Result<Applied, Refusal>> {
         let (keys, sender_id) = self.group.read(|state| list_changed_keys(&action, state));
         let _lease_block = self.leases.recall_keys(keys, sender_id).await;
+        let pending_change =
+            (self.group).read(|state| self.pending_changes.add_action(&action, state));
+        pending_change.wait_for_conflicts().await;
         if let Action::Mutate(id, _) = &action {
             self.check_eviction(id.session)?;
         }
         if let Action::Mutate(id, Change::CommitWrites(request)) = &mut action {
-            (self.group).read(|state| state.check_changed_ranges(id.session, request));
+            self.read_settled(|_, state| {
+                state.check_changed_ranges(id.session, request);
+                Ok(())
+            })?;
         }
         // A guard, because a recovery task is aborted as soon as its intent is gone.
         let _notification = match &action {
@@ -374,6 +390,7 @@ impl ShardLeader {
             max_removed_extent_count: Some(MAX_REMOVED_EXTENT_COUNT),
             rules_version: Some(RulesVersion::default()),
             is_usage_unconfirmed,
+            term_time: Some(self.get_term_time()),
         };
         let response = self.group.propose(command).await;
         if matches!(response, Err(Error::NotLeader { .. })) {

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shinglefs_protocol::activity::{Holder, ListHolders, MAX_HOLDER_COUNT};
-use shinglefs_protocol::session::{CloseSession, KeepAlive, OpenSession, WORKER_MOUNT_ID};
+use shinglefs_protocol::session::{
+    CloseSession, KeepAlive, OpenSession, TermTime, WORKER_MOUNT_ID,
+};
 use shinglefs_protocol::{Error, Result, SessionId};
 use tokio::time::Instant;
 
@@ -51,7 +53,7 @@ impl ShardLeader {
             .await
     }
 
-    pub(crate) async fn renew_session(self: Arc<Self>, request: KeepAlive) -> Result<u64> {
+    pub(crate) async fn renew_session(self: Arc<Self>, request: KeepAlive) -> Result<TermTime> {
         self.confirm_leadership().await?;
         let is_idle_time_recorded = self.read_settled(|soft, state| {
             if state.get_mount_id(request.session)? != WORKER_MOUNT_ID {
@@ -64,7 +66,7 @@ impl ShardLeader {
         if is_idle_time_recorded {
             Box::pin(self.record_idle_times()).await?;
         }
-        Ok(self.term)
+        Ok(self.get_term_time())
     }
 
     async fn record_idle_times(&self) -> Result<()> {

@@ -10,7 +10,7 @@ use shinglefs_protocol::file::{
 use shinglefs_protocol::loss::{ColumnLoss, MarkExtentsLost};
 use shinglefs_protocol::maintenance::{NamespaceRepair, RelocateExtents, ReportDamagedColumn};
 use shinglefs_protocol::segment::{SegmentLayout, SegmentLease, Stream};
-use shinglefs_protocol::session::RequestId;
+use shinglefs_protocol::session::{RequestId, TermTime};
 use shinglefs_protocol::trash::RestoreEntry;
 use shinglefs_protocol::{Error, FileError, InodeId, SegmentId, SessionId, ShardId, TreeId};
 
@@ -36,6 +36,9 @@ pub struct Command {
     /// Whether a command that may exceed a quota yields [`Refusal::UnconfirmedUsage`].
     #[serde(default)]
     pub is_usage_unconfirmed: bool,
+    /// Dates a change of file data, also under a later leader. No command's effect depends on it.
+    #[serde(default)]
+    pub term_time: Option<TermTime>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

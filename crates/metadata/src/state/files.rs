@@ -8,7 +8,7 @@ use shinglefs_protocol::data_changes::DataChangeKind;
 use shinglefs_protocol::file::{
     Attributes, ChangeRange, CommitWrites, FileKind, FileUpdate, LIFETIME_XATTR, MAX_EXTENT_COUNT,
     MAX_FILE_SIZE_BYTES, MAX_NAME_BYTES, MAX_XATTR_BYTES, Precondition, SetAttributes, SetXattr,
-    XattrPrecondition, clear_privilege_bits, compute_change_time,
+    Timestamp, XattrPrecondition, clear_privilege_bits, compute_change_time, is_modified_later,
 };
 use shinglefs_protocol::maintenance::{ExtentMove, RelocateExtents};
 use shinglefs_protocol::quota::Amount;
@@ -28,6 +28,20 @@ fn get_range_end(offset: u64, length_bytes: u64) -> Result<u64, FileError> {
         .checked_add(length_bytes)
         .filter(|end| *end <= MAX_FILE_SIZE_BYTES)
         .ok_or(FileError::FileTooLarge)
+}
+
+/// A buffered write does not undo the time of a later change. It advances that time if it changes a byte.
+fn compute_modification_time(
+    old_time: Timestamp,
+    update: &FileUpdate,
+    now: Timestamp,
+) -> Timestamp {
+    let time = update.modification_time;
+    match update.is_time_implicit {
+        true if update.extents.is_empty() => old_time,
+        true if is_modified_later(old_time, time, now) => compute_change_time(old_time, time),
+        _ => time,
+    }
 }
 
 fn count_xattr_bytes(xattrs: &[(Bytes, Bytes)]) -> usize {
@@ -102,8 +116,12 @@ impl ShardState {
         }
         let attributes = inode.to_attributes(request.inode);
         if let Some(size_bytes) = request.size_bytes {
-            let range = (size_bytes <= old_size_bytes).then_some(size_bytes..u64::MAX);
-            self.record_data_change(request.inode, DataChangeKind::Truncation, range);
+            let (kind, end) = match size_bytes <= old_size_bytes {
+                true => (DataChangeKind::Truncation, u64::MAX),
+                false => (DataChangeKind::Extension, MAX_FILE_SIZE_BYTES),
+            };
+            let range = (size_bytes < end).then_some(size_bytes..end);
+            self.record_data_change(request.inode, kind, range);
         }
         Ok(attributes)
     }
@@ -257,7 +275,10 @@ impl ShardState {
             self.map_extent(update.inode, extent);
             self.counters.user_bytes_written += u64::from(extent.length_bytes);
         }
-        let old_time = self.get_attributes(update.inode)?.change_time;
+        let old_attributes = self.get_attributes(update.inode)?;
+        let modification_time =
+            compute_modification_time(old_attributes.modification_time, update, context.time);
+        let old_time = old_attributes.change_time;
         let time =
             (update.change_time).map_or(context.time, |time| compute_change_time(old_time, time));
         let file = self.touch_inode(update.inode, time);
@@ -266,7 +287,7 @@ impl ShardState {
         }
         file.size_bytes = size_bytes;
         file.data_version += 1;
-        file.modification_time_ns = update.modification_time.to_nanoseconds();
+        file.modification_time_ns = modification_time.to_nanoseconds();
         let attributes = file.to_attributes(update.inode);
         self.record_update(update, base_offset);
         Ok(attributes)

@@ -66,6 +66,7 @@ use packed_items::PackedItems;
 use paged_map::PagedMap;
 pub use quota_table::QuotaTable;
 pub use quotas::QuotaAction;
+pub(crate) use recent_changes::{collect_checked_ranges, collect_ranges};
 use rules::ProvisionalLog;
 pub use rules::RulesVersion;
 use sessions::Session;
@@ -212,6 +213,7 @@ impl ShardState {
         command: Command,
     ) -> Result<Applied, Refusal> {
         self.rules_version = rules_version;
+        self.recent_changes.begin_command(command.term_time);
         let memory_bytes = self.estimate_memory_bytes();
         let cap_bytes = command.memory_cap_bytes;
         let context = Context {

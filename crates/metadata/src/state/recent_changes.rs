@@ -5,11 +5,13 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use imbl::{OrdMap, Vector};
 use rangemap::RangeSet;
 use shinglefs_protocol::data_changes::{APPEND_RANGE, DataChange, DataChangeKind, ListDataChanges};
 use shinglefs_protocol::file::{CommitWrites, FileUpdate, MAX_FILE_SIZE_BYTES, Precondition};
+use shinglefs_protocol::session::TermTime;
 use shinglefs_protocol::{InodeId, SessionId};
 use tokio::time::Instant;
 
@@ -17,18 +19,24 @@ use super::ShardState;
 
 /// The limit on the changes and their ranges together. They take about 5 MiB.
 const MAX_ITEM_COUNT: usize = 64 * 1024;
+/// A forgotten change fails each write that it may follow. So changes below this age have a higher limit.
+const MIN_RETENTION: Duration = Duration::from_secs(5);
+const MAX_BURST_ITEM_COUNT: usize = 8 * MAX_ITEM_COUNT;
 
 struct RecentChange {
     mount_id: u64,
     kind: DataChangeKind,
     ranges: Box<[Range<u64>]>,
     time: Instant,
+    proposal_time: Option<TermTime>,
 }
 
 #[derive(Clone)]
 pub(super) struct RecentChanges {
     /// The sender of the command that is being applied.
     pub(super) mount_id: u64,
+    /// That of the same command.
+    proposal_time: Option<TermTime>,
     /// By inode and the resulting data version.
     changes: OrdMap<(InodeId, u64), Arc<RecentChange>>,
     /// The keys of `changes`, oldest first.
@@ -36,21 +44,59 @@ pub(super) struct RecentChanges {
     item_count: usize,
     /// No later change is missing.
     start_time: Instant,
+    /// The same, on a leader's clock.
+    start_term_time: Option<TermTime>,
 }
 
 impl Default for RecentChanges {
     fn default() -> Self {
         Self {
             mount_id: 0,
+            proposal_time: None,
             changes: OrdMap::new(),
             keys: Vector::new(),
             item_count: 0,
             start_time: Instant::now(),
+            start_term_time: None,
         }
     }
 }
 
-fn collect_ranges(update: &FileUpdate, base_offset: u64) -> RangeSet<u64> {
+impl RecentChanges {
+    pub(super) fn begin_command(&mut self, term_time: Option<TermTime>) {
+        self.proposal_time = term_time;
+        self.start_term_time = self.start_term_time.or(term_time);
+    }
+
+    fn remove_oldest_changes(&mut self) {
+        while self.item_count > MAX_ITEM_COUNT
+            && let Some(key) = self.keys.front().copied()
+        {
+            if let Some(oldest) = self.changes.get(&key) {
+                if self.item_count <= MAX_BURST_ITEM_COUNT && oldest.time.elapsed() < MIN_RETENTION
+                {
+                    break;
+                }
+                self.item_count -= 1 + oldest.ranges.len();
+                self.start_time = self.start_time.max(oldest.time);
+                self.start_term_time = oldest.proposal_time;
+            }
+            self.changes.remove(&key);
+            self.keys.pop_front();
+        }
+    }
+}
+
+/// Returns the ranges to which the [`Precondition::RangesUnchanged`] of `update` applies.
+pub(crate) fn collect_checked_ranges(update: &FileUpdate) -> RangeSet<u64> {
+    match update.preconditions[..] {
+        [Precondition::RangesUnchanged(_)] if update.is_append => RangeSet::from([APPEND_RANGE]),
+        [Precondition::RangesUnchanged(_)] => collect_ranges(update, 0),
+        _ => RangeSet::new(),
+    }
+}
+
+pub(crate) fn collect_ranges(update: &FileUpdate, base_offset: u64) -> RangeSet<u64> {
     let ranges = update.extents.iter().map(|extent| {
         let offset = extent.file_offset.saturating_add(base_offset);
         offset..offset.saturating_add(extent.length_bytes.into())
@@ -75,25 +121,19 @@ impl ShardState {
             kind,
             ranges: ranges.into_iter().collect(),
             time: Instant::now(),
+            proposal_time: recent.proposal_time,
         };
         recent.item_count += 1 + change.ranges.len();
         recent.changes.insert(key, Arc::new(change));
         recent.keys.push_back(key);
-        while recent.item_count > MAX_ITEM_COUNT
-            && let Some(oldest_key) = recent.keys.pop_front()
-        {
-            if let Some(oldest) = recent.changes.remove(&oldest_key) {
-                recent.item_count -= 1 + oldest.ranges.len();
-                recent.start_time = recent.start_time.max(oldest.time);
-            }
-        }
+        recent.remove_oldest_changes();
     }
 
     /// Does the same for an `update` whose offsets are relative to `base_offset`.
     pub(super) fn record_update(&mut self, update: &FileUpdate, base_offset: u64) {
         let kind = match update.preconditions[..] {
             [] | [Precondition::RangesUnchanged(_)] => {
-                DataChangeKind::Write(update.modification_time)
+                DataChangeKind::Write(update.change_time.unwrap_or(update.modification_time))
             }
             _ => DataChangeKind::MappedPages,
         };
@@ -119,6 +159,7 @@ impl ShardState {
                     range: range.clone(),
                     kind: change.kind,
                     age: now - change.time,
+                    proposal_time: change.proposal_time,
                 }));
             }
         }
@@ -128,6 +169,7 @@ impl ShardState {
                 range: 0..MAX_FILE_SIZE_BYTES,
                 kind: DataChangeKind::Unknown,
                 age: now - recent.start_time,
+                proposal_time: recent.start_term_time,
             }),
         );
         changes
@@ -145,11 +187,10 @@ impl ShardState {
                 data_version,
                 mount_id,
             });
-            let ranges = match update.is_append {
-                _ if changes.is_empty() => continue,
-                true => RangeSet::from([APPEND_RANGE]),
-                false => collect_ranges(update, 0),
-            };
+            if changes.is_empty() {
+                continue;
+            }
+            let ranges = collect_checked_ranges(update);
             if changes.iter().any(|change| ranges.overlaps(&change.range)) {
                 update.preconditions = vec![Precondition::DataVersion(data_version)];
             }

@@ -88,6 +88,7 @@ async fn commit_stripe(mount: &Mount, request: &GrantStripe, stripe: &GrantedStr
         preconditions: Vec::new(),
         is_privilege_cleared: false,
         change_time: None,
+        is_time_implicit: false,
         modification_time: Default::default(),
     };
     let lease = SegmentLease {

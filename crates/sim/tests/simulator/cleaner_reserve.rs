@@ -122,6 +122,7 @@ async fn consume_reserve(client: Client) {
             preconditions: Vec::new(),
             is_privilege_cleared: false,
             change_time: None,
+            is_time_implicit: false,
             modification_time: Default::default(),
         };
         let commit = CommitWrites {

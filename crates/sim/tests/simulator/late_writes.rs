@@ -97,6 +97,7 @@ fn assert_outcome(steps: &[Step], expected_result: Result<()>, expected_content:
 fn rewritten_file_is_kept_after_a_partition_of_any_length() {
     for (write, seconds, expected) in [
         (BufferWrite(1), 0, Ok(())),
+        (BufferAppend, 0, Ok(())),
         (BufferWrite(1), 8, CONFLICT),
         (BufferWrite(9), 8, CONFLICT),
         (BufferAppend, 8, CONFLICT),
@@ -127,6 +128,34 @@ fn later_write_is_kept() {
             WaitSeconds(8),
         ];
         assert_outcome(&steps, CONFLICT, "bb");
+    }
+}
+
+#[test]
+fn truncation_removes_only_earlier_appends() {
+    let steps = [BufferAppend, TruncateFile, CommitWrite(0), BufferAppend];
+    assert_outcome(&steps, Ok(()), "bbaa");
+}
+
+#[test]
+fn change_of_leader_fails_only_the_write_that_precedes_a_change() {
+    for fault in [KillLeader, RestartNodes] {
+        let steps = [
+            IsolateWriter,
+            BufferWrite(1),
+            TruncateFile,
+            CommitWrite(0),
+            fault,
+        ];
+        assert_outcome(&steps, CONFLICT, "bb");
+        let steps = [
+            IsolateWriter,
+            TruncateFile,
+            BufferWrite(0),
+            fault,
+            WaitSeconds(8),
+        ];
+        assert_outcome(&steps, Ok(()), "aa");
     }
 }
 

@@ -1,13 +1,12 @@
 //! Orders buffered writes among the changes that other mounts have committed to their ranges.
 //!
 //! A chunk commits only if no other mount has changed its range since the version at its issue.
-//! Otherwise the age of each such change decides:
+//! Otherwise each such change has one of three results:
 //!
-//! | The change | Within [`MAX_COMMIT_DELAY`] of the write | Later |
-//! |---|---|---|
-//! | Precedes the write | The write replaces it | The same |
-//! | Follows the write | It replaces the write | The file's writes are dropped |
-//! | May do either | The write replaces it | The file's writes are dropped |
+//! - If it precedes the write, or the two calls were concurrent, the write replaces it.
+//! - If it follows a write of less than [`MAX_COMMIT_DELAY`] ago and determines each byte of its range, it
+//!   replaces the write.
+//! - In any other case, including doubt about the order, it stays, and the file's writes are dropped.
 //!
 //! Mapped pages are merged instead, unless they are late and a truncation may follow them.
 
@@ -16,17 +15,22 @@ use std::time::Duration;
 
 use rangemap::RangeSet;
 use shinglefs_environment::Environment;
-use shinglefs_protocol::FileError;
-use shinglefs_protocol::data_changes::{APPEND_RANGE, DataChange, DataChangeKind, DataChanges};
+use shinglefs_protocol::data_changes::{
+    APPEND_RANGE, DataChange, DataChangeKind, DataChanges, ListDataChanges,
+};
 use shinglefs_protocol::file::Timestamp;
 use shinglefs_protocol::segment::Extent;
+use shinglefs_protocol::{FileError, InodeId, Result};
+use shinglefs_session::Sessions;
 use tokio::time::Instant;
 
-use super::FileState;
+use super::{Chunk, FileState};
 use crate::PAGE_BYTES;
 
 /// Exceeds the time in the queue, and an ordinary commit after it.
 const MAX_COMMIT_DELAY: Duration = Duration::from_secs(5);
+/// It doubles with each repetition of a query for changes.
+const INITIAL_MAX_REPLY_DELAY: Duration = Duration::from_millis(20);
 
 /// The position of a chunk among the changes of its file.
 #[derive(Clone)]
@@ -35,27 +39,30 @@ pub(crate) struct WriteOrder {
     pub(super) data_version: u64,
     first_write_time: Instant,
     last_write_time: Instant,
+    pub(super) last_wall_time: Timestamp,
     /// For each write but the last: the chunk's length after it, its time and its wall time.
     earlier_writes: Vec<(usize, Instant, Timestamp)>,
-    /// Later changes have replaced these bytes.
+    /// Later changes have replaced these bytes. The offsets of an append start at 0.
     replaced_ranges: RangeSet<u64>,
 }
 
 impl WriteOrder {
-    pub(crate) fn new(data_version: u64) -> Self {
+    pub(crate) fn new(data_version: u64, wall_time: Timestamp) -> Self {
         let now = Instant::now();
         Self {
             data_version,
             first_write_time: now,
             last_write_time: now,
+            last_wall_time: wall_time,
             earlier_writes: Vec::new(),
             replaced_ranges: RangeSet::new(),
         }
     }
 
-    /// Records a write that extends a chunk of `length_bytes` with the modification time `wall_time`.
+    /// Records a write at `wall_time` that extends a chunk of `length_bytes`.
     pub(super) fn add_write(&mut self, length_bytes: usize, wall_time: Timestamp) {
         let time = std::mem::replace(&mut self.last_write_time, Instant::now());
+        let wall_time = std::mem::replace(&mut self.last_wall_time, wall_time);
         self.earlier_writes.push((length_bytes, time, wall_time));
     }
 
@@ -89,11 +96,135 @@ fn is_overlapping(change: &DataChange, range: &Range<u64>) -> bool {
     start < end
 }
 
+/// Another mount's change, with its time on this mount's clock.
+pub(crate) struct DatedChange<'a> {
+    pub change: &'a DataChange,
+    /// It was applied at or after this time. `None` unless the present leader has applied it.
+    min_time: Option<Instant>,
+    /// It was proposed at or before this time. `None` if that precedes the start of the clock.
+    max_time: Option<Instant>,
+    resume_time: Option<Instant>,
+}
+
+impl DatedChange<'_> {
+    /// A suspend of this host after `time` hides the order.
+    pub fn may_follow(&self, time: Instant) -> bool {
+        self.max_time.max(self.resume_time) >= Some(time)
+    }
+}
+
+/// The reply to a query for changes, which the leader has computed between two times.
+pub(crate) struct ChangeReport {
+    reply: DataChanges,
+    request_time: Instant,
+    reply_time: Instant,
+}
+
+impl ChangeReport {
+    /// Lists the other mounts' changes after `data_version`. The delay of a reply is the error of its
+    /// times, so a slow query is repeated.
+    pub async fn fetch(sessions: &Sessions, inode: InodeId, data_version: u64) -> Result<Self> {
+        let request = ListDataChanges {
+            inode,
+            data_version,
+            mount_id: sessions.mount_id(),
+        };
+        let mut max_delay = INITIAL_MAX_REPLY_DELAY;
+        loop {
+            let request_time = Instant::now();
+            let reply = sessions.cluster().call_shard(&request).await?;
+            let reply_time = Instant::now();
+            if reply_time - request_time <= max_delay {
+                return Ok(Self {
+                    reply,
+                    request_time,
+                    reply_time,
+                });
+            }
+            max_delay *= 2;
+        }
+    }
+
+    pub fn date_changes(&self, sessions: &Sessions) -> Vec<DatedChange<'_>> {
+        let shard = self.reply.attributes.inode.shard();
+        let resume_time = sessions.cluster().environment().get_resume_time();
+        let changes = self.reply.changes.iter().map(|change| {
+            let is_exact =
+                change.age < self.reply.leader_age && change.kind != DataChangeKind::Unknown;
+            let mut max_time = self.reply_time.checked_sub(change.age);
+            if !is_exact
+                && let Some(time) = change.proposal_time
+                && let Some(bound) = sessions.find_upper_bound(shard, time)
+            {
+                max_time = max_time.min(Some(bound));
+            }
+            DatedChange {
+                change,
+                min_time: self
+                    .request_time
+                    .checked_sub(change.age)
+                    .filter(|_| is_exact),
+                max_time,
+                resume_time,
+            }
+        });
+        changes.collect()
+    }
+}
+
+impl Chunk {
+    /// Omits the bytes that `dated` has replaced. Returns `false` if the writer must get an error.
+    fn order_with_change(&mut self, dated: &DatedChange, is_late: bool) -> bool {
+        let (change, order, offset) = (dated.change, &mut self.order, self.position.get_offset());
+        let range = offset.map_or(APPEND_RANGE, |start| start..start + self.data.len() as u64);
+        if !is_overlapping(change, &range)
+            || change.data_version <= order.data_version
+            || self.stores.is_some() && !(is_late && change.kind == DataChangeKind::Truncation)
+            || !dated.may_follow(order.first_write_time)
+        {
+            return true;
+        }
+        let Some(min_time) = dated.min_time.filter(|_| !is_late) else {
+            return false;
+        };
+        let is_followed = |&(_, time, wall_time): &(usize, Instant, Timestamp)| match change.kind {
+            // Both writes were buffered at once. So either order is valid, whatever the clocks say.
+            DataChangeKind::Write(other_time) if other_time <= wall_time => false,
+            _ => time < min_time,
+        };
+        let last_write = (self.data.len(), order.last_write_time, order.last_wall_time);
+        let mut writes = order.earlier_writes.iter().copied().chain([last_write]);
+        let Some((length_bytes, ..)) = writes.rfind(is_followed) else {
+            return true;
+        };
+        let replaced = match offset {
+            Some(offset) => change.range.start..change.range.end.min(offset + length_bytes as u64),
+            None => 0..length_bytes as u64,
+        };
+        if replaced.is_empty() {
+            return true;
+        }
+        order.replaced_ranges.insert(replaced);
+        // The first may lack stores to some bytes. The caller of the second meant to remove none.
+        !matches!(
+            change.kind,
+            DataChangeKind::MappedPages | DataChangeKind::Extension
+        )
+    }
+
+    fn is_late(&self, environment: &Environment) -> bool {
+        !environment.is_lease_valid(self.order.first_write_time, MAX_COMMIT_DELAY)
+    }
+}
+
 impl FileState {
     /// Gives the newest chunk, which repeats refused stores, the `order` of their first attempt.
     pub(crate) fn backdate_tail(&mut self, order: WriteOrder) {
         if let Some(tail) = &mut self.tail {
-            tail.order = order;
+            tail.order = WriteOrder {
+                last_wall_time: tail.time,
+                ..order
+            };
         }
         self.close_tail();
     }
@@ -107,9 +238,7 @@ impl FileState {
 
     /// Whether the oldest chunk is older than [`MAX_COMMIT_DELAY`].
     pub(crate) fn is_late(&self, environment: &Environment) -> bool {
-        (self.chunks.front()).is_some_and(|chunk| {
-            !environment.is_lease_valid(chunk.order.first_write_time, MAX_COMMIT_DELAY)
-        })
+        (self.chunks.front()).is_some_and(|chunk| chunk.is_late(environment))
     }
 
     /// Whether the commit in flight may take effect twice. Its precondition protects later changes.
@@ -123,50 +252,33 @@ impl FileState {
         chunks.any(|chunk| !chunk.order.replaced_ranges.is_empty())
     }
 
-    /// Prepares the next commit after a conflict. `reply` lists the changes after the base version, and
-    /// was requested at `request_time`.
+    /// Prepares the next commit after a conflict. `report` lists the changes after `base_version`.
+    ///
+    /// It orders the queued chunks too. With the times of another report, a change could replace a later
+    /// write after an earlier one has replaced that change.
     pub(crate) fn order_writes(
         &mut self,
-        reply: &DataChanges,
-        request_time: Instant,
-        environment: &Environment,
+        report: &ChangeReport,
+        base_version: u64,
+        sessions: &Sessions,
     ) {
+        let (reply, changes) = (&report.reply, report.date_changes(sessions));
         let mut is_conflicting = false;
-        for chunk in self.chunks.range_mut(..self.committing_count) {
-            let (order, offset) = (&mut chunk.order, chunk.position.get_offset());
-            let range = offset.map_or(APPEND_RANGE, |start| start..start + chunk.data.len() as u64);
-            let is_younger_than = |age| environment.is_lease_valid(order.first_write_time, age);
-            for change in &reply.changes {
-                if !is_overlapping(change, &range)
-                    || change.data_version <= order.data_version
-                    || chunk.stores.is_some() && change.kind != DataChangeKind::Truncation
-                    || is_younger_than(change.age)
-                {
-                    continue;
-                }
-                is_conflicting |= !is_younger_than(MAX_COMMIT_DELAY);
-                let is_replaced = |&(_, time, wall_time): &(usize, Instant, Timestamp)| {
-                    let is_replacement = match change.kind {
-                        // Both writes were buffered at once. So either order is valid, whatever the clocks say.
-                        DataChangeKind::Write(other_time) => other_time > wall_time,
-                        kind => kind == DataChangeKind::Truncation && offset.is_some(),
-                    };
-                    is_replacement && change.age < reply.leader_age.min(request_time - time)
-                };
-                let last_write = (chunk.data.len(), order.last_write_time, chunk.time);
-                let mut writes = order.earlier_writes.iter().copied().chain([last_write]);
-                if let Some((length_bytes, ..)) = writes.rfind(is_replaced) {
-                    let replaced =
-                        change.range.start..change.range.end.min(range.start + length_bytes as u64);
-                    order
-                        .replaced_ranges
-                        .extend((!replaced.is_empty()).then_some(replaced));
-                }
+        self.close_tail();
+        for chunk in &mut self.chunks {
+            if self
+                .local_versions
+                .advance_version(chunk.order.data_version)
+                < base_version
+                || chunk.order.first_write_time > report.request_time
+            {
+                continue;
             }
-            order.data_version = order.data_version.max(reply.attributes.data_version);
-            if !order.replaced_ranges.is_empty() {
-                chunk.time = chunk.time.max(reply.attributes.modification_time);
-            }
+            let is_late = chunk.is_late(sessions.cluster().environment());
+            is_conflicting |= !changes
+                .iter()
+                .all(|change| chunk.order_with_change(change, is_late));
+            chunk.order.data_version = chunk.order.data_version.max(reply.attributes.data_version);
         }
         if is_conflicting {
             tracing::error!(inode = %reply.attributes.inode, "dropping late writes to a range that another mount has changed");

@@ -126,7 +126,7 @@ impl FileState {
                         == stores.as_ref().map(get_version)
                     && tail.data.len() + data.len() <= get_coalescing_limit(chunk_bytes) =>
             {
-                tail.order.add_write(tail.data.len(), tail.time);
+                tail.order.add_write(tail.data.len(), time);
                 tail.data.extend_from_slice(data);
                 tail.time = time;
                 tail.permit.merge(permit);
@@ -143,7 +143,7 @@ impl FileState {
                     permit,
                     written: None,
                     stores: stores.map(Box::new),
-                    order: WriteOrder::new(self.known_version),
+                    order: WriteOrder::new(self.known_version, time),
                 });
             }
         }
@@ -184,7 +184,7 @@ impl FileState {
                 permit: permit.split(charge_bytes).expect("the count is bounded"),
                 written: None,
                 stores: None,
-                order: WriteOrder::new(self.known_version),
+                order: WriteOrder::new(self.known_version, time),
             });
         }
     }
@@ -400,16 +400,25 @@ impl FileState {
                     preconditions: Vec::new(),
                     is_privilege_cleared: self.has_unprivileged_write,
                     change_time: Some(self.change_time),
+                    is_time_implicit: true,
                 });
             }
             let update = updates.last_mut().expect("an update was pushed");
             update.modification_time = chunk.time;
+            update.is_time_implicit = chunk.time == chunk.order.last_wall_time;
             if let Some(stores) = &chunk.stores {
                 update.preconditions.extend(self.list_preconditions(stores));
             }
             let append_offset = update.extents.last().map_or(0, Extent::end_offset);
-            let offset = chunk.position.get_offset().unwrap_or(append_offset);
-            for extent in chunk.clip_extents(chunk.order.clip_extents(written.to_extents(offset))) {
+            let offset = chunk.position.get_offset();
+            let extents = chunk
+                .order
+                .clip_extents(written.to_extents(offset.unwrap_or(0)));
+            let first_offset = extents.first().map_or(0, |extent| extent.file_offset);
+            for mut extent in chunk.clip_extents(extents) {
+                if is_append {
+                    extent.file_offset = extent.file_offset - first_offset + append_offset;
+                }
                 if let Some(last) = update.extents.last_mut()
                     && let Some(merged) = last.merge_adjacent(&extent)
                 {

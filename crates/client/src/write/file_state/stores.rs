@@ -12,6 +12,7 @@ use rangemap::RangeSet;
 use shinglefs_protocol::Error;
 use shinglefs_protocol::file::Precondition;
 use shinglefs_protocol::segment::Extent;
+use tokio::time::Instant;
 
 use super::{Chunk, FileState};
 use crate::mapped_pages::{PAGE_BYTES, PageCopy};
@@ -27,6 +28,8 @@ pub(crate) struct PagePart {
     /// The page before its stores, or as it was committed at the latest merge.
     pub base: Option<PageCopy>,
     pub content: PageCopy,
+    /// No store precedes this time of the page's fill or previous write-back.
+    pub min_store_time: Option<Instant>,
 }
 
 impl PagePart {

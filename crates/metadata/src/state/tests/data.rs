@@ -296,6 +296,7 @@ fn command_has_no_effect_in_another_term() {
         max_removed_extent_count: None,
         rules_version: Some(Default::default()),
         is_usage_unconfirmed: false,
+        term_time: None,
         action,
     };
     assert!(matches!(

@@ -118,6 +118,7 @@ impl TestShard {
             max_removed_extent_count: self.max_removed_extent_count,
             rules_version: Some(self.rules_version),
             is_usage_unconfirmed: false,
+            term_time: None,
             action,
         };
         self.state
@@ -270,6 +271,7 @@ impl TestShard {
             preconditions: Vec::new(),
             is_privilege_cleared: false,
             change_time: None,
+            is_time_implicit: false,
             modification_time: self.time,
         };
         let request = CommitWrites {

@@ -42,6 +42,8 @@ impl Client {
             }
             changes.modification_time.get_or_insert(self.get_time());
         }
+        let resized_file = changes.size_bytes.and_then(|_| self.find_open_inode(inode));
+        let _removal = resized_file.map(|file| file.buffer.begin_removal());
         if let Some(time) = changes.modification_time {
             // A change of nothing else is part of the commit, which saves a log entry.
             let time_change = SetAttributes {
@@ -66,7 +68,7 @@ impl Client {
         {
             file.wait_for_commits().await?;
         }
-        let pending = self.sample_pending_writes(inode).await;
+        let mut pending = self.sample_pending_writes(inode).await;
         // An archiver's `fchown` usually changes only the change time, which the writes' commit sets.
         if pending.is_some()
             && let Some(leased) = self.leases().find_attributes(inode)
@@ -81,7 +83,7 @@ impl Client {
                 .or(pending);
             return Ok(self.observe_attributes(leased, pending));
         }
-        let size_bytes = changes.size_bytes;
+        let (size_bytes, modification_time) = (changes.size_bytes, changes.modification_time);
         let attributes = match size_bytes.and_then(|_| self.find_open_inode(inode)) {
             Some(inode) => {
                 let attributes = inode.mutate_data(changes).await?;
@@ -97,6 +99,15 @@ impl Client {
                 record.record_truncation(size_bytes);
                 record.record_local_version(attributes.data_version);
             });
+        }
+        // Refused writes are still buffered. The truncation may have removed some.
+        if let Some(time) = modification_time.filter(|_| pending.is_some())
+            && let Some(file) = self.find_open_inode(inode)
+        {
+            if file.buffer.check_refused_writes().is_err() {
+                file.buffer.set_modification_time(time, self.get_time());
+            }
+            pending = file.buffer.get_pending();
         }
         Ok(self.observe_attributes(attributes, pending))
     }

@@ -105,7 +105,7 @@ impl Client {
 impl File {
     fn new(inode: Arc<OpenInode>, id: u64, access: Access) -> Self {
         Self {
-            buffer: inode.buffer.open_handle(),
+            buffer: inode.buffer.open_handle(access == Access::ReadWrite),
             has_written: AtomicBool::new(false),
             inode,
             id,
@@ -154,6 +154,7 @@ impl File {
         self.inode.client.balance_buffers();
         if !self.inode.client.has_space(data.len() as u64)
             || self.inode.find_unconfirmed_session().is_some()
+            || self.buffer.check_refused_writes().is_err()
             || !self.inode.take_quota_credit(data.len() as u64)
         {
             return None;
@@ -195,6 +196,9 @@ impl File {
 
     /// Records that a call through this handle has returned an error to the application.
     pub fn record_error_report(&self, report: ErrorReport) {
+        if self.access == Access::ReadWrite {
+            self.buffer.record_refusal_report(report);
+        }
         if self.check_read(&(0..u64::MAX)).is_err() {
             self.access_dropped_writes(|record| record.record_report(report));
         }
@@ -241,6 +245,7 @@ impl File {
     ) -> Result<()> {
         let client = &self.inode.client;
         self.check_write(WritePosition::At(offset), length_bytes)?;
+        let _removal = is_hole_punched.then(|| self.buffer.begin_removal());
         self.inode.wait_for_commits().await?;
         if !is_hole_punched {
             self.inode
@@ -281,11 +286,16 @@ impl File {
     /// Flushes a writable handle, and releases the locks that were last set through this handle.
     pub async fn close(&self) -> Result<()> {
         self.is_closed.store(true, Ordering::Relaxed);
+        if self.buffer.has_failed_close() {
+            self.buffer.close_writer();
+        }
         let flush = async {
-            match self.access {
+            let result = match self.access {
                 Access::ReadWrite => self.flush().await,
                 Access::ReadOnly => self.flush_stores().await,
-            }
+            };
+            self.buffer.close_writer();
+            result
         };
         self.release_handle_locks(Box::pin(flush)).await
     }
@@ -327,21 +337,30 @@ impl OpenInode {
         length_bytes: u64,
     ) -> Result<()> {
         self.confirm_locks().await?;
+        self.commit_refused_writes().await?;
         self.check_quotas(position, length_bytes).await?;
         self.client.check_space(length_bytes).await
     }
 
-    /// Fails only for a lost lock, for a refused store, or for a write that is dropped during the call.
+    /// Fails if refused writes are buffered, and still do not fit.
+    pub(crate) async fn commit_refused_writes(&self) -> Result<()> {
+        match self.buffer.check_refused_writes() {
+            Ok(()) => Ok(()),
+            Err(_) => self.buffer.flush().await,
+        }
+    }
+
+    /// Fails only for a lost lock, for a refused write or store, or for a write that is dropped during the call.
     pub(crate) async fn flush(self: &Arc<Self>) -> Result<()> {
         self.confirm_locks().await?;
         self.flush_with_stores(&self.buffer).await
     }
 
-    /// Waits until every earlier write is committed or dropped.
+    /// Waits until every earlier write is committed, refused or dropped.
     pub(crate) async fn wait_for_commits(&self) -> Result<()> {
         self.confirm_locks().await?;
         // The writer receives the error from its next call.
-        let _ = self.buffer.flush().await;
+        self.buffer.wait_for_commits().await;
         Ok(())
     }
 }

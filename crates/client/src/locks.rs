@@ -315,9 +315,10 @@ impl File {
         }
         let order = self.wait_for_order().await;
         let flush_result = self.flush().await;
-        // The next holder must not work without the stores, which a later flush would still commit.
+        // The next holder must not work without the refused bytes, which a later flush would still commit.
         if flush_result.is_err() {
             (self.inode.buffer).access_refused_stores(|stores| stores.check_empty())?;
+            self.inode.buffer.check_refused_writes()?;
         }
         flush_result.and(self.send_unlock(&order, lock).await)
     }

@@ -11,6 +11,7 @@ use shinglefs_protocol::file::{EntryTarget, FileKind, ReadDirectory};
 use shinglefs_protocol::{Error, FileError, InodeId, Result};
 
 use crate::Client;
+use crate::write::FileBuffer;
 
 /// For a tree with more pages of entries, committing unrelated files is cheaper than listing it.
 const MAX_LISTED_PAGE_COUNT: usize = 16;
@@ -41,7 +42,8 @@ impl Client {
     /// Does the same for each file at or below an entry. It sends no request if all files are committed.
     pub(crate) async fn commit_entry(&self, (parent, name): (InodeId, &Bytes)) -> Result<()> {
         let mut inodes = self.list_writable_inodes();
-        inodes.retain(|inode| inode.buffer.get_pending().is_some() || inode.buffer.has_stores());
+        let is_dirty = |buffer: &FileBuffer| buffer.get_pending().is_some() || buffer.has_stores();
+        inodes.retain(|inode| is_dirty(&inode.buffer));
         // In this order, a file whose writes are being dropped is in at least one of the sets.
         let mut files = BTreeSet::from_iter(inodes.iter().map(|inode| inode.id));
         files.extend(self.state.pipeline.list_incomplete_files());
@@ -53,9 +55,9 @@ impl Client {
             .search_tree(root, &files, MAX_LISTED_PAGE_COUNT)
             .await?;
         if selection.is_none() {
-            // A failure leaves its file incomplete, or with refused stores.
+            // A failure leaves its file incomplete, or with refused writes or stores.
             join_all(inodes.iter().map(|inode| inode.buffer.flush())).await;
-            inodes.retain(|inode| inode.buffer.has_stores());
+            inodes.retain(|inode| is_dirty(&inode.buffer));
             files = self.state.pipeline.list_incomplete_files();
             files.extend(inodes.iter().map(|inode| inode.id));
             selection = self.search_tree(root, &files, usize::MAX).await?;

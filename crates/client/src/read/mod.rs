@@ -90,9 +90,11 @@ impl File {
             }
         }
         inode.wait_for_commits().await?;
-        let parts = inode.buffer.list_uncommitted_parts(&range);
+        let sample = inode.buffer.sample_refusals(&range);
         self.check_read(&range)?;
-        overlay_stores(read_committed(0).await?, offset, &parts)
+        let buffers = read_committed(sample.end_offset).await?;
+        let buffers = overlay_writes(buffers, range, &sample.writes);
+        overlay_stores(buffers, offset, &sample.refused_parts)
     }
 
     /// Shortens a read that starts inside the known size to end there, so that it needs no RPC.
@@ -135,6 +137,7 @@ impl File {
     /// any other consists of whole blocks.
     pub async fn seek(&self, offset: u64, target: SeekTarget) -> Result<u64> {
         self.inode.wait_for_commits().await?;
+        self.inode.commit_refused_writes().await?;
         self.check_read(&(offset..u64::MAX))?;
         let round_down = |offset| offset - offset % SEEK_BLOCK_BYTES;
         let mut position = round_down(offset);

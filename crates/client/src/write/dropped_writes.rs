@@ -2,7 +2,7 @@
 //!
 //! Invariants:
 //! - A handle that was open at a drop has its error until this mount empties the file. A later handle
-//!   has none.
+//!   has none, except that it cannot read the dropped ranges while such a handle is open for writing.
 //! - The file is incomplete, also without a handle, until the dropped bytes are replaced or removed.
 
 use std::ops::Range;
@@ -27,6 +27,10 @@ pub enum ErrorReport {
 #[derive(Default)]
 pub(crate) struct DroppedWrites {
     drop_count: u64,
+    /// The open writable handles.
+    writer_count: usize,
+    /// Those that were open at the latest drop. Their programs may tell others to read the dropped bytes.
+    failed_writer_count: usize,
     /// The cause of the latest drop.
     error: Option<Error>,
     ranges: RangeSet<u64>,
@@ -42,6 +46,20 @@ pub(crate) struct DroppedWrites {
 impl DroppedWrites {
     pub(super) fn drop_count(&self) -> u64 {
         self.drop_count
+    }
+
+    pub(super) fn add_writer(&mut self) {
+        self.writer_count += 1;
+    }
+
+    /// `drop_count` is the count at the open of that handle.
+    pub(super) fn remove_writer(&mut self, drop_count: u64) {
+        self.writer_count -= 1;
+        self.failed_writer_count -= usize::from(drop_count < self.drop_count);
+    }
+
+    pub(super) fn has_writers(&self) -> bool {
+        self.writer_count > 0
     }
 
     /// Call it before [`Self::add_ranges`].
@@ -60,6 +78,7 @@ impl DroppedWrites {
             (self.ranges).extend(ranges.into_iter().filter(|range| !range.is_empty()));
         }
         self.drop_count += 1;
+        self.failed_writer_count = self.writer_count;
         self.latest_drop = Some((data_version, Instant::now()));
         (self.error, self.report) = (Some(error), ErrorReport::None);
     }
@@ -164,12 +183,14 @@ impl DroppedWrites {
     }
 
     /// Does the same if `range` has dropped bytes, or if `is_append_expected` and an append was dropped.
+    /// Beside a failed writer, the former fails for every handle.
     pub(super) fn check_read(
         &self,
         drop_count: u64,
         range: &Range<u64>,
         is_append_expected: bool,
     ) -> Result<()> {
+        self.fail_if(self.failed_writer_count > 0 && self.ranges.overlaps(range))?;
         let is_affected = self.ranges.overlaps(range) || self.has_appends && is_append_expected;
         self.fail_if(is_affected && self.drop_count > drop_count)
     }

@@ -41,6 +41,8 @@ use shard_buffer::ShardBuffer;
 
 /// Charged to the budget for each write, to bound the bookkeeping of tiny writes.
 const WRITE_OVERHEAD_BYTES: usize = 128;
+/// The limit on the refused writes of all files. They leave the budget, so that they stall no other file.
+const MAX_REFUSED_BYTES: usize = 64 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum WritePosition {
@@ -84,6 +86,7 @@ struct Context {
     parameters: ClusterParameters,
     budget: Arc<Semaphore>,
     budget_bytes: usize,
+    refusal_budget: Arc<Semaphore>,
     /// The number of writes that wait for `budget`.
     stalled_write_count: watch::Sender<usize>,
     is_closed: AtomicBool,
@@ -116,6 +119,7 @@ impl WritePipeline {
             sessions,
             budget: Arc::new(Semaphore::new(buffer_bytes)),
             budget_bytes: buffer_bytes,
+            refusal_budget: Arc::new(Semaphore::new(MAX_REFUSED_BYTES)),
             stalled_write_count: watch::Sender::new(0),
             is_closed: AtomicBool::new(false),
             replacement_count: AtomicU64::new(0),
@@ -194,6 +198,8 @@ struct Registration {
     inode: InodeId,
     /// Writes and flushes fail once the file has had more drops than this.
     drop_count: u64,
+    /// Whether this is the buffer of a writable handle that is still open.
+    is_writer: AtomicBool,
     is_unprivileged: AtomicBool,
     /// The sequence number of the first chunk that is being merged.
     merge_sequence: AtomicU64,
@@ -201,9 +207,33 @@ struct Registration {
     known_version: AtomicU64,
 }
 
+impl Registration {
+    fn close_writer(&self) {
+        if self.is_writer.swap(false, Ordering::Relaxed) {
+            self.shard.change_file(self.inode, |file| {
+                file.dropped_writes.remove_writer(self.drop_count);
+                if !file.dropped_writes.has_writers() {
+                    file.drop_refused_writes();
+                }
+            });
+        }
+    }
+}
+
 impl Drop for Registration {
     fn drop(&mut self) {
+        self.close_writer();
         self.shard.close_file(self.inode);
+    }
+}
+
+/// While it exists, no retry of refused writes starts.
+pub(crate) struct RemovalGuard(FileBuffer);
+
+impl Drop for RemovalGuard {
+    fn drop(&mut self) {
+        self.0
+            .access_file(|file| file.refused_writes.removal_count -= 1);
     }
 }
 
@@ -240,6 +270,7 @@ impl FileBuffer {
             shard,
             inode,
             drop_count,
+            is_writer: AtomicBool::new(false),
             is_unprivileged: AtomicBool::new(false),
             merge_sequence: AtomicU64::new(0),
             known_version: AtomicU64::new(0),
@@ -247,12 +278,65 @@ impl FileBuffer {
     }
 
     /// Returns the buffer of a new handle, for which each later drop is a sticky error.
-    pub(crate) fn open_handle(&self) -> Self {
+    pub(crate) fn open_handle(&self, is_writer: bool) -> Self {
         let drop_count = self.access_file(|file| {
             file.reference_count += 1;
+            if is_writer {
+                file.dropped_writes.add_writer();
+            }
             file.dropped_writes.drop_count()
         });
-        Self::new(self.0.shard.clone(), self.0.inode, drop_count)
+        let buffer = Self::new(self.0.shard.clone(), self.0.inode, drop_count);
+        buffer.0.is_writer.store(is_writer, Ordering::Relaxed);
+        buffer
+    }
+
+    /// Records the close of a handle. The last writable one drops the refused writes.
+    pub(crate) fn close_writer(&self) {
+        self.0.close_writer();
+    }
+
+    /// See [`FileState::has_failed_close`].
+    pub(crate) fn has_failed_close(&self) -> bool {
+        self.access_file(|file| file.has_failed_close())
+    }
+
+    /// Fails while refused writes are buffered.
+    pub(crate) fn check_refused_writes(&self) -> Result<()> {
+        self.access_file(|file| file.check_refused_writes())
+    }
+
+    pub(crate) fn record_refusal_report(&self, report: ErrorReport) {
+        self.access_file(|file| file.refused_writes.record_report(report));
+    }
+
+    /// Call it before [`Self::wait_for_commits`], and hold the result until [`Self::record_version`].
+    pub(crate) fn begin_removal(&self) -> RemovalGuard {
+        self.access_file(|file| file.refused_writes.removal_count += 1);
+        RemovalGuard(self.clone())
+    }
+
+    /// Waits until every earlier write is committed, refused or dropped. It retries none.
+    pub(crate) async fn wait_for_commits(&self) {
+        let begin_flush =
+            |file: &mut FileState| (!file.is_awaiting_retry()).then(|| file.begin_flush());
+        if let Some(sequence) = self.access_file(begin_flush) {
+            let Registration { shard, inode, .. } = &*self.0;
+            (shard.wait_for_file(*inode, |file| file.poll_flush(sequence))).await;
+        }
+    }
+
+    /// Returns the refused writes in `range`, and all uncommitted stores there.
+    pub(crate) fn sample_refusals(&self, range: &Range<u64>) -> BufferSample {
+        self.access_file(|file| {
+            let pending = (file.get_pending()).filter(|_| file.check_refused_writes().is_err());
+            BufferSample {
+                writes: (pending.and_then(|_| file.read_pending(range.clone())))
+                    .unwrap_or_default(),
+                end_offset: pending.map_or(0, |pending| pending.end_offset),
+                refused_parts: file.list_uncommitted_parts(range),
+            }
+        })
     }
 
     pub(crate) fn set_unprivileged(&self, is_unprivileged: bool) {
@@ -422,11 +506,6 @@ impl FileBuffer {
         })
     }
 
-    /// Returns the buffered and refused parts of mapped pages that may overlap `range`, oldest first.
-    pub(crate) fn list_uncommitted_parts(&self, range: &Range<u64>) -> Vec<PagePart> {
-        self.access_file(|file| file.list_uncommitted_parts(range))
-    }
-
     /// Rises with each commit, at the moment when its bytes leave the buffer.
     pub fn get_commit_count(&self) -> u64 {
         self.access_file(|file| file.commit_count)
@@ -449,7 +528,8 @@ impl FileBuffer {
     /// Records the data version after a truncation or an `fallocate` by this mount, which has removed
     /// the bytes of `removed_range`.
     pub fn record_version(&self, version: u64, removed_range: Range<u64>) {
-        self.access_file(|file| {
+        self.0.shard.change_file(self.0.inode, |file| {
+            file.remove_refused_range(&removed_range);
             file.local_versions.add_version(version);
             file.removal_version = file.removal_version.max(version);
             file.refused_stores.remove_range(&removed_range);
@@ -470,9 +550,14 @@ impl FileBuffer {
     }
 
     /// While a lock is held under `session`, fails the writes that another session would commit,
-    /// because another mount may hold the lock by then.
+    /// because another mount may hold the lock by then. For that reason, the last unlock drops refused writes.
     pub fn require_session(&self, session: Option<SessionId>) {
-        self.access_file(|file| file.required_session = session);
+        self.0.shard.change_file(self.0.inode, |file| {
+            if file.required_session.is_some() && session.is_none() {
+                file.drop_refused_writes();
+            }
+            file.required_session = session;
+        });
     }
 
     /// Drops every uncommitted write, with `error` as the cause.

@@ -135,6 +135,7 @@ impl ShardBuffer {
         }
         let file = state.get_file(inode);
         file.dropped_writes.check_handle(handle.drop_count)?;
+        file.check_refused_writes()?;
         file.known_version = (file.known_version).max(handle.known_version.load(Ordering::Relaxed));
         let previous_bytes = count_bulk_bytes(file, parameters);
         file.remove_unused_locks();
@@ -151,15 +152,17 @@ impl ShardBuffer {
         Ok(())
     }
 
-    /// Fails if the file has a drop during the call, or has had more than `drop_count`.
+    /// Fails if the file has a refusal or a drop during the call, or has had more drops than `drop_count`.
     pub(super) async fn flush_file(&self, inode: InodeId, drop_count: u64) -> Result<()> {
-        let (sequence, drop_count) = self.access_file(inode, |file| {
+        let (sequence, drop_count, refusal_count) = self.access_file(inode, |file| {
             let drop_count = drop_count.min(file.dropped_writes.drop_count());
-            (file.begin_flush(), drop_count)
-        });
+            let refusal_count = file.refused_writes.refusal_count();
+            (file.retry_refused_writes()).map(|()| (file.begin_flush(), drop_count, refusal_count))
+        })?;
         let poll = |file: &mut FileState| {
             file.poll_flush(sequence)?;
-            Some(file.dropped_writes.check_handle(drop_count))
+            let result = file.dropped_writes.check_handle(drop_count);
+            Some(result.and(file.refused_writes.check_refusals(refusal_count)))
         };
         self.wait_for_file(inode, poll).await
     }
@@ -262,7 +265,7 @@ impl ShardBuffer {
             {
                 _ if !file.has_chunk(sequence) => {}
                 Ok(written) => file.mark_written(sequence, written),
-                Err(error) => file.fail_writes(error.clone()),
+                Err(error) => file.refuse_writes(error.clone(), &self.context.refusal_budget),
             }
             state.release_file(inode);
         }
@@ -341,7 +344,7 @@ impl ShardBuffer {
                 Err(FileError::WriteConflict)
                     if !file.is_late(environment) && file.begin_merge() => {}
                 Err(FileError::WriteConflict) => _ = conflicts.insert(inode),
-                Err(error) => file.fail_writes((*error).into()),
+                Err(error) => file.refuse_writes((*error).into(), &self.context.refusal_budget),
             }
         }
         for inode in inodes

@@ -66,6 +66,16 @@ impl WriteOrder {
         self.earlier_writes.push((length_bytes, time, wall_time));
     }
 
+    /// Returns the order of the chunk without its first `skipped_bytes`.
+    pub(super) fn skip_bytes(&self, skipped_bytes: usize) -> Self {
+        let mut order = self.clone();
+        order.earlier_writes.retain_mut(|(length_bytes, ..)| {
+            *length_bytes = length_bytes.saturating_sub(skipped_bytes);
+            *length_bytes > 0
+        });
+        order
+    }
+
     /// Returns the parts of the chunk's `extents` that no later change has replaced.
     pub(super) fn clip_extents(&self, extents: Vec<Extent>) -> Vec<Extent> {
         if self.replaced_ranges.is_empty() {

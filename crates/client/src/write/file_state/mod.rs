@@ -1,6 +1,7 @@
 //! One file's uncommitted writes, as a queue of chunks in issue order. It does no I/O.
 
 pub(super) mod late_writes;
+mod refused_writes;
 pub(super) mod stores;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -21,6 +22,7 @@ use super::local_versions::LocalVersions;
 use super::refused_stores::RefusedStores;
 use super::{LockRequirement, PendingWrites, WritePosition};
 use late_writes::WriteOrder;
+use refused_writes::RefusedWrites;
 use stores::{MergeState, Stores};
 
 /// Returns the size up to which consecutive writes are copied into one chunk.
@@ -58,6 +60,7 @@ pub(super) struct FileState {
     pub(super) removal_version: u64,
     pub(super) dropped_writes: DroppedWrites,
     pub(super) refused_stores: RefusedStores,
+    pub(super) refused_writes: RefusedWrites,
     /// The sequence number of the first chunk after the latest drop.
     rewrite_sequence: u64,
     /// Notified after each commit or failure.
@@ -500,19 +503,28 @@ impl FileState {
 
     /// Drops every buffered byte, and records that.
     pub(super) fn fail_writes(&mut self, error: Error) {
+        let (writes, mut ranges) = self.take_writes(&error);
+        ranges.extend(writes.iter().map(Chunk::get_range));
+        if !ranges.is_empty() {
+            self.record_drop(ranges, error);
+        }
+    }
+
+    /// Empties the buffer after `error`. Returns the chunks of writes, and the ranges of dropped stores.
+    fn take_writes(&mut self, error: &Error) -> (Vec<Chunk>, Vec<Range<u64>>) {
         self.close_tail();
-        let ranges = self.keep_refused_stores(&error);
-        self.first_sequence += std::mem::take(&mut self.chunks).len() as u64;
+        let ranges = self.keep_refused_stores(error);
+        let mut chunks = Vec::from(std::mem::take(&mut self.chunks));
+        self.first_sequence += chunks.len() as u64;
+        chunks.retain(|chunk| chunk.stores.is_none());
         self.commit_count += 1;
         self.queued_sequences.clear();
         (self.queued_bytes, self.queued_since, self.burst_bytes) = (0, None, 0);
         (self.committing_count, self.merge.is_conflicting) = (0, false);
         self.dropped_writes.add_appended_bytes(self.appended_bytes);
         (self.end_offset, self.appended_bytes) = (0, 0);
-        if !ranges.is_empty() {
-            self.record_drop(ranges, error);
-        }
         self.progressed.notify_waiters();
+        (chunks, ranges)
     }
 
     /// An empty range stands for an append.

@@ -112,7 +112,7 @@ impl Chunk {
 
 impl<Data: AsRef<[u8]>> Chunk<Data> {
     /// An append has an empty range.
-    fn get_range(&self) -> Range<u64> {
+    pub(super) fn get_range(&self) -> Range<u64> {
         let length_bytes = self.data.as_ref().len() as u64;
         (self.position.get_offset()).map_or(0..0, |offset| offset..offset + length_bytes)
     }
@@ -138,7 +138,7 @@ impl FileState {
             .collect()
     }
 
-    /// Keeps the stores of the chunks that have failed with `error`. Returns the ranges of all others.
+    /// Keeps the stores of the chunks that have failed with `error`. Returns the ranges of the dropped stores.
     pub(super) fn keep_refused_stores(&mut self, error: &Error) -> Vec<Range<u64>> {
         let (mut dropped_ranges, mut later_ranges) = (Vec::new(), RangeSet::new());
         for (index, chunk) in self.chunks.iter().enumerate().rev() {
@@ -154,7 +154,7 @@ impl FileState {
                 .filter(has_copies)
                 .filter(|_| is_refusal(error))
             else {
-                dropped_ranges.push(chunk.get_range());
+                dropped_ranges.extend(chunk.stores.is_some().then(|| chunk.get_range()));
                 later_ranges.extend(Some(chunk.get_range()).filter(|range| !range.is_empty()));
                 continue;
             };

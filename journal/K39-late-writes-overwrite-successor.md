@@ -20,6 +20,10 @@ The mount then asks for the ages of those changes. A change that precedes the wr
 
 With that precondition, a commit at explicit offsets can also be repeated when its session has expired with the outcome unknown.
 
+Three cases remained after that, and have one more rule: if the order is in doubt, the change stays and the writer gets `ESTALE`. That covers a change of leader within 5 s. A truncation now also removes the appends that precede it.
+
+To keep doubt rare, each log entry and each reply to a keep-alive carries the time on its leader's monotonic clock. So a mount can prove that a change preceded its write, also after all nodes have restarted. A shard keeps up to eight times as many changes while they are under 5 s old.
+
 ## Failed attempts
 
 The first version judged coalesced writes by the time of the last, and took a mapped page for a change of all its bytes. A model-run test showed a replaced record and a false `ESTALE`.
@@ -32,7 +36,7 @@ Rounding an append's range to pages overflowed, which a model-run test of the mo
 
 ## Cost
 
-About 5 MiB for each replica of a shard. A write onto another mount's bytes that its mount has not heard of takes one more commit and one read. Appends and other writes of one file no longer share a commit. Disjoint writers get a false `ESTALE` if a commit is over 5 s late and the shard has forgotten the other's change.
+About 5 MiB for each replica of a shard. A write onto another mount's bytes that its mount has not heard of takes one more commit and one read. Appends and other writes of one file no longer share a commit. Disjoint writers get a false `ESTALE` if the shard has forgotten the other's change, as by a snapshot and a restart between the write and its commit.
 
 ## Tests
 

@@ -150,6 +150,7 @@ impl Loader {
             is_privilege_cleared: false,
             change_time: None,
             is_time_implicit: false,
+            write_times: Vec::new(),
             modification_time: Default::default(),
         }];
         let request = CommitWrites {

@@ -376,6 +376,9 @@ pub struct FileUpdate {
     /// Whether `modification_time` is the time of a write, and so yields to that of a later change.
     #[serde(default)]
     pub is_time_implicit: bool,
+    /// The ranges of the writes and their wall times, in issue order. The leader does not log them.
+    #[serde(default)]
+    pub write_times: Vec<(std::ops::Range<u64>, Timestamp)>,
 }
 
 /// Whether a file's `modification_time` stems from a change after the write at `write_time`. A time in

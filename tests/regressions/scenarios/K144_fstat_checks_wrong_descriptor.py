@@ -7,7 +7,7 @@ In the control, the readers open another file.
 import os
 
 from harness.calls import get_outcome
-from harness.files import write_file
+from harness.files import drop_refused_writes, write_file
 from harness.scenario import IS_CONTROL, run_scenario
 
 
@@ -25,6 +25,7 @@ def check_cluster(cluster):
     cluster.check_admin("quota", "set", "--path", directory, "--bytes", 1)
     for writer in writers:
         os.write(writer, b"data")
+        drop_refused_writes(writer)
     assert [get_outcome(os.fsync, writer) for writer in writers] == ["EDQUOT"] * 2
     problems, later_writer = [], os.open(f"{directory}/second", os.O_WRONLY)
     assert os.fstat(later_writer).st_size == 0

@@ -3,7 +3,7 @@
 import os
 
 from harness.calls import get_outcome, wait_until
-from harness.files import read_file, write_file
+from harness.files import drop_refused_writes, read_file, write_file
 from harness.pid_namespace import start_isolated_mount
 from harness.scenario import run_scenario
 
@@ -23,6 +23,7 @@ def check_cluster(cluster):
             os.truncate(other_path, 3)
         os.pwrite(descriptor, b"data", 3)
         assert get_outcome(os.fsync, descriptor) == "EDQUOT"
+        drop_refused_writes(descriptor)
         if get_outcome(os.fstat, descriptor) == "ok" and os.fstat(descriptor).st_size != 7:
             violations.append(f"{name}: st_size={os.fstat(descriptor).st_size}, expected 7")
         if name == "append":

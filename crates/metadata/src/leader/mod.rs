@@ -27,6 +27,7 @@ mod quotas;
 mod reads;
 mod sessions;
 mod trash;
+mod write_times;
 mod zone_tasks;
 mod zones;
 
@@ -111,6 +112,8 @@ pub struct ShardLeader {
     soft_state: Mutex<SoftState>,
     leases: Leases,
     pending_changes: pending_changes::PendingChanges,
+    /// Nothing else is locked while this is.
+    write_times: Mutex<write_times::WriteTimes>,
     intent_finished: Notify,
     lock_changed: Notify,
     /// Nothing else is locked while this is.
@@ -223,6 +226,7 @@ impl ShardLeader {
             soft_state: Mutex::new(soft_state),
             leases: Leases::new(term),
             pending_changes: Default::default(),
+            write_times: Mutex::default(),
             intent_finished: Notify::new(),
             announced_closes: Mutex::default(),
             lock_changed: Notify::new(),
@@ -369,6 +373,7 @@ impl ShardLeader {
             self.check_eviction(id.session)?;
         }
         if let Action::Mutate(id, Change::CommitWrites(request)) = &mut action {
+            self.write_times.lock().take_times(request);
             self.read_settled(|_, state| {
                 state.check_changed_ranges(id.session, request);
                 Ok(())

@@ -116,10 +116,14 @@ impl ShardLeader {
         request: ListDataChanges,
     ) -> Result<DataChanges> {
         self.read_scope(ReadScope::Inode(request.inode), |state| {
+            let changes = state.list_data_changes(&request);
             Ok(DataChanges {
                 leader_age: self.start_time.elapsed(),
                 attributes: state.get_attributes(request.inode)?,
-                changes: state.list_data_changes(&request),
+                changes: self
+                    .write_times
+                    .lock()
+                    .split_changes(request.inode, &changes),
             })
         })
         .await

@@ -89,6 +89,7 @@ async fn commit_stripe(mount: &Mount, request: &GrantStripe, stripe: &GrantedStr
         is_privilege_cleared: false,
         change_time: None,
         is_time_implicit: false,
+        write_times: Vec::new(),
         modification_time: Default::default(),
     };
     let lease = SegmentLease {

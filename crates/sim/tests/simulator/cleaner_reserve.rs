@@ -123,6 +123,7 @@ async fn consume_reserve(client: Client) {
             is_privilege_cleared: false,
             change_time: None,
             is_time_implicit: false,
+            write_times: Vec::new(),
             modification_time: Default::default(),
         };
         let commit = CommitWrites {

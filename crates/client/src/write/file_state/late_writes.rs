@@ -31,6 +31,8 @@ use crate::PAGE_BYTES;
 const MAX_COMMIT_DELAY: Duration = Duration::from_secs(5);
 /// It doubles with each repetition of a query for changes.
 const INITIAL_MAX_REPLY_DELAY: Duration = Duration::from_millis(20);
+/// Consecutive writes share a time within this fraction of the period of their commit's writes.
+const TIME_RESOLUTION_DIVISOR: u32 = 256;
 
 /// The position of a chunk among the changes of its file.
 #[derive(Clone)]
@@ -64,6 +66,15 @@ impl WriteOrder {
         let time = std::mem::replace(&mut self.last_write_time, Instant::now());
         let wall_time = std::mem::replace(&mut self.last_wall_time, wall_time);
         self.earlier_writes.push((length_bytes, time, wall_time));
+    }
+
+    /// Returns `earlier_writes`, and the same for the last write of a chunk of `length_bytes`.
+    fn list_writes(
+        &self,
+        length_bytes: usize,
+    ) -> impl DoubleEndedIterator<Item = (usize, Instant, Timestamp)> {
+        let last_write = (length_bytes, self.last_write_time, self.last_wall_time);
+        self.earlier_writes.iter().copied().chain([last_write])
     }
 
     /// Returns the order of the chunk without its first `skipped_bytes`.
@@ -202,9 +213,7 @@ impl Chunk {
             DataChangeKind::Write(other_time) if other_time <= wall_time => false,
             _ => time < min_time,
         };
-        let last_write = (self.data.len(), order.last_write_time, order.last_wall_time);
-        let mut writes = order.earlier_writes.iter().copied().chain([last_write]);
-        let Some((length_bytes, ..)) = writes.rfind(is_followed) else {
+        let Some((length_bytes, ..)) = order.list_writes(self.data.len()).rfind(is_followed) else {
             return true;
         };
         let replaced = match offset {
@@ -244,6 +253,34 @@ impl FileState {
         let chunks = self.chunks.range(..self.committing_count);
         let version = chunks.map(|chunk| chunk.order.data_version).min();
         (self.local_versions).advance_version(version.unwrap_or(self.known_version))
+    }
+
+    /// Returns the `write_times` of the update of the committing chunks.
+    pub(super) fn list_write_times(&self) -> Vec<(Range<u64>, Timestamp)> {
+        let mut group_time = self.chunks[0].order.first_write_time;
+        let period = self.chunks[self.committing_count - 1].order.last_write_time - group_time;
+        let resolution = period / TIME_RESOLUTION_DIVISOR;
+        let mut write_times = Vec::<(Range<u64>, Timestamp)>::new();
+        for chunk in self.chunks.range(..self.committing_count) {
+            let Some(offset) = chunk.position.get_offset() else {
+                break;
+            };
+            let mut start = offset;
+            for (length_bytes, time, wall_time) in chunk.order.list_writes(chunk.data.len()) {
+                let end = offset + length_bytes as u64;
+                match write_times.last_mut() {
+                    Some((range, _)) if range.end == start && time - group_time <= resolution => {
+                        range.end = end
+                    }
+                    _ => {
+                        group_time = time;
+                        write_times.push((start..end, wall_time));
+                    }
+                }
+                start = end;
+            }
+        }
+        write_times
     }
 
     /// Whether the oldest chunk is older than [`MAX_COMMIT_DELAY`].

@@ -404,6 +404,7 @@ impl FileState {
                     is_privilege_cleared: self.has_unprivileged_write,
                     change_time: Some(self.change_time),
                     is_time_implicit: true,
+                    write_times: Vec::new(),
                 });
             }
             let update = updates.last_mut().expect("an update was pushed");
@@ -438,6 +439,13 @@ impl FileState {
         if chunk_count > 0 && self.chunks[0].stores.is_none() {
             let update = updates.last_mut().expect("an update was pushed");
             update.preconditions = vec![Precondition::RangesUnchanged(self.get_base_version())];
+            update.write_times = self.list_write_times();
+            *extent_allowance = extent_allowance.saturating_sub(
+                update
+                    .write_times
+                    .len()
+                    .saturating_sub(update.extents.len()),
+            );
         }
         self.is_commit_in_flight = chunk_count > 0;
         self.is_commit_in_flight

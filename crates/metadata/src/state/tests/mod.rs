@@ -272,6 +272,7 @@ impl TestShard {
             is_privilege_cleared: false,
             change_time: None,
             is_time_implicit: false,
+            write_times: Vec::new(),
             modification_time: self.time,
         };
         let request = CommitWrites {

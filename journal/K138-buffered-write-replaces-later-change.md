@@ -1,0 +1,25 @@
+# K138: a buffered write replaced a later store, hole or truncation
+
+## Found by
+
+A model-run check of recorded histories.
+
+## Symptom
+
+Without a fault, a write that was buffered for 2 s replaced another mount's later, synced change: stores to a mapping, a hole, a truncation above the committed size, or a write with an old modification time.
+
+## Cause
+
+Only writes and shrinking truncations could replace a buffered write, and writes were compared by modification times, which users can set.
+
+## Fix
+
+A hole replaces the write, and writes are compared by the times at which their mounts accepted them. After stores or a growing truncation, the change stays and the writer gets `ESTALE`. Omitting its bytes silently would lose data there: a page repeats old bytes around its stores, and a caller that extends a file means to remove nothing.
+
+## Cost
+
+`ESTALE` for those unlocked, overlapping writers.
+
+## Tests
+
+`K138_buffered_write_replaces_later_change`.

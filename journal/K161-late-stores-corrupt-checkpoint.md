@@ -1,0 +1,25 @@
+# K161: a killed rank's stores corrupted its successor's checkpoint
+
+## Found by
+
+A model-run test of the clients.
+
+## Symptom
+
+A rank stored to a mapped file and hung. Another mount rewrote, synced and renamed that file. When the rank was killed, its stores replaced each page of zeros in the checkpoint.
+
+## Cause
+
+The merge compared only values, so a change that repeated the base's bytes was invisible. The check for truncations dated stores by their write-back.
+
+## Fix
+
+A store is dated by the fill or previous write-back of its page. The merge asks the shard for the recent changes, and drops a page with `ESTALE` if a write, hole or truncation of a stored byte may follow that time.
+
+## Cost
+
+One query for each merge, and 16 bytes for each copy of a page. A store that did follow such a change, to a page that was cached before it, fails too, unless an `open` or a lock lies between them.
+
+## Tests
+
+`K161_late_stores_corrupt_checkpoint`.

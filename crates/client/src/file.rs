@@ -212,6 +212,12 @@ impl File {
         self.buffer.check_read(range, is_append_expected)
     }
 
+    /// Does the same, and also fails for an earlier drop whose writer is still open.
+    pub(crate) fn check_range(&self, range: &Range<u64>) -> Result<()> {
+        self.check_read(range)?;
+        self.buffer.check_range(range)
+    }
+
     /// Whether the file lacks bytes that this mount has accepted and dropped.
     pub fn is_incomplete(&self) -> bool {
         self.access_dropped_writes(|record| record.is_incomplete())

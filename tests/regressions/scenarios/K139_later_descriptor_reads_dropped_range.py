@@ -26,7 +26,8 @@ def check_cluster(cluster):
     first = open_database(directory)
     first.executescript(
         "PRAGMA journal_mode=WAL; CREATE TABLE runs(id); CREATE TABLE events(id);"
-        "INSERT INTO runs VALUES (1); PRAGMA wal_checkpoint(TRUNCATE); INSERT INTO events VALUES (0)"
+        "INSERT INTO runs VALUES (1); PRAGMA wal_checkpoint(TRUNCATE);"
+        "INSERT INTO events VALUES (0)"
     )
     time.sleep(3)
     with contextlib.suppress(OSError):

@@ -35,9 +35,7 @@ def check_cluster(cluster):
     os.unlink(f"{directory}/filler")
     time.sleep(2)
     try:
-        sqlite3.connect(f"{other_directory}/runs.db").execute(
-            "SELECT * FROM runs"
-        ).fetchall()
+        sqlite3.connect(f"{other_directory}/runs.db").execute("SELECT * FROM runs").fetchall()
     except sqlite3.DatabaseError as error:
         return f"the table with the fsynced row is unreadable: {error}"
 

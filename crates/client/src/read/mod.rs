@@ -78,7 +78,7 @@ impl File {
         let get_version = || self.get_cached_attributes().data_version;
         let data_version = get_version();
         if let Some(sample) = inode.buffer.sample_range(&range, data_version) {
-            self.check_read(&range)?;
+            self.check_range(&range)?;
             let buffers = read_committed(sample.end_offset).await?;
             if sample.writes.is_empty() && sample.end_offset <= offset
                 || inode
@@ -91,7 +91,7 @@ impl File {
         }
         inode.wait_for_commits().await?;
         let sample = inode.buffer.sample_refusals(&range);
-        self.check_read(&range)?;
+        self.check_range(&range)?;
         let buffers = read_committed(sample.end_offset).await?;
         let buffers = overlay_writes(buffers, range, &sample.writes);
         overlay_stores(buffers, offset, &sample.refused_parts)
@@ -138,7 +138,7 @@ impl File {
     pub async fn seek(&self, offset: u64, target: SeekTarget) -> Result<u64> {
         self.inode.wait_for_commits().await?;
         self.inode.commit_refused_writes().await?;
-        self.check_read(&(offset..u64::MAX))?;
+        self.check_range(&(offset..u64::MAX))?;
         let round_down = |offset| offset - offset % SEEK_BLOCK_BYTES;
         let mut position = round_down(offset);
         let mut page = self.inode.get_page(position).await?;

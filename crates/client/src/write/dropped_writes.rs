@@ -183,16 +183,19 @@ impl DroppedWrites {
     }
 
     /// Does the same if `range` has dropped bytes, or if `is_append_expected` and an append was dropped.
-    /// Beside a failed writer, the former fails for every handle.
     pub(super) fn check_read(
         &self,
         drop_count: u64,
         range: &Range<u64>,
         is_append_expected: bool,
     ) -> Result<()> {
-        self.fail_if(self.failed_writer_count > 0 && self.ranges.overlaps(range))?;
         let is_affected = self.ranges.overlaps(range) || self.has_appends && is_append_expected;
         self.fail_if(is_affected && self.drop_count > drop_count)
+    }
+
+    /// Fails if `range` has dropped bytes, and a writable handle from before the drop is still open.
+    pub fn check_range(&self, range: &Range<u64>) -> Result<()> {
+        self.fail_if(self.failed_writer_count > 0 && self.ranges.overlaps(range))
     }
 
     fn fail_if(&self, condition: bool) -> Result<()> {

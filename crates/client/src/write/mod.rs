@@ -570,6 +570,11 @@ impl FileBuffer {
         (self.0.shard).change_file(self.0.inode, |file| file.record_drop(vec![range], error));
     }
 
+    /// See [`DroppedWrites::check_range`].
+    pub(crate) fn check_range(&self, range: &Range<u64>) -> Result<()> {
+        self.access_file(|file| file.dropped_writes.check_range(range))
+    }
+
     /// See [`DroppedWrites::check_read`].
     pub(crate) fn check_read(&self, range: &Range<u64>, is_append_expected: bool) -> Result<()> {
         self.access_file(|file| {

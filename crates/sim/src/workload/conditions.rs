@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shinglefs_protocol::cluster::ClusterUsage;
-use shinglefs_protocol::{Error, FileError, PARITY_COLUMN_COUNT};
+use shinglefs_protocol::{Error, FileError, PARITY_COLUMN_COUNT, SegmentId};
 use tokio::time::sleep;
 
 use super::{Application, Model};
@@ -34,6 +34,34 @@ pub struct Conditions {
 }
 
 impl Conditions {
+    /// Returns the event that counts `error`, and whether it is permitted.
+    fn classify_error(
+        &self,
+        host_index: usize,
+        start_ms: u64,
+        error: &Error,
+        list_segment_nodes: impl Fn(SegmentId) -> BTreeSet<usize>,
+    ) -> (&'static str, bool) {
+        match error {
+            // An unlinked file ends with the session that held it open.
+            Error::SessionExpired { .. } | Error::File(FileError::StaleInode) => (
+                "application error: session expired",
+                self.may_have_expired(host_index, start_ms),
+            ),
+            Error::File(FileError::NoSpace) => {
+                ("application error: no space", self.may_lack_space(start_ms))
+            }
+            Error::Undecodable { segment, .. } => {
+                let lost_count = (&list_segment_nodes(*segment) & &self.outage_nodes).len();
+                (
+                    "application error: undecodable",
+                    start_ms < self.outage_end_ms && lost_count > PARITY_COLUMN_COUNT,
+                )
+            }
+            _ => ("", false),
+        }
+    }
+
     pub(super) fn may_lack_space(&self, start_ms: u64) -> bool {
         start_ms < self.outage_end_ms.max(self.full_end_ms)
     }
@@ -71,28 +99,9 @@ impl Application {
     /// Panics unless the conditions permit `error` in an operation that began at `start_ms`.
     pub(super) fn check_error(&self, operation: &str, start_ms: u64, error: &Error) {
         let (model, usage) = (&self.model, self.client.cluster().get_usage());
-        let conditions = model.conditions.lock();
-        let has_outage = start_ms < conditions.outage_end_ms;
-        let (event, is_permitted) = match error {
-            // An unlinked file ends with the session that held it open.
-            Error::SessionExpired { .. } | Error::File(FileError::StaleInode) => (
-                "application error: session expired",
-                conditions.may_have_expired(self.host_index, start_ms),
-            ),
-            Error::File(FileError::NoSpace) => (
-                "application error: no space",
-                conditions.may_lack_space(start_ms),
-            ),
-            Error::Undecodable { segment, .. } => {
-                let nodes = model.auditor.list_segment_nodes(*segment);
-                let lost_count = nodes.intersection(&conditions.outage_nodes).count();
-                (
-                    "application error: undecodable",
-                    has_outage && lost_count > PARITY_COLUMN_COUNT,
-                )
-            }
-            _ => ("", false),
-        };
+        let list_nodes = |segment| model.auditor.list_segment_nodes(segment);
+        let (event, is_permitted) =
+            (model.conditions.lock()).classify_error(self.host_index, start_ms, error, list_nodes);
         assert!(
             is_permitted,
             "{operation} failed within the fault tolerance: {error} (host {}, from {start_ms} to {} ms, \
@@ -103,5 +112,53 @@ impl Application {
             usage.capacity_bytes
         );
         model.observer.count_event(event);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn error_is_permitted_only_during_its_cause() {
+        let conditions = Conditions {
+            expiry_end_times_ms: [(1, 100)].into(),
+            outage_nodes: [0, 1, 2].into(),
+            outage_end_ms: 200,
+            full_end_ms: 300,
+            ..Conditions::default()
+        };
+        let create_read_error = |id| Error::Undecodable {
+            segment: SegmentId(id),
+            block: 0,
+            valid_count: 7,
+            required_count: 8,
+        };
+        let list_nodes = |segment: SegmentId| (segment.0 as usize..).take(10).collect();
+        for (host_index, start_ms, error, expected) in [
+            (1, 99, FileError::StaleInode.into(), true),
+            (1, 100, FileError::StaleInode.into(), false),
+            (2, 99, FileError::StaleInode.into(), false),
+            (1, 199, create_read_error(0), true),
+            (1, 200, create_read_error(0), false),
+            (1, 199, create_read_error(1), false),
+            (1, 299, FileError::NoSpace.into(), true),
+            (1, 300, FileError::NoSpace.into(), false),
+            (1, 0, FileError::CrossesQuotaTrees.into(), false),
+            (
+                1,
+                0,
+                Error::Unavailable {
+                    reason: String::new(),
+                },
+                false,
+            ),
+        ] {
+            let (_, actual) = conditions.classify_error(host_index, start_ms, &error, list_nodes);
+            assert_eq!(
+                actual, expected,
+                "host {host_index} at {start_ms} ms: {error}"
+            );
+        }
     }
 }

@@ -73,15 +73,17 @@ impl Conditions {
 
 impl Model {
     fn record_usage(&self, usage: &ClusterUsage) {
+        // A new map leader has no drive reports yet.
+        if usage.capacity_bytes == 0 {
+            return;
+        }
         let end_ms = self.observer.get_time_ms() + USAGE_DELAY_MS;
         let mut conditions = self.conditions.lock();
         let min_bytes = (usage.capacity_bytes / 10).max(self.profile.get_max_write_bytes());
-        if usage.available_bytes() < min_bytes || usage.space_timeout.is_some() {
+        if usage.available_bytes() < min_bytes || usage.writable_segment_count == 0 {
             conditions.full_end_ms = end_ms;
         }
-        if usage.capacity_bytes > 0
-            && usage.writable_segment_count <= usage.target_writable_segment_count
-        {
+        if usage.writable_segment_count <= usage.target_writable_segment_count {
             conditions.scarcity_end_ms = end_ms;
         }
     }

@@ -72,7 +72,10 @@ impl Change {
             return false;
         };
         let data = generate_content(id, length_bytes);
-        let pairs = data.iter().zip(observed.iter().skip(offset));
+        let complete_content = apply_changes(content, &[&[self], later_changes].concat());
+        let pairs = (complete_content.iter().zip(observed))
+            .skip(offset)
+            .take(length_bytes);
         let common_bytes = pairs
             .take_while(|(expected, actual)| expected == actual)
             .count();
@@ -98,17 +101,17 @@ struct FileState {
 }
 
 impl FileState {
-    /// If `may_lack_space`, truncations can succeed after earlier writes were dropped.
+    /// If `may_lack_space`, truncations and holes can succeed after earlier writes were dropped.
     fn is_possible(&self, observed: &[u8], may_lack_space: bool) -> bool {
         let mut content = self.flushed_content.clone();
         for (index, change) in self.pending_changes.iter().enumerate() {
-            let mut truncations = self.pending_changes[index..].to_vec();
-            truncations.retain(|change| matches!(change, Change::Truncate { .. }));
+            let mut removals = self.pending_changes[index..].to_vec();
+            removals.retain(|change| !matches!(change, Change::Write { .. }));
             let is_result = |later_changes| {
                 apply_changes(&content, later_changes) == observed
                     || change.is_partly_applied(&content, later_changes, observed)
             };
-            if is_result(&[]) || (may_lack_space && is_result(&truncations)) {
+            if is_result(&[]) || (may_lack_space && is_result(&removals)) {
                 return true;
             }
             change.apply(&mut content);

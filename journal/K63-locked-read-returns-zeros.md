@@ -17,7 +17,10 @@ Only a short fill lowered the kernel's size. The kernel ignores its size if anyt
 The mount keeps an upper bound on the kernel's size, and answers no fill that ends below it. It first lowers the size by a lookup [of its own](K45-read-into-mapping-is-lost.md), and reads it back with `statx`.
 It does the same before it reports a smaller size, because a caller that applies one truncates the pages at an unknown later time.
 
-A mount that was moved finds its path in `mountinfo`, by its device number. After a lazy unmount it has none. It then fails the readahead across the new end, so that the kernel requests that page alone and accepts its size.
+A mount that was moved finds its path in `mountinfo`, by its device number. If it cannot lower the size, as after a lazy unmount, it fails the readahead across the new end, so that the kernel requests that page alone.
+
+The lowering deadlocked with local truncations of a mapped file, until a timeout of 1 to 4 s. It writes back dirty pages, which a truncation suspends; and after its reply, a truncation waits for the fill that waits for the lowering.
+The mount now ends such a wait after 75 ms if `/proc` shows that the other thread waits for a page, and no other request of the file could release it.
 
 ## Failed attempts
 
@@ -28,10 +31,13 @@ The lookup that lowers the size waits for the fill's page. As the first lookup o
 On a detached mount, the kernel still ignores the size of that fill if a write or another short fill overlaps it. Up to 3 of 40 reads are wrong, against 26 to 32 before, and all 40 beside a writer.
 No notification lowers a size, and a descriptor of its own root would keep the mount from being unmounted.
 
+The timeouts remain if the holder of the inode's lock is unknown, or is not the latest truncation. The kernel takes page locks inside that lock, and a fill arrives with its page locked, so no order of the mount's steps avoids the cycle.
+At load averages above 100, a call took over 0.95 s in 3 of 12 runs of the scenario, against 3 of 3 before.
+
 ## Cost
 
 A few milliseconds for the first cached read after a truncation. Beside a cached write that extends the file from its old size and waits for the same page, the fill waits 3 s and is then short.
 
 ## Tests
 
-The `K63` scenarios, and `page_cache::cached_read_ends_at_size_of_shortened_file`.
+The `K63` scenarios, of which `truncations_stall_mapped_file` and `read_on_detached_mount_returns_zeros` are expected to fail, and `page_cache::cached_read_ends_at_size_of_shortened_file`.

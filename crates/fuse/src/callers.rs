@@ -78,6 +78,16 @@ impl Caller {
         (thread_id != 0 && *IS_PROC_USABLE).then_some(Self { thread_id })
     }
 
+    pub fn from_current_thread() -> Option<Self> {
+        Self::from_thread_id(rustix::thread::gettid().as_raw_pid() as u32)
+    }
+
+    /// Whether the thread sleeps until a page is unlocked or written back.
+    pub fn is_waiting_for_page(self) -> bool {
+        let function = fs::read_to_string(format!("/proc/{}/wchan", self.thread_id));
+        function.is_ok_and(|name| name.contains("folio") || name.contains("page"))
+    }
+
     /// Unlike most files of a thread, this one needs no lock that `execve` holds.
     pub fn read_status(self) -> Option<Status> {
         let bytes = fs::read(format!("/proc/{}/status", self.thread_id)).ok()?;

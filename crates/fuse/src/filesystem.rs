@@ -314,6 +314,9 @@ impl Filesystem for FuseFilesystem {
         }
         let (thread, size_bytes) = (Caller::from_request(request), values.size);
         let cache = self.get_services().nodes.find_cache(InodeId(node.0));
+        if let Some(cache) = cache.as_ref().filter(|_| size_bytes.is_some()) {
+            *cache.size_changes.truncating_thread.lock() = thread;
+        }
         let query_time = cache.and_then(|cache| cache.state.lock().capability_query_time.take());
         let truncated_file = values
             .size

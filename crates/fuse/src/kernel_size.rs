@@ -20,10 +20,12 @@ use tokio::time::{sleep, timeout};
 use tokio_util::task::TaskTracker;
 
 use crate::cache_state::SizeReply;
+use crate::callers::Caller;
 use crate::convert::RequestResult;
 use crate::kernel::run_kernel_call;
 use crate::loopback::LoopbackFile;
 use crate::page_cache::PageCache;
+use crate::pending_requests::PendingRequests;
 
 /// A preempted thread continues after a few scheduler ticks.
 const PREEMPTION_DELAY: Duration = Duration::from_millis(15);
@@ -34,6 +36,8 @@ const MAX_WAKE_UP_DELAY: Duration = Duration::from_secs(1);
 const SIZE_CHANGE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Bounds the wait of a request without the inode's lock for a reply that could discard stores.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
+/// A request can be on its way to the mount during fewer polls.
+const DEADLOCK_POLL_COUNT: u32 = 5;
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// Whether the kernel holds the inode's lock for the caller of a request.
@@ -48,6 +52,10 @@ pub struct SizeChanges {
     raises: TaskTracker,
     /// Each lasts until the kernel has truncated its pages.
     lowerings: TaskTracker,
+    /// The threads that are in the kernel for one of those.
+    threads: PendingRequests<Option<Caller>>,
+    /// The caller of the latest truncation.
+    pub truncating_thread: parking_lot::Mutex<Option<Caller>>,
     /// The fills that wait for a lowering, with their pages locked.
     pub waiting_fills: TaskTracker,
     /// Held from the query of a lowering's target until the kernel has that size.
@@ -63,15 +71,35 @@ impl Default for SizeChanges {
         Self {
             raises,
             lowerings,
+            threads: PendingRequests::default(),
+            truncating_thread: Default::default(),
             waiting_fills: TaskTracker::new(),
             lowering_lock: Default::default(),
         }
     }
 }
 
+impl SizeChanges {
+    pub fn add_current_thread(&self) -> impl Drop {
+        self.threads.add_request(Caller::from_current_thread())
+    }
+}
+
 async fn wait_for_changes(changes: &TaskTracker) {
     if !changes.is_empty() {
         let _ = timeout(SIZE_CHANGE_TIMEOUT, changes.wait()).await;
+    }
+}
+
+async fn wait_for_deadlock<F: Future<Output = bool>>(is_blocked: impl Fn() -> F) {
+    let mut poll_count = 0;
+    while poll_count < DEADLOCK_POLL_COUNT {
+        sleep(PREEMPTION_DELAY).await;
+        poll_count = if is_blocked().await {
+            poll_count + 1
+        } else {
+            0
+        };
     }
 }
 
@@ -141,6 +169,7 @@ impl PageCache {
         let (cache, token) = (self.clone(), self.size_changes.raises.token());
         run_kernel_call(move || {
             let (_token, node) = (token, INodeNo(cache.inode.0));
+            let _thread = cache.size_changes.add_current_thread();
             let is_outdated =
                 cache
                     .state
@@ -180,7 +209,8 @@ impl PageCache {
             reply.size_bytes > target.size_bytes
         })
         .await;
-        wait_for_changes(&self.size_changes.raises).await;
+        self.wait_for_unblocked_changes(&self.size_changes.raises)
+            .await;
         self.drop_truncated_page(target.size_bytes).await;
         let result = timeout(3 * SIZE_CHANGE_TIMEOUT, self.send_lowering_target(&file)).await;
         let is_lowered = matches!(result, Ok(Ok(())));
@@ -190,13 +220,59 @@ impl PageCache {
         Ok(is_lowered)
     }
 
+    /// Does the same for a fill. After its reply, a truncation accepts no size while it waits for that page.
+    pub async fn lower_size_for_fill(self: &Arc<Self>) -> RequestResult<bool> {
+        let _wait = self.size_changes.waiting_fills.token();
+        let is_truncation_blocked = || async {
+            let thread = *self.size_changes.truncating_thread.lock();
+            let Some(thread) = thread
+                .filter(|thread| self.has_only_waiting_fills() && thread.is_waiting_for_page())
+            else {
+                return false;
+            };
+            let call = thread.read_system_call(POLL_INTERVAL).await;
+            call.is_some_and(|call| matches!(call.number, libc::SYS_truncate | libc::SYS_ftruncate))
+        };
+        tokio::select! {
+            biased;
+            result = self.lower_size() => result,
+            () = wait_for_deadlock(is_truncation_blocked) => Ok(false),
+        }
+    }
+
     /// Call it before the reply to a truncation, which no raise to an older size may follow.
     pub async fn record_truncation(self: &Arc<Self>, attributes: &Attributes) {
         (self.state.lock()).record_truncation(attributes.size_bytes, attributes.data_version);
         self.drop_truncated_page(attributes.size_bytes).await;
         self.racing_requests.record_reply();
-        wait_for_changes(&self.size_changes.raises).await;
-        wait_for_changes(&self.size_changes.lowerings).await;
+        self.wait_for_unblocked_changes(&self.size_changes.raises)
+            .await;
+        self.wait_for_unblocked_changes(&self.size_changes.lowerings)
+            .await;
+    }
+
+    /// Does what [`wait_for_changes`] does, for a truncation or lowering that may block `changes`.
+    async fn wait_for_unblocked_changes(&self, changes: &TaskTracker) {
+        tokio::select! {
+            biased;
+            () = wait_for_changes(changes) => {}
+            () = wait_for_deadlock(|| std::future::ready(self.are_changes_blocked())) => {}
+        }
+    }
+
+    /// Whether each change has set the size, and now waits for a page whose request makes no progress:
+    /// a fill that waits for a lowering, or a write-back that a truncation suspends.
+    fn are_changes_blocked(&self) -> bool {
+        let changes = &self.size_changes;
+        let threads = changes.threads.list_values();
+        threads.len() == changes.raises.len() + changes.lowerings.len()
+            && self.has_only_waiting_fills()
+            && (threads.iter()).all(|thread| thread.is_some_and(Caller::is_waiting_for_page))
+    }
+
+    fn has_only_waiting_fills(&self) -> bool {
+        self.racing_requests.locked_ranges.list_values().len()
+            <= self.size_changes.waiting_fills.len()
     }
 
     /// Call it once reads return the new bytes of `range`, which a write has not copied into the pages.

@@ -241,7 +241,12 @@ impl LoopbackFile {
     /// Sends the kernel the target of the lowering in progress, and returns its size after that. If the
     /// kernel accepts the target, it sets its size and then waits for all fills of the file.
     pub async fn lower_size(&self) -> RequestResult<u64> {
-        self.run_call(true, read_cached_size).await
+        let cache = self.0.clone();
+        let look_up = move |path: &Path| {
+            let _thread = cache.size_changes.add_current_thread();
+            read_cached_size(path)
+        };
+        self.run_call(true, look_up).await
     }
 
     /// Waits until the call that holds the inode's lock has released it.

@@ -11,8 +11,7 @@ use crate::read_device;
 
 pub struct MountPoint {
     pub device: (u32, u32),
-    /// The result of the latest search.
-    latest_path: Mutex<Option<PathBuf>>,
+    latest_path: Mutex<PathBuf>,
 }
 
 /// Decodes a path of `mountinfo`, in which each backslash precedes three octal digits.
@@ -31,7 +30,7 @@ impl MountPoint {
     pub fn new(device: (u32, u32), path: PathBuf) -> Self {
         Self {
             device,
-            latest_path: Some(path).into(),
+            latest_path: path.into(),
         }
     }
 
@@ -39,8 +38,8 @@ impl MountPoint {
     pub fn find_path(&self) -> io::Result<PathBuf> {
         let is_current = |path: &PathBuf| read_device(path) == Ok(self.device);
         let latest_path = self.latest_path.lock().clone();
-        if let Some(path) = latest_path.filter(is_current) {
-            return Ok(path);
+        if is_current(&latest_path) {
+            return Ok(latest_path);
         }
         let device = format!("{}:{}", self.device.0, self.device.1);
         let parse_line = |line: &[u8]| match Vec::from_iter(line.split(|byte| *byte == b' '))[..] {
@@ -49,12 +48,8 @@ impl MountPoint {
         };
         let table = std::fs::read("/proc/self/mountinfo")?;
         let mut paths = table.split(|byte| *byte == b'\n').filter_map(parse_line);
-        let path = paths.find(is_current);
+        let path = paths.find(is_current).ok_or(rustix::io::Errno::IO)?;
         *self.latest_path.lock() = path.clone();
-        Ok(path.ok_or(rustix::io::Errno::IO)?)
-    }
-
-    pub fn is_detached(&self) -> bool {
-        self.latest_path.lock().is_none()
+        Ok(path)
     }
 }

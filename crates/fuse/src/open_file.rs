@@ -142,11 +142,10 @@ impl OpenFile {
                 return Ok(buffers);
             }
             // After a failed readahead, the kernel requests the page that it needs by itself.
-            // On a detached mount, that keeps a reader's short fills from overlapping each other.
+            let is_beyond_end = end_offset == range.start
+                && range.start > self.file.get_cached_attributes().size_bytes;
             if range.end - range.start > rustix::param::page_size() as u64
-                && (end_offset == range.start
-                    && range.start > self.file.get_cached_attributes().size_bytes
-                    || !may_lower_size && self.cache.kernel.loopback.mount_point.is_detached())
+                && (is_beyond_end || !may_lower_size)
             {
                 return Err(Errno::ENODATA.into());
             }
@@ -156,8 +155,7 @@ impl OpenFile {
             }
             // Otherwise the file has grown during the fill.
             if end_offset < size_bytes {
-                let _wait = self.cache.size_changes.waiting_fills.token();
-                may_lower_size = self.cache.lower_size().await?;
+                may_lower_size = self.cache.lower_size_for_fill().await?;
             }
         }
     }

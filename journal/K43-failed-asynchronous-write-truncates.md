@@ -17,12 +17,12 @@ The kernel undoes a failed extending write by the request of an `ftruncate` to i
 The mount reads the caller's system call, and performs only an `ftruncate`. For an unknown caller, the request is suspect if the handle has had `O_DIRECT` or a failed write, and the size may be the kernel's. It is then skipped if the file has that size, and refused if another mount has changed the file.
 
 A write from an invalid buffer fails inside newer kernels on any direct handle, without a `WRITE`. But `do_truncate` first asks for `security.capability`, and `fuse_do_truncate` does not.
-So the request is also suspect on a direct handle unless that query has preceded it within 1 s.
+So the request is also suspect on a direct handle unless that query has preceded it. The kernel omits it after a cached write or an `fallocate`, which a first version missed.
 
 ## Why it stays open
 
-A cached write sends the same query. So if `fcntl` adds `O_DIRECT` to an `O_RDWR` descriptor whose next write has an invalid address, both calls send `GETXATTR` and then the same `SETATTR`.
-Refusing those would fail a plain `ftruncate` to the last size that the host saw, which is K13. Another process's query of the file's capabilities within that second hides the undo too.
+After those two calls on a file, `ftruncate` and the undo send the same single `SETATTR`. If `fcntl` adds `O_DIRECT` to an `O_RDWR` descriptor, both send the query too.
+Refusing those fails a plain `ftruncate` to the last size that the host saw, which is K13. Another process's query of the file's capabilities also hides the undo, for a minute.
 
 ## Failed attempts
 

@@ -1,10 +1,15 @@
 //! Bounds on what the kernel has cached of one regular file. It does no I/O.
 
 use std::ops::Range;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use shinglefs_client::Fingerprint;
 use shinglefs_protocol::file::Attributes;
+
+use crate::expected_requests::ExpectedRequests;
+
+/// An `ftruncate` can wait for the inode's lock after its query of the file's capabilities.
+const MAX_TRUNCATION_DELAY: Duration = Duration::from_secs(60);
 
 /// How a handle can use the kernel's pages.
 #[derive(Clone, Copy)]
@@ -88,8 +93,10 @@ pub struct CacheState {
     pub has_been_extended: bool,
     /// Of a write that was refused before the kernel's size had been raised above it.
     pub refused_offset: Option<u64>,
-    /// When the kernel has asked for the file's capabilities, if no change has followed yet.
-    pub capability_query_time: Option<Instant>,
+    /// The truncations that the kernel's queries of the file's capabilities have announced.
+    expected_truncations: ExpectedRequests,
+    /// Whether the kernel may remember the answer to such a query.
+    may_skip_capability_query: bool,
 }
 
 impl CacheState {
@@ -294,8 +301,18 @@ impl CacheState {
     }
 
     /// Call it when a `WRITE` or `FALLOCATE` arrives, whose caller has taken the inode's lock.
-    pub fn record_change_request(&mut self) {
-        (self.unapplied_reply, self.capability_query_time) = (None, None);
+    pub fn record_change_request(&mut self, is_direct_write: bool) {
+        self.unapplied_reply = None;
+        self.may_skip_capability_query |= !is_direct_write;
+    }
+
+    pub fn record_capability_query(&mut self) {
+        self.expected_truncations.add_request(MAX_TRUNCATION_DELAY);
+    }
+
+    /// Returns whether a `SETATTR` that has just arrived may be an `ftruncate`, which follows such a query.
+    pub fn take_truncation(&mut self) -> bool {
+        self.expected_truncations.take_request() || self.may_skip_capability_query
     }
 
     fn raise_size_version(&mut self, size_bytes: u64, data_version: u64) {

@@ -7,7 +7,6 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::pin::pin;
 use std::sync::{Arc, OnceLock};
-use std::time::Instant;
 
 use bytes::Bytes;
 use fuser::{
@@ -317,7 +316,7 @@ impl Filesystem for FuseFilesystem {
         if let Some(cache) = cache.as_ref().filter(|_| size_bytes.is_some()) {
             *cache.size_changes.truncating_thread.lock() = thread;
         }
-        let query_time = cache.and_then(|cache| cache.state.lock().capability_query_time.take());
+        let is_announced = cache.is_some_and(|cache| cache.state.lock().take_truncation());
         let truncated_file = values
             .size
             .and(handle)
@@ -340,7 +339,7 @@ impl Filesystem for FuseFilesystem {
             |services| {
                 if let Some((open, size_bytes)) = truncated_file.zip(size_bytes)
                     && let Some(attributes) = open
-                        .check_truncation(&services.client, thread, size_bytes, query_time)
+                        .check_truncation(&services.client, thread, size_bytes, is_announced)
                         .await?
                 {
                     attributes
@@ -776,7 +775,7 @@ impl Filesystem for FuseFilesystem {
         } else if name == "security.capability"
             && let Some(cache) = self.get_services().nodes.find_cache(InodeId(node.0))
         {
-            cache.state.lock().capability_query_time = Some(Instant::now());
+            cache.state.lock().record_capability_query();
         }
         if !is_xattr_supported(name.as_bytes()) {
             return reply.error(Errno::EOPNOTSUPP);

@@ -20,6 +20,7 @@ mod directories;
 mod directory_nodes;
 mod dispatch;
 mod entries;
+mod expected_requests;
 mod expiring_map;
 mod files;
 mod filesystem;

@@ -26,8 +26,6 @@ use crate::write_calls::{WholeAppends, WriteCall};
 
 /// A thread that has closed the last descriptor of a handle releases it within this time.
 const RELEASE_TIMEOUT: Duration = Duration::from_millis(250);
-/// The request of an `ftruncate` follows its query of the file's capabilities within this time.
-const MAX_TRUNCATION_DELAY: Duration = Duration::from_secs(1);
 
 pub struct OpenFile {
     pub file: File,
@@ -168,14 +166,13 @@ impl OpenFile {
 
     /// After a direct write has failed, the kernel truncates the file to its own size, which may lack
     /// other mounts' changes. That request is the same as for `ftruncate`, and its result is ignored.
-    /// But only `ftruncate` and a cached write first ask for the capabilities, at `query_time`.
+    /// But only `ftruncate` `is_announced` by a query of the capabilities.
     ///
     /// Returns the attributes if the truncation must be answered without being performed.
     pub async fn check_truncation(
         self: &Arc<Self>, client: &Client, thread: Option<Caller>, size_bytes: u64,
-        query_time: Option<Instant>,
+        is_announced: bool,
     ) -> RequestResult<Option<Attributes>> {
-        let is_announced = query_time.is_some_and(|time| time.elapsed() < MAX_TRUNCATION_DELAY);
         let is_ambiguous = (self.may_undo_write.load(Ordering::Relaxed)
             || !self.mode.is_cached && !is_announced)
             && self.cache.state.lock().may_have_size(size_bytes);

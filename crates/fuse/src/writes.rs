@@ -175,7 +175,10 @@ impl FileWriter {
     pub fn begin_write(
         &self, open: &OpenFile, mut request: WriteRequest, data: &[u8],
     ) -> Option<UnfinishedWrite> {
-        open.cache.state.lock().record_change_request();
+        open.cache
+            .state
+            .lock()
+            .record_change_request(!request.is_cached);
         request.caller = filter_caller(open, request.caller);
         open.may_undo_write
             .fetch_or(request.is_direct, Ordering::Relaxed);
@@ -411,7 +414,7 @@ impl FileWriter {
         } else {
             range.end..range.end
         };
-        open.cache.state.lock().record_change_request();
+        open.cache.state.lock().record_change_request(false);
         open.cache.state.lock().has_been_extended |= is_size_extended;
         let change = open
             .file

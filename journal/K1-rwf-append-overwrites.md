@@ -18,8 +18,8 @@ The mount reads the call's flags from `/proc/TID/syscall`. It waits only for tha
 
 An extending write of `io_submit` ends before that call continues, so the mount reads its control blocks. It matches a request to one by the descriptor's inode and the request's bytes.
 
-The request of an unknown caller is that of a `pwrite` at the kernel's size. If another mount has committed bytes in its range, the mount raises that size and returns `EINTR`.
-Most runtimes repeat the call, and the offset of the repetition is right for both kinds.
+The request of an unknown caller is that of a `pwrite` at the kernel's size. If another mount has committed bytes other than zeros in its range, the mount raises that size and returns `EINTR`.
+The offset of a repetition is right for both kinds. Python repeats the call by itself; C's `stdio` reports the error.
 
 ## Failed attempts
 
@@ -34,7 +34,7 @@ So in three cases an unknown `RWF_APPEND` sends the same requests as a common us
 |---|---|
 | Is still buffered when another mount appends | Overlapping writes, such as `cp` on two hosts to one new name |
 | Follows its mount's truncation of the open file | Ranks that all rewrite one file with `O_TRUNC` |
-| Meets a hole | Rank 0 writes its range after rank 1 |
+| Meets a hole or zeros | Rank 0 writes its range after rank 1 has written, or stored to the same page |
 
 Recalling the kernel's size before another mount's commit is acknowledged was not built. It would cost each commit a message to every writer of the file, and two hosts can still read the same size at once.
 

@@ -37,6 +37,13 @@ impl AmbiguousWrite {
         })
     }
 
+    /// A write-back also commits the zeros around its stores, and some programs allocate by writing zeros.
+    async fn has_nonzero_byte(&self, open: &OpenFile) -> bool {
+        let Range { start, end } = self.range;
+        let result = open.file.read(start, (end - start) as usize).await;
+        result.is_ok_and(|buffers| buffers.iter().flatten().any(|byte| *byte != 0))
+    }
+
     pub async fn check_range(self, open: &OpenFile, append: &QueuedAppend) -> RequestResult<()> {
         let (cache, request_time) = (open.cache.clone(), Instant::now());
         let attributes = cache.client.get_attributes(cache.inode).await?;
@@ -48,7 +55,8 @@ impl AmbiguousWrite {
         let may_be_append = self.may_be_first || cache.state.lock().may_have_size(self.range.start);
         let is_refused = may_be_append
             && open.file.has_committed_data(self.range.clone()).await?
-            && open.has_remote_change(attributes.data_version).await;
+            && open.has_remote_change(attributes.data_version).await
+            && self.has_nonzero_byte(open).await;
         if is_refused {
             // The call's other requests must arrive before the raise, so that they fail too.
             let _ = cache.kernel.wait_for_requests().await;

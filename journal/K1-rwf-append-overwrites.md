@@ -17,6 +17,7 @@ A `WRITE` has only the descriptor's flags, and the kernel's outdated size as its
 The mount reads the call's flags from `/proc/TID/syscall`. It waits only for that thread, and a call that it cannot read keeps its descriptor's flags.
 
 An extending write of `io_submit` ends before that call continues, so the mount reads its control blocks. It matches a request to one by the descriptor's inode and the request's bytes.
+Those alone made an append of an overwrite whose thread went on to append the same bytes. So a request is none if it lies below a completed write, or if another has arrived at the kernel's size.
 
 The request of an unknown caller is that of a `pwrite` at the kernel's size. If another mount has committed bytes other than zeros in its range, the mount raises that size and returns `EINTR`.
 The offset of a repetition is right for both kinds. Python repeats the call by itself; C's `stdio` reports the error.

@@ -391,6 +391,7 @@ impl CacheState {
     pub fn finish_write(&mut self, end_offset: u64, is_append: bool) {
         self.record_write_end(end_offset, is_append);
         self.record_reply(end_offset, true);
+        self.min_append_offset = self.min_append_offset.max(end_offset);
         self.padding_offset = self.padding_offset.max(end_offset);
     }
 
@@ -429,7 +430,11 @@ impl CacheState {
 
     /// Records that every later append takes the inode's lock, and reads the size, after this moment.
     pub fn record_inode_lock(&mut self) {
-        self.min_append_offset = self.padding_offset;
+        self.min_append_offset = self.min_append_offset.max(self.padding_offset);
+    }
+
+    pub fn get_min_append_offset(&self) -> u64 {
+        self.min_append_offset
     }
 
     /// Whether a write of `range` extends the kernel's size, so that its thread waits for the reply.

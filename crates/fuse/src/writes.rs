@@ -303,6 +303,13 @@ impl FileWriter {
             let mut call = request
                 .find_write(open, system_call, data_hash, is_awaited)
                 .await;
+            if let Some((candidate, append)) = call.zip(queued_append.as_ref())
+                && !is_awaited
+                && candidate.append_override == Some(true)
+                && Box::pin(append.precedes_append(cache, range.end)).await
+            {
+                call = None;
+            }
             let append_override = call.and_then(|call| call.append_override);
             if call.is_some_and(|call| !call.is_asynchronous) && append_override.is_none() {
                 cache.state.lock().record_inode_lock();

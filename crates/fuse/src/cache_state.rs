@@ -93,6 +93,8 @@ pub struct CacheState {
     pub has_been_extended: bool,
     /// Of a write that was refused before the kernel's size had been raised above it.
     pub refused_offset: Option<u64>,
+    /// The `GETATTR` requests of the calls that have looked the file up while it is writable.
+    pub expected_path_queries: ExpectedRequests,
     /// The truncations that the kernel's queries of the file's capabilities have announced.
     expected_truncations: ExpectedRequests,
     /// Whether the kernel may remember the answer to such a query.

@@ -1,7 +1,7 @@
 //! Opens and creates regular files, and holds their handles.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use fuser::{Errno, FileHandle, FopenFlags, INodeNo, OpenAccMode, OpenFlags, Owner, Request};
 use futures::future::OptionFuture;
@@ -26,6 +26,9 @@ use crate::nodes::Nodes;
 use crate::open_file::OpenFile;
 use crate::page_cache::PageCache;
 use crate::privileges::UnprivilegedCaller;
+
+/// The `GETATTR` of a call with a path follows its `LOOKUP` within this time.
+const MAX_PATH_QUERY_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
 pub struct OpenRequest {
@@ -93,10 +96,23 @@ impl FileHandles {
         }
     }
 
+    pub fn record_lookup(&self, attributes: &Attributes) {
+        if attributes.kind == FileKind::Regular
+            && self.client.is_writable(attributes.inode)
+            && let Some(cache) = self.nodes.find_cache(attributes.inode)
+        {
+            cache
+                .state
+                .lock()
+                .expected_path_queries
+                .add_request(MAX_PATH_QUERY_DELAY);
+        }
+    }
+
     /// Applies [`OpenFile::check_size`] to an `fstat`, whose request names no handle.
     ///
-    /// An unknown call may be the `open` of a later writer, which must not fail. It gets the size with
-    /// the dropped bytes, whose reads fail.
+    /// An unknown call may be the `open` of a later writer, which must not fail. If it has no path, it gets
+    /// the size with the dropped bytes, provided that their reads fail through every handle.
     pub async fn check_fstat(
         &self, thread: Option<Caller>, attributes: &mut Attributes,
     ) -> RequestResult<()> {
@@ -106,17 +122,25 @@ impl FileHandles {
         let check_size = |open: &Arc<OpenFile>| open.check_size(attributes.size_bytes);
         let is_same_inode = |open: &&Arc<OpenFile>| open.cache.inode == attributes.inode;
         let files = Vec::from_iter(self.files.read().values().filter(is_same_inode).cloned());
+        let has_path = (files.first())
+            .is_some_and(|open| open.cache.state.lock().expected_path_queries.take_request());
         let Some(writer) = files.iter().find(|open| check_size(open).is_err()) else {
             return Ok(());
         };
         let read = thread.map(|thread| thread.read_system_call(SLEEP_TIMEOUT));
         let call = OptionFuture::from(read).await.flatten();
         let query = call.map(|call| find_fstat_handle(writer.cache.clone(), call));
+        let may_read_end = |open: &Arc<OpenFile>| {
+            open.file
+                .check_read(&(attributes.size_bytes..u64::MAX))
+                .is_ok()
+        };
         match OptionFuture::from(query).await {
             Some(Ok(handle)) => handle
                 .and_then(|handle| self.find_file(handle))
                 .as_ref()
                 .map_or(Ok(()), check_size),
+            _ if has_path || files.iter().any(may_read_end) => Ok(()),
             _ => {
                 attributes.size_bytes = writer.file.compute_accepted_size(attributes.size_bytes);
                 // The kernel then passes the reply to its caller, and keeps its own size.

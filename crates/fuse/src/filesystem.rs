@@ -249,7 +249,11 @@ impl Filesystem for FuseFilesystem {
         dispatch!(
             (self, request, Repeatable, parent, reply),
             Call::start(request, Operation::Lookup),
-            |services| services.entries.look_up_entry(thread_id, location).await?,
+            |services| {
+                let entry = services.entries.look_up_entry(thread_id, location).await?;
+                services.files.record_lookup(&entry.1);
+                entry
+            },
             send_entry
         );
     }

@@ -1,0 +1,23 @@
+# Expected: failure in some runs
+"""On a mount in its own pid namespace, a writer's fstat omits a dropped append beside a reader."""
+
+import os
+
+from harness.calls import get_outcome
+from harness.pid_namespace import start_isolated_mount
+from harness.scenario import run_scenario
+
+
+def check_cluster(cluster):
+    os.mkdir(directory := f"{cluster.mounts[0]}/run")
+    path = f"{start_isolated_mount(cluster)}/run/log"
+    writer = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+    cluster.check_admin("quota", "set", "--path", directory, "--bytes", 1)
+    os.write(writer, b"data")
+    assert get_outcome(os.fsync, writer) == "EDQUOT"
+    os.open(path, os.O_RDONLY)
+    if get_outcome(os.fstat, writer) == "ok" and os.fstat(writer).st_size == 0:
+        return "the writer's fstat returned the size 0"
+
+
+run_scenario(check_cluster, nodes=5, mounts=1)

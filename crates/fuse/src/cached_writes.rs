@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,7 +16,9 @@ use rangemap::RangeSet;
 use shinglefs_client::{ChangeKind, PAGE_BYTES};
 
 use crate::convert::RequestResult;
+use crate::loopback::LoopbackFile;
 use crate::open_file::OpenFile;
+use crate::page_cache::PageCache;
 use crate::pending_requests::PendingRequests;
 
 /// Only a request between a write's copy and its arrival matters.
@@ -24,6 +27,8 @@ const MAX_REQUEST_COUNT: usize = 256;
 pub const LOCKED_PAGE_TIMEOUT: Duration = Duration::from_millis(200);
 /// A write-back by invalidation can wait for that page too.
 const WRITE_BACK_TIMEOUT: Duration = Duration::from_secs(5);
+/// Bounds the wait for the next request of a call.
+const CONTINUATION_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The requests on one file that may have overtaken a cached write.
 #[derive(Default)]
@@ -126,6 +131,23 @@ impl RacingRequests {
     }
 }
 
+/// Waits until the append in progress has ended. The next holder of the inode's lock may wait for its
+/// commit, but the kernel's size shows an end at `end_offset` too.
+async fn wait_for_append(cache: &Arc<PageCache>, end_offset: u64) {
+    let Some(file) = LoopbackFile::find(cache).await else {
+        return tokio::time::sleep(LOCKED_PAGE_TIMEOUT).await;
+    };
+    let (mut lock_wait, mut interval) =
+        (pin!(file.wait_for_inode_lock()), Duration::from_millis(1));
+    while tokio::time::timeout(interval, &mut lock_wait)
+        .await
+        .is_err()
+        && file.get_size().await.ok() != Some(end_offset)
+    {
+        interval *= 2;
+    }
+}
+
 /// A cached write that has begun as a change in the client.
 pub struct CachedWrite<'a> {
     open: &'a Arc<OpenFile>,
@@ -165,6 +187,24 @@ impl<'a> CachedWrite<'a> {
         }
         self.open.retire_page_bases();
         data
+    }
+
+    /// Call it before an unknown caller's append is buffered. The kernel ends a request after a first page
+    /// that it has not read, so such a request commits with the next one, or once its call has ended.
+    ///
+    /// Returns whether this is one.
+    pub fn begin_append_group(&self) -> bool {
+        let Range { start, end } = self.range;
+        if start.next_multiple_of(rustix::param::page_size() as u64) != end {
+            return false;
+        }
+        let (open, group) = (self.open.clone(), self.open.file.begin_append_group());
+        tokio::spawn(async move {
+            let _ =
+                tokio::time::timeout(CONTINUATION_TIMEOUT, wait_for_append(&open.cache, end)).await;
+            open.file.end_append_group(Some(group));
+        });
+        true
     }
 
     /// Call it once reads return the new bytes.

@@ -352,6 +352,11 @@ impl FileWriter {
                 data = cached_write.prepare_data(request.id, data);
             }
             let (data, _record_permit) = record.unwrap_or((data, None));
+            let is_first_part = request.is_append
+                && call.is_none()
+                && cached_write.is_some_and(CachedWrite::begin_append_group);
+            // The kernel sends an `FSYNC` after a synchronous cached write.
+            request.is_synchronous &= !is_first_part;
             if let Err(error) = open
                 .file
                 .write_owned(request.get_position(), data.clone())
@@ -369,6 +374,9 @@ impl FileWriter {
                 }
                 scopeguard::ScopeGuard::into_inner(failure_guard);
                 return Ok(written_bytes);
+            }
+            if request.is_cached && !is_first_part {
+                open.file.end_append_group(None);
             }
             change.mark_visible();
             cache

@@ -1,5 +1,6 @@
 //! One file's uncommitted writes, as a queue of chunks in issue order. It does no I/O.
 
+mod append_groups;
 pub(super) mod late_writes;
 mod refused_writes;
 pub(super) mod stores;
@@ -88,6 +89,8 @@ pub(super) struct FileState {
     pub(super) is_commit_in_flight: bool,
     end_offset: u64,
     appended_bytes: u64,
+    /// The sequence numbers of the chunks that commit together. An open group ends at `u64::MAX`.
+    append_groups: Vec<Range<u64>>,
     /// The time of the latest buffered change.
     change_time: Timestamp,
     merge: MergeState,
@@ -385,12 +388,15 @@ impl FileState {
             self.fail_writes(Error::SessionExpired { session });
         }
         let mut chunk_count = 0;
-        for (chunk, written) in (self.list_durable_chunks()).take(self.count_compatible_chunks()) {
+        let max_count = self.count_whole_chunks(self.count_compatible_chunks());
+        for (chunk, written) in self.list_durable_chunks().take(max_count) {
             let is_append = chunk.position == WritePosition::Append;
             // With one update for each file, a conflict leaves none of its chunks committed.
             let is_other_kind =
                 |last: &FileUpdate| last.inode == inode && last.is_append != is_append;
-            if *extent_allowance == 0 || updates.last().is_some_and(is_other_kind) {
+            if *extent_allowance == 0 && !self.is_inside_group(chunk_count)
+                || updates.last().is_some_and(is_other_kind)
+            {
                 break;
             }
             if chunk_count == 0 {

@@ -15,7 +15,7 @@ The kernel copies a cached write into its pages before it sends the request. Dro
 ## Fix
 
 The copy may have replaced stores, so it cannot be undone. The write now returns a short count that ends with the last dirty page, and those bytes are committed or kept as stores are.
-Omitting the range from the write-back was rejected, because it reverts the stores inside it.
+Omitting the range from the write-back was rejected, because it reverts the stores inside it. The first version had already made the write's bytes the base of their pages, so a merge lost them.
 
 ## Cost
 
@@ -23,4 +23,4 @@ A refused write through `O_RDWR` waits for a write-back of its range.
 
 ## Tests
 
-The `K143` scenario.
+The `K143` scenarios.

@@ -166,27 +166,29 @@ impl<'a> CachedWrite<'a> {
         }
     }
 
-    /// Records the `data` of the request `id` as the base of its pages. Returns the bytes to write.
+    fn get_indexes(&self, range: &Range<u64>) -> Range<usize> {
+        (range.start - self.range.start) as usize..(range.end - self.range.start) as usize
+    }
+
+    /// Returns the bytes to write for the `data` of the request `id`.
     pub fn prepare_data(&self, id: RequestId, mut data: Bytes) -> Bytes {
-        let (file, Range { start, end }) = (&self.open.file, self.range.clone());
-        let get_indexes =
-            |range: &Range<u64>| (range.start - start) as usize..(range.end - start) as usize;
-        for range in self
-            .open
-            .cache
-            .racing_requests
-            .list_written_ranges(id, &self.range)
-        {
+        let requests = &self.open.cache.racing_requests;
+        for range in requests.list_written_ranges(id, &self.range) {
             let mut newer_data = Vec::from(data);
-            file.read_bases(range.start, &mut newer_data[get_indexes(&range)]);
+            (self.open.file).read_bases(range.start, &mut newer_data[self.get_indexes(&range)]);
             data = newer_data.into();
         }
+        data
+    }
+
+    /// Records those bytes as the base of their pages, once they are buffered.
+    pub fn record_bases(&self, data: &[u8]) {
+        let Range { start, end } = self.range;
         let refilled_range = self.refilled_range.clone().unwrap_or(end..end);
         for range in [start..refilled_range.start, refilled_range.end..end] {
-            file.record_cached_write(range.start, &data[get_indexes(&range)]);
+            (self.open.file).record_cached_write(range.start, &data[self.get_indexes(&range)]);
         }
         self.open.retire_page_bases();
-        data
     }
 
     /// Call it before an unknown caller's append is buffered. The kernel ends a request after a first page
@@ -239,8 +241,11 @@ impl<'a> CachedWrite<'a> {
         for gap in Vec::from_iter(dirty_ranges.gaps(&prefix)) {
             let offset = gap.start - gap.start % PAGE_BYTES as u64;
             let head_bytes = (gap.start - offset) as usize;
-            let mut pages = file.read(offset, head_bytes).await?.concat();
-            pages.resize(head_bytes, 0);
+            let length_bytes = (gap.end - offset) as usize;
+            let mut pages = file.read(offset, length_bytes).await?.concat();
+            pages.resize(length_bytes, 0);
+            // A page that the write has created has no base yet.
+            file.record_cached_write(gap.start, &pages.split_off(head_bytes));
             file.read_bases(offset, &mut pages);
             pages.extend(&data[(gap.start - start) as usize..(gap.end - start) as usize]);
             let write_back = file.begin_change(ChangeKind::WriteBack, offset..gap.end);

@@ -351,17 +351,13 @@ impl FileWriter {
             if let Some(cached_write) = cached_write {
                 data = cached_write.prepare_data(request.id, data);
             }
-            let (data, _record_permit) = record.unwrap_or((data, None));
+            let (record, _record_permit) = record.unwrap_or((data.clone(), None));
             let is_first_part = request.is_append
                 && call.is_none()
                 && cached_write.is_some_and(CachedWrite::begin_append_group);
             // The kernel sends an `FSYNC` after a synchronous cached write.
             request.is_synchronous &= !is_first_part;
-            if let Err(error) = open
-                .file
-                .write_owned(request.get_position(), data.clone())
-                .await
-            {
+            if let Err(error) = open.file.write_owned(request.get_position(), record).await {
                 drop(change);
                 let written_bytes = match cached_write.filter(|_| !request.is_append) {
                     Some(write) => Box::pin(write.keep_dirty_prefix(request.id, &data)).await?,
@@ -375,8 +371,11 @@ impl FileWriter {
                 scopeguard::ScopeGuard::into_inner(failure_guard);
                 return Ok(written_bytes);
             }
-            if request.is_cached && !is_first_part {
-                open.file.end_append_group(None);
+            if let Some(cached_write) = cached_write {
+                cached_write.record_bases(&data);
+                if !is_first_part {
+                    open.file.end_append_group(None);
+                }
             }
             change.mark_visible();
             cache

@@ -11,9 +11,11 @@ use rand_chacha::ChaCha8Rng;
 use shinglefs_cluster::WritableNodes;
 use shinglefs_protocol::cluster::{ClusterMap, ClusterUsage};
 use shinglefs_protocol::drive::AllocationClass;
-use shinglefs_protocol::grant::Lag;
+use shinglefs_protocol::grant::{Lag, ReserveSpace};
 use shinglefs_protocol::segment::Stream;
-use shinglefs_protocol::{DriveId, Error, MIN_COLUMN_COUNT, NodeId, PARITY_COLUMN_COUNT};
+use shinglefs_protocol::{
+    DriveId, Error, MAX_COLUMN_COUNT, MIN_COLUMN_COUNT, NodeId, PARITY_COLUMN_COUNT,
+};
 use tokio::time::Instant;
 
 /// Covers the time that the map leader needs to declare a node down or a drive slow.
@@ -22,6 +24,9 @@ const SUSPICION_DURATION: Duration = Duration::from_secs(3);
 const REFUSAL_DURATION: Duration = Duration::from_millis(100);
 /// A request waits this long for the cleaner before it accepts a narrow or slow segment: the time of one copy.
 const LAST_RESORT_DELAY: Duration = Duration::from_secs(3);
+/// If a copy has had no destination for this long, its victim's nodes have lost their reserve. It may
+/// then take that of any nodes, but no more zones than it frees.
+const FOREIGN_RESERVE_DELAY: Duration = Duration::from_secs(3);
 
 /// Why a segment is opened.
 #[derive(Clone, Copy, PartialEq)]
@@ -38,10 +43,17 @@ pub(crate) struct PlacementRequest<'a> {
     pub stream: Stream,
     pub purpose: Purpose,
     pub wait_duration: Duration,
-    /// A width that the request accepts in any case.
-    pub accepted_column_count: usize,
+    /// The uncovered part of the reservation for which the segment is opened.
+    pub reservation: Option<&'a ReserveSpace>,
     /// The columns that the stream's usable segments have on each node.
     pub node_column_counts: &'a BTreeMap<NodeId, u32>,
+}
+
+pub(crate) struct ColumnPlacement {
+    pub node: NodeId,
+    /// The node chooses among these.
+    pub drives: Vec<DriveId>,
+    pub class: AllocationClass,
 }
 
 pub(crate) struct Placer {
@@ -121,16 +133,22 @@ impl Placer {
         }
     }
 
-    /// A running copy has its destination and will refill the reserve, so mounts need not leave all of
-    /// it. Otherwise a busy cleaner would take every zone that it frees.
-    pub fn get_class(&self, stream: Stream) -> AllocationClass {
-        let returning_count = self.usage.sum_shards(|shard| {
-            shard.maintenance.cleaning_task_count + shard.maintenance.pending_reset_count
-        });
-        match self.usage.writable_segment_count == 0 && returning_count > 0 {
-            true => stream.allocation_class().max(AllocationClass::Repair),
-            false => stream.allocation_class(),
-        }
+    /// Lists the writable nodes on which a copy frees a usable zone.
+    fn list_victim_nodes(&self, reservation: &ReserveSpace) -> BTreeSet<NodeId> {
+        let find_writable_node = |drive: &DriveId| {
+            let node = self.find_node(*drive)?;
+            self.nodes
+                .drives
+                .get(&node)?
+                .contains(drive)
+                .then_some(node)
+        };
+        BTreeSet::from_iter(
+            reservation
+                .victim_drives
+                .iter()
+                .filter_map(find_writable_node),
+        )
     }
 
     /// Returns the fewest columns that `request` accepts, and whether it accepts avoided drives.
@@ -152,7 +170,10 @@ impl Placer {
         let min_width = match (stream, request.purpose) {
             (_, Purpose::Throughput) => unavoided_count.max(reduced_width),
             (Stream::Survivor(_), Purpose::Space) if needs_avoided_nodes => max_width,
-            (Stream::Survivor(_), _) => reduced_width.min(request.accepted_column_count),
+            (Stream::Survivor(_), _) => reduced_width.min(
+                (request.reservation)
+                    .map_or(MAX_COLUMN_COUNT, |reservation| reservation.min_column_count),
+            ),
             _ if is_overdue => reduced_width,
             _ => self.nodes.get_min_width(avoided_count),
         };
@@ -222,22 +243,56 @@ impl Placer {
         (self.refusals.values()).any(|(_, error)| matches!(error, Error::NoOpenZoneSlot { .. }))
     }
 
-    /// Returns the node of each column with the drives that it may use, or why there are too few.
+    /// Returns the node of each column, or why there are too few.
     ///
-    /// It prefers the nodes on which the stream uses the smallest share of the drives, so that its
-    /// segments share no drive while others are unused, and then those with more empty zones.
+    /// A copy takes a zone of the cleaner's reserve only where its victim returns one (I13). Otherwise
+    /// each copy of a narrow or degraded victim would turn a part of that reserve into an unwritten tail.
     pub fn choose_nodes(
         &mut self,
         request: &PlacementRequest,
-    ) -> Result<Vec<(NodeId, Vec<DriveId>)>, String> {
+    ) -> Result<Vec<ColumnPlacement>, String> {
+        let Some(reservation) = request.reservation else {
+            let class = match self.usage.can_borrow_reserve {
+                true => (request.stream.allocation_class()).max(AllocationClass::Repair),
+                false => request.stream.allocation_class(),
+            };
+            return self.choose_columns(request, MAX_COLUMN_COUNT, |_| class);
+        };
+        let victim_nodes = self.list_victim_nodes(reservation);
+        let get_class = |node| match victim_nodes.contains(&node) {
+            true => AllocationClass::Clean,
+            false => AllocationClass::Repair,
+        };
+        match self.choose_columns(request, MAX_COLUMN_COUNT, get_class) {
+            Err(_) if request.wait_duration >= FOREIGN_RESERVE_DELAY => {
+                self.choose_columns(request, victim_nodes.len(), |_| AllocationClass::Clean)
+            }
+            result => result,
+        }
+    }
+
+    /// Prefers the nodes on which the stream uses the smallest share of the drives, so that its
+    /// segments share no drive while others are unused, and then those with more empty zones.
+    fn choose_columns(
+        &mut self,
+        request: &PlacementRequest,
+        max_column_count: usize,
+        get_class: impl Fn(NodeId) -> AllocationClass,
+    ) -> Result<Vec<ColumnPlacement>, String> {
         let (min_width, are_avoided_drives_allowed) = self.get_constraints(request);
-        let class = self.get_class(request.stream);
+        if max_column_count < min_width {
+            return Err(format!(
+                "the copy frees {max_column_count} zones, but would take {min_width} of the reserve"
+            ));
+        }
+        let stream = request.stream;
         let avoided_counts = self.count_avoided_drives(request.stream);
         let mut candidates = Vec::with_capacity(self.nodes.drives.len());
         for (&node, drives) in &self.nodes.drives {
             let avoided_count = avoided_counts.get(&node).copied().unwrap_or(0);
             let drive_count =
                 drives.len() - avoided_count * usize::from(!are_avoided_drives_allowed);
+            let class = get_class(node);
             let zone_count = match are_avoided_drives_allowed {
                 true => self.usage.count_available_zones(node, class),
                 false => self.usage.count_fast_zones(node, class),
@@ -268,12 +323,12 @@ impl Placer {
             return Err(format!(
                 "{} nodes can take a column for {:?}, but {} are required{}",
                 candidates.len(),
-                class,
+                stream,
                 min_width,
                 refusal.map_or_else(String::new, |(_, error)| format!("; {error}")),
             ));
         }
-        let width = candidates.len().min(self.get_max_width(request.stream));
+        let width = (candidates.len().min(max_column_count)).min(self.get_max_width(stream));
         let rack_limit = self
             .nodes
             .get_rack_limit(self.get_max_width(request.stream));
@@ -298,12 +353,27 @@ impl Placer {
             false if are_avoided_drives_allowed => min_width,
             false => {
                 return Err(format!(
-                    "{accepted_count} nodes can take a column for {class:?} within the rack limit of {rack_limit}, but {min_width} are required"
+                    "{accepted_count} nodes can take a column for {stream:?} within the rack limit of {rack_limit}, but {min_width} are required"
                 ));
             }
         };
         columns.sort_by_key(|(excess_count, _)| *excess_count);
         columns.truncate(width);
+        let capacity_bytes =
+            (width - PARITY_COLUMN_COUNT) as u64 * self.map.parameters.column_payload_bytes();
+        let takes_reserve = |&(_, node): &(usize, NodeId)| {
+            self.usage
+                .count_available_zones(node, AllocationClass::Repair)
+                == 0
+        };
+        if (request.reservation)
+            .is_some_and(|reservation| reservation.length_bytes > capacity_bytes)
+            && columns.iter().any(takes_reserve)
+        {
+            return Err(format!(
+                "the copy does not fit the last zones of {width} nodes"
+            ));
+        }
         // Parity columns serve no reads, so every node gets its share of them.
         columns.shuffle(&mut self.generator);
         let list_drives = |(_, node)| {
@@ -311,7 +381,11 @@ impl Placer {
             drives.retain(|&drive| {
                 are_avoided_drives_allowed || !self.is_avoided(drive, request.stream)
             });
-            (node, drives)
+            ColumnPlacement {
+                node,
+                drives,
+                class: get_class(node),
+            }
         };
         Ok(columns.into_iter().map(list_drives).collect())
     }

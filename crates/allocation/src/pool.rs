@@ -252,6 +252,10 @@ impl Pool {
             if reservation.is_none() && (free_bytes > 0 || !has_waiter) {
                 break;
             }
+            // Hedges and repeated stripes can exceed a reservation.
+            let reservation = reservation.or_else(|| {
+                (self.reservations).find_stripe_request(&self.waiters.front()?.request)
+            });
             self.open_segment(purpose, reservation, context)?;
         }
         Ok(())
@@ -271,8 +275,7 @@ impl Pool {
             purpose,
             wait_duration: wait_duration
                 .max(reservation.map_or(Duration::ZERO, |request| request.wait_duration)),
-            accepted_column_count: reservation
-                .map_or(MAX_COLUMN_COUNT, |request| request.min_column_count),
+            reservation,
             node_column_counts: self.segments.count_node_columns(),
         })?;
         self.segments.start_open(

@@ -1,7 +1,7 @@
 //! Space that the cleaner's tasks have been promised, so that a copy that starts can finish (I13).
 
-use shinglefs_protocol::Error;
-use shinglefs_protocol::grant::{GrantId, ReserveSpace};
+use shinglefs_protocol::grant::{GrantId, GrantStripe, ReserveSpace};
+use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, Error};
 
 use crate::{Reply, ShardTables};
 
@@ -52,15 +52,29 @@ impl Reservations {
         }
     }
 
-    /// Returns the first reservation that `free_bytes` do not cover.
+    /// Returns the first reservation that `free_bytes` do not cover, with the length of its uncovered part.
     pub fn find_uncovered_request(&self, mut free_bytes: u64) -> Option<ReserveSpace> {
         for Reservation { request, .. } in &self.0 {
             match free_bytes.checked_sub(request.length_bytes) {
                 Some(remaining_bytes) => free_bytes = remaining_bytes,
-                None => return Some(request.clone()),
+                None => {
+                    return Some(ReserveSpace {
+                        length_bytes: request.length_bytes - free_bytes,
+                        ..request.clone()
+                    });
+                }
             }
         }
         None
+    }
+
+    /// Returns the reservation of `stripe`, with the length of `stripe`.
+    pub fn find_stripe_request(&self, stripe: &GrantStripe) -> Option<ReserveSpace> {
+        let entry = (self.0.iter()).find(|entry| Some(entry.request.id) == stripe.reservation)?;
+        Some(ReserveSpace {
+            length_bytes: stripe.length_bytes,
+            ..entry.request.clone()
+        })
     }
 
     /// Confirms the requests that `free_bytes` cover. With a `refusal`, the others fail, because
@@ -81,6 +95,10 @@ impl Reservations {
                  data_column_count: answer,
              }| {
                 if let Some(reply) = reply.take_if(|_| request.length_bytes <= free_bytes) {
+                    // The copy pads its last row.
+                    let row_bytes = u64::from(data_column_count) * BLOCK_PAYLOAD_BYTES as u64;
+                    request.length_bytes =
+                        (request.length_bytes.next_multiple_of(row_bytes)).min(free_bytes);
                     free_bytes -= request.length_bytes;
                     *answer = Some(data_column_count);
                     let _ = reply.send(Ok(data_column_count));

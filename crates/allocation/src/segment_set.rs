@@ -6,13 +6,14 @@ use std::time::Duration;
 use shinglefs_protocol::grant::{GrantEvent, GrantId, GrantStripe, GrantedStripe};
 use shinglefs_protocol::segment::{Segment, SegmentLayout, Stream};
 use shinglefs_protocol::{
-    DriveId, Error, LeaseEpoch, NodeId, PARITY_COLUMN_COUNT, Result, SegmentId, SessionId,
+    Error, LeaseEpoch, NodeId, PARITY_COLUMN_COUNT, Result, SegmentId, SessionId,
 };
 use tokio::time::Instant;
 
 use crate::drive_claims::DriveClaims;
 use crate::open_segment::{Condition, OpenSegment, Phase};
 use crate::parity_balance::ParityBalance;
+use crate::placement::ColumnPlacement;
 use crate::{Context, FenceTask, OpenTask, ShardTables, Task, get_next_epoch};
 
 /// The full cells that may wait for one drive. It writes two with each flush, and the others keep it
@@ -178,26 +179,30 @@ impl SegmentSet {
 
     pub fn start_open(
         &mut self,
-        columns: Vec<(NodeId, Vec<DriveId>)>,
+        placements: Vec<ColumnPlacement>,
         condition: Condition,
         is_disjoint: bool,
         wait_duration: Duration,
         context: &mut Context,
     ) {
-        let mark_drives = |(node, drives): (NodeId, Vec<DriveId>)| {
-            let marked = drives
-                .into_iter()
-                .map(|drive| (drive, self.claims.is_claimed(drive)));
+        let mark_drives = |placement: &ColumnPlacement| {
+            let marked =
+                (placement.drives.iter()).map(|&drive| (drive, self.claims.is_claimed(drive)));
             (
-                node,
+                placement.node,
                 marked
                     .filter(|&(_, is_used)| !(is_disjoint && is_used))
                     .collect(),
             )
         };
-        let (nodes, mut columns): (Vec<_>, Vec<_>) = columns.into_iter().map(mark_drives).unzip();
+        let (nodes, mut columns): (Vec<_>, Vec<_>) = placements.iter().map(mark_drives).unzip();
         self.claims.adjust_column_counts(&nodes, 1);
         self.parity_balance.sort_columns(&mut columns);
+        let classes = Vec::from_iter(columns.iter().map(|drives| {
+            let placement =
+                (placements.iter()).find(|placement| placement.drives.contains(&drives[0].0));
+            placement.expect("each column has a placement").class
+        }));
         self.last_opening_sequence += 1;
         self.openings.insert(
             self.last_opening_sequence,
@@ -210,7 +215,7 @@ impl SegmentSet {
         context.tasks.push(Task::Open(OpenTask {
             sequence: self.last_opening_sequence,
             stream: self.stream,
-            class: context.placer.get_class(self.stream),
+            classes,
             epoch: get_next_epoch(LeaseEpoch(0), context.term)
                 .expect("the term fits an allocation id"),
             columns,

@@ -20,7 +20,8 @@ pub enum Task {
 pub struct OpenTask {
     pub(crate) sequence: u64,
     pub stream: Stream,
-    pub class: AllocationClass,
+    /// Of each column.
+    pub classes: Vec<AllocationClass>,
     pub epoch: LeaseEpoch,
     /// The `BindNodeZone::drives` of each column.
     pub columns: Vec<Vec<(DriveId, bool)>>,

@@ -34,7 +34,7 @@ impl Client {
         SpaceStatistics {
             capacity_bytes: usage.capacity_bytes,
             free_bytes: usage.capacity_bytes.saturating_sub(usage.live_bytes),
-            available_bytes: usage.available_bytes(),
+            available_bytes: usage.get_reported_available_bytes(),
             inode_count: usage.inode_count,
             free_inode_count: None,
         }

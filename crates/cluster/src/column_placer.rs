@@ -1,12 +1,17 @@
 //! Places rebuilt columns so that a rebuild writes to all drives. It does no I/O.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use shinglefs_protocol::cluster::PlaceColumn;
 use shinglefs_protocol::drive::AllocationClass;
 use shinglefs_protocol::{DriveId, Error, NodeId, Result};
+use tokio::time::Instant;
 
 use crate::SpaceTracker;
+
+/// While it yields to writers, repair still gets one zone in this time.
+const MAX_YIELD_DURATION: Duration = Duration::from_secs(1);
 
 /// Gives the drives columns in turn.
 #[derive(Default)]
@@ -14,6 +19,8 @@ pub struct ColumnPlacer {
     /// The writable drives of the map with `map_version`. The last has received the latest column.
     queue: VecDeque<(NodeId, DriveId)>,
     map_version: Option<u64>,
+    /// Of the first request since the latest placement.
+    request_time: Option<Instant>,
 }
 
 impl ColumnPlacer {
@@ -45,9 +52,12 @@ impl ColumnPlacer {
         };
         let is_urgent = (request.sibling_drives.iter())
             .any(|&drive| !map.get_drive_health(drive).is_readable());
+        let request_time = *self.request_time.get_or_insert(space.update_time);
+        let is_overdue = space.update_time >= request_time + MAX_YIELD_DURATION;
         // Repair takes single zones, so it would otherwise win every race for a freed segment.
         let yields_to_writers = !is_urgent
             && usage.space_timeout.is_none()
+            && (request.is_optional || !is_overdue)
             && usage.sum_shards(|shard| shard.allocation.waiting_request_count) > 0;
         let has_space = |node| match yields_to_writers {
             true => usage.count_available_zones(node, AllocationClass::Foreground) > 1,
@@ -89,6 +99,7 @@ impl ColumnPlacer {
             return Err(Error::NoWritableSegment { reason });
         };
         self.queue.push_back((node, drive));
+        self.request_time = None;
         Ok(drive)
     }
 }

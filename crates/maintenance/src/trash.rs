@@ -11,7 +11,9 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::file::{Attributes, FileKind, Timestamp};
-use shinglefs_protocol::trash::{DescribeTrash, ListTrash, PurgeTrash, RestoreEntry, TrashEntry};
+use shinglefs_protocol::trash::{
+    DescribeTrash, ListDamagedTrash, ListTrash, PurgeTrash, RestoreEntry, TrashEntry,
+};
 use shinglefs_protocol::{Error, FileError, InodeId, Result};
 use shinglefs_session::Sessions;
 
@@ -45,6 +47,8 @@ pub struct RestoreSummary {
     pub failures: Vec<(Vec<u8>, FileError)>,
     /// With the same kind of path.
     pub omissions: Vec<(Vec<u8>, Omission)>,
+    /// The restored files that have bytes that cannot be decoded now.
+    pub damaged_paths: Vec<Vec<u8>>,
 }
 
 /// Lists the entries of `parent`, and with `is_one_directory` unset those of its shard's later directories.
@@ -66,15 +70,36 @@ pub async fn purge_trash(cluster: &ClusterClient) -> Result<()> {
     try_join_all(calls).await.map(drop)
 }
 
+/// The inodes of each batch have one shard.
+fn split_batches(inodes: &mut [InodeId]) -> Vec<&[InodeId]> {
+    inodes.sort_unstable();
+    let groups = inodes.chunk_by(|first, second| first.shard() == second.shard());
+    Vec::from_iter(groups.flat_map(|group| group.chunks(DESCRIPTION_BATCH_LENGTH)))
+}
+
+async fn list_damaged_inodes(
+    cluster: &ClusterClient,
+    entries: &[TrashEntry],
+) -> Result<BTreeSet<InodeId>> {
+    let mut inodes = Vec::from_iter(entries.iter().map(|entry| entry.target.inode));
+    let mut damaged_inodes = BTreeSet::new();
+    for batch in split_batches(&mut inodes) {
+        let request = ListDamagedTrash {
+            shard: batch[0].shard(),
+            inodes: batch.to_vec(),
+        };
+        damaged_inodes.extend(query_shard(cluster, request).await?);
+    }
+    Ok(damaged_inodes)
+}
+
 /// Returns the attributes of live or deleted `inodes`, or `None` for one that cannot be restored.
 pub async fn describe_trash(
     cluster: &ClusterClient,
     mut inodes: Vec<InodeId>,
 ) -> Result<BTreeMap<InodeId, Option<Attributes>>> {
-    inodes.sort_unstable();
     let mut attributes = BTreeMap::new();
-    let groups = inodes.chunk_by(|first, second| first.shard() == second.shard());
-    for batch in groups.flat_map(|group| group.chunks(DESCRIPTION_BATCH_LENGTH)) {
+    for batch in split_batches(&mut inodes) {
         let request = DescribeTrash {
             shard: batch[0].shard(),
             inodes: batch.to_vec(),
@@ -270,6 +295,7 @@ pub async fn restore_path(
         ..RestoreSummary::default()
     };
     for (depth, level) in std::mem::take(&mut plan.levels).into_iter().enumerate() {
+        let damaged_inodes = list_damaged_inodes(cluster, &level).await?;
         let restorations = stream::iter(level).map(|entry| async move {
             let request = RestoreEntry {
                 parent: entry.parent,
@@ -284,7 +310,12 @@ pub async fn restore_path(
         let mut results = restorations.buffered(CONCURRENCY);
         while let Some((result, entry)) = results.next().await {
             match result {
-                Ok(()) => summary.restored_count += 1,
+                Ok(()) => {
+                    summary.restored_count += 1;
+                    if damaged_inodes.contains(&entry.target.inode) {
+                        summary.damaged_paths.push(plan.get_path(&entry));
+                    }
+                }
                 Err(Error::File(error)) => summary.failures.push((plan.get_path(&entry), error)),
                 Err(error) => return Err(error),
             }

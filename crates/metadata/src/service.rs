@@ -190,6 +190,8 @@ impl MetadataService {
         self.add_route(router, ShardLeader::adopt_column);
         self.add_route(router, ShardLeader::report_damaged_column);
         self.add_route(router, ShardLeader::mark_extents_lost);
+        self.add_route(router, ShardLeader::record_lost_blocks);
+        self.add_route(router, ShardLeader::find_dependent_segment);
         self.add_route(router, ShardLeader::list_absent_zones);
         self.add_route(router, ShardLeader::allocate_column);
         self.add_route(router, ShardLeader::replace_column);
@@ -206,6 +208,7 @@ impl MetadataService {
         self.add_route(router, ShardLeader::list_inode_trees);
         self.add_route(router, ShardLeader::list_trash);
         self.add_route(router, ShardLeader::describe_trash);
+        self.add_route(router, ShardLeader::list_damaged_trash);
         self.add_route(router, ShardLeader::purge_trash);
         self.add_operation(router, Operation::Restore);
 

@@ -261,6 +261,8 @@ pub struct MaintenanceReport {
     pub unprotected_segment_count: u64,
     /// Those of them with more than two unreadable or damaged columns.
     pub unreadable_segment_count: u64,
+    /// Retained segments with a column that cannot be rebuilt or moved. No other count includes them.
+    pub unrepairable_trash_segment_count: u64,
     /// Segments with more columns in one rack than the rack limit.
     pub rack_violation_segment_count: u64,
     /// Column bytes that wait for a rebuild or a move.
@@ -292,6 +294,10 @@ pub struct ClusterUsage {
     pub target_writable_segment_count: u64,
     /// Whether the cleaner has used most of its reserve, and must write only one generation.
     pub is_reserve_low: bool,
+    /// Whether mounts may bind zones as `AllocationClass::Repair`.
+    pub can_borrow_reserve: bool,
+    /// Whether writers get `FileError::NoSpace` because the cleaner frees no segment for them.
+    pub is_exhausted: bool,
     /// Whether the live bytes fill the smaller of unequal racks, so that the remaining capacity is
     /// usable only above the rack limit.
     pub are_racks_full: bool,
@@ -375,6 +381,11 @@ impl ClusterUsage {
 
     pub fn sum_shards(&self, get_value: impl Fn(&ShardReport) -> u64) -> u64 {
         self.shards.iter().map(get_value).sum()
+    }
+
+    /// Returns the available bytes that users and operators are shown.
+    pub fn get_reported_available_bytes(&self) -> u64 {
+        self.available_bytes() * u64::from(!self.is_exhausted)
     }
 
     pub fn available_bytes(&self) -> u64 {

@@ -104,6 +104,8 @@ pub struct ReserveSpace {
     pub min_column_count: usize,
     /// How long earlier requests for this space have failed.
     pub wait_duration: Duration,
+    /// The drives on which the copy frees a zone.
+    pub victim_drives: Vec<DriveId>,
 }
 
 define_queries! {

@@ -1,7 +1,7 @@
 //! The record of bytes that cannot be decoded.
 //!
-//! A rebuild stores placeholders for them and lists those in [`Segment::loss`]. The cleaner remaps
-//! them to [`SegmentId::for_lost_bytes`], but only once no zone could restore them.
+//! A rebuild stores placeholders for them and lists those in [`Segment::loss`]. The cleaner lists them
+//! there too, and remaps them to [`SegmentId::for_lost_bytes`] once no zone could restore them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -9,7 +9,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::drive::ColumnLocation;
-use crate::segment::{Extent, Segment};
+use crate::segment::{Extent, Segment, SegmentLayout, SegmentState};
 use crate::{
     AllocationId, BLOCK_PAYLOAD_BYTES, DriveId, InodeId, SegmentId, ShardId, ZoneId, define_queries,
 };
@@ -48,6 +48,21 @@ impl ColumnLoss {
         self.absent_zones.extend(next.absent_zones);
     }
 
+    /// Adds a loss at any block indexes.
+    pub fn merge_loss(&mut self, other: Self) {
+        self.blocks.extend(other.blocks);
+        self.blocks.retain(|blocks| !blocks.is_empty());
+        self.blocks.sort_by_key(|blocks| blocks.start);
+        self.blocks.dedup_by(|next, previous| {
+            let is_contiguous = next.start <= previous.end;
+            if is_contiguous {
+                previous.end = previous.end.max(next.end);
+            }
+            is_contiguous
+        });
+        self.absent_zones.extend(other.absent_zones);
+    }
+
     /// Returns the parts of `extent` that are lost, in file order, if this is the loss of `column`.
     pub fn clip_extent(&self, column: u8, extent: Extent) -> impl Iterator<Item = Extent> {
         let stripe = extent.stripe;
@@ -72,7 +87,7 @@ impl Segment {
         self.loss.iter().flat_map(|loss| &loss.columns)
     }
 
-    /// Returns the parts of `extent` that lie in placeholders, in file order.
+    /// Returns the parts of `extent` that lie in lost blocks, in file order.
     pub fn list_lost_parts(&self, extent: Extent) -> impl Iterator<Item = Extent> {
         (self.list_losses()).flat_map(move |(&column, loss)| loss.clip_extent(column, extent))
     }
@@ -80,6 +95,19 @@ impl Segment {
     /// See [`ColumnLoss::absent_zones`]. A zone may occur more than once.
     pub fn list_absent_zones(&self) -> impl Iterator<Item = (u8, ColumnLocation)> {
         (self.list_losses()).flat_map(|(_, loss)| loss.absent_zones.iter().copied())
+    }
+
+    /// Whether no live byte can be decoded, so that a copy cannot free the segment.
+    pub fn is_uncopyable(&self) -> bool {
+        self.state == SegmentState::Sealed
+            && self.live_bytes == self.loss.as_ref().map_or(0, |loss| loss.live_bytes)
+    }
+
+    /// Counts the columns that are damaged, or whose drives `is_absent` accepts.
+    pub fn count_erasures(&self, is_absent: impl Fn(DriveId) -> bool) -> usize {
+        ((0..).zip(self.layout.list_drives()))
+            .filter(|&(column, drive)| self.is_column_damaged(column) || is_absent(drive))
+            .count()
     }
 
     /// Whether `location` holds a column, or may restore lost blocks.
@@ -109,6 +137,14 @@ pub struct MarkExtentsLost {
     pub extents: Vec<(InodeId, Extent)>,
 }
 
+/// Adds `loss` to that of `column`. Has no effect unless the segment still has `expected_layout`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RecordLostBlocks {
+    pub expected_layout: SegmentLayout,
+    pub column: u8,
+    pub loss: ColumnLoss,
+}
+
 /// Lists the [`ColumnLoss::absent_zones`] on `drive`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListAbsentZones {
@@ -119,6 +155,7 @@ pub struct ListAbsentZones {
 define_queries! {
     630: MarkExtentsLost => (), Node, |request| request.shard;
     631: ListAbsentZones => Vec<ZoneId>, Node, |request| request.shard;
+    636: RecordLostBlocks => (), Node, |request| request.expected_layout.id.shard();
 }
 
 #[cfg(test)]

@@ -75,6 +75,24 @@ pub struct ListedColumn {
     pub creation_seconds: i64,
 }
 
+/// Returns a segment for which a drain or a removal of `drive` must wait.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindDependentSegment {
+    pub shard: ShardId,
+    pub drive: DriveId,
+}
+
+/// Why a drive is still required.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum DriveDependency {
+    #[error("holds a column of {0}; wait until its columns are moved or rebuilt")]
+    PendingMove(SegmentId),
+    #[error(
+        "holds one of the last columns of {0}, which has only deleted or undecodable bytes and no spare node; add a node, or restore or purge those files"
+    )]
+    LastColumn(SegmentId),
+}
+
 /// Lists a shard's inodes by id. An empty page is the end.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListInodes {
@@ -169,6 +187,7 @@ define_queries! {
     602: SealSegment => (), Node, |request| request.segment.shard();
     603: ListSegments => Vec<Segment>, Admin, |request| request.shard;
     609: ListColumns => Vec<ListedColumn>, Admin, |request| request.shard;
+    637: FindDependentSegment => Option<DriveDependency>, Admin, |request| request.shard;
     604: ListInodes => Vec<Attributes>, Admin, |request| request.shard;
     621: FindName => Option<Bytes>, Client, |request| request.parent.shard();
     620: RepairNamespace => (), Admin, |request| request.shard;

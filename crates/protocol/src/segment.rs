@@ -95,7 +95,7 @@ pub struct Segment {
     /// The shard's `user_bytes_written` at the latest commit to this segment: a logical clock
     /// that measures age independently of the write rate.
     pub write_clock_bytes: u64,
-    /// The blocks that a rebuild could not decode.
+    /// The blocks that a rebuild or a copy could not decode.
     #[serde(default)]
     pub loss: Option<Box<crate::loss::SegmentLoss>>,
 }

@@ -51,6 +51,13 @@ pub struct DescribeTrash {
     pub inodes: Vec<InodeId>,
 }
 
+/// Returns those of the deleted `inodes` that have lost bytes, or a segment with over two erased columns.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListDamagedTrash {
+    pub shard: ShardId,
+    pub inodes: Vec<InodeId>,
+}
+
 /// Puts a removed entry back under `name`. Fails with `StaleInode` if any of the inode's bytes is gone.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RestoreEntry {
@@ -68,6 +75,7 @@ pub struct PurgeTrash {
 define_queries! {
     670: ListTrash => Vec<TrashEntry>, Admin, |request| request.after.0.shard();
     671: DescribeTrash => Vec<Option<Attributes>>, Admin, |request| request.shard;
+    638: ListDamagedTrash => Vec<InodeId>, Admin, |request| request.shard;
     672: PurgeTrash => (), Admin, |request| request.shard;
 }
 

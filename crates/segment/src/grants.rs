@@ -187,6 +187,7 @@ impl GrantClient {
         length_bytes: usize,
         min_column_count: usize,
         wait_duration: Duration,
+        victim_drives: Vec<DriveId>,
     ) -> Result<Reservation> {
         let (id, Self { shard, stream, .. }) = (self.generate_id(), &*self);
         self.state.lock().reservation = Some(id);
@@ -204,6 +205,7 @@ impl GrantClient {
             id,
             length_bytes: length_bytes as u64,
             min_column_count,
+            victim_drives,
             wait_duration,
         };
         reservation.data_column_count = self.sessions.cluster().call_shard(&request).await?.into();

@@ -14,7 +14,7 @@ use shinglefs_protocol::cluster::ClusterParameters;
 use shinglefs_protocol::drive::IoClass;
 use shinglefs_protocol::grant::{BurstSize, Lag};
 use shinglefs_protocol::segment::Stream;
-use shinglefs_protocol::{Result, ShardId};
+use shinglefs_protocol::{DriveId, Result, ShardId};
 use shinglefs_session::Sessions;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::{Instant, sleep};
@@ -144,10 +144,11 @@ impl SegmentWriter {
         length_bytes: usize,
         min_column_count: usize,
         wait_duration: Duration,
+        victim_drives: Vec<DriveId>,
     ) -> Result<Reservation> {
         let (grants, _) = self.get_stream(shard, stream);
         grants
-            .reserve_space(length_bytes, min_column_count, wait_duration)
+            .reserve_space(length_bytes, min_column_count, wait_duration, victim_drives)
             .await
     }
 

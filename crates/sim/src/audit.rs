@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use shinglefs_cluster::ClusterClient;
 use shinglefs_erasure::{BlockAddress, reconstruct_column, verify_block};
 use shinglefs_maintenance::{FsckReport, check_filesystem, purge_trash};
-use shinglefs_protocol::cluster::{ClusterStatus, GetClusterStatus, Health};
+use shinglefs_protocol::cluster::{ClusterStatus, DriveHealth, GetClusterStatus, Health};
 use shinglefs_protocol::drive::ColumnLocation;
 use shinglefs_protocol::loss::append_range;
 use shinglefs_protocol::maintenance::ListSegments;
@@ -168,11 +168,30 @@ impl Auditor {
         *first_block = block_count;
     }
 
+    /// Whether `segment` holds only trash, and no node can take its lost column at `location`.
+    fn is_unrepairable_trash(&self, segment: &Segment, location: ColumnLocation) -> bool {
+        let map = self.cluster.get_map();
+        let siblings = segment
+            .layout
+            .list_drives()
+            .filter(|drive| *drive != location.drive);
+        let sibling_nodes =
+            Vec::from_iter(siblings.filter_map(|drive| Some(map.drives.get(&drive)?.node)));
+        segment.is_retained()
+            && !map.get_drive_health(location.drive).is_readable()
+            && (map.list_drives()).all(|(_, info, health)| {
+                health != DriveHealth::Healthy || sibling_nodes.contains(&info.node)
+            })
+    }
+
     /// Returns a column whose drive no longer holds the header and the committed blocks that were written to it.
     async fn find_damaged_column(&self) -> Option<String> {
         for segment in self.audit_segments().await {
             let length_bytes = segment.committed_block_count as usize * BLOCK_SIZE_BYTES;
             for location in segment.layout.columns.iter().filter(|_| length_bytes > 0) {
+                if self.is_unrepairable_trash(&segment, *location) {
+                    continue;
+                }
                 let emulator = self.history.lock().columns[location].emulator.clone();
                 let stored = emulator
                     .read(location.zone, 0, BLOCK_SIZE_BYTES + length_bytes)

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """On ten nodes, drains a dead node while one codeword has two further corrupt blocks, and compares
 the lost bytes.
 

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """On a nearly empty cluster without a spare node, one node that is down beyond the grace period
 destroys the trash. The control kills no node.
 """

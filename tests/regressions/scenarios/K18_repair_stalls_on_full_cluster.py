@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """On a cluster that writers keep full, half of one drive's zones (2.1% of the capacity; the reserve
 is 4.8%) go offline. Segments are still degraded after 200 s. The control deletes a fifth of the
 files and stops writing.

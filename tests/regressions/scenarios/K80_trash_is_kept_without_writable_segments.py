@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """12 nodes, 85% full. Two nodes are lost, and repair runs out of space. After a restart of the
 other nodes, every sixth file is deleted, which leaves the remaining nodes 85% full. The bug shows
 in some runs only.

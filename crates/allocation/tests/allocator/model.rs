@@ -53,6 +53,8 @@ pub struct Model {
     pub map: ClusterMap,
     pub reports: Vec<DriveReport>,
     pub shard: ShardReport,
+    /// Of the next reservations. Initially all drives.
+    pub victim_drives: Vec<DriveId>,
     pub now: Instant,
 }
 
@@ -104,6 +106,7 @@ impl Model {
             space: SpaceTracker::new(Arc::default(), Arc::default(), now),
             columns: ColumnPlacer::default(),
             last_id: 0,
+            victim_drives: map.drives.keys().copied().collect(),
             map,
             reports,
             shard: ShardReport::default(),
@@ -173,15 +176,14 @@ impl Model {
         bound_drives: &mut Vec<DriveId>,
     ) -> Result<SegmentLayout, Vec<(DriveId, Error)>> {
         let allocation = AllocationId::new(ShardId::ROOT, 1, self.generate_id().0);
-        let class = task.class;
-        let count_spare_zones = |&(drive, _): &(DriveId, bool)| {
-            let report = &self.reports[drive.0 as usize];
-            report
-                .empty_zone_count
-                .saturating_sub(class.count_reserved_zones(report.reserved_zone_count))
-        };
         let mut columns = Vec::new();
-        for drives in &task.columns {
+        for (drives, class) in task.columns.iter().zip(&task.classes) {
+            let count_spare_zones = |&(drive, _): &(DriveId, bool)| {
+                let report = &self.reports[drive.0 as usize];
+                report
+                    .empty_zone_count
+                    .saturating_sub(class.count_reserved_zones(report.reserved_zone_count))
+            };
             let usable_drives = drives.iter().filter(|entry| count_spare_zones(entry) > 0);
             let best = usable_drives.min_by_key(|entry| {
                 (
@@ -291,6 +293,7 @@ impl Model {
                 length_bytes,
                 min_column_count,
                 wait_duration: Duration::ZERO,
+                victim_drives: self.victim_drives.clone(),
             },
             reply,
         );

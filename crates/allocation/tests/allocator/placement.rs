@@ -251,10 +251,80 @@ fn mounts_borrow_from_the_reserve_only_while_a_copy_runs() {
     set_available_zones(&mut model, 0..10, 0);
     assert!(is_waiting(model.allocate_segment(BULK)));
     model.shard.maintenance.cleaning_task_count = 1;
+    model.shard.maintenance.reclaimable_zone_count = 1000;
     for index in 0..11 {
         model.advance_time(TICK);
         assert_eq!(model.allocate_segment(BULK).is_ok(), index < 10);
     }
+}
+
+#[test]
+fn mounts_borrow_no_more_than_the_garbage_can_refill() {
+    let mut model = Model::new(10, 1, 1000, 5);
+    set_available_zones(&mut model, 0..10, 0);
+    model.shard.maintenance.cleaning_task_count = 1;
+    model.shard.maintenance.reclaimable_zone_count = 25;
+    for index in 0..3 {
+        model.advance_time(TICK);
+        assert_eq!(model.allocate_segment(BULK).is_ok(), index < 2);
+    }
+}
+
+#[test]
+fn starved_repair_gets_zones_although_writers_wait() {
+    let mut model = Model::new(10, 1, 1000, 5);
+    set_available_zones(&mut model, 0..10, 0);
+    model.shard.maintenance.cleaning_task_count = 1;
+    model.shard.maintenance.reclaimable_zone_count = 1000;
+    model.shard.maintenance.pending_repair_bytes = 1;
+    model.shard.allocation.waiting_request_count = 1;
+    model.advance_time(11 * SECOND);
+    assert!(is_waiting(model.allocate_segment(BULK)));
+    let request = PlaceColumn {
+        sibling_drives: (1..10).map(DriveId).collect(),
+        excluded_drives: Vec::new(),
+        is_optional: false,
+    };
+    for _ in 0..2 {
+        assert!(is_waiting(model.place_column(&request)));
+        model.advance_time(SECOND);
+        assert_eq!(model.place_column(&request), Ok(DriveId(0)));
+    }
+}
+
+#[test]
+fn copy_takes_the_last_zones_only_where_its_victim_returns_them() {
+    let mut model = Model::new(12, 1, 100, 5);
+    (model.reports.iter_mut()).for_each(|report| report.empty_zone_count = 1);
+    model.advance_time(TICK);
+    model.victim_drives = (0..3).map(DriveId).collect();
+    assert!(is_waiting(model.reserve_segments(0.1, 10)));
+    model.victim_drives = (0..8).map(DriveId).collect();
+    assert!(is_waiting(model.reserve_segments(0.8, 10)));
+    assert!(model.tables.open_segments.is_empty());
+    model.reserve_segments(0.7, 10).unwrap();
+    for (index, report) in model.reports.iter().enumerate() {
+        assert_eq!(report.empty_zone_count, u32::from(index >= 8));
+    }
+}
+
+#[test]
+fn no_space_is_reported_while_the_cleaner_is_stalled_and_a_deletion_ends_that() {
+    let mut model = Model::new(10, 1, 1000, 5);
+    model.shard.live_bytes = model.advance_time(TICK).capacity_bytes / 10 * 9;
+    set_available_zones(&mut model, 0..10, 0);
+    model.shard.maintenance.reclaimable_zone_count = 100;
+    model.shard.maintenance.best_victim_score = 1.0;
+    assert_eq!(
+        model
+            .advance_time(60 * SECOND)
+            .get_reported_available_bytes(),
+        0
+    );
+    assert_eq!(model.allocate_segment(BULK), Err(FileError::NoSpace.into()));
+    model.shard.live_bytes /= 2;
+    assert!(model.advance_time(TICK).get_reported_available_bytes() > 0);
+    assert!(is_waiting(model.allocate_segment(BULK)));
 }
 
 #[test]

@@ -88,6 +88,15 @@ fn rack_full_of_live_data_leaves_other_racks_writable() {
 }
 
 #[test]
+fn racks_stay_full_while_live_bytes_vary_around_the_threshold() {
+    let mut model = create_model(&[3, 3, 2, 2, 2]);
+    for (segment_count, expected) in [(179, false), (181, true), (175, true), (169, false)] {
+        model.shard.live_bytes = segment_count * model.map.parameters.max_segment_payload_bytes();
+        assert_eq!(model.advance_time(TICK).are_racks_full, expected);
+    }
+}
+
+#[test]
 fn only_required_rebuild_exceeds_rack_limit() {
     let mut model = create_model(&[3; 5]);
     set_available_zones(&mut model, 0..3, 0);

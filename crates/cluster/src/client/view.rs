@@ -70,6 +70,9 @@ impl View {
             }
             *version = tables.version;
             tables.apply_to(new_usage);
+        } else if version.term > 0 {
+            // Its request preceded the first tables, whose unchanged rows are never sent again.
+            return;
         }
         self.usage.send_if_modified(|usage| {
             std::mem::replace(usage, new_usage).slow_drives != usage.slow_drives

@@ -8,7 +8,7 @@ use shinglefs_protocol::cluster::{
     AdminAction, ChangeCluster, ChangeEffect, ClusterMap, ClusterStatus, NodeInfo, NodeLiveness,
     NodeMode,
 };
-use shinglefs_protocol::maintenance::ListColumns;
+use shinglefs_protocol::maintenance::FindDependentSegment;
 use shinglefs_protocol::{
     DriveId, Error, GroupId, MAX_SHARD_COUNT, NodeId, PARITY_COLUMN_COUNT, Result,
 };
@@ -69,23 +69,15 @@ async fn check_drive_is_unused(
     drive: DriveId,
 ) -> Result<()> {
     let checks = map.list_shards().map(|shard| async move {
-        let request = ListColumns {
-            shard,
-            drive,
-            after: None,
-        };
-        let columns = timeout(SHARD_QUERY_TIMEOUT, client.call_shard(&request))
+        let request = FindDependentSegment { shard, drive };
+        let dependency = timeout(SHARD_QUERY_TIMEOUT, client.call_shard(&request))
             .await
             .map_err(|_| {
                 create_refusal(format!("{shard} did not say whether it uses {drive}"))
             })??;
-        match columns.first() {
-            None => Ok(()),
-            Some(column) => Err(create_refusal(format!(
-                "{drive} holds a column of {}; wait until its columns are moved or rebuilt",
-                column.reference.segment
-            ))),
-        }
+        dependency.map_or(Ok(()), |dependency| {
+            Err(create_refusal(format!("{drive} {dependency}")))
+        })
     });
     try_join_all(checks).await.map(drop)
 }

@@ -461,6 +461,17 @@ impl HealthCheck<'_> {
                 "Restore or delete the files whose ranges `shinglefs fsck` lists. See operations/corruption.md.",
             );
         }
+        if let count @ 1.. =
+            usage.sum_shards(|shard| shard.maintenance.unrepairable_trash_segment_count)
+        {
+            problems.add_problem(
+                Health::Healthy,
+                format!(
+                    "{count} segments of the trash have columns that cannot be rebuilt or moved"
+                ),
+                "Restore the deleted files that you need before you erase or remove a drive.",
+            );
+        }
         let wait_action = "Wait for the repair: `shinglefs wait-healthy`.";
         let degraded_count = self.status.degraded_segment_count;
         let unprotected_count =

@@ -231,6 +231,7 @@ mod tests {
         assert_eq!(send_update(&mut publisher, &usage, 2).0, [2, 1]);
         assert_eq!(send_update(&mut publisher, &usage, 5).0, [1, 1]);
         view.update_usage(first_update.clone());
+        view.update_usage(publisher.create_update(None).unwrap());
         assert_eq!(**view.usage.borrow(), usage);
 
         usage.nodes.remove(&NodeId(4));

@@ -11,6 +11,8 @@ use crate::racks::{RackRule, group_by_rack};
 
 /// Above this fill of the racks that limit placement, the cleaner cannot keep space in them.
 const MAX_RACK_FILL: f64 = 0.9;
+/// Full racks stay so down to this fill. Otherwise each checkpoint would start and undo moves.
+const MIN_FULL_RACK_FILL: f64 = 0.85;
 /// The share of the capacity that stays free, so that the cleaner always has a net yield.
 const MIN_RESERVE_FRACTION: f64 = 0.04;
 /// The cleaner keeps one segment in this many writable.
@@ -128,11 +130,14 @@ impl Capacity {
     }
 
     /// See `ClusterUsage::are_racks_full`. A limit that protects no data never restricts the space.
-    pub fn are_racks_full(&self, live_bytes: u64) -> bool {
+    pub fn are_racks_full(&self, live_bytes: u64, were_racks_full: bool) -> bool {
+        let max_fill = match were_racks_full {
+            true => MIN_FULL_RACK_FILL,
+            false => MAX_RACK_FILL,
+        };
         let limited_bytes = self.rack_limited_segment_count * self.segment_bytes;
         limited_bytes + self.reserved_bytes / 2 < self.total_bytes()
-            && (!self.tolerates_rack_loss
-                || live_bytes as f64 > MAX_RACK_FILL * limited_bytes as f64)
+            && (!self.tolerates_rack_loss || live_bytes as f64 > max_fill * limited_bytes as f64)
     }
 
     /// Returns the writable segments to maintain. They take at most a fifth of the free space, because

@@ -15,9 +15,10 @@ const NEARLY_FULL_AVAILABLE_FRACTION: f64 = 0.015;
 const NEARLY_FULL_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub(super) struct ExhaustionTimer {
-    /// When a segment was last writable, or mounts last committed data.
+    /// When a segment was last writable, or mounts last committed or deleted data.
     progress_time: Instant,
     user_bytes_written: u64,
+    live_bytes: u64,
     moved_bytes: u64,
     /// When something was last writable or reclaimable, or a move freed a zone.
     reclaimable_time: Instant,
@@ -28,6 +29,7 @@ impl ExhaustionTimer {
         Self {
             progress_time: now,
             user_bytes_written: 0,
+            live_bytes: 0,
             moved_bytes: 0,
             reclaimable_time: now,
         }
@@ -42,8 +44,11 @@ impl ExhaustionTimer {
         now: Instant,
     ) -> Option<Duration> {
         let may_be_writable = !is_complete || usage.writable_segment_count > 0;
+        let has_deleted =
+            std::mem::replace(&mut self.live_bytes, usage.live_bytes) > usage.live_bytes;
         let written_bytes = usage.sum_shards(|shard| shard.user_bytes_written);
         if std::mem::replace(&mut self.user_bytes_written, written_bytes) != written_bytes
+            || has_deleted
             || may_be_writable
         {
             self.progress_time = now;

@@ -3,6 +3,7 @@
 mod capacity;
 mod exhaustion;
 mod imbalance;
+mod reserve;
 mod slow_drives;
 
 use std::collections::BTreeSet;
@@ -20,6 +21,7 @@ pub use capacity::compute_full_width;
 pub(crate) use capacity::list_counted_drives;
 use capacity::{Capacity, count_segments_in_racks};
 use exhaustion::ExhaustionTimer;
+use reserve::{RepairTimer, can_refill_reserve};
 
 /// Below this, a copy that opens two destinations could take the last of the cleaner's reserve.
 const LOW_RESERVE_SEGMENT_COUNT: u64 = 3;
@@ -36,7 +38,10 @@ pub struct SpaceTracker {
     capacity: Option<Capacity>,
     usage: Arc<ClusterUsage>,
     exhaustion: ExhaustionTimer,
+    repair: RepairTimer,
     start_time: Instant,
+    /// Of `usage`.
+    pub(crate) update_time: Instant,
 }
 
 fn list_readable_drives(map: &ClusterMap) -> Vec<DriveId> {
@@ -56,7 +61,9 @@ impl SpaceTracker {
             flapping_nodes: BTreeSet::new(),
             usage,
             exhaustion: ExhaustionTimer::new(now),
+            repair: RepairTimer::new(now),
             start_time: now,
+            update_time: now,
         }
     }
 
@@ -131,7 +138,7 @@ impl SpaceTracker {
             median_seconds_per_byte,
             ..ClusterUsage::default()
         };
-        usage.are_racks_full = capacity.are_racks_full(usage.live_bytes);
+        usage.are_racks_full = capacity.are_racks_full(usage.live_bytes, self.usage.are_racks_full);
         usage.writable_segment_count =
             self.count_available_segments(&usage, AllocationClass::Foreground);
         usage.target_writable_segment_count =
@@ -144,7 +151,21 @@ impl SpaceTracker {
         let has_faulty_node = self.nodes.absent_node_count > 0 || !usage.slow_drives.is_empty();
         usage.space_timeout =
             (self.exhaustion).update_timeout(&usage, is_complete, has_faulty_node, now);
-        self.usage = Arc::new(usage);
+        let has_refused_writes =
+            (usage.shards.iter()).any(|shard| shard.allocation.has_refused_writes);
+        usage.is_exhausted =
+            (usage.space_timeout).is_some_and(|timeout| timeout.is_zero() || has_refused_writes);
+        // A busy cleaner would otherwise take every zone that it frees.
+        let is_cleaning = usage.sum_shards(|shard| {
+            shard.maintenance.cleaning_task_count + shard.maintenance.pending_reset_count
+        }) > 0;
+        // The capacity includes the empty zones of absent nodes, which refill the reserve on their return.
+        let is_refill_expected =
+            is_cleaning && can_refill_reserve(&usage) || self.nodes.absent_node_count > 0;
+        usage.can_borrow_reserve = !self.repair.update_starvation(&usage, now)
+            && usage.writable_segment_count == 0
+            && is_refill_expected;
+        (self.usage, self.update_time) = (Arc::new(usage), now);
         self.get_usage()
     }
 

@@ -13,9 +13,8 @@ use shinglefs_protocol::cluster::{
     Health, ShardReport,
 };
 use shinglefs_protocol::drive::DriveReport;
-use shinglefs_protocol::maintenance::{ListColumns, ListedColumn};
+use shinglefs_protocol::maintenance::{DriveDependency, FindDependentSegment};
 use shinglefs_protocol::segment::Segment;
-use shinglefs_protocol::worker::ColumnReference;
 use shinglefs_protocol::{Address, ClusterId, DriveId, GroupId, NodeId, Result, Role, ShardId};
 use shinglefs_replication::{GroupSet, MarkBuffer, ReplicaHost, ReplicationConfig, StateMachine};
 use shinglefs_rpc::{MemoryNetwork, Network, Router, RpcClient, RpcServer};
@@ -279,24 +278,11 @@ impl TestCluster {
             }
         });
         let script = self.script.clone();
-        router.add(move |request: ListColumns| {
-            let segments = &script.lock().segments;
-            let references = segments.iter().map(|segment| ColumnReference {
-                segment: segment.layout.id,
-                column: 0,
-                data_column_count: 1,
-                committed_block_count: 1,
-                location: segment.layout.columns[0],
-            });
-            let columns = (references
-                .filter(|reference| reference.location.drive == request.drive))
-            .map(|reference| ListedColumn {
-                reference,
-                is_sealed: true,
-                is_damaged: false,
-                creation_seconds: 0,
-            });
-            std::future::ready(Ok(columns.collect()))
+        router.add(move |request: FindDependentSegment| {
+            let dependency = (script.lock().segments.iter())
+                .find(|segment| segment.layout.columns[0].drive == request.drive)
+                .map(|segment| DriveDependency::PendingMove(segment.layout.id));
+            std::future::ready(Ok(dependency))
         });
     }
 

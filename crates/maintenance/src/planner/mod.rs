@@ -93,7 +93,7 @@ pub struct Planner {
     settled_map_version: u64,
     survey: Survey,
     /// `None` if `topology` has changed since the survey.
-    survey_record: Option<SurveyRecord<[bool; 4]>>,
+    survey_record: Option<SurveyRecord<[bool; 5]>>,
     /// Where the next search for a column to move starts.
     move_cursor: SegmentId,
     fragmented_inodes: VecDeque<InodeId>,
@@ -192,10 +192,9 @@ impl Planner {
             true => count_segments_to_release(&self.usage, shard, report, self.is_stalled()),
             false => 0,
         };
-        let mut segments = self
+        let segments = self
             .leader
             .list_retained_segments(SURVEY_BATCH_LENGTH.min(count as usize));
-        segments.append(&mut self.survey.releases);
         if !segments.is_empty()
             && let Err(error) = self.leader.clone().release_segments(segments).await
         {
@@ -260,6 +259,7 @@ impl Planner {
                     .nodes
                     .values()
                     .any(|node| node.liveness == NodeLiveness::Down),
+            is_stalled: self.is_stalled() && self.usage.writable_segment_count == 0,
             is_idle: self.is_idle(),
             idle_segments: self.leader.list_idle_segments(),
             get_history: &|segment| self.tasks.get_history(Subject::Segment(segment)),
@@ -270,6 +270,7 @@ impl Planner {
                 input.has_writable_segment,
                 input.is_space_scarce,
                 input.has_faulty_node,
+                input.is_stalled,
                 self.usage.are_racks_full,
             ],
             time: Instant::now(),

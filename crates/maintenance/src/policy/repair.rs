@@ -79,7 +79,7 @@ impl ColumnFaults {
             let mut zones = segment.list_absent_zones();
             faults.is_pinned = loss.live_bytes > 0
                 && zones.any(|(_, zone)| topology.find_node(zone.drive).is_some());
-            faults.has_final_loss = !faults.is_pinned;
+            faults.has_final_loss = !faults.is_pinned && !segment.is_retained();
         }
         faults
     }
@@ -104,6 +104,15 @@ impl ColumnFaults {
         self.lost | self.draining | self.colocated == 0 && !self.is_pinned && !self.has_final_loss
     }
 
+    /// Whether `segment` holds only trash, and has a lasting fault that no rebuild can end now.
+    pub fn is_unrepairable_trash(self, segment: &Segment, topology: &Topology) -> bool {
+        segment.is_retained()
+            && !self.is_transient()
+            && (self.count_erasures() > PARITY_COLUMN_COUNT
+                || !list_columns(self.lost | self.draining | self.colocated)
+                    .any(|column| topology.has_destination(segment, column)))
+    }
+
     /// Damaged columns do not count, since a bad block is an erasure of its own codeword only.
     pub fn is_unreadable(self) -> bool {
         self.unreadable.count_ones() as usize > PARITY_COLUMN_COUNT
@@ -112,7 +121,7 @@ impl ColumnFaults {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Repair {
-    /// The column to rebuild or move. `None`: clean the whole segment instead, or release a retained one.
+    /// The column to rebuild or move. `None`: clean the whole segment instead.
     pub column: Option<u8>,
     pub is_urgent: bool,
 }
@@ -151,7 +160,7 @@ pub fn select_repair(
         return select_rack_repair(segment, faults, topology);
     }
     let is_retained = segment.is_retained();
-    if is_retained && faults.is_transient() || !is_retained && faults.is_unreadable() {
+    if is_retained && faults.is_transient() || faults.is_unreadable() {
         return None;
     }
     let is_unprotected = faults.count_erasures() >= PARITY_COLUMN_COUNT;
@@ -169,18 +178,13 @@ pub fn select_repair(
         return None;
     }
     let columns: Vec<u8> = columns
-        .filter(|&column| {
-            let mut nodes = topology.writable_nodes.iter();
-            nodes.any(|&node| topology.can_receive_column(node, segment, column))
-        })
+        .filter(|&column| topology.has_destination(segment, column))
         .collect();
     let column = columns.iter().cycle().nth(failure_count as usize).copied();
     if is_retained {
-        let can_rebuild = faults.count_erasures() <= PARITY_COLUMN_COUNT
-            && segment.loss.is_none()
-            && failure_count < 2;
-        return Some(Repair {
-            column: column.filter(|_| can_rebuild),
+        // The cleaner does not copy the trash, so without a destination the segment stays as it is.
+        return column.map(|_| Repair {
+            column,
             is_urgent: false,
         });
     }
@@ -326,6 +330,20 @@ mod tests {
         let topology = Topology::new(&map, &Default::default());
         let faults = ColumnFaults::new(&segment, &topology);
         assert_eq!(select_repair(&segment, faults, &topology, false, 0), None);
+    }
+
+    #[test]
+    fn repair_of_trash_continues_after_failures() {
+        let (mut map, segment) = (create_map(12), create_segment(1, 10, 0.0));
+        set_liveness(&mut map, &[3], NodeLiveness::Lost);
+        let topology = Topology::new(&map, &Default::default());
+        let faults = ColumnFaults::new(&segment, &topology);
+        for failure_count in 0..10 {
+            assert_eq!(
+                select_repair(&segment, faults, &topology, true, failure_count),
+                create_repair(Some(3), false)
+            );
+        }
     }
 
     #[test]

@@ -32,6 +32,8 @@ pub struct SurveyInput<'a> {
     pub is_space_scarce: bool,
     /// Whether a node is down or has a slow drive.
     pub has_faulty_node: bool,
+    /// Whether nothing is writable, and no shard has copied or released anything for a while.
+    pub is_stalled: bool,
     /// Whether mounts have stopped writing to the shard.
     pub is_idle: bool,
     /// The open segments that no writer is using.
@@ -59,8 +61,6 @@ pub struct Survey {
     trash_rebuilds: VecDeque<(SegmentId, Repair)>,
     /// Moves of intact columns to other racks. They follow `trash_rebuilds`.
     rack_moves: VecDeque<(SegmentId, Repair)>,
-    /// Retained segments that cannot be rebuilt.
-    pub releases: Vec<SegmentId>,
     /// Repairs by cleaning, urgent ones first.
     pub evacuations: VecDeque<(SegmentId, Repair)>,
     /// Segments whose placeholders an absent zone may restore.
@@ -95,11 +95,10 @@ impl SurveyBuilder {
 }
 
 impl Survey {
-    fn add_faulty_segment(
+    fn count_faulty_segment(
         &mut self,
         segment: &Segment,
         faults: ColumnFaults,
-        history: TaskHistory,
         input: &SurveyInput,
     ) {
         let erasure_count = faults.count_erasures();
@@ -118,6 +117,21 @@ impl Survey {
         report.pending_repair_bytes += u64::from(pending_columns.count_ones())
             * u64::from(segment.committed_block_count)
             * BLOCK_SIZE_BYTES as u64;
+    }
+
+    fn add_faulty_segment(
+        &mut self,
+        segment: &Segment,
+        faults: ColumnFaults,
+        history: TaskHistory,
+        input: &SurveyInput,
+    ) {
+        if faults.is_unrepairable_trash(segment, input.topology) {
+            self.report.unrepairable_trash_segment_count += 1;
+        } else {
+            self.count_faulty_segment(segment, faults, input);
+        }
+        let erasure_count = faults.count_erasures();
         if segment.damaged_columns == 0 && segment.list_absent_zones().next().is_some() {
             self.loss_retries.push_back(segment.layout.id);
         }
@@ -145,7 +159,6 @@ impl Survey {
         let entry = (segment.layout.id, repair);
         match (repair.column, erasure_count >= PARITY_COLUMN_COUNT) {
             _ if is_rack_move => self.rack_moves.push_back(entry),
-            (None, _) if segment.is_retained() => self.releases.push(entry.0),
             (Some(_), _) if segment.is_retained() => self.trash_rebuilds.push_back(entry),
             (Some(_), _) if repair.is_urgent => self.urgent_rebuilds.push_back(entry),
             (Some(_), true) => self.rebuilds.push_front(entry),
@@ -155,7 +168,6 @@ impl Survey {
         }
         self.urgent_rebuilds.truncate(MAX_QUEUE_LENGTH);
         self.rebuilds.truncate(MAX_QUEUE_LENGTH);
-        self.releases.truncate(MAX_QUEUE_LENGTH);
         self.trash_rebuilds.truncate(MAX_QUEUE_LENGTH);
         self.evacuations.truncate(MAX_QUEUE_LENGTH);
     }
@@ -172,6 +184,8 @@ struct Candidates {
     /// An open segment of the oldest generation. It receives the open victims, so it is none.
     open_destination: Option<SegmentId>,
     has_blocked_victim: bool,
+    /// The victims whose copy would return a zone to the cleaner's reserve. They are in `victims` too.
+    reserve_victims: Vec<(f64, SegmentId)>,
     staging: VecDeque<SegmentId>,
     narrow: VecDeque<SegmentId>,
 }
@@ -238,13 +252,16 @@ impl Candidates {
             input.shard_written_bytes,
             input.cluster_written_bytes,
         );
-        let is_urgent = is_sealed && written_fraction <= MAX_TAIL_VICTIM_WRITTEN_FRACTION
+        let holds_reserve = input.is_stalled && topology.has_depleted_node(segment);
+        let is_urgent = holds_reserve
+            || is_sealed && written_fraction <= MAX_TAIL_VICTIM_WRITTEN_FRACTION
             || input.is_space_scarce && is_closed && (is_sparse || input.has_faulty_node);
         let entry = match is_urgent {
             true => (score_urgent_victim(utilization), id),
             false => (score_victim(utilization, age), id),
         };
-        if is_closed || !matches!(segment.stream, Stream::Survivor(_)) {
+        self.reserve_victims.extend(holds_reserve.then_some(entry));
+        if is_closed || holds_reserve || !matches!(segment.stream, Stream::Survivor(_)) {
             self.victims.push(entry);
         } else if segment.stream == Stream::Survivor(OLDEST_GENERATION)
             && self.open_destination.is_none()
@@ -266,6 +283,7 @@ impl Candidates {
         // Less garbage than one destination would only move into that destination's tail.
         let column_count = input.topology.get_destination_column_count();
         if column_count.is_none_or(|count| self.reclaimable_zone_count < count as f64) {
+            survey.victims = select_best_victims(self.reserve_victims, 1).into();
             return;
         }
         survey.report.reclaimable_zone_count = self.reclaimable_zone_count as u64;
@@ -323,6 +341,7 @@ mod tests {
             has_writable_segment: true,
             is_space_scarce: false,
             has_faulty_node: false,
+            is_stalled: false,
             is_idle: false,
             idle_segments: segments.iter().map(|segment| segment.layout.id).collect(),
             get_history: &|_| TaskHistory::default(),

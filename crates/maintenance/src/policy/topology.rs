@@ -38,6 +38,8 @@ pub struct Topology {
     pub is_space_scarce: bool,
     /// One drive of each writable node that has an empty zone outside its reserve.
     spare_drives: Vec<(NodeId, DriveId)>,
+    /// The writable nodes without any empty zone.
+    depleted_nodes: BTreeSet<NodeId>,
 }
 
 impl Topology {
@@ -79,6 +81,7 @@ impl Topology {
             are_racks_full: false,
             is_space_scarce: false,
             spare_drives: Vec::new(),
+            depleted_nodes: BTreeSet::new(),
         }
     }
 
@@ -94,6 +97,16 @@ impl Topology {
             })
             .map(|(&node, drives)| (node, drives[0]))
             .collect();
+        self.depleted_nodes = (usage.nodes.iter())
+            .filter_map(|(&node, space)| (space.empty_zone_count == 0).then_some(node))
+            .collect();
+    }
+
+    /// Whether `segment` has a column on a node that has lost the cleaner's reserve.
+    pub fn has_depleted_node(&self, segment: &Segment) -> bool {
+        (segment.layout.list_drives())
+            .filter_map(|drive| self.find_node(drive))
+            .any(|node| self.depleted_nodes.contains(&node))
     }
 
     pub fn get_rack_rule(&self) -> &RackRule {
@@ -152,6 +165,11 @@ impl Topology {
             && segment.list_columns().all(|other| {
                 other.column == column || self.find_node(other.location.drive) != Some(node)
             })
+    }
+
+    /// Whether any node can receive `column`, whatever its space.
+    pub fn has_destination(&self, segment: &Segment, column: u8) -> bool {
+        (self.writable_nodes.iter()).any(|&node| self.can_receive_column(node, segment, column))
     }
 
     /// Returns the width of a new segment, or `None` if too few nodes are writable for any.

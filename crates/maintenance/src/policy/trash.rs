@@ -3,15 +3,22 @@
 use std::time::Duration;
 
 use shinglefs_protocol::cluster::ClusterUsage;
+use shinglefs_protocol::drive::AllocationClass;
 use shinglefs_protocol::trash::TrashReport;
-use shinglefs_protocol::{MIN_COLUMN_COUNT, ShardId};
+use shinglefs_protocol::{MIN_COLUMN_COUNT, NodeId, ShardId};
 
 /// A running node reports its drives within this time.
 const REPORT_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// No segment seems writable while drives have yet to report, which is no reason to destroy the trash.
+/// No segment seems writable while drives have yet to report, or while too many are slow. That is no
+/// reason to destroy the trash.
 pub fn is_deficit_reliable(usage: &ClusterUsage, writable_node_count: usize) -> bool {
+    let lacks_zones = |node: &NodeId| {
+        u64::from(usage.count_available_zones(*node, AllocationClass::Foreground))
+            < usage.target_writable_segment_count
+    };
     usage.nodes.len() >= MIN_COLUMN_COUNT
+        && usage.nodes.keys().any(lacks_zones)
         && (usage.nodes.len() >= writable_node_count
             || usage
                 .shards
@@ -49,9 +56,25 @@ pub fn count_segments_to_release(
 
 #[cfg(test)]
 mod tests {
-    use shinglefs_protocol::cluster::ShardReport;
+    use shinglefs_protocol::cluster::{NodeSpace, ShardReport};
 
     use super::*;
+
+    #[test]
+    fn deficit_is_unreliable_while_no_node_lacks_zones() {
+        for (empty_zone_count, expected) in [(3, true), (4, false)] {
+            let space = NodeSpace {
+                empty_zone_count,
+                ..NodeSpace::default()
+            };
+            let usage = ClusterUsage {
+                target_writable_segment_count: 4,
+                nodes: (0..3).map(|node| (NodeId(node), space)).collect(),
+                ..ClusterUsage::default()
+            };
+            assert_eq!(is_deficit_reliable(&usage, 3), expected);
+        }
+    }
 
     #[test]
     fn oldest_shard_releases_the_deficit_once_and_all_do_below_the_watermark() {

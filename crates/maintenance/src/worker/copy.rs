@@ -5,7 +5,8 @@
 //!   source. So a crash at any step, or a concurrent overwrite, loses nothing.
 //! - A copy reserves its whole destination first, and commits only at its end. So a copy that fails
 //!   leaves no live byte that would keep the reserve in use (I13).
-//! - Stripes have the destination's width. Otherwise their padding would make the copy a victim.
+//! - Stripes have the destination's width. Otherwise their padding would make the copy a victim, and
+//!   exceed its reservation. Where destinations may differ in width, the writer cuts the stripes.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,11 +16,13 @@ use futures::{StreamExt, TryStreamExt, stream};
 use shinglefs_erasure::{BlockAddress, extract_payload};
 use shinglefs_protocol::drive::IoClass;
 use shinglefs_protocol::file::GetExtents;
-use shinglefs_protocol::loss::{ColumnLoss, MarkExtentsLost};
+use shinglefs_protocol::loss::{ColumnLoss, MarkExtentsLost, RecordLostBlocks};
 use shinglefs_protocol::maintenance::{ExtentMove, LiveExtent, RelocateExtents};
 use shinglefs_protocol::segment::{Extent, OLDEST_GENERATION, SegmentLayout, Stream};
 use shinglefs_protocol::worker::{CleanSegment, DefragmentFile};
-use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, Error, InodeId, Result, SegmentId, ShardId};
+use shinglefs_protocol::{
+    BLOCK_PAYLOAD_BYTES, Error, InodeId, MAX_DATA_COLUMN_COUNT, Result, SegmentId, ShardId,
+};
 use shinglefs_segment::{SegmentWriter, WrittenPiece};
 
 use super::destination::reserve_destination;
@@ -174,7 +177,10 @@ impl Copy<'_> {
             let data_column_count = reservation.data_column_count;
             let pop_stripe =
                 || packer.pop_stripe(data_column_count, cell_bytes, extents.is_empty());
-            let stripes: Vec<_> = std::iter::from_fn(pop_stripe).collect();
+            let mut stripes: Vec<_> = std::iter::from_fn(pop_stripe).collect();
+            if data_column_count < MAX_DATA_COLUMN_COUNT || cluster.get_usage().is_reserve_low {
+                stripes = vec![stripes.into_iter().flatten().collect()];
+            }
             let write = stream::iter(stripes)
                 .map(|pieces| self.write_stripe(reservation.stream, pieces))
                 .buffered(WRITE_CONCURRENCY)
@@ -240,6 +246,13 @@ impl Copy<'_> {
         if !extents.is_empty() && loss.absent_zones.is_empty() {
             let shard = self.shard;
             query_shard(&self.worker.cluster, MarkExtentsLost { shard, extents }).await?;
+        } else if !extents.is_empty() {
+            let request = RecordLostBlocks {
+                expected_layout: layout.clone(),
+                column,
+                loss,
+            };
+            query_shard(&self.worker.cluster, request).await?;
         }
         let first = BlockAddress {
             segment,

@@ -4,9 +4,7 @@ use std::time::Duration;
 
 use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::segment::{OLDEST_GENERATION, SegmentLayout, Stream};
-use shinglefs_protocol::{
-    BLOCK_PAYLOAD_BYTES, MAX_COLUMN_COUNT, MAX_DATA_COLUMN_COUNT, MIN_COLUMN_COUNT, Result, ShardId,
-};
+use shinglefs_protocol::{MAX_COLUMN_COUNT, MIN_COLUMN_COUNT, Result, ShardId};
 use shinglefs_segment::{Reservation, SegmentWriter};
 use tokio::time::{Instant, sleep};
 
@@ -29,8 +27,7 @@ pub(super) async fn reserve_destination(
     live_bytes: usize,
     victim: Option<&SegmentLayout>,
 ) -> Result<Reservation> {
-    let length_bytes =
-        add_max_padding(live_bytes).next_multiple_of(MAX_DATA_COLUMN_COUNT * BLOCK_PAYLOAD_BYTES);
+    let length_bytes = add_max_padding(live_bytes);
     let other_generations = (0..=OLDEST_GENERATION)
         .rev()
         .filter(|other| *other != generation);
@@ -50,6 +47,7 @@ pub(super) async fn reserve_destination(
                     length_bytes,
                     min_column_count,
                     start_time.elapsed(),
+                    Vec::from_iter(victim.into_iter().flat_map(SegmentLayout::list_drives)),
                 )
                 .await
             {

@@ -152,7 +152,7 @@ impl ShardLeader {
                     column,
                     epoch,
                     stream,
-                    class: task.class,
+                    class: task.classes[usize::from(column)],
                 },
             )
         };

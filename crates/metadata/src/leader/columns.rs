@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use shinglefs_cluster::RackRule;
+use shinglefs_cluster::{DrainRule, RackRule};
 use shinglefs_protocol::cluster::{ClusterMap, DriveHealth, PlaceColumn};
 use shinglefs_protocol::drive::{AllocationClass, BindZone, ColumnLocation, ResetZone};
-use shinglefs_protocol::loss::{ListAbsentZones, MarkExtentsLost};
+use shinglefs_protocol::loss::{ListAbsentZones, MarkExtentsLost, RecordLostBlocks};
 use shinglefs_protocol::maintenance::{
-    AdoptColumn, AllocateColumn, FindOrphanZones, ReplaceColumn, ReportDamagedColumn,
+    AdoptColumn, AllocateColumn, DriveDependency, FindDependentSegment, FindOrphanZones,
+    ReplaceColumn, ReportDamagedColumn,
 };
 use shinglefs_protocol::segment::{Segment, SegmentLayout, SegmentState};
 use shinglefs_protocol::{
@@ -135,6 +136,28 @@ impl ShardLeader {
 
     pub(crate) async fn mark_extents_lost(self: Arc<Self>, request: MarkExtentsLost) -> Result<()> {
         self.commit_action(Action::MarkExtentsLost(request)).await
+    }
+
+    pub(crate) async fn record_lost_blocks(
+        self: Arc<Self>,
+        request: RecordLostBlocks,
+    ) -> Result<()> {
+        self.confirm_leadership().await?;
+        match self.group.read(|state| state.compute_merged_loss(&request)) {
+            Some(_) => self.commit_action(Action::RecordLostBlocks(request)).await,
+            None => Ok(()),
+        }
+    }
+
+    pub(crate) async fn find_dependent_segment(
+        self: Arc<Self>,
+        request: FindDependentSegment,
+    ) -> Result<Option<DriveDependency>> {
+        self.confirm_leadership().await?;
+        let (map, state) = (self.cluster.get_map(), self.group.read(ShardState::clone));
+        let rule = DrainRule::new(&map);
+        let mut segments = state.list_drive_segments(request.drive);
+        Ok(segments.find_map(|segment| rule.find_dependency(segment, request.drive)))
     }
 
     pub(crate) async fn list_absent_zones(

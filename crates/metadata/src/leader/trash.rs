@@ -5,8 +5,11 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use shinglefs_protocol::file::Attributes;
-use shinglefs_protocol::trash::{DescribeTrash, ListTrash, PurgeTrash, TrashEntry};
-use shinglefs_protocol::{Result, SegmentId};
+use shinglefs_protocol::segment::Extent;
+use shinglefs_protocol::trash::{
+    DescribeTrash, ListDamagedTrash, ListTrash, PurgeTrash, TrashEntry,
+};
+use shinglefs_protocol::{InodeId, PARITY_COLUMN_COUNT, Result, SegmentId};
 use tokio::time::Instant;
 
 use super::ShardLeader;
@@ -118,6 +121,24 @@ impl ShardLeader {
                 .iter()
                 .map(|inode| state.get_restorable_attributes(*inode).ok()),
         ))
+    }
+
+    pub(crate) async fn list_damaged_trash(
+        self: Arc<Self>,
+        ListDamagedTrash { mut inodes, .. }: ListDamagedTrash,
+    ) -> Result<Vec<InodeId>> {
+        self.confirm_leadership().await?;
+        let (map, state) = (self.cluster.get_map(), self.group.read(ShardState::clone));
+        let is_unreadable = |drive| !map.get_drive_health(drive).is_readable();
+        let is_damaged = |extent: Extent| match state.get_segment(extent.stripe.segment) {
+            Ok(segment) => {
+                segment.count_erasures(is_unreadable) > PARITY_COLUMN_COUNT
+                    || segment.list_lost_parts(extent).next().is_some()
+            }
+            Err(_) => true,
+        };
+        inodes.retain(|inode| state.trash().list_extents(*inode).any(is_damaged));
+        Ok(inodes)
     }
 
     pub(crate) async fn purge_trash(self: Arc<Self>, _: PurgeTrash) -> Result<()> {

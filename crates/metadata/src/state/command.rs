@@ -7,7 +7,7 @@ use shinglefs_protocol::file::{
     ChangeRange, CommitWrites, CreateInode, CreateLink, EntryTarget, ExpectedEntry, RemoveEntry,
     RenameEntry, SetAttributes, SetLock, SetXattr, Timestamp,
 };
-use shinglefs_protocol::loss::{ColumnLoss, MarkExtentsLost};
+use shinglefs_protocol::loss::{ColumnLoss, MarkExtentsLost, RecordLostBlocks};
 use shinglefs_protocol::maintenance::{NamespaceRepair, RelocateExtents, ReportDamagedColumn};
 use shinglefs_protocol::segment::{SegmentLayout, SegmentLease, Stream};
 use shinglefs_protocol::session::{RequestId, TermTime};
@@ -79,6 +79,7 @@ pub enum Action {
     RecordIdleTimes(Vec<(SessionId, u64)>),
     /// Replaces the waiters of these inodes, whose order the next leader keeps.
     RecordLockQueues(Vec<(InodeId, Vec<HeldLock>)>),
+    RecordLostBlocks(RecordLostBlocks),
 }
 
 /// State that the leader has found to be no longer needed.

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use shinglefs_protocol::SegmentId;
-use shinglefs_protocol::loss::{ColumnLoss, MarkExtentsLost};
+use shinglefs_protocol::loss::{ColumnLoss, MarkExtentsLost, RecordLostBlocks};
 use shinglefs_protocol::segment::{Extent, Segment};
 
 use super::ShardState;
@@ -48,6 +48,25 @@ impl ShardState {
             self.counters.lost_bytes += lost_bytes;
         }
         self.segments.insert(id, Arc::new(segment));
+    }
+
+    /// Returns the column's loss after `request`, or `None` if `request` has no effect.
+    pub fn compute_merged_loss(&self, request: &RecordLostBlocks) -> Option<ColumnLoss> {
+        let segment = (self.segments.get(&request.expected_layout.id)).filter(|segment| {
+            segment.layout == request.expected_layout
+                && request.column < segment.layout.data_column_count()
+        })?;
+        let old_loss = (segment.list_losses()).find(|(column, _)| **column == request.column);
+        let old_loss = old_loss.map(|(_, loss)| loss.clone()).unwrap_or_default();
+        let mut loss = old_loss.clone();
+        loss.merge_loss(request.loss.clone());
+        (loss != old_loss).then_some(loss)
+    }
+
+    pub(super) fn record_lost_blocks(&mut self, request: &RecordLostBlocks) {
+        if let Some(loss) = self.compute_merged_loss(request) {
+            self.set_column_loss(request.expected_layout.id, request.column, loss);
+        }
     }
 
     pub(super) fn mark_extents_lost(&mut self, request: &MarkExtentsLost) {

@@ -271,6 +271,7 @@ impl ShardState {
                 self.replace_column(&expected_layout, column, destination, loss)?;
             }
             Action::MarkExtentsLost(request) => self.mark_extents_lost(&request),
+            Action::RecordLostBlocks(request) => self.record_lost_blocks(&request),
             Action::CollectGarbage(garbage) => self.collect_garbage(garbage, context.time),
             Action::ReleaseSegments(segments) => self.release_segments(segments),
             Action::RepairNamespace(repairs) => self.repair_namespace(context.time, repairs),

@@ -18,7 +18,7 @@ use shinglefs_protocol::segment::{
     Extent, Segment, SegmentLayout, SegmentLease, SegmentState, Stream,
 };
 use shinglefs_protocol::{
-    AllocationId, BLOCK_PAYLOAD_BYTES, BLOCK_SIZE_BYTES, Error, GroupId, LeaseEpoch,
+    AllocationId, BLOCK_PAYLOAD_BYTES, BLOCK_SIZE_BYTES, DriveId, Error, GroupId, LeaseEpoch,
     MAX_DATA_COLUMN_COUNT, PARITY_COLUMN_COUNT, Result, SegmentId, SessionId, ShardId,
 };
 use shinglefs_replication::StateMachine;
@@ -51,6 +51,11 @@ impl ShardState {
         self.segments
             .get(&segment)
             .ok_or(Error::UnknownSegment { segment })
+    }
+
+    pub fn list_drive_segments(&self, drive: DriveId) -> impl Iterator<Item = &Segment> {
+        let ids = self.drive_index.list_segments(drive, None).iter();
+        ids.map(|id| &*self.segments[id])
     }
 
     pub(super) fn get_segment_mut(&mut self, segment: SegmentId) -> &mut Segment {

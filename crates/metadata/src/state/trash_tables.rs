@@ -180,7 +180,7 @@ impl TrashTables {
         Some(entry)
     }
 
-    fn list_extents(&self, inode: InodeId) -> impl Iterator<Item = Extent> {
+    pub fn list_extents(&self, inode: InodeId) -> impl Iterator<Item = Extent> {
         (self.extents.iter_from((inode, 0)))
             .take_while(move |(key, _)| key.0 == inode)
             .map(|(key, location)| location.to_extent(key.1))

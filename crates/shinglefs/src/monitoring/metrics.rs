@@ -81,7 +81,7 @@ const DRIVE_METRICS: &[Metric<DriveReport>] = &[
 const CLUSTER_METRICS: &[Metric<ClusterStatus>] = &[
     ("cluster_health", Gauge, "0 if healthy, 1 if degraded, 2 if unavailable", |cluster| (cluster.health as u8).into()),
     ("cluster_capacity_bytes", Gauge, "File bytes that the drives could hold, reserves included", |cluster| cluster.usage.capacity_bytes as f64),
-    ("cluster_available_bytes", Gauge, "File bytes that applications can still write", |cluster| cluster.usage.available_bytes() as f64),
+    ("cluster_available_bytes", Gauge, "File bytes that applications can still write", |cluster| cluster.usage.get_reported_available_bytes() as f64),
     ("cluster_writable_segments", Gauge, "Segments that writers could allocate now", |cluster| cluster.usage.writable_segment_count as f64),
     ("cluster_target_writable_segments", Gauge, "Writable segments below which the cleaner runs", |cluster| cluster.usage.target_writable_segment_count as f64),
     ("cluster_failed_drives", Gauge, "Drives that have failed or are absent, and were not removed", |cluster| cluster.map.drives.values().filter(|drive| drive.is_failed).count() as f64),

@@ -7,7 +7,7 @@ use shinglefs_node::admin::{ListDataDrives, ListUnverifiedDrives};
 use shinglefs_protocol::cluster::{
     AdminAction, ClusterStatus, Health, NodeInfo, NodeLiveness, NodeMode,
 };
-use shinglefs_protocol::maintenance::ListColumns;
+use shinglefs_protocol::maintenance::{DriveDependency, FindDependentSegment};
 use shinglefs_protocol::{DriveId, NodeId};
 use shinglefs_recovery::{DRIVE_SCAN_TIMEOUT, HandOverCopies};
 
@@ -168,12 +168,13 @@ async fn describe_remainder(cluster: &ClusterClient, target: Target) -> Result<O
         }
     };
     ensure!(is_draining, "the drain of {target} was cancelled");
-    // An outdated shard may still place a column on `drives`.
-    if voter_count == 0
-        && status.outdated_shards.is_empty()
-        && !has_columns(cluster, &status, &drives).await?
-    {
-        return Ok(None);
+    match find_dependency(cluster, &status, &drives).await? {
+        // An outdated shard may still place a column on `drives`.
+        None if voter_count == 0 && status.outdated_shards.is_empty() => return Ok(None),
+        Some(dependency @ DriveDependency::LastColumn(_)) => {
+            return Ok(Some(format!("{target} {dependency}")));
+        }
+        _ => {}
     }
     let pending_size = ByteSize(get_pending_repair_bytes(&status));
     Ok(Some(format!(
@@ -182,24 +183,20 @@ async fn describe_remainder(cluster: &ClusterClient, target: Target) -> Result<O
 }
 
 /// Asks the shards, because a written zone may also be an orphan or offline.
-async fn has_columns(
+async fn find_dependency(
     cluster: &ClusterClient,
     status: &ClusterStatus,
     drives: &[DriveId],
-) -> Result<bool> {
+) -> Result<Option<DriveDependency>> {
     for shard in status.map.list_shards() {
         for &drive in drives {
-            let request = ListColumns {
-                shard,
-                drive,
-                after: None,
-            };
-            if !query_shard(cluster, &request).await?.is_empty() {
-                return Ok(true);
+            let dependency = query_shard(cluster, &FindDependentSegment { shard, drive }).await?;
+            if dependency.is_some() {
+                return Ok(dependency);
             }
         }
     }
-    Ok(false)
+    Ok(None)
 }
 
 #[derive(clap::Args)]

@@ -204,6 +204,13 @@ async fn run_restore(arguments: RestoreArguments) -> Result<()> {
             format_path(path)
         );
     }
+    for path in &summary.damaged_paths {
+        eprintln!(
+            "restored {}/{}, but some of its bytes cannot be read while their drives are missing or damaged",
+            directory.display(),
+            format_path(path)
+        );
+    }
     for (path, omission) in &summary.omissions {
         let reason = match omission {
             Omission::NameExists => NAME_EXISTS_REASON,
@@ -246,6 +253,11 @@ async fn run_restore(arguments: RestoreArguments) -> Result<()> {
     ensure!(
         failure_count == 0,
         "{failure_count} entries were not restored"
+    );
+    ensure!(
+        summary.damaged_paths.is_empty(),
+        "{} restored files are incomplete; `shinglefs fsck` lists their unreadable ranges",
+        summary.damaged_paths.len()
     );
     ensure!(
         restored_count > 0,

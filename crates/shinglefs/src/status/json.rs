@@ -97,7 +97,7 @@ pub fn encode_status(status: &ClusterStatus) -> Value {
         "raw_capacity_bytes": sum_readable_drives(status, |report| report.zone_count) * zone_size_bytes,
         "empty_zone_count": sum_readable_drives(status, |report| report.empty_zone_count),
         "capacity_bytes": usage.capacity_bytes,
-        "available_bytes": usage.available_bytes(),
+        "available_bytes": usage.get_reported_available_bytes(),
         "live_bytes": usage.live_bytes,
         "lost_bytes": usage.sum_shards(|shard| shard.lost_bytes),
         "live_raw_bytes": usage.sum_shards(|shard| shard.live_raw_bytes),

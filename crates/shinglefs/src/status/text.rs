@@ -41,7 +41,7 @@ pub fn format_status(status: &ClusterStatus, repair_bytes_per_second: Option<f64
         format!(
             "Space     {} used, {} available, {} reserved",
             ByteSize(live_bytes),
-            ByteSize(usage.available_bytes()),
+            ByteSize(usage.get_reported_available_bytes()),
             ByteSize(usage.reserved_bytes)
         ),
         format!(

@@ -2,11 +2,17 @@
 
 use std::time::Duration;
 
-use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, Error, FileError};
+use shinglefs_client::Client;
+use shinglefs_protocol::drive::IoClass;
+use shinglefs_protocol::segment::{OLDEST_GENERATION, Stream};
+use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, Error, FileError, InodeId, ShardId};
+use shinglefs_segment::SegmentWriter;
+use shinglefs_session::Sessions;
 use shinglefs_sim::audit::Auditor;
-use shinglefs_sim::files::{generate_content, remove_path, write_file};
+use shinglefs_sim::files::{create_path, generate_content, remove_path, write_file};
 use shinglefs_sim::{Cluster, ClusterOptions};
 use shinglefs_zone::{DeviceGeometry, Fault};
+use tokio::time::timeout;
 
 use crate::fixture::{get_path, list_live_segments, verify_files, write_files};
 
@@ -91,4 +97,55 @@ fn copy_to_narrow_segments_adds_no_garbage() {
         "written_bytes={written_bytes}, expected about {lengths:?}"
     );
     verify_files(&mut cluster, &lengths);
+}
+
+/// The situation of seed 7301592: an outage leaves a narrow open survivor segment on a full cluster.
+#[test]
+fn copy_that_starts_in_a_narrow_segment_keeps_the_reserve() {
+    const FILE_BYTES: usize = 3 * BLOCK_PAYLOAD_BYTES;
+    let mut options = ClusterOptions {
+        node_count: 5,
+        shard_count: 1,
+        ..ClusterOptions::default()
+    };
+    options.data_geometry.zone_count = 20;
+    options.data_geometry.zone_size_bytes = 64 << 10;
+    let mut cluster = Cluster::start(5, options);
+    let write_numbered_file = async |client: &Client, index: usize| {
+        let content = generate_content(index as u64, FILE_BYTES);
+        write_file(client, &create_path(InodeId::ROOT, index), &content).await
+    };
+    let file_count = cluster.run_on_client(0, async move |client| {
+        let mut file_count = 0;
+        while write_numbered_file(&client, file_count).await.is_ok() {
+            file_count += 1;
+        }
+        // This empties a segment, so that a full-width one fits beside the narrow one.
+        for index in 0..15 {
+            (remove_path(&client, &create_path(InodeId::ROOT, index), false).await).unwrap();
+        }
+        file_count
+    });
+    cluster.run_for(Duration::from_secs(5));
+    (3..5).for_each(|node| cluster.set_paused(node, true));
+    cluster.run_for(Duration::from_secs(3));
+    cluster.run_on_client(0, async |client| {
+        let writer = SegmentWriter::new(Sessions::new(client.cluster().clone()));
+        let (stream, pieces) = (Stream::Survivor(OLDEST_GENERATION), vec![vec![1].into()]);
+        (writer
+            .write_pieces(ShardId::ROOT, stream, IoClass::Clean, pieces)
+            .await)
+            .unwrap();
+    });
+    (3..5).for_each(|node| cluster.set_paused(node, false));
+    cluster.run_for(Duration::from_secs(3));
+    cluster.run_on_client(0, async move |client| {
+        for index in (15..file_count).step_by(4) {
+            (remove_path(&client, &create_path(InodeId::ROOT, index), false).await).unwrap();
+        }
+        for index in 1000..1000 + file_count / 6 {
+            let write = timeout(Duration::from_secs(20), write_numbered_file(&client, index));
+            assert_eq!(write.await, Ok(Ok(())), "index={index}");
+        }
+    });
 }

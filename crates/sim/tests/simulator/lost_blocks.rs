@@ -7,7 +7,8 @@ use shinglefs_client::{Access, WritePosition};
 use shinglefs_protocol::cluster::{AdminAction, ChangeCluster, Health, NodeMode};
 use shinglefs_protocol::drive::ColumnLocation;
 use shinglefs_protocol::loss::append_range;
-use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, BLOCK_SIZE_BYTES, NodeId};
+use shinglefs_protocol::maintenance::{DriveDependency, FindDependentSegment};
+use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, BLOCK_SIZE_BYTES, NodeId, ShardId};
 use shinglefs_sim::audit::Auditor;
 use shinglefs_sim::files::{find_inode, generate_content, open_path};
 use shinglefs_sim::{Cluster, ClusterOptions};
@@ -64,6 +65,30 @@ pub fn drain_node(cluster: &mut Cluster, location: ColumnLocation) {
     change_cluster(cluster, AdminAction::SetNodeMode(node, NodeMode::Draining));
 }
 
+/// The cluster has one shard.
+pub fn find_dependency(cluster: &mut Cluster, location: ColumnLocation) -> Option<DriveDependency> {
+    let request = FindDependentSegment {
+        shard: ShardId::ROOT,
+        drive: location.drive,
+    };
+    (cluster.run_on_admin(async move |auditor| auditor.cluster.call_shard(&request).await)).unwrap()
+}
+
+pub fn wait_until_drained(cluster: &mut Cluster, location: ColumnLocation) {
+    let deadline_ms = cluster.observer.get_time_ms() + 60_000;
+    while let Some(dependency) = find_dependency(cluster, location) {
+        assert!(cluster.observer.get_time_ms() < deadline_ms, "{dependency}");
+        cluster.run_for(Duration::from_secs(1));
+    }
+}
+
+pub fn remove_node(cluster: &mut Cluster, location: ColumnLocation) {
+    let node = cluster.get_auditor().get_node_index(location);
+    cluster.cut_power(node);
+    cluster.run_for(Duration::from_secs(20));
+    change_cluster(cluster, AdminAction::RemoveNode(NodeId(node as u32)));
+}
+
 /// Asserts that the cleaner leaves `block_count` blocks in the segment that has a column at `location`.
 fn assert_remainder(cluster: &mut Cluster, location: ColumnLocation, block_count: usize) {
     cluster.run_for(Duration::from_secs(40));
@@ -91,7 +116,7 @@ fn wait_until_replaced(cluster: &mut Cluster, columns: &[ColumnLocation]) {
     wait_for_status(cluster, |status| status.degraded_segment_count == 0);
 }
 
-/// Also asserts that the status counts all `block_count` blocks, which takes a placeholder for each.
+/// Also asserts that the status counts all `block_count` blocks.
 fn assert_loss(cluster: &mut Cluster, block_count: usize) -> Vec<Range<u64>> {
     let ranges = assert_unreadable(cluster, block_count);
     let usage = wait_for_status(cluster, |_| true).usage;
@@ -209,13 +234,15 @@ fn drain_continues_past_undecodable_codeword_by_moving_or_by_cleaning() {
     for node_count in [10, 12] {
         let (mut cluster, columns) = start_cluster_with_bad_codeword(node_count);
         drain_node(&mut cluster, columns[0]);
-        let ranges = if node_count == 10 {
+        wait_until_drained(&mut cluster, columns[0]);
+        if node_count == 10 {
             assert_remainder(&mut cluster, columns[0], 3);
-            assert_unreadable(&mut cluster, 3)
         } else {
             wait_until_replaced(&mut cluster, &columns[..3]);
-            assert_loss(&mut cluster, 3)
-        };
+        }
+        assert_loss(&mut cluster, 3);
+        remove_node(&mut cluster, columns[0]);
+        let ranges = assert_loss(&mut cluster, 3);
         restore_ranges(&mut cluster, ranges);
         wait_until_replaced(&mut cluster, &columns[..3]);
     }
@@ -272,10 +299,7 @@ fn loss_is_final_once_the_drives_that_could_restore_it_are_removed() {
     wait_until_replaced(&mut cluster, &columns[..3]);
     for &location in &columns[..3] {
         assert_eq!(cluster.observer.get_event_count("MarkExtentsLost"), 0);
-        let node = cluster.get_auditor().get_node_index(location);
-        cluster.cut_power(node);
-        cluster.run_for(Duration::from_secs(20));
-        change_cluster(&mut cluster, AdminAction::RemoveNode(NodeId(node as u32)));
+        remove_node(&mut cluster, location);
     }
     wait_until_replaced(&mut cluster, &columns);
     assert!(cluster.observer.get_event_count("MarkExtentsLost") > 0);
@@ -292,6 +316,7 @@ fn cleaner_leaves_only_the_bytes_that_an_absent_drive_can_restore() {
         .iter()
         .for_each(|drive| drive.inject_fault(Fault::DeadDrive));
     assert_remainder(&mut cluster, columns[0], 3);
+    assert_loss(&mut cluster, 3);
     drives.iter().for_each(|drive| drive.clear_faults());
     assert_whole(&mut cluster);
 }

@@ -3,15 +3,21 @@
 use std::time::Duration;
 
 use shinglefs_maintenance::{RestoreRequest, RestoreSummary, purge_trash, restore_path};
-use shinglefs_protocol::cluster::ShardReport;
+use shinglefs_protocol::cluster::{Health, ShardReport};
+use shinglefs_protocol::drive::ColumnLocation;
 use shinglefs_protocol::file::FileKind;
+use shinglefs_protocol::maintenance::DriveDependency;
 use shinglefs_protocol::{FileError, InodeId, Result};
 use shinglefs_sim::audit::Auditor;
 use shinglefs_sim::files::{create_path, describe_inode, remove_path};
 use shinglefs_sim::{Cluster, ClusterOptions};
 use shinglefs_zone::Fault;
 
-use crate::fixture::{get_path, verify_file, verify_files, wait_for_status, write_files};
+use crate::fixture::{
+    find_drive, get_path, list_live_segments, verify_file, verify_files, wait_for_status,
+    write_files,
+};
+use crate::lost_blocks::{drain_node, find_dependency, remove_node, wait_until_drained};
 
 /// Without a `name`, restores the contents of the root directory.
 pub fn restore_name(cluster: &mut Cluster, name: Option<String>) -> Result<RestoreSummary> {
@@ -170,4 +176,81 @@ fn trash_survives_restarts_and_a_replaced_drive_of_ten() {
     assert_eq!(get_report(&mut cluster).trash.released_segment_count, 0);
     restore_name(&mut cluster, None).unwrap();
     verify_files(&mut cluster, &[3 << 20]);
+}
+
+const FILE_BYTES: usize = 1 << 20;
+
+/// Returns the columns of a segment of the removed file.
+fn start_cluster_with_trash(node_count: usize) -> (Cluster, Vec<ColumnLocation>) {
+    let options = ClusterOptions {
+        node_count,
+        lost_timeout: Duration::from_secs(5),
+        ..create_options()
+    };
+    let mut cluster = Cluster::start(6, options);
+    write_files(&mut cluster, &[FILE_BYTES]);
+    let columns = list_live_segments(&mut cluster).remove(0).layout.columns;
+    remove_file(&mut cluster, FILE_BYTES);
+    (cluster, columns)
+}
+
+fn assert_restorable(cluster: &mut Cluster) {
+    let expected = RestoreSummary {
+        restored_count: 1,
+        ..RestoreSummary::default()
+    };
+    assert_eq!(restore_name(cluster, None), Ok(expected));
+    verify_files(cluster, &[FILE_BYTES]);
+}
+
+#[test]
+fn trash_survives_the_loss_and_removal_of_a_node_without_a_spare_one() {
+    let (mut cluster, columns) = start_cluster_with_trash(7);
+    remove_node(&mut cluster, columns[0]);
+    wait_for_status(&mut cluster, |status| status.health == Health::Healthy);
+    assert_restorable(&mut cluster);
+    cluster.run_on_admin(Auditor::wait_until_repaired);
+    for segment in list_live_segments(&mut cluster) {
+        assert_eq!(segment.layout.columns.len(), 6);
+    }
+}
+
+#[test]
+fn drain_without_a_spare_node_waits_only_for_the_last_columns_of_the_trash() {
+    let (mut cluster, columns) = start_cluster_with_trash(8);
+    for &location in &columns[..2] {
+        drain_node(&mut cluster, location);
+        wait_until_drained(&mut cluster, location);
+        remove_node(&mut cluster, location);
+    }
+    drain_node(&mut cluster, columns[2]);
+    cluster.run_for(Duration::from_secs(5));
+    let dependency = find_dependency(&mut cluster, columns[2]);
+    assert!(
+        matches!(dependency, Some(DriveDependency::LastColumn(_))),
+        "{dependency:?}"
+    );
+    assert_restorable(&mut cluster);
+    wait_until_drained(&mut cluster, columns[2]);
+}
+
+#[test]
+fn trash_returns_with_three_failed_drives_and_is_reported_as_damaged_until_then() {
+    for is_restored_early in [false, true] {
+        let (mut cluster, columns) = start_cluster_with_trash(13);
+        let drives = [0, 1, 2].map(|column| find_drive(&cluster, columns[column]));
+        (drives.iter()).for_each(|drive| drive.inject_fault(Fault::DeadDrive));
+        cluster.run_on_admin(async |auditor| auditor.scrub_drives().await);
+        cluster.run_for(Duration::from_secs(10));
+        if is_restored_early {
+            let summary = restore_name(&mut cluster, None).unwrap();
+            assert_eq!(summary.damaged_paths, [FILE_BYTES.to_string().into_bytes()]);
+        }
+        drives.iter().for_each(|drive| drive.clear_faults());
+        cluster.run_on_admin(Auditor::wait_until_repaired);
+        match is_restored_early {
+            true => verify_files(&mut cluster, &[FILE_BYTES]),
+            false => assert_restorable(&mut cluster),
+        }
+    }
 }

@@ -1,0 +1,52 @@
+//! Decides which segments a drain or a removal must wait for.
+//!
+//! Without a spare node, only a copy vacates a drive, and the cleaner copies neither the trash nor
+//! undecodable bytes. A segment of those keeps its other columns, for as long as they suffice.
+
+use std::collections::BTreeSet;
+
+use shinglefs_protocol::cluster::ClusterMap;
+use shinglefs_protocol::maintenance::DriveDependency;
+use shinglefs_protocol::segment::Segment;
+use shinglefs_protocol::{DriveId, NodeId, PARITY_COLUMN_COUNT};
+
+use crate::space::list_counted_drives;
+
+pub struct DrainRule<'a> {
+    map: &'a ClusterMap,
+    /// The nodes that can receive a column now, or after their outage or maintenance.
+    destination_nodes: BTreeSet<NodeId>,
+}
+
+impl<'a> DrainRule<'a> {
+    pub fn new(map: &'a ClusterMap) -> Self {
+        let drives = list_counted_drives(map).filter(|(drive, _)| !map.is_drive_draining(*drive));
+        Self {
+            map,
+            destination_nodes: drives.map(|(_, info)| info.node).collect(),
+        }
+    }
+
+    /// `segment` has a column on `drive`.
+    pub fn find_dependency(&self, segment: &Segment, drive: DriveId) -> Option<DriveDependency> {
+        let (map, id) = (self.map, segment.layout.id);
+        if !segment.is_uncopyable() {
+            return Some(DriveDependency::PendingMove(id));
+        }
+        let is_unreadable = |other| !map.get_drive_health(other).is_readable();
+        if segment.is_retained()
+            && is_unreadable(drive)
+            && segment.count_erasures(is_unreadable) > PARITY_COLUMN_COUNT
+        {
+            return None;
+        }
+        let siblings = segment.layout.list_drives().filter(|other| *other != drive);
+        let sibling_nodes = siblings.filter_map(|other| Some(map.drives.get(&other)?.node));
+        if !self.destination_nodes.is_subset(&sibling_nodes.collect()) {
+            return Some(DriveDependency::PendingMove(id));
+        }
+        let is_leaving = |other: &DriveId| is_unreadable(*other) || map.is_drive_draining(*other);
+        let leaving_count = segment.layout.list_drives().filter(is_leaving).count();
+        (leaving_count > PARITY_COLUMN_COUNT).then_some(DriveDependency::LastColumn(id))
+    }
+}

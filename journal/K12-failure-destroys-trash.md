@@ -1,0 +1,31 @@
+# A failure or a drain destroyed the trash
+
+## Found by
+
+A model-run review of the project's history, and a model-run test of the operator's commands.
+
+## Symptom
+
+On a nearly empty cluster, `trash restore` failed after one of five nodes had been down beyond the grace period, or after three drives of sixteen nodes had been absent for 5 s.
+
+## Cause
+
+Repair released a retained segment whenever it could not rebuild it at once: without a spare node, with three erased columns, with an undecodable block, or after two failed attempts.
+The trash also yielded if slow drives or missing reports made no segment seem writable, although every node had empty zones.
+
+## Fix
+
+Repair releases nothing. It repeats failed rebuilds, and keeps a segment that has no destination. Such a segment is a notice in `status`, so `wait-healthy` still ends.
+`DrainRule` lets a drain or removal leave it behind, unless it would then lack three columns; `drain --wait` then says what it waits for. A restore makes the segment live, and repair narrows it.
+Because damaged trash now exists, a restore names each file with bytes that cannot be decoded, and exits with 1. The trash yields to a deficit only if some node lacks zones.
+
+Putting the column on a node that already has one was rejected: it survives no further node failure, and the tables assume one column per drive.
+
+## Cost
+
+Without a spare node, the trash loses one parity column with each removed node. The third such drain waits until the trash is restored, purged or expired. A restore makes one more request for each 1,024 entries.
+
+## Tests
+
+The last three tests of `simulator::trash`, `repair_of_trash_continues_after_failures`, `deficit_is_unreliable_while_no_node_lacks_zones`, and the scenarios `K12`.
+The simulator's wait for repair now skips a retained segment's lost column if no node can take it.

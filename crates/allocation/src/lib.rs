@@ -113,9 +113,10 @@ impl Allocator {
     }
 
     pub fn request_stripe(&mut self, mut request: GrantStripe, reply: Reply<GrantedStripe>) {
+        self.record_events(request.stream, std::mem::take(&mut request.events));
+        let stripe = (self.pools.values()).find_map(|pool| pool.segments.find_grant(request.id));
         self.change_pool(request.stream, |pool, context| {
-            pool.record_events(std::mem::take(&mut request.events), context);
-            pool.add_waiter(request, reply, context);
+            pool.add_waiter(request, stripe, reply, context);
         });
     }
 
@@ -126,7 +127,13 @@ impl Allocator {
     }
 
     pub fn record_events(&mut self, stream: Stream, events: Vec<(GrantId, GrantEvent)>) {
-        self.change_pool(stream, |pool, context| pool.record_events(events, context));
+        for (id, event) in events {
+            // The grant may be in the segment of another stream.
+            let owner = (self.pools.iter())
+                .find(|(_, pool)| event != GrantEvent::Retired && pool.segments.has_grant(id))
+                .map_or(stream, |(owner, _)| *owner);
+            self.change_pool(owner, |pool, context| pool.record_event(id, event, context));
+        }
     }
 
     /// `result` has the committed layout, or a drive of each node that failed to bind a zone.
@@ -162,12 +169,19 @@ impl Allocator {
         // The longest wait gets the first of the segments that have been freed.
         let mut pools = Vec::from_iter(self.pools.values_mut());
         pools.sort_by_key(|pool| Reverse(pool.get_longest_wait(self.context.now)));
-        for pool in pools {
+        for pool in &mut pools {
             pool.reservations.expire_sessions(tables);
             let is_reserved = !pool.reservations.is_empty();
             pool.segments
                 .follow_tables(tables, is_reserved, &mut self.context);
             pool.dispatch_requests(&mut self.context);
+        }
+        for index in 0..pools.len() {
+            for lender_index in 0..pools.len() {
+                if let Ok([pool, lender]) = pools.get_disjoint_mut([index, lender_index]) {
+                    pool.borrow_stripes(lender, tables, &self.context);
+                }
+            }
         }
     }
 

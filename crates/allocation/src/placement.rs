@@ -133,6 +133,18 @@ impl Placer {
         }
     }
 
+    /// Returns how long a mount waits for a healthy segment before it shares that of another stream.
+    /// Beside a faulty node, the cleaner may free none for a long time.
+    pub fn get_sharing_delay(&self) -> Duration {
+        let has_faulty_node =
+            self.nodes.absent_node_count > 0 || !self.usage.slow_drives.is_empty();
+        self.get_last_resort_delay() * u32::from(!has_faulty_node)
+    }
+
+    fn get_last_resort_delay(&self) -> Duration {
+        LAST_RESORT_DELAY.min(self.usage.space_timeout.unwrap_or(Duration::MAX))
+    }
+
     /// Lists the writable nodes on which a copy frees a usable zone.
     fn list_victim_nodes(&self, reservation: &ReserveSpace) -> BTreeSet<NodeId> {
         let find_writable_node = |drive: &DriveId| {
@@ -156,8 +168,7 @@ impl Placer {
         let (stream, max_width) = (request.stream, self.get_max_width(request.stream));
         let unavoided_count = self.count_unavoided_nodes(stream);
         let avoided_count = self.count_avoided_drives(stream).len();
-        let is_overdue = request.wait_duration
-            >= LAST_RESORT_DELAY.min(self.usage.space_timeout.unwrap_or(Duration::MAX));
+        let is_overdue = request.wait_duration >= self.get_last_resort_delay();
         let reduced_width = self.nodes.get_min_width(PARITY_COLUMN_COUNT);
         // Copies avoid nodes at the price of a column only if all live data would fit that way.
         let narrow_share = unavoided_count.saturating_sub(PARITY_COLUMN_COUNT) as f64

@@ -12,12 +12,12 @@ use shinglefs_protocol::{
 };
 use tokio::time::Instant;
 
-use crate::open_segment::Condition;
+use crate::open_segment::{Condition, Phase};
 use crate::pacing::compute_delay;
 use crate::placement::{PlacementRequest, Purpose};
 use crate::reservations::Reservations;
-use crate::segment_set::SegmentSet;
-use crate::{Context, Reply};
+use crate::segment_set::{SegmentSet, compute_backlog_cell_count};
+use crate::{Context, Reply, ShardTables};
 
 /// A request is answered within this time, which is below the timeout after which its sender resends it.
 const MAX_HOLD_DURATION: Duration = Duration::from_secs(2);
@@ -88,6 +88,8 @@ pub(crate) struct Pool {
     waiters: VecDeque<Waiter>,
     /// Why no segment can be opened for requests that have none.
     refusal: Option<String>,
+    /// Whether no healthy segment has space or can be opened.
+    lacks_healthy_segment: bool,
     no_space_time: Option<Instant>,
 }
 
@@ -100,6 +102,7 @@ impl Pool {
             retired_ids: RetiredIds::default(),
             waiters: VecDeque::new(),
             refusal: None,
+            lacks_healthy_segment: false,
             no_space_time: None,
         }
     }
@@ -108,9 +111,11 @@ impl Pool {
         (self.waiters.front()).map_or(Duration::ZERO, |waiter| waiter.get_wait_duration(now))
     }
 
+    /// `granted_stripe` is the answer to an earlier copy of `request`.
     pub fn add_waiter(
         &mut self,
         request: GrantStripe,
+        granted_stripe: Option<GrantedStripe>,
         reply: Reply<GrantedStripe>,
         context: &mut Context,
     ) {
@@ -118,7 +123,7 @@ impl Pool {
             let _ = reply.send(Err(error));
             return;
         }
-        if let Some(stripe) = self.segments.find_grant(request.id) {
+        if let Some(stripe) = granted_stripe {
             let _ = reply.send(Ok(stripe));
             return;
         }
@@ -149,16 +154,14 @@ impl Pool {
         }
     }
 
-    pub fn record_events(&mut self, events: Vec<(GrantId, GrantEvent)>, context: &mut Context) {
-        for (id, event) in events {
-            if event == GrantEvent::Retired {
-                self.retired_ids.add_id(id);
-                self.waiters.retain(|waiter| waiter.request.id != id);
-                continue;
-            }
-            self.reservations.remove_reservation(id);
-            self.segments.record_event(id, event, context);
+    pub fn record_event(&mut self, id: GrantId, event: GrantEvent, context: &mut Context) {
+        if event == GrantEvent::Retired {
+            self.retired_ids.add_id(id);
+            self.waiters.retain(|waiter| waiter.request.id != id);
+            return;
         }
+        self.reservations.remove_reservation(id);
+        self.segments.record_event(id, event, context);
     }
 
     pub fn add_to_report(&self, report: &mut AllocationReport, context: &Context) {
@@ -180,11 +183,65 @@ impl Pool {
     pub fn dispatch_requests(&mut self, context: &mut Context) {
         loop {
             let worst = self.open_segments(context);
+            self.lacks_healthy_segment = worst != Condition::Healthy;
             self.answer_reservations(worst, context);
             if !self.answer_waiters(worst, context) {
                 return;
             }
         }
+    }
+
+    /// Grants stripes of `lender` to the mounts' waiters for which no healthy segment can be opened.
+    pub fn borrow_stripes(
+        &mut self,
+        lender: &mut Self,
+        tables: &impl ShardTables,
+        context: &Context,
+    ) {
+        if !self.lacks_healthy_segment || !self.is_foreground() || lender.stream == Stream::Staging
+        {
+            return;
+        }
+        while let Some(waiter) = self.waiters.front()
+            && waiter.get_wait_duration(context.now) >= context.placer.get_sharing_delay()
+            && waiter.is_admitted(context)
+            && let Some(stripe) = lender.lend_stripe(&waiter.request, tables, context)
+            && let Some(waiter) = self.waiters.pop_front()
+        {
+            let _ = waiter.reply.send(Ok(GrantedStripe {
+                has_waited_for_space: true,
+                ..stripe
+            }));
+        }
+    }
+
+    fn lend_stripe(
+        &mut self,
+        request: &GrantStripe,
+        tables: &impl ShardTables,
+        context: &Context,
+    ) -> Option<GrantedStripe> {
+        let parameters = context.placer.map.parameters;
+        let writable_bytes = self
+            .segments
+            .get_supply(Condition::Healthy, context)
+            .writable_bytes;
+        let required_bytes =
+            self.reservations.sum_bytes() + parameters.max_stripe_payload_bytes() as u64;
+        if !self.reservations.is_empty() && writable_bytes < required_bytes {
+            return None;
+        }
+        let max_backlog = compute_backlog_cell_count(context) * parameters.max_cell_block_count();
+        // Until a copy has committed, its destination may be the cleaner's reserve (I13).
+        let has_commit =
+            |id| (tables.find_open_segment(id)).is_some_and(|row| row.committed_block_count > 0);
+        let segment = self.segments.iter().find(|segment| {
+            (segment.phase, segment.condition) == (Phase::Writable, Condition::Healthy)
+                && segment.get_backlog() < max_backlog
+                && (self.is_foreground() || has_commit(segment.layout.id))
+        });
+        let id = segment?.layout.id;
+        self.segments.grant_segment_stripe(id, request, context)
     }
 
     /// Returns the worst condition of the segments that must be used.

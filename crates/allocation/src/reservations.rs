@@ -23,6 +23,10 @@ impl Reservations {
         self.0.is_empty()
     }
 
+    pub fn sum_bytes(&self) -> u64 {
+        self.0.iter().map(|entry| entry.request.length_bytes).sum()
+    }
+
     pub fn add_request(&mut self, request: ReserveSpace, reply: Reply<u8>) {
         let original = self.0.iter().find(|entry| entry.request.id == request.id);
         if let Some(data_column_count) = original.and_then(|entry| entry.data_column_count) {

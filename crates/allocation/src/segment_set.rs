@@ -249,6 +249,10 @@ impl SegmentSet {
         }
     }
 
+    pub fn has_grant(&self, id: GrantId) -> bool {
+        self.grants.contains_key(&id)
+    }
+
     pub fn find_grant(&self, id: GrantId) -> Option<GrantedStripe> {
         Some(self.grants.get(&id)?.stripe.clone())
     }
@@ -290,8 +294,18 @@ impl SegmentSet {
         waiter_count: usize,
         context: &Context,
     ) -> Option<GrantedStripe> {
-        let parameters = &context.placer.map.parameters;
         let id = self.choose_segment(worst, waiter_count, context)?.layout.id;
+        self.grant_segment_stripe(id, request, context)
+    }
+
+    /// The segment `id` is writable.
+    pub fn grant_segment_stripe(
+        &mut self,
+        id: SegmentId,
+        request: &GrantStripe,
+        context: &Context,
+    ) -> Option<GrantedStripe> {
+        let parameters = &context.placer.map.parameters;
         let stripe = self.change_segment(id, |segment| {
             segment.grant_stripe(request.length_bytes, parameters, context.now)
         })?;
@@ -417,7 +431,7 @@ impl SegmentSet {
     }
 }
 
-fn compute_backlog_cell_count(context: &Context) -> u32 {
+pub(crate) fn compute_backlog_cell_count(context: &Context) -> u32 {
     let cell_bytes = context.placer.map.parameters.max_cell_payload_bytes();
     let cell_seconds = context.placer.usage.median_seconds_per_byte * cell_bytes as f64;
     if cell_seconds == 0.0 {

@@ -340,7 +340,7 @@ pub struct NodeSpace {
     pub reserved_zone_count: u32,
 }
 
-/// Asks `shard` to move columns to `drive`, one at a time.
+/// Asks `shard` to move columns to `drive`.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct MoveDestination {
     pub drive: DriveId,

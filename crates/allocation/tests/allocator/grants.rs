@@ -229,3 +229,38 @@ fn segment_is_sealed_although_its_writer_never_reports_a_stripe() {
     model.advance_time(20 * SECOND);
     assert!(model.tables.open_segments.is_empty());
 }
+
+#[test]
+fn mount_without_a_segment_shares_a_committed_and_unreserved_survivor_tail() {
+    let mut model = Model::new(10, 1, 100, 1);
+    let reservation = model.reserve_segments(1.0, 10).unwrap();
+    (model.reports.iter_mut()).for_each(|report| report.empty_zone_count = 0);
+    model.advance_time(SECOND / 10);
+    let request = GrantStripe {
+        wait_duration: 3 * SECOND,
+        ..model.build_request(BULK, 0)
+    };
+    let set_committed_blocks = |model: &mut Model, block_count| {
+        let mut row = model.tables.open_segments.first_entry().unwrap();
+        row.get_mut().committed_block_count = block_count;
+        model.advance_time(SECOND / 10);
+    };
+    let mut pending = model.send_request(request.clone());
+    set_committed_blocks(&mut model, 1);
+    assert!(pending.is_empty());
+    model.report_event(Stream::Survivor(0), reservation, GrantEvent::Released);
+    set_committed_blocks(&mut model, 0);
+    assert!(pending.is_empty());
+    set_committed_blocks(&mut model, 1);
+    let stripe = pending.try_recv().unwrap().unwrap();
+    let repeated_stripe = model.send_request(request.clone()).try_recv().unwrap();
+    assert_eq!(repeated_stripe.unwrap().address, stripe.address);
+    // The segment is sealed only after the release has reached its stream.
+    model.report_event(BULK, request.id, GrantEvent::Released);
+    model.change_map(|map| {
+        map.drives
+            .values_mut()
+            .for_each(|drive| drive.is_draining = true)
+    });
+    assert!(model.tables.open_segments.is_empty());
+}

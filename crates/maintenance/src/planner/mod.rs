@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use shinglefs_cluster::ClusterClient;
 use shinglefs_metadata::ShardLeader;
 use shinglefs_protocol::cluster::{ClusterUsage, MaintenanceReport, NodeLiveness};
-use shinglefs_protocol::drive::IoClass;
+use shinglefs_protocol::drive::{AllocationClass, IoClass};
 use shinglefs_protocol::segment::{Segment, SegmentState};
 use shinglefs_protocol::worker::DefragmentFile;
 use shinglefs_protocol::{
@@ -51,6 +51,8 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 const DEFRAGMENTATION_SURVEY_INTERVAL: Duration = Duration::from_secs(1);
 /// The segments among which a move is chosen. On 80 nodes, each node is in about 16 of them.
 const MOVE_CANDIDATE_COUNT: usize = 128;
+/// The most moves to one drive at once, below the lower watermark.
+const MAX_DRIVE_MOVE_COUNT: usize = 4;
 
 /// A value, and the time of its latest change.
 struct Observed<T> {
@@ -93,7 +95,7 @@ pub struct Planner {
     settled_map_version: u64,
     survey: Survey,
     /// `None` if `topology` has changed since the survey.
-    survey_record: Option<SurveyRecord<[bool; 5]>>,
+    survey_record: Option<SurveyRecord<[bool; 6]>>,
     /// Where the next search for a column to move starts.
     move_cursor: SegmentId,
     fragmented_inodes: VecDeque<InodeId>,
@@ -166,6 +168,11 @@ impl Planner {
 
     fn is_idle(&self) -> bool {
         self.written_bytes.change_time.elapsed() >= IDLE_TIMEOUT
+    }
+
+    fn has_waiting_writer(&self) -> bool {
+        let report = self.usage.shards.get(usize::from(self.leader.shard().0));
+        report.is_some_and(|report| report.allocation.waiting_request_count > 0)
     }
 
     fn get_deficit(&self) -> u64 {
@@ -247,6 +254,8 @@ impl Planner {
     /// Replaces the queues if they are outdated.
     async fn survey_segments(&mut self) {
         let (map, shards) = (self.cluster.get_map(), &self.usage.shards);
+        let has_faulty_node = !self.usage.slow_drives.is_empty()
+            || (map.nodes.values()).any(|node| node.liveness == NodeLiveness::Down);
         let input = SurveyInput {
             topology: &self.topology,
             wall_time: self.cluster.environment().get_wall_time().into(),
@@ -254,11 +263,10 @@ impl Planner {
             cluster_written_bytes: shards.iter().map(|shard| shard.user_bytes_written).sum(),
             has_writable_segment: self.usage.writable_segment_count > 0,
             is_space_scarce: self.usage.is_below_lower_watermark(),
-            has_faulty_node: !self.usage.slow_drives.is_empty()
-                || map
-                    .nodes
-                    .values()
-                    .any(|node| node.liveness == NodeLiveness::Down),
+            has_faulty_node,
+            needs_tail: has_faulty_node
+                && self.usage.writable_segment_count == 0
+                && self.has_waiting_writer(),
             is_stalled: self.is_stalled() && self.usage.writable_segment_count == 0,
             is_idle: self.is_idle(),
             idle_segments: self.leader.list_idle_segments(),
@@ -271,6 +279,7 @@ impl Planner {
                 input.is_space_scarce,
                 input.has_faulty_node,
                 input.is_stalled,
+                input.needs_tail,
                 self.usage.are_racks_full,
             ],
             time: Instant::now(),
@@ -344,7 +353,15 @@ impl Planner {
         };
         for &destination in &usage.move_destinations {
             let kind = TaskKind::Rebalancing(destination.drive);
-            if destination.shard != self.leader.shard() || self.tasks.count_tasks(kind) > 0 {
+            // A slow or flapping node mostly adds latency, so concurrent moves free zones faster.
+            let zone_count = (self.topology.find_node(destination.drive))
+                .filter(|_| usage.is_below_lower_watermark())
+                .map_or(0, |node| {
+                    usage.count_available_zones(node, AllocationClass::Foreground)
+                });
+            let max_count = (zone_count as usize / 2).clamp(1, MAX_DRIVE_MOVE_COUNT);
+            if destination.shard != self.leader.shard() || self.tasks.count_tasks(kind) >= max_count
+            {
                 continue;
             }
             let candidates = (segments.range(self.move_cursor..))

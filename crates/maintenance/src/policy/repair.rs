@@ -160,8 +160,16 @@ pub fn select_repair(
         return select_rack_repair(segment, faults, topology);
     }
     let is_retained = segment.is_retained();
-    if is_retained && faults.is_transient() || faults.is_unreadable() {
+    if is_retained && (faults.is_transient() || faults.is_unreadable()) {
         return None;
+    }
+    if faults.is_unreadable() {
+        // The copy succeeds once no file has bytes in the absent columns.
+        let lost_count = (faults.unreadable & faults.lost).count_ones() as usize;
+        return (lost_count > PARITY_COLUMN_COUNT).then_some(Repair {
+            column: None,
+            is_urgent: false,
+        });
     }
     let is_unprotected = faults.count_erasures() >= PARITY_COLUMN_COUNT;
     let is_urgent = is_unprotected && faults.lost != 0;
@@ -291,15 +299,20 @@ mod tests {
     }
 
     #[test]
-    fn repair_skips_three_unreadable_columns_but_not_three_damaged_ones() {
+    fn repair_rebuilds_three_damaged_columns_and_copies_beside_three_lost_ones() {
         let (mut map, mut segment) = (create_map(14), create_segment(1, 10, 0.9));
         segment.damaged_columns = 0b1110;
         assert_eq!(
             select_test_repair(&map, &[], &segment),
             create_repair(Some(1), true)
         );
-        set_liveness(&mut map, &[1, 2, 3], NodeLiveness::Lost);
+        set_liveness(&mut map, &[4, 5, 6], NodeLiveness::Down);
         assert_eq!(select_test_repair(&map, &[], &segment), None);
+        set_liveness(&mut map, &[4, 5, 6], NodeLiveness::Lost);
+        assert_eq!(
+            select_test_repair(&map, &[], &segment),
+            create_repair(None, false)
+        );
     }
 
     #[test]

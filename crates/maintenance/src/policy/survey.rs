@@ -34,6 +34,8 @@ pub struct SurveyInput<'a> {
     pub has_faulty_node: bool,
     /// Whether nothing is writable, and no shard has copied or released anything for a while.
     pub is_stalled: bool,
+    /// Whether a mount waits for a segment of the shard beside a faulty node. It then takes any tail.
+    pub needs_tail: bool,
     /// Whether mounts have stopped writing to the shard.
     pub is_idle: bool,
     /// The open segments that no writer is using.
@@ -163,8 +165,8 @@ impl Survey {
             (Some(_), _) if repair.is_urgent => self.urgent_rebuilds.push_back(entry),
             (Some(_), true) => self.rebuilds.push_front(entry),
             (Some(_), false) => self.rebuilds.push_back(entry),
-            (None, true) => self.evacuations.push_front(entry),
-            (None, false) => self.evacuations.push_back(entry),
+            (None, true) if !faults.is_unreadable() => self.evacuations.push_front(entry),
+            (None, _) => self.evacuations.push_back(entry),
         }
         self.urgent_rebuilds.truncate(MAX_QUEUE_LENGTH);
         self.rebuilds.truncate(MAX_QUEUE_LENGTH);
@@ -184,8 +186,9 @@ struct Candidates {
     /// An open segment of the oldest generation. It receives the open victims, so it is none.
     open_destination: Option<SegmentId>,
     has_blocked_victim: bool,
-    /// The victims whose copy would return a zone to the cleaner's reserve. They are in `victims` too.
-    reserve_victims: Vec<(f64, SegmentId)>,
+    /// Those `victims` whose copy helps even if it frees no segment: it returns a zone to the cleaner's
+    /// reserve, or turns garbage into a tail that a mount waits for.
+    last_resort_victims: Vec<(f64, SegmentId)>,
     staging: VecDeque<SegmentId>,
     narrow: VecDeque<SegmentId>,
 }
@@ -260,7 +263,8 @@ impl Candidates {
             true => (score_urgent_victim(utilization), id),
             false => (score_victim(utilization, age), id),
         };
-        self.reserve_victims.extend(holds_reserve.then_some(entry));
+        self.last_resort_victims
+            .extend((holds_reserve || input.needs_tail && is_closed).then_some(entry));
         if is_closed || holds_reserve || !matches!(segment.stream, Stream::Survivor(_)) {
             self.victims.push(entry);
         } else if segment.stream == Stream::Survivor(OLDEST_GENERATION)
@@ -283,7 +287,11 @@ impl Candidates {
         // Less garbage than one destination would only move into that destination's tail.
         let column_count = input.topology.get_destination_column_count();
         if column_count.is_none_or(|count| self.reclaimable_zone_count < count as f64) {
-            survey.victims = select_best_victims(self.reserve_victims, 1).into();
+            survey.victims = select_best_victims(self.last_resort_victims, 1).into();
+            if input.needs_tail && (self.has_blocked_victim || !survey.victims.is_empty()) {
+                survey.report.reclaimable_zone_count = self.reclaimable_zone_count.ceil() as u64;
+                survey.report.best_victim_score = f64::MIN_POSITIVE;
+            }
             return;
         }
         survey.report.reclaimable_zone_count = self.reclaimable_zone_count as u64;
@@ -342,6 +350,7 @@ mod tests {
             is_space_scarce: false,
             has_faulty_node: false,
             is_stalled: false,
+            needs_tail: false,
             is_idle: false,
             idle_segments: segments.iter().map(|segment| segment.layout.id).collect(),
             get_history: &|_| TaskHistory::default(),
@@ -485,7 +494,7 @@ mod tests {
     }
 
     #[test]
-    fn survey_counts_erasures_and_leaves_unreadable_segment_untouched() {
+    fn survey_counts_erasures_and_only_evacuates_unreadable_segment() {
         let mut map = create_map(16);
         set_liveness(&mut map, &[7, 8, 9], NodeLiveness::Lost);
         let segments = [(8, 0.9), (9, 0.9), (10, 0.01)]
@@ -502,7 +511,8 @@ mod tests {
         );
         assert_eq!(survey.rebuilds[0].0, SegmentId(8));
         assert_eq!(survey.urgent_rebuilds[0].0, SegmentId(9));
-        assert!(survey.evacuations.is_empty() && survey.victims.is_empty());
+        assert_eq!(survey.evacuations[0].0, SegmentId(10));
+        assert!(survey.victims.is_empty());
     }
 
     #[test]

@@ -21,7 +21,8 @@ use shinglefs_protocol::maintenance::{ExtentMove, LiveExtent, RelocateExtents};
 use shinglefs_protocol::segment::{Extent, OLDEST_GENERATION, SegmentLayout, Stream};
 use shinglefs_protocol::worker::{CleanSegment, DefragmentFile};
 use shinglefs_protocol::{
-    BLOCK_PAYLOAD_BYTES, Error, InodeId, MAX_DATA_COLUMN_COUNT, Result, SegmentId, ShardId,
+    BLOCK_PAYLOAD_BYTES, Error, InodeId, MAX_DATA_COLUMN_COUNT, PARITY_COLUMN_COUNT, Result,
+    SegmentId, ShardId,
 };
 use shinglefs_segment::{SegmentWriter, WrittenPiece};
 
@@ -62,6 +63,7 @@ impl Worker {
         let mut extents =
             list_live_extents(&self.cluster, layout.id, MAX_TASK_EXTENT_COUNT).await?;
         let is_complete = extents.len() < MAX_TASK_EXTENT_COUNT;
+        self.check_absent_columns(&layout, &extents)?;
         // Each window is then one contiguous range of every column.
         extents.sort_by_key(|live| (live.extent.stripe.first_block, live.extent.stripe_offset));
         // A second destination must not take the last of the cleaner's reserve.
@@ -81,6 +83,29 @@ impl Worker {
                 ),
             }),
             _ => Ok(()),
+        }
+    }
+
+    /// Fails if `layout` cannot be decoded, and `extents` have bytes in an absent column. A copy of the
+    /// other bytes would free nothing, and an outage of three nodes would fill the cluster that way.
+    fn check_absent_columns(&self, layout: &SegmentLayout, extents: &[LiveExtent]) -> Result<()> {
+        let map = self.cluster.get_map();
+        let absent_columns = Vec::from_iter((0..).zip(layout.list_drives()).filter_map(
+            |(column, drive)| (!map.get_drive_health(drive).is_readable()).then_some(column),
+        ));
+        if absent_columns.len() <= PARITY_COLUMN_COUNT {
+            return Ok(());
+        }
+        let extents = Vec::from_iter(extents.iter().map(|live| (live.inode, live.extent)));
+        let runs = plan_reads(&extents, map.parameters.max_cell_block_count());
+        match runs.iter().find(|run| absent_columns.contains(&run.column)) {
+            Some(run) => Err(Error::Unavailable {
+                reason: format!(
+                    "files have bytes in column {} of {}, which lacks the columns {absent_columns:?}",
+                    run.column, layout.id
+                ),
+            }),
+            None => Ok(()),
         }
     }
 

@@ -16,11 +16,13 @@ The poller's lookup removed the directory's location from the mount's table befo
 
 A rename takes its nodes from the table before its request. When the kernel repeats a failed lookup, the mount restores the invalidated dentry. The files that a rename publishes [come from the shards](K40-rename-publishes-dropped-writes.md).
 
-`getcwd` still fails between the invalidation and that repetition. Only `EINTR` and `ENOMEM` end a revalidation without an invalidation, and both reach the poller.
-
 ## Failed attempts
 
 The first version failed in 1 of 1,800 rounds. By the code, it could restore an alias that a late reply had created.
+
+## Why it stays open
+
+`getcwd` fails between the invalidation and that repetition, because it tests `d_unlinked` and sends no request. `fuse_dentry_revalidate` spares the dentry for only three replies. `EINTR` and `ENOMEM` reach the poller as false errors. The old node would show the old name after other mounts have seen the rename, which breaks P2.
 
 ## Cost
 

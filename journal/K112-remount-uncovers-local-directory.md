@@ -16,6 +16,10 @@ The dead mount was detached before the new process had connected to the cluster.
 
 The new mount starts in a temporary directory, and is moved beneath the dead one, which is then detached. Before Linux 6.5 it covers the dead one instead. Another user than root can do neither, and detaches the dead mount just before mounting.
 
+## Why it stays open
+
+Without root, only `fusermount3` can mount. Its `check_perm` needs `lstat` and `chdir` of the mount point to succeed, which a dead mount refuses, and it has no operation that moves a mount. So the dead mount must go first. The directory below must be writable for that user, who also runs the job, so its mode cannot protect it. This follows from the source of libfuse, and was not tried: the tests may mount only as root. For that reason the case has no test.
+
 ## Cost
 
 None.

@@ -18,11 +18,13 @@ A reply with changed permissions waits until a loopback `statx` has read them ba
 
 The mount also checks a `SETATTR` itself if the inode's permissions differ from the kernel's. A change of mode, owner or group names the permissions that were checked, and the shard refuses it if they have changed. Groups and capabilities come from `/proc`. For an unknown caller, the mount assumes only what the kernel's approval proves.
 
-One refusal remains: `setattr_prepare` fails a new owner's `fchmod` without any request. Only a lease on every open file could prevent that.
-
 ## Failed attempts
 
 Without `default_permissions` the mount would need every caller's groups, which it cannot read from its own pid namespace; that was not built. Reading a directory back during its first lookup waited for that same lookup, so only a revalidation and `GETATTR` do it.
+
+## Why it stays open
+
+One false refusal remains. `fuse_do_setattr` calls `setattr_prepare` before any request, so a new owner's `fchmod` is checked against the cached owner. Only a mount without `default_permissions` skips that check, and it would have to refuse or permit every unknown caller's supplementary groups by guess. A `chown` could instead wait until each host with a descriptor has updated its kernel. But `O_PATH` descriptors and FIFOs are opened without a request, and a host that is cut off would block it without limit.
 
 ## Cost
 

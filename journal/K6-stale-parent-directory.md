@@ -16,7 +16,9 @@ The kernel answers both from its dentry, which nothing moved.
 
 The kernel checks a directory's permissions before it follows `..`. At that `GETATTR`, the mount checks that the directory still has its name. If not, it asks the shards for the path, and a loopback lookup moves the dentry there. The same happens after a failed lookup of the old name.
 
-`getcwd` sends no request, so it returns the old path until one of those calls. The mount cannot know which of its directories are working directories, and would have to poll them all. `K6_getcwd_returns_old_path.py` shows that.
+## Why it stays open
+
+`getcwd` returns the old path until one of those calls. In `fs/d_path.c`, it joins the names of the dentries under the RCU lock and calls no operation of the filesystem, so a mount can neither delay nor fail it. The dentry would have to move before the other mount's `rename` returns. A host that is cut off cannot learn of the rename, so each rename of a directory would wait without limit for every host that has cached it. `K6_getcwd_returns_old_path.py` shows the case.
 
 ## Cost
 

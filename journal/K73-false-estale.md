@@ -16,7 +16,11 @@ Any lookup of a moved file could return an alias, which cannot be opened. A crea
 
 Aliases of files are [limited to renames](K65-two-mounts-win-one-rename.md). The create checks the caller's credentials. The mount keeps the last attributes of every inode that is no regular file.
 
-A caller outside the mount's pid namespace that needs a supplementary group still gets `ESTALE` if its create loses twice. From Linux 6.3 on, the request names the directory's group, which covers setgid directories. `K73_o_creat_estale_in_pid_namespace.py` shows the rest.
+For an unknown caller, a hard link that its mount had removed passed for the source of a rename, so a busy directory gave the file an alias. A removal now ends those records, because its caller holds the directory's lock.
+
+## Why it stays open
+
+A caller outside the mount's pid namespace that needs a supplementary group gets `ESTALE` if its create loses twice. The kernel checks no permission after a successful `CREATE`, and repeats an open only once. The request names at most the directory's group, from Linux 6.3 on. So the mount could only open the file for a caller who may lack the permission. It cannot answer the repetition with the file of the first attempt, because that lookup looks like any other caller's. `K73_o_creat_estale_in_pid_namespace.py` shows the case.
 
 ## Cost
 

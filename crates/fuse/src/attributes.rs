@@ -62,6 +62,12 @@ impl InodeAttributes {
         self.nodes
             .prepare_unconditional_report(&mut attributes, request_time)
             .await?;
+        if let Some(latest) =
+            (self.nodes).access_permissions(node, |state| state.begin_forced_reply())
+        {
+            (attributes.mode, attributes.uid, attributes.gid) =
+                (latest.mode, latest.uid, latest.gid);
+        }
         Ok(attributes)
     }
 
@@ -158,7 +164,7 @@ impl InodeAttributes {
             if is_conditional && is_checked {
                 // The kernel applies this reply before the call returns.
                 self.nodes.access_permissions(node, |state| {
-                    state.record_report(attributes.permissions());
+                    state.record_report(attributes.permissions(), Some(Instant::now()));
                     state.record_applied(attributes.permissions());
                 });
             }

@@ -111,7 +111,12 @@ impl Entries {
             };
             !self
                 .rename_detector
-                .wait_for_renames(&location, &attributes, lock_timeout)
+                .wait_for_renames(
+                    &location,
+                    &attributes,
+                    lock_timeout,
+                    (!is_alias_harmful).then_some(request_time),
+                )
                 .await
         } else {
             self.rename_detector
@@ -146,6 +151,7 @@ impl Entries {
                 .update_kernel(node, attributes.kind, timeout)
                 .await;
         }
+        self.nodes.protect_link_count(&attributes, false);
         Ok((scopeguard::ScopeGuard::into_inner(lookup_guard), attributes))
     }
 
@@ -192,9 +198,14 @@ impl Entries {
             })
         };
         let node = self.nodes.directories.read().find_node(&location);
+        let _removal =
+            (self.nodes.link_removals).begin_removal(self.nodes.hash_location(&location));
         self.permissions
             .change_entries(requester, std::slice::from_ref(&location), send_removal)
             .await?;
+        // The caller holds the directory's lock, so no rename can have found this name.
+        self.rename_detector
+            .record_lock_release(location.0, Instant::now());
         if let Some(node) = node.filter(|_| is_directory) {
             self.nodes.directories.write().record_removal(node);
         }
@@ -206,7 +217,7 @@ impl Entries {
         let alias = self.nodes.directories.read().find_entry(node);
         if let Some((location, attributes)) = alias {
             self.rename_detector
-                .wait_for_renames(&location, &attributes, CALL_TIMEOUT)
+                .wait_for_renames(&location, &attributes, CALL_TIMEOUT, None)
                 .await;
         }
     }

@@ -26,6 +26,7 @@ mod files;
 mod filesystem;
 mod kernel;
 mod kernel_size;
+mod link_removals;
 mod lock_holders;
 mod locks;
 mod loopback;
@@ -55,7 +56,6 @@ mod write_leases;
 mod writes;
 mod xattrs;
 
-use std::fs::File;
 use std::io;
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
@@ -76,6 +76,7 @@ use mount_point::MountPoint;
 pub use mount_root::MountRoot;
 use request_barrier::RequestBarrier;
 use services::Services;
+pub use watchdog::abort_hung_connection;
 
 #[derive(Clone, Debug)]
 pub struct MountOptions {
@@ -206,15 +207,14 @@ pub fn mount(
     };
     let session_result = mount.session_result.clone();
     let run_session = move || {
-        let path = format!("/sys/fs/fuse/connections/{minor}/abort");
-        match File::options()
-            .write(true)
-            .open(&path)
-            .and_then(watchdog::start_watchdog)
-        {
+        let _marker = watchdog::create_marker(device)
+            .inspect_err(|error| tracing::warn!(%error, "cannot create the connection's marker"));
+        match watchdog::open_abort_file(device).and_then(watchdog::start_watchdog) {
             // Its standard input stays open for the rest of this process.
             Ok(child) => std::mem::forget(child),
-            Err(error) => tracing::warn!(%error, "cannot start the watchdog for {path}"),
+            Err(error) => {
+                tracing::warn!(%error, "cannot start the watchdog for connection {minor}")
+            }
         }
         drop(session_result.set(session.run()));
     };

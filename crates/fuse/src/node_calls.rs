@@ -120,14 +120,18 @@ impl NodeCalls {
         let _ = self.call_on_file(node, change_nothing).await;
     }
 
-    /// Returns whether a call holds the lock of `directory` exclusively for all of `lock_timeout`.
-    pub async fn is_locked(&self, directory: INodeNo, lock_timeout: Duration) -> bool {
+    /// Returns whether a call holds the lock of `directory` exclusively for all of `lock_timeout`, or
+    /// `None` if the mount cannot reach the directory.
+    pub async fn is_locked(&self, directory: INodeNo, lock_timeout: Duration) -> Option<bool> {
         let look_up =
             |path: &Path| read_cached_permissions(&path.join(OsStr::from_bytes(&UNUSED_NAME)));
-        (self
+        match self
             .call_on_directory(directory, None, lock_timeout, look_up)
-            .await)
-            .is_none()
+            .await
+        {
+            Some(Err(error)) if error.0 == Errno::ENOENT => None,
+            result => Some(result.is_none()),
+        }
     }
 
     /// Makes the kernel move the dentry of `node` into the parent of `location`, and returns whether it

@@ -18,6 +18,7 @@ use crate::convert::RequestResult;
 use crate::directory_nodes::{DirectoryNodes, Location};
 use crate::kernel::{Kernel, run_kernel_call};
 use crate::kernel_size::InodeLock;
+use crate::link_removals::LinkRemovals;
 use crate::node_limit::{NodeLimit, evict_nodes};
 use crate::page_cache::PageCache;
 use crate::permissions::KernelPermissions;
@@ -48,9 +49,13 @@ impl Node {
         self.parent.take_if(|known_parent| *known_parent != parent);
     }
 
-    fn record_attributes(&mut self, attributes: &Attributes) {
-        self.permissions.record_report(attributes.permissions());
-        if let Some(latest) = &mut self.attributes {
+    /// Without a `request_time`, they count as older than those of any report.
+    fn record_attributes(&mut self, attributes: &Attributes, request_time: Option<Instant>) {
+        if self
+            .permissions
+            .record_report(attributes.permissions(), request_time)
+            && let Some(latest) = &mut self.attributes
+        {
             **latest = *attributes;
         }
     }
@@ -58,6 +63,7 @@ impl Node {
 
 pub struct Nodes {
     pub directories: RwLock<DirectoryNodes>,
+    pub link_removals: LinkRemovals,
     /// By node id. It has no aliases of files.
     inodes: Mutex<FxHashMap<InodeId, Node>>,
     limit: Mutex<NodeLimit>,
@@ -71,6 +77,7 @@ impl Nodes {
         client.limit_leases(limit.max_count);
         Self {
             directories: RwLock::new(DirectoryNodes::new(options.root.clone())),
+            link_removals: LinkRemovals::default(),
             inodes: Mutex::default(),
             limit: limit.into(),
             client,
@@ -172,9 +179,14 @@ impl Nodes {
             hold: None,
         });
         node.lookup_count += 1;
+        if attributes.kind != FileKind::Directory && attributes.link_count > 1 {
+            for location in [node.location, location] {
+                self.link_removals.record_link(location, attributes.inode);
+            }
+        }
         node.location = location;
         node.add_parent(parent);
-        node.record_attributes(attributes);
+        node.record_attributes(attributes, None);
         if let Some(cache) = &node.cache {
             // Of two concurrent first lookups, the kernel may apply either.
             cache.state.lock().record_size(attributes.size_bytes);
@@ -198,6 +210,22 @@ impl Nodes {
             if node.lookup_count == 0 {
                 entry.remove();
             }
+        }
+    }
+
+    /// Call it before a reply to `LOOKUP` or `GETATTR`. During the removal of a link, the kernel then
+    /// passes `attributes` to its caller without keeping them. But `SEEK_END` needs a lower size kept.
+    pub fn protect_link_count(&self, attributes: &Attributes, has_handle: bool) {
+        let is_shortened =
+            |cache: Arc<PageCache>| attributes.size_bytes < cache.state.lock().get_max_size();
+        if attributes.link_count > 0
+            && self.link_removals.is_in_progress(attributes.inode)
+            && !(has_handle && self.find_cache(attributes.inode).is_some_and(is_shortened))
+        {
+            // It fails only if the connection has ended.
+            let _ = self
+                .kernel
+                .invalidate_attributes(INodeNo(attributes.inode.0));
         }
     }
 
@@ -227,12 +255,14 @@ impl Nodes {
                 );
             }
             for id in self.directories.read().list_nodes(attributes.inode) {
-                self.access_node(InodeId(id.0), |node| node.record_attributes(attributes));
+                self.access_node(InodeId(id.0), |node| {
+                    node.record_attributes(attributes, Some(request_time))
+                });
             }
             return Ok(());
         }
         let cache = self.access_node(attributes.inode, |node| {
-            node.record_attributes(attributes);
+            node.record_attributes(attributes, Some(request_time));
             node.cache.clone()
         });
         match cache.flatten() {

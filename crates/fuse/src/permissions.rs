@@ -27,29 +27,49 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(1);
 /// What the kernel knows of one node's permissions.
 #[derive(Clone, Copy)]
 pub struct KernelPermissions {
-    /// Those of the latest reply.
+    /// Those of the reply to the latest request.
     pub latest: Permissions,
+    request_time: Option<Instant>,
     is_applied: bool,
     /// The start of the `SETATTR` that is waiting for the inode's lock to apply them.
     forced_time: Option<Instant>,
+    /// Those of its reply, which the kernel applies whenever the calling thread next runs.
+    forced_reply: Option<Permissions>,
 }
 
 impl KernelPermissions {
     pub fn new(latest: Permissions) -> Self {
         Self {
             latest,
+            request_time: None,
             is_applied: true,
             forced_time: None,
+            forced_reply: None,
         }
     }
 
-    pub fn record_report(&mut self, permissions: Permissions) {
-        self.is_applied &= std::mem::replace(&mut self.latest, permissions) == permissions;
+    /// Returns whether no reply to a later request has overtaken this one.
+    pub fn record_report(
+        &mut self, permissions: Permissions, request_time: Option<Instant>,
+    ) -> bool {
+        self.is_applied &= self.latest == permissions;
+        let is_latest = request_time >= self.request_time;
+        if is_latest {
+            (self.latest, self.request_time) = (permissions, request_time);
+        }
+        is_latest
     }
 
     /// Records that the kernel has `permissions`.
     pub fn record_applied(&mut self, permissions: Permissions) {
-        self.is_applied |= self.latest == permissions;
+        self.is_applied |= self.latest == permissions
+            && self.forced_reply.is_none_or(|reply| reply == permissions);
+    }
+
+    /// Returns the permissions for the reply to the mount's own `SETATTR`.
+    pub fn begin_forced_reply(&mut self) -> Permissions {
+        self.forced_reply = self.forced_time.map(|_| self.latest);
+        self.latest
     }
 
     /// Returns `None` if the kernel may have older permissions than the latest.
@@ -103,7 +123,9 @@ impl PermissionChecker {
             let (calls, nodes) = (self.calls.clone(), self.nodes.clone());
             tokio::spawn(async move {
                 calls.force_attributes(node).await;
-                nodes.access_permissions(node, |state| state.forced_time = None);
+                nodes.access_permissions(node, |state| {
+                    (state.forced_time, state.forced_reply) = (None, None)
+                });
             });
         }
     }
@@ -179,5 +201,36 @@ impl PermissionChecker {
             name,
             inode,
         }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_permissions(mode: u16) -> Permissions {
+        let (uid, gid) = (0, 0);
+        Permissions { mode, uid, gid }
+    }
+
+    #[test]
+    fn overtaken_report_keeps_later_permissions() {
+        let ([old, new], time) = ([0o666, 0o600].map(create_permissions), Instant::now());
+        let mut state = KernelPermissions::new(old);
+        state.record_report(new, Some(time + MIN_RETRY_DELAY));
+        state.record_report(old, Some(time));
+        state.record_applied(old);
+        assert_eq!((state.latest, state.get_applied()), (new, None));
+    }
+
+    #[test]
+    fn permissions_are_not_applied_while_older_forced_reply_can_replace_them() {
+        let ([old, new], time) = ([0o666, 0o600].map(create_permissions), Instant::now());
+        let mut state = KernelPermissions::new(old);
+        state.forced_time = Some(time);
+        state.begin_forced_reply();
+        state.record_report(new, Some(time));
+        state.record_applied(new);
+        assert_eq!(state.get_applied(), None);
     }
 }

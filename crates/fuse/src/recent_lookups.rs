@@ -12,7 +12,7 @@ use shinglefs_protocol::InodeId;
 use shinglefs_protocol::file::{Attributes, FileKind};
 
 use crate::directory_nodes::Location;
-use crate::node_calls::NodeCalls;
+use crate::node_calls::{CALL_TIMEOUT, NodeCalls};
 
 /// The id of all threads outside the mount's pid namespace.
 pub const UNKNOWN_THREAD_ID: u32 = 0;
@@ -88,18 +88,24 @@ impl RenameDetector {
 
     /// Waits for the calls of threads without an id that have found the inode at a name that it no
     /// longer has. Returns `false` after `lock_timeout`, because the caller may be one of them.
+    /// With a `request_time`, it also does so for a recent call in a directory that it cannot reach.
     pub async fn wait_for_renames(
         &self, location: &Location, attributes: &Attributes, lock_timeout: Duration,
+        request_time: Option<Instant>,
     ) -> bool {
         let sources = self.list_possible_sources(attributes, location);
-        for source in &sources {
+        for (source, lookup_time) in &sources {
             if sources.len() <= MAX_CHECKED_LINK_COUNT
                 && self.is_other_link(attributes, source).await
             {
                 continue;
             }
             let start_time = Instant::now();
-            if Box::pin(self.0.is_locked(source.0, lock_timeout)).await {
+            let is_recent = request_time.is_some_and(|time| time < *lookup_time + CALL_TIMEOUT);
+            if Box::pin(self.0.is_locked(source.0, lock_timeout))
+                .await
+                .unwrap_or(is_recent)
+            {
                 return false;
             }
             self.record_lock_release(source.0, start_time);
@@ -108,7 +114,9 @@ impl RenameDetector {
     }
 
     /// Also removes the records of the calls that have ended.
-    fn list_possible_sources(&self, attributes: &Attributes, target: &Location) -> Vec<Location> {
+    fn list_possible_sources(
+        &self, attributes: &Attributes, target: &Location,
+    ) -> Vec<(Location, Instant)> {
         let nodes = &self.0.nodes;
         let directory = nodes
             .directories
@@ -127,7 +135,7 @@ impl RenameDetector {
                     node.anonymous_lookups.retain(|other| *other != lookup)
                 });
             } else if nodes.hash_location(source) != nodes.hash_location(target) {
-                sources.push(lookup.0);
+                sources.push(lookup);
             }
         }
         sources

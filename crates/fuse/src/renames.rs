@@ -72,6 +72,8 @@ impl Publisher {
                 expected_entries,
             })
         };
+        let _removal = (mode == RenameMode::Replace)
+            .then(|| (self.nodes.link_removals).begin_removal(self.nodes.hash_location(target)));
         let changed_locations = &locations[..1 + usize::from(mode != RenameMode::NoReplace)];
         self.permissions
             .change_entries(requester, changed_locations, send_rename)

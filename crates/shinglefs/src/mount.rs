@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures::FutureExt;
 use shinglefs_client::{Client, ClientConfig};
-use shinglefs_fuse::{Mount, MountOptions, MountRoot, read_device};
+use shinglefs_fuse::{Mount, MountOptions, MountRoot, abort_hung_connection, read_device};
 use shinglefs_protocol::Role;
 use shinglefs_protocol::activity::MountIdentity;
 use tokio::runtime::Handle;
@@ -112,6 +112,8 @@ fn is_fuse_mount(path: &Path) -> bool {
 pub fn resolve_mount_point(path: &Path) -> Result<PathBuf> {
     // A final slash would need the attributes of a dead mount's root.
     let path = &PathBuf::from_iter(path.components());
+    abort_hung_connection(path)
+        .with_context(|| format!("cannot abort the killed mount at {}", path.display()))?;
     let resolved = path
         .canonicalize()
         .with_context(|| format!("cannot mount at {}", path.display()))?;

@@ -20,6 +20,10 @@ A hole replaces the write, and writes are compared by the times at which their m
 
 `ESTALE` for those unlocked, overlapping writers.
 
+## What remains
+
+A buffered write that covers only a part of a page still replaces another mount's later stores to those bytes. The shard does not know which bytes of a written-back page were stored. An error for each such overlap was the first fix of K39, and it failed writers of disjoint slices (`K39_disjoint_store_drops_late_write`). Logging the stored bytes of each page has not been tried. `K138_partial_page_write_replaces_later_store` shows it.
+
 ## Tests
 
 `K138_buffered_write_replaces_later_change`.

@@ -14,11 +14,15 @@ The merge compared only values, so a change that repeated the base's bytes was i
 
 ## Fix
 
-A store is dated by the fill or previous write-back of its page. The merge asks the shard for the recent changes, and drops a page with `ESTALE` if a write, hole or truncation of a stored byte may follow that time.
+A store is dated by the fill or previous write-back of its page. The merge asks the shard for the recent changes, and drops a page with `ESTALE` if a write, hole or truncation of a stored byte may follow that time. A shard keeps 16,384 truncations beyond its other changes, and a forgotten change fails stores that commit over 5 s after their write-back.
 
 ## Cost
 
 One query for each merge, and 16 bytes for each copy of a page. A store that did follow such a change, to a page that was cached before it, fails too, unless an `open` or a lock lies between them.
+
+## What remains
+
+Stores that commit promptly are still merged by value with a change that the shard has forgotten, as after a snapshot and a restart while the page was dirty. An error for those would fail every long-lived mapping that several mounts share on a busy shard. The shard would have to store each file's last truncation.
 
 ## Tests
 

@@ -24,6 +24,8 @@ Three cases remained after that, and have one more rule: if the order is in doub
 
 To keep doubt rare, each log entry and each reply to a keep-alive carries the time on its leader's monotonic clock. So a mount can prove that a change preceded its write, also after all nodes have restarted. A shard keeps up to eight times as many changes while they are under 5 s old.
 
+A keep-alive also tells the leader when its term began on the mount's wall clock. So the leader corrects the times of writes for a skew of 100 ms or more.
+
 ## Failed attempts
 
 The first version judged coalesced writes by the time of the last, and took a mapped page for a change of all its bytes. A model-run test showed a replaced record and a false `ESTALE`.

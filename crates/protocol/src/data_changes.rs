@@ -30,6 +30,8 @@ pub struct DataChanges {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct DataChange {
+    /// The mount that has made it, or 0 if that is unknown.
+    pub mount_id: u64,
     pub data_version: u64,
     pub range: Range<u64>,
     pub kind: DataChangeKind,
@@ -40,7 +42,7 @@ pub struct DataChange {
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum DataChangeKind {
-    /// It has replaced each byte of its range, which its mount accepted up to this wall time.
+    /// It has replaced each byte of its range, which its mount accepted up to this time on the requester's wall clock.
     Write(Timestamp),
     /// Its range ends at `u64::MAX`.
     Truncation,

@@ -131,6 +131,8 @@ pub struct KeepAlive {
     /// grace period waits for a keep-alive with its own term here, because a resent keep-alive
     /// can be older than the previous leader's last open.
     pub asserted_term: u64,
+    /// A term, and the time on the sender's wall clock at which its leader started.
+    pub term_start: Option<(u64, crate::file::Timestamp)>,
 }
 
 /// A reading of the monotonic clock of one shard leader.

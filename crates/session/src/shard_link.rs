@@ -169,6 +169,7 @@ impl ShardLink {
             if handle_sequence >= inherited_sequence {
                 asserted_term = leader_term;
             }
+            let wall_time = cluster.environment().get_wall_time();
             let request = KeepAlive {
                 shard: self.shard,
                 session: session.id,
@@ -176,6 +177,7 @@ impl ShardLink {
                 sequence,
                 open_inodes,
                 asserted_term,
+                term_start: self.term_clocks.lock().find_term_start(wall_time),
             };
             let send_time = Instant::now();
             match cluster.call_shard(&request).await {

@@ -1,7 +1,9 @@
 //! Converts the times of a shard's recent leaders to this process's monotonic clock. It does no I/O.
 
 use std::collections::BTreeMap;
+use std::time::SystemTime;
 
+use shinglefs_protocol::file::Timestamp;
 use shinglefs_protocol::session::TermTime;
 use tokio::time::Instant;
 
@@ -22,6 +24,13 @@ impl TermClocks {
         if self.0.len() > MAX_TERM_COUNT {
             self.0.pop_first();
         }
+    }
+
+    /// Returns the latest term, and its start on a clock that now shows `wall_time`.
+    pub(crate) fn find_term_start(&self, wall_time: SystemTime) -> Option<(u64, Timestamp)> {
+        let (reading, arrival_time) = self.0.values().next_back()?;
+        let start_time = wall_time.checked_sub(arrival_time.elapsed() + reading.elapsed)?;
+        Some((reading.term, start_time.into()))
     }
 
     /// Returns an instant that is not before `time`.

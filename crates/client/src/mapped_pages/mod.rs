@@ -226,6 +226,7 @@ impl File {
             self.inode.client.state.page_store.copy_pages(pages),
         );
         let (parts, data_version) = self.list_parts(write_back, offset, pages, &copies);
+        (inode.buffer).observe_file_version(self.get_cached_attributes().data_version);
         // After a refusal, no further write-back waits for space.
         let mut result = match inode
             .buffer

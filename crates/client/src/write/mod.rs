@@ -516,6 +516,11 @@ impl FileBuffer {
         self.0.known_version.fetch_max(version, Ordering::Relaxed);
     }
 
+    /// Does the same for the later write-backs of all handles.
+    pub(crate) fn observe_file_version(&self, version: u64) {
+        self.access_file(|file| file.known_version = file.known_version.max(version));
+    }
+
     /// Rises whenever another mount's change has replaced buffered bytes of any file.
     pub(crate) fn get_replacement_count(&self) -> u64 {
         self.0

@@ -299,6 +299,7 @@ mod tests {
     ) -> KeepAlive {
         let open_inodes = InodeList::Whole(inodes.to_vec());
         KeepAlive {
+            term_start: None,
             shard: ShardId::ROOT,
             session: SESSION,
             sequence,

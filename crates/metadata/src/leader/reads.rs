@@ -120,10 +120,7 @@ impl ShardLeader {
             Ok(DataChanges {
                 leader_age: self.start_time.elapsed(),
                 attributes: state.get_attributes(request.inode)?,
-                changes: self
-                    .write_times
-                    .lock()
-                    .split_changes(request.inode, &changes),
+                changes: self.write_times.lock().split_changes(&request, &changes),
             })
         })
         .await

@@ -56,8 +56,12 @@ impl ShardLeader {
     pub(crate) async fn renew_session(self: Arc<Self>, request: KeepAlive) -> Result<TermTime> {
         self.confirm_leadership().await?;
         let is_idle_time_recorded = self.read_settled(|soft, state| {
-            if state.get_mount_id(request.session)? != WORKER_MOUNT_ID {
+            let mount_id = state.get_mount_id(request.session)?;
+            if mount_id != WORKER_MOUNT_ID {
                 soft.renewal_time = Some(Instant::now());
+            }
+            if let Some((_, time)) = request.term_start.filter(|(term, _)| *term == self.term) {
+                self.write_times.lock().record_term_start(mount_id, time);
             }
             soft.handles.renew_session(&request, self.term)?;
             Ok(soft.handles.is_idle_time_recorded(request.session))

@@ -5,17 +5,21 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use rangemap::RangeMap;
 use shinglefs_protocol::InodeId;
-use shinglefs_protocol::data_changes::{DataChange, DataChangeKind};
+use shinglefs_protocol::data_changes::{DataChange, DataChangeKind, ListDataChanges};
 use shinglefs_protocol::file::{CommitWrites, Timestamp};
 use tokio::time::Instant;
 
 const RETENTION: Duration = Duration::from_secs(10);
 /// They take about 8 MiB.
 const MAX_WRITE_COUNT: usize = 256 * 1024;
+/// Above this count, the clocks of all mounts are forgotten until their next keep-alives.
+const MAX_MOUNT_COUNT: usize = 64 * 1024;
+/// A lower difference between two wall clocks may be an error of its measurement.
+const MIN_CLOCK_SKEW: Duration = Duration::from_millis(100);
 
 /// The inode and change time of an update.
 type UpdateKey = (InodeId, Timestamp);
@@ -26,9 +30,27 @@ pub(super) struct WriteTimes {
     /// Oldest first.
     arrivals: VecDeque<(Instant, UpdateKey)>,
     write_count: usize,
+    /// The start of this term on the wall clock of each mount.
+    term_starts: BTreeMap<u64, Timestamp>,
 }
 
 impl WriteTimes {
+    pub(super) fn record_term_start(&mut self, mount_id: u64, time: Timestamp) {
+        if self.term_starts.len() > MAX_MOUNT_COUNT {
+            self.term_starts.clear();
+        }
+        self.term_starts.insert(mount_id, time);
+    }
+
+    /// Converts `time` from the clock of one mount to that of another, if they are known to differ.
+    fn convert_time(&self, time: Timestamp, source_id: u64, target_id: u64) -> Option<Timestamp> {
+        let get_start_ns = |id| Some(self.term_starts.get(&id)?.to_nanoseconds());
+        let skew_ns = get_start_ns(target_id)?.checked_sub(get_start_ns(source_id)?)?;
+        let time_ns = u64::try_from(time.to_nanoseconds().checked_add(skew_ns)?).ok()?;
+        (Duration::from_nanos(skew_ns.unsigned_abs()) >= MIN_CLOCK_SKEW)
+            .then(|| (SystemTime::UNIX_EPOCH + Duration::from_nanos(time_ns)).into())
+    }
+
     /// Moves the times out of `request`.
     pub(super) fn take_times(&mut self, request: &mut CommitWrites) {
         for update in &mut request.updates {
@@ -50,8 +72,12 @@ impl WriteTimes {
         }
     }
 
-    /// Splits the committed ranges among the `changes` of `inode` into their writes.
-    pub(super) fn split_changes(&self, inode: InodeId, changes: &[DataChange]) -> Vec<DataChange> {
+    /// Splits the committed ranges among `changes` into their writes, with times on the clock of the requester.
+    pub(super) fn split_changes(
+        &self,
+        request: &ListDataChanges,
+        changes: &[DataChange],
+    ) -> Vec<DataChange> {
         let mut parts = Vec::new();
         for update_changes in changes.chunk_by(|left, right| left.kind == right.kind) {
             let DataChangeKind::Write(change_time) = update_changes[0].kind else {
@@ -63,7 +89,7 @@ impl WriteTimes {
                 .map(|change| (change.range.clone(), change_time));
             let writes = self
                 .updates
-                .get(&(inode, change_time))
+                .get(&(request.inode, change_time))
                 .into_iter()
                 .flatten();
             let times = ranges
@@ -71,13 +97,16 @@ impl WriteTimes {
                 .filter(|(range, _)| !range.is_empty());
             let times = RangeMap::from_iter(times);
             for change in update_changes {
+                let convert_time = |time| {
+                    (self.convert_time(time, change.mount_id, request.mount_id)).unwrap_or(time)
+                };
                 parts.extend(
                     times
                         .overlapping(&change.range)
                         .map(|(range, time)| DataChange {
                             range: range.start.max(change.range.start)
                                 ..range.end.min(change.range.end),
-                            kind: DataChangeKind::Write(*time),
+                            kind: DataChangeKind::Write(convert_time(*time)),
                             ..change.clone()
                         }),
                 );

@@ -22,6 +22,8 @@ const MAX_ITEM_COUNT: usize = 64 * 1024;
 /// A forgotten change fails each write that it may follow. So changes below this age have a higher limit.
 const MIN_RETENTION: Duration = Duration::from_secs(5);
 const MAX_BURST_ITEM_COUNT: usize = 8 * MAX_ITEM_COUNT;
+/// This many older truncations are kept too. They are rare, and each rewrite of a file begins with one.
+const MAX_OLD_TRUNCATION_COUNT: usize = 16 * 1024;
 
 struct RecentChange {
     mount_id: u64,
@@ -39,7 +41,9 @@ pub(super) struct RecentChanges {
     proposal_time: Option<TermTime>,
     /// By inode and the resulting data version.
     changes: OrdMap<(InodeId, u64), Arc<RecentChange>>,
-    /// The keys of `changes`, oldest first.
+    /// The keys of the truncations that have left `keys`, oldest first.
+    old_truncation_keys: Vector<(InodeId, u64)>,
+    /// The other keys of `changes`, oldest first.
     keys: Vector<(InodeId, u64)>,
     item_count: usize,
     /// No later change is missing.
@@ -54,6 +58,7 @@ impl Default for RecentChanges {
             mount_id: 0,
             proposal_time: None,
             changes: OrdMap::new(),
+            old_truncation_keys: Vector::new(),
             keys: Vector::new(),
             item_count: 0,
             start_time: Instant::now(),
@@ -72,6 +77,7 @@ impl RecentChanges {
         while self.item_count > MAX_ITEM_COUNT
             && let Some(key) = self.keys.front().copied()
         {
+            let mut removed_key = Some(key);
             if let Some(oldest) = self.changes.get(&key) {
                 if self.item_count <= MAX_BURST_ITEM_COUNT && oldest.time.elapsed() < MIN_RETENTION
                 {
@@ -80,8 +86,15 @@ impl RecentChanges {
                 self.item_count -= 1 + oldest.ranges.len();
                 self.start_time = self.start_time.max(oldest.time);
                 self.start_term_time = oldest.proposal_time;
+                if oldest.kind == DataChangeKind::Truncation {
+                    let keys = &mut self.old_truncation_keys;
+                    keys.push_back(key);
+                    removed_key = (keys.len() > MAX_OLD_TRUNCATION_COUNT).then(|| keys.remove(0));
+                }
             }
-            self.changes.remove(&key);
+            if let Some(key) = removed_key {
+                self.changes.remove(&key);
+            }
             self.keys.pop_front();
         }
     }
@@ -149,12 +162,10 @@ impl ShardState {
         let (mut changes, mut missing_version, now) = (Vec::new(), data_version, Instant::now());
         let keys = (inode, request.data_version + 1)..=(inode, data_version);
         for (&(_, data_version), change) in recent.changes.range(keys).rev() {
-            if data_version != missing_version {
-                break;
-            }
-            missing_version -= 1;
+            missing_version -= u64::from(data_version == missing_version);
             if change.mount_id != request.mount_id {
                 changes.extend(change.ranges.iter().map(|range| DataChange {
+                    mount_id: change.mount_id,
                     data_version,
                     range: range.clone(),
                     kind: change.kind,
@@ -165,6 +176,7 @@ impl ShardState {
         }
         changes.extend(
             (missing_version > request.data_version).then(|| DataChange {
+                mount_id: 0,
                 data_version: missing_version,
                 range: 0..MAX_FILE_SIZE_BYTES,
                 kind: DataChangeKind::Unknown,

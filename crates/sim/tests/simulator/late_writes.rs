@@ -1,5 +1,6 @@
 //! Buffered writes that commit after another mount has changed their file.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use shinglefs_client::{Access, WritePosition};
@@ -27,6 +28,8 @@ enum Step {
     WaitSeconds(u64),
     KillLeader,
     RestartNodes,
+    /// Of the wall clock of client 0.
+    SetClockOffsetMs(i64),
 }
 
 /// Runs `steps` on an empty file, and then flushes client 0.
@@ -70,6 +73,9 @@ fn assert_outcome(steps: &[Step], expected_result: Result<()>, expected_content:
                 .network
                 .isolate_host(&cluster.hosts[node_count].name),
             WaitSeconds(seconds) => cluster.run_for(Duration::from_secs(seconds)),
+            SetClockOffsetMs(offset_ms) => {
+                (cluster.hosts[node_count].wall_clock_offset_ms).store(offset_ms, Ordering::Relaxed)
+            }
             KillLeader => {
                 let leader = list_voters(&mut cluster, ROOT_GROUP)[0];
                 cluster.kill_process(leader);
@@ -156,6 +162,20 @@ fn change_of_leader_fails_only_the_write_that_precedes_a_change() {
             WaitSeconds(8),
         ];
         assert_outcome(&steps, Ok(()), "aa");
+    }
+}
+
+#[test]
+fn later_write_is_kept_despite_a_skewed_clock() {
+    for offset_ms in [-60_000, 60_000] {
+        let steps = [
+            CommitWrite(0),
+            SetClockOffsetMs(offset_ms),
+            WaitSeconds(4),
+            BufferWrite(0),
+            CommitWrite(1),
+        ];
+        assert_outcome(&steps, Ok(()), "abb");
     }
 }
 

@@ -198,9 +198,13 @@ impl Chunk {
     fn order_with_change(&mut self, dated: &DatedChange, is_late: bool) -> bool {
         let (change, order, offset) = (dated.change, &mut self.order, self.position.get_offset());
         let range = offset.map_or(APPEND_RANGE, |start| start..start + self.data.len() as u64);
+        let may_be_truncation = matches!(
+            change.kind,
+            DataChangeKind::Truncation | DataChangeKind::Unknown
+        );
         if !is_overlapping(change, &range)
             || change.data_version <= order.data_version
-            || self.stores.is_some() && !(is_late && change.kind == DataChangeKind::Truncation)
+            || self.stores.is_some() && !(is_late && may_be_truncation)
             || !dated.may_follow(order.first_write_time)
         {
             return true;

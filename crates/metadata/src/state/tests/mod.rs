@@ -7,6 +7,7 @@ mod longevity;
 mod namespace_model;
 mod preconditions;
 mod quotas;
+mod recent_changes;
 mod stored_logs;
 mod transactions;
 

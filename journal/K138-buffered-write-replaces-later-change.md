@@ -14,11 +14,15 @@ Only writes and shrinking truncations could replace a buffered write, and writes
 
 ## Fix
 
-A hole replaces the write, and writes are compared by the times at which their mounts accepted them. After stores or a growing truncation, the change stays and the writer gets `ESTALE`. Omitting its bytes silently would lose data there: a page repeats old bytes around its stores, and a caller that extends a file means to remove nothing.
+A hole and a growing truncation replace the write, and writes are compared by the times at which their mounts accepted them. After stores, the page stays and the writer gets `ESTALE`. Omitting its bytes silently would lose data there, because a page repeats old bytes around its stores.
+
+## Failed attempts
+
+`ESTALE` after a growing truncation failed a correct program on a healthy cluster: `K63_truncations_stall_mapped_file`.
 
 ## Cost
 
-`ESTALE` for those unlocked, overlapping writers.
+`ESTALE` for an unlocked write to a page that another mount then stores to.
 
 ## What remains
 

@@ -46,7 +46,7 @@ pub enum DataChangeKind {
     Write(Timestamp),
     /// Its range ends at `u64::MAX`.
     Truncation,
-    /// A truncation above the committed size. Its range starts at the new size.
+    /// A truncation above the committed size. Its range starts at the new size, and excludes appends.
     Extension,
     /// Each of its pages has a store, and may repeat old bytes around that.
     MappedPages,

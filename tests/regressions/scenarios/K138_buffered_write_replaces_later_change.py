@@ -56,7 +56,11 @@ def check_cluster(cluster):
         os.close(later_descriptor)
         expected = read_file(paths[2])
         time.sleep(3)
-        assert get_outcome(os.close, earlier_descriptor) in ("ok", "ESTALE")
+        outcome = get_outcome(os.close, earlier_descriptor)
+        assert outcome in ("ok", "ESTALE")
+        if change is truncate_file and outcome == "ok":
+            # The truncation keeps the written bytes below its size.
+            expected = b"A" * 100
         actual = read_file(paths[2])
         result = (
             f"{change.__name__}: {len(actual)} x {actual[:1]},"

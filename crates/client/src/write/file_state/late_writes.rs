@@ -228,11 +228,8 @@ impl Chunk {
             return true;
         }
         order.replaced_ranges.insert(replaced);
-        // The first may lack stores to some bytes. The caller of the second meant to remove none.
-        !matches!(
-            change.kind,
-            DataChangeKind::MappedPages | DataChangeKind::Extension
-        )
+        // Those pages may repeat old bytes around their stores.
+        change.kind != DataChangeKind::MappedPages
     }
 
     fn is_late(&self, environment: &Environment) -> bool {

@@ -14,14 +14,14 @@ The fence checked the sender of a request, and a write-back has none.
 
 ## Fix
 
-The mount records which processes have opened a mappable handle or filled pages through it. A write-back [depends on their exclusive locks](K147-former-lock-holder-appends.md). The `close` of a lost lock first writes all mappings back, so that no store outlasts the fence.
+The mount records which processes have opened a mappable handle or filled pages through it. A write-back [depends on their exclusive locks](K147-former-lock-holder-appends.md), and on those of their forked children, which store to cached pages without any request. The first version missed such children. The `close` of a lost lock first writes all mappings back, so that no store outlasts the fence.
 
 A cached write that the fence refuses now also removes its bytes from the kernel's pages.
 
 ## Cost
 
-If a former holder has a file open with `O_RDWR`, other processes' stores to it on that mount fail too. Such an open reads its caller's ancestors from `/proc`, once in 10 s for each thread.
+If a former holder, or the parent that has forked it, has a file open with `O_RDWR`, other processes' stores to it on that mount fail too.
 
 ## Tests
 
-`K145_former_lock_holder_stores_to_mapping.py` and `K147_buffered_changes_under_lost_lock.py`.
+The `K145_*.py` scenarios and `K147_buffered_changes_under_lost_lock.py`.

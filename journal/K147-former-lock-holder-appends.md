@@ -16,10 +16,14 @@ Only the locked file's buffer was tied to the lock's session. An append to anoth
 
 Each write attaches its sender's exclusive locks to the file's buffer. No commit begins while one of them is in doubt, and its loss drops the buffered writes, also if the holder has been killed. An unlock that the shard has accepted ends the dependency.
 
+## Failed attempts
+
+The first version attached the locks before the fence, so a refused write dropped other processes' writes.
+
 ## Cost
 
 After an outage of over 30 s, a holder's buffered writes are dropped with `EIO`, together with other processes' writes to those files.
 
 ## Tests
 
-The two `K147_*.py` scenarios.
+The `K147_*.py` scenarios.

@@ -126,6 +126,11 @@ impl Caller {
         Some(stat.utime + stat.stime)
     }
 
+    /// Whether the process has not called `execve`, and so may have its parent's mappings.
+    pub fn is_forked(self) -> bool {
+        (self.read_stat()).is_some_and(|stat| stat.flags & StatFlags::PF_FORKNOEXEC.bits() != 0)
+    }
+
     fn read_stat(self) -> Option<Stat> {
         let bytes =
             fs::read(format!("/proc/{0}/task/{0}/stat", self.thread_id)).unwrap_or_default();

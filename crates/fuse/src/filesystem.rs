@@ -600,7 +600,7 @@ impl Filesystem for FuseFilesystem {
                 (self, request, Commit, node, reply),
                 call,
                 |services| {
-                    let _locks = services.require_locks(&open, None).await;
+                    let _locks = services.create_fence(None).require_locks(&open).await;
                     (services.writer)
                         .write_back_pages(&open, write_back, range, data)
                         .await?
@@ -632,7 +632,6 @@ impl Filesystem for FuseFilesystem {
             (self, request, Write, node, reply),
             call,
             |services| {
-                let _locks = services.require_locks(&open, Some(requester)).await;
                 let fence = services.create_fence(Some(requester));
                 services.writer.finish_write(&open, write, fence).await?
             },

@@ -24,7 +24,7 @@ use crate::callers::Caller;
 use crate::convert::RequestResult;
 use crate::files::FileHandles;
 use crate::open_file::OpenFile;
-use crate::processes::{InheritedFiles, ProcessIds, Processes};
+use crate::processes::{InheritedFiles, ProcessIds, Processes, list_fork_parents};
 use crate::unconfirmed_pages::drop_unconfirmed_pages;
 
 /// A mount doubts a session well over this long before its shard can grant its locks again.
@@ -67,6 +67,8 @@ struct Holder {
     process_ids: BTreeSet<i32>,
     /// The users of such processes that are unknown.
     uids: BTreeSet<Option<u32>>,
+    /// The processes whose mappings one that has taken the lock may have inherited.
+    fork_parent_ids: BTreeSet<i32>,
 }
 
 #[derive(Default)]
@@ -91,6 +93,10 @@ fn is_valid(lock: &ExclusiveLock) -> bool {
 }
 
 impl Holder {
+    fn may_share_mappings(&self, process: &Process) -> bool {
+        matches!(process, Process::Known(ids) if ids.first().is_some_and(|id| self.fork_parent_ids.contains(id)))
+    }
+
     fn is_related_to(&self, process: &Process) -> bool {
         match process {
             Process::Known(ids) => ids.iter().any(|id| self.process_ids.contains(id)),
@@ -121,9 +127,11 @@ impl LockHolders {
         let Some(lock) = lock.filter(|_| request.mode == LockMode::Exclusive) else {
             return;
         };
-        let threads = [sender.caller, open.opener.get().copied()];
-        let process_ids =
-            threads.map(|thread| self.processes.list_process_ids(thread?).first().copied());
+        let ids = (sender.caller).map_or_else(ProcessIds::default, |thread| {
+            self.processes.list_process_ids(thread)
+        });
+        let process_ids = [ids.first(), open.opener_process_id.get()];
+        let fork_parent_ids = list_fork_parents(&ids);
         let holders = &mut self.state.lock().holders;
         holders.retain(|holder| !holder.lock.is_released());
         let index = (holders.iter()).position(|holder| Arc::ptr_eq(&holder.lock, &lock));
@@ -134,13 +142,24 @@ impl LockHolders {
                 handle,
                 process_ids: BTreeSet::new(),
                 uids: BTreeSet::new(),
+                fork_parent_ids: BTreeSet::new(),
             });
             holders.len() - 1
         });
         (holders[index].process_ids).extend(process_ids.into_iter().flatten());
+        holders[index].fork_parent_ids.extend(fork_parent_ids);
         if sender.caller.is_none() {
             holders[index].uids.insert(sender.uid);
         }
+    }
+
+    pub fn record_opener(&self, open: &OpenFile, sender: Sender) {
+        if let Process::Known(ids) = self.identify_process(sender)
+            && let Some(id) = ids.first()
+        {
+            open.opener_process_id.get_or_init(|| *id);
+        }
+        self.add_mapper(open, sender);
     }
 
     /// Records that `sender` has opened `open` or filled pages through it. A write-back names no sender.
@@ -176,7 +195,7 @@ impl LockHolders {
         (holders.iter()).any(|holder| holder.handle == handle && !is_valid(&holder.lock))
     }
 
-    /// Does what [`Self::require_locks`] does. Returns `None` if that or the write would have to wait.
+    /// Does what [`Fence::require_locks`] does. Returns `None` if that or the write would have to wait.
     pub fn try_require_locks(
         &self, open: &OpenFile, sender: Sender,
     ) -> Option<Vec<LockRequirement>> {
@@ -189,9 +208,7 @@ impl LockHolders {
             .then(|| locks.into_iter().map(require_lock).collect())
     }
 
-    /// Until the result is dropped, the writes to `open` depend on the exclusive locks of `sender`.
-    /// `None` stands for the processes that may have mapped the file.
-    pub async fn require_locks(
+    async fn require_locks(
         &self, open: &OpenFile, sender: Option<Sender>, files: &FileHandles,
     ) -> Vec<LockRequirement> {
         let (mut requirements, inode) = (Vec::new(), open.cache.inode);
@@ -207,7 +224,14 @@ impl LockHolders {
             .collect(),
         };
         for process in processes {
-            let locks = Box::pin(self.list_locks(&process, files)).await;
+            let mut locks = Box::pin(self.list_locks(&process, files)).await;
+            if sender.is_none() {
+                let holders = &self.state.lock().holders;
+                let children = holders
+                    .iter()
+                    .filter(|holder| holder.may_share_mappings(&process));
+                locks.extend(children.map(|holder| holder.lock.clone()));
+            }
             requirements.extend(locks.into_iter().map(|lock| open.file.require_lock(lock)));
         }
         requirements
@@ -295,7 +319,7 @@ impl LockHolders {
     }
 }
 
-/// Guards the change of one request. Without a `sender`, it does nothing.
+/// Guards the change of one request. Only one with a `sender` waits or fails.
 pub struct Fence<'a> {
     pub holders: &'a LockHolders,
     pub files: &'a FileHandles,
@@ -303,6 +327,14 @@ pub struct Fence<'a> {
 }
 
 impl Fence<'_> {
+    /// Until the result is dropped, the writes to `open` depend on the locks of the sender, or else on
+    /// those of the file's mappers. Call it inside the change, so that a refused one has no effect.
+    pub async fn require_locks(&self, open: &OpenFile) -> Vec<LockRequirement> {
+        self.holders
+            .require_locks(open, self.sender, self.files)
+            .await
+    }
+
     /// Polls `change` only while the exclusive locks of `sender` are certain. So it is not sent again
     /// under a later session.
     pub async fn run_change<T>(

@@ -38,6 +38,8 @@ pub struct OpenFile {
     close_count: AtomicU64,
     pub whole_appends: WholeAppends,
     pub opener: OnceLock<Caller>,
+    /// It outlasts the thread.
+    pub opener_process_id: OnceLock<i32>,
     pub open_time: Instant,
     /// Whether its `CREATE` has had `O_TRUNC`. An `OPEN` lacks that flag, and precedes a `SETATTR`.
     pub is_opened_for_rewrite: bool,
@@ -61,6 +63,7 @@ impl OpenFile {
             close_count: AtomicU64::new(0),
             whole_appends: WholeAppends::default(),
             opener: OnceLock::new(),
+            opener_process_id: OnceLock::new(),
             open_time: Instant::now(),
             is_opened_for_rewrite: has_flag(flags, OFlags::TRUNC),
             may_undo_write: has_flag(flags, OFlags::DIRECT).into(),

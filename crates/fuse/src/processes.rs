@@ -1,5 +1,6 @@
 //! Caches what decides whether a process shares another one's locks: its ancestors and descriptors.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,14 +26,62 @@ pub struct Processes {
     inherited_files: ExpiringMap<i32, InheritedFiles>,
 }
 
-/// Counts the descriptors of `process` by the inode number of their file on `device`. It blocks.
-fn count_descriptors(process: Caller, device: (u32, u32)) -> BTreeMap<u64, usize> {
-    let mut counts = BTreeMap::new();
-    let files = (process.list_descriptors()).filter_map(|number| process.identify_file(number));
-    for (_, inode_number) in files.filter(|file| file.0 == device) {
-        *counts.entry(inode_number).or_default() += 1;
+/// Lists the ancestors in `process_ids` that no `execve` separates from its first process.
+pub fn list_fork_parents(process_ids: &[i32]) -> Vec<i32> {
+    let is_forked = |id: i32| Caller::from_thread_id(id as u32).is_some_and(Caller::is_forked);
+    (process_ids.windows(2))
+        .map_while(|pair| is_forked(pair[0]).then_some(pair[1]))
+        .collect()
+}
+
+/// Orders the open file descriptions of two descriptors. Without `kcmp`, all are equal.
+fn compare_descriptions(process_id: i32, first: u32, second: u32) -> Ordering {
+    const KCMP_FILE: libc::c_int = 0;
+    let [first, second] = [first, second].map(libc::c_ulong::from);
+    // SAFETY: the call takes no pointer.
+    match unsafe {
+        libc::syscall(
+            libc::SYS_kcmp,
+            process_id,
+            process_id,
+            KCMP_FILE,
+            first,
+            second,
+        )
+    } {
+        1 => Ordering::Less,
+        2 => Ordering::Greater,
+        _ => Ordering::Equal,
     }
-    counts
+}
+
+/// Counts the handles of a process by the inode number of their file on `device`. It blocks.
+fn count_handles(process_id: i32, device: (u32, u32)) -> Option<BTreeMap<u64, usize>> {
+    let process = Caller::from_thread_id(process_id as u32)?;
+    let mut descriptors = BTreeMap::<u64, Vec<u32>>::new();
+    // The link of an `O_PATH` descriptor has no permission.
+    let has_handle = |descriptor| {
+        (rustix::fs::lstat(format!("/proc/{process_id}/fd/{descriptor}")))
+            .is_ok_and(|status| status.st_mode & 0o600 != 0)
+    };
+    for descriptor in process.list_descriptors() {
+        if let Some((file_device, inode_number)) = process.identify_file(descriptor)
+            && file_device == device
+            && has_handle(descriptor)
+        {
+            let distinct = descriptors.entry(inode_number).or_default();
+            let compare = |other: &u32| compare_descriptions(process_id, *other, descriptor);
+            if let Err(index) = distinct.binary_search_by(compare) {
+                distinct.insert(index, descriptor);
+            }
+        }
+    }
+    Some(
+        descriptors
+            .iter()
+            .map(|(number, list)| (*number, list.len()))
+            .collect(),
+    )
 }
 
 impl Processes {
@@ -57,7 +106,7 @@ impl Processes {
         self.inherited_files.get(&process_id)
     }
 
-    /// Lists the files of which the first of `process_ids` has more descriptors than all of them have
+    /// Lists the files of which the first of `process_ids` has more handles than all of them have
     /// opened. It has the others from a process that is no longer its ancestor, or through a socket.
     pub async fn list_inherited_files(
         &self, process_ids: &[i32], files: &FileHandles,
@@ -65,24 +114,20 @@ impl Processes {
         if let Some(inodes) = self.find_inherited_files(process_ids[0]) {
             return inodes;
         }
-        let (process, device) = (Caller::from_thread_id(process_ids[0] as u32), self.device);
-        let scan = run_kernel_call(move || Ok(process.map(|id| count_descriptors(id, device))));
+        let (process_id, device) = (process_ids[0], self.device);
+        let scan = run_kernel_call(move || Ok(count_handles(process_id, device)));
         let Ok(Ok(Some(counts))) = tokio::time::timeout(SCAN_TIMEOUT, scan).await else {
             return InheritedFiles::default();
         };
-        let (mut remaining_counts, mut openers) = (BTreeMap::new(), Vec::new());
+        let mut remaining_counts = BTreeMap::new();
         for open in (files.files.read().values()).take_while(|_| !counts.is_empty()) {
             let inode = open.cache.inode;
             // The kernel has the inode id as the number after a `LOOKUP`.
             if let Some(count) = counts.get(&inode.to_number()).or(counts.get(&inode.0)) {
-                remaining_counts.insert(inode.0, *count);
-                openers.extend(open.opener.get().map(|thread| (inode.0, *thread)));
-            }
-        }
-        for (inode, thread) in openers {
-            if (self.list_process_ids(thread).first()).is_some_and(|id| process_ids.contains(id)) {
-                (remaining_counts.entry(inode))
-                    .and_modify(|count| *count = count.saturating_sub(1));
+                let is_own =
+                    (open.opener_process_id.get()).is_some_and(|id| process_ids.contains(id));
+                let count = remaining_counts.entry(inode.0).or_insert(*count);
+                *count = count.saturating_sub(is_own.into());
             }
         }
         remaining_counts.retain(|_, count| *count > 0);

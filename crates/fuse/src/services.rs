@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use fuser::FileHandle;
-use shinglefs_client::{Client, LockRequirement};
+use shinglefs_client::Client;
 use tokio::runtime::Handle;
 
 use crate::MountOptions;
@@ -17,7 +17,6 @@ use crate::kernel::Kernel;
 use crate::lock_holders::{Fence, LockHolders, Sender};
 use crate::node_calls::NodeCalls;
 use crate::nodes::Nodes;
-use crate::open_file::OpenFile;
 use crate::permissions::PermissionChecker;
 use crate::renames::Publisher;
 use crate::stalled_writes::StalledWrites;
@@ -101,7 +100,7 @@ impl Services {
     pub fn record_opener(&self, handle: FileHandle, sender: Sender) {
         self.files.record_opener(handle, sender.caller);
         if let Some(open) = self.files.find_file(handle) {
-            self.lock_holders.add_mapper(&open, sender);
+            self.lock_holders.record_opener(&open, sender);
         }
     }
 
@@ -111,14 +110,5 @@ impl Services {
             files: &self.files,
             sender,
         }
-    }
-
-    /// See [`LockHolders::require_locks`].
-    pub async fn require_locks(
-        &self, open: &OpenFile, sender: Option<Sender>,
-    ) -> Vec<LockRequirement> {
-        self.lock_holders
-            .require_locks(open, sender, &self.files)
-            .await
     }
 }

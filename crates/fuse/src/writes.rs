@@ -264,7 +264,10 @@ impl FileWriter {
         });
         let length_bytes = (range.end - range.start) as u32;
         let result = {
-            let change = pin!(self.apply_write(open, write, cached_write.as_ref()));
+            let change = pin!(async {
+                let _locks = fence.require_locks(open).await;
+                self.apply_write(open, write, cached_write.as_ref()).await
+            });
             fence.run_change(change).await
         };
         let is_complete = matches!(result, Ok(written_bytes) if written_bytes == length_bytes);

@@ -9,6 +9,7 @@
 mod acl;
 mod directories;
 mod directory_source;
+mod duplicate;
 mod entry;
 mod names;
 mod path_order;
@@ -29,12 +30,12 @@ use tokio::task::JoinSet;
 
 use directories::{Directories, create_or_find_directory, find_directory, update_directory};
 pub use directory_source::{read_directory, sum_file_sizes};
+pub use duplicate::duplicate_file;
 pub use entry::SourceEntry;
 use entry::{BUFFERED_CHUNK_COUNT, CHUNK_BYTES, Content};
 use path_order::PathOrder;
 pub use tar_source::read_archive;
 use writer::EntryWriter;
-pub use writer::replace_with_copy;
 
 /// Concurrent entries share stripes and commits. A session limits its pending mutations.
 const MAX_TASK_COUNT: usize = MAX_PENDING_MUTATION_COUNT as usize * 3 / 4;

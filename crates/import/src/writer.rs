@@ -1,7 +1,5 @@
 //! Writes one entry into the filesystem.
 
-use std::ffi::OsStr;
-use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -155,7 +153,15 @@ impl EntryWriter {
     /// comparison has consumed are read from `inode` instead.
     async fn compare_content(&self, inode: InodeId, content: &mut FileContent) -> Result<bool> {
         let file = Arc::new(self.client.open_file(inode, Access::ReadOnly).await?);
-        let read_chunk = move |offset| read_file_chunk(file.clone(), offset);
+        let read_chunk = move |offset| {
+            let file = file.clone();
+            async move {
+                let buffers = file.read(offset, CHUNK_BYTES as usize).await;
+                Ok(Bytes::from(
+                    buffers.map_err(std::io::Error::other)?.concat(),
+                ))
+            }
+        };
         let mut offset = 0;
         while let Some(chunk) = content.chunks.try_next().await? {
             if read_chunk(offset).await? != chunk {
@@ -253,40 +259,6 @@ impl EntryWriter {
         }
         Ok(())
     }
-}
-
-async fn read_file_chunk(file: Arc<File>, offset: u64) -> std::io::Result<Bytes> {
-    let buffers = file.read(offset, CHUNK_BYTES as usize).await;
-    Ok(buffers.map_err(std::io::Error::other)?.concat().into())
-}
-
-/// Replaces the regular file `name` in `parent` by a copy, which shares nothing with its other names.
-pub async fn replace_with_copy(client: &Client, parent: InodeId, name: Bytes) -> Result<()> {
-    let source = client.look_up(parent, name.clone()).await?;
-    let file = Arc::new(client.open_file(source.inode, Access::ReadOnly).await?);
-    let offsets = stream::iter((0..source.size_bytes).step_by(CHUNK_BYTES as usize));
-    let entry = SourceEntry {
-        path: OsStr::from_bytes(&name).into(),
-        content: Content::File(FileContent {
-            size_bytes: source.size_bytes,
-            is_compared: false,
-            chunks: offsets
-                .then(move |offset| read_file_chunk(file.clone(), offset))
-                .boxed(),
-        }),
-        attributes: EntryAttributes {
-            mode: source.mode,
-            uid: source.uid,
-            gid: source.gid,
-            access_time: Some(source.access_time),
-            modification_time: source.modification_time,
-            xattrs: client.get_xattrs(source.inode).await?,
-        },
-    };
-    let writer = EntryWriter::new(client.clone(), parent, false);
-    // Otherwise the file would count as its own copy.
-    writer.assign_inode(source.inode);
-    writer.write_entry(entry, parent).await.map(drop)
 }
 
 fn check_length(read_bytes: u64, size_bytes: u64) -> Result<()> {

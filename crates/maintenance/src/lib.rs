@@ -20,7 +20,7 @@ mod service;
 mod trash;
 mod worker;
 
-pub use fsck::{FsckReport, RepairReport, check_filesystem, repair_namespace};
+pub use fsck::{CopyFile, FsckReport, check_filesystem, repair_namespace};
 pub use query::list_segments;
 pub use quotas::{change_quota, fetch_quota_report};
 pub use removals::Omission;

@@ -17,7 +17,7 @@ use shinglefs_protocol::Result;
 use shinglefs_protocol::file::Timestamp;
 
 use namespace::Namespace;
-pub use namespace::repair::{RepairReport, repair_namespace};
+pub use namespace::repair::{CopyFile, repair_namespace};
 use segments::{Inspections, SegmentCheck};
 
 const MAX_PASS_COUNT: usize = 4;

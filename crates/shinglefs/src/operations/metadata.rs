@@ -10,8 +10,8 @@ use futures::future::join_all;
 use shinglefs_client::{Client, ClientConfig};
 use shinglefs_cluster::ClusterClient;
 use shinglefs_environment::Environment;
-use shinglefs_import::replace_with_copy;
-use shinglefs_maintenance::{RepairReport, repair_namespace};
+use shinglefs_import::duplicate_file;
+use shinglefs_maintenance::repair_namespace;
 use shinglefs_protocol::file::Timestamp;
 use shinglefs_protocol::{Error, GroupId, NodeId};
 use shinglefs_recovery::{
@@ -198,23 +198,6 @@ fn describe_plan(plan: &GroupPlan) -> String {
     )
 }
 
-/// A write to the old name of a renamed file must not change the file under its new name.
-async fn separate_links(cluster: &ClusterClient, report: RepairReport) -> Result<()> {
-    let client = Client::new(cluster.clone(), ClientConfig::default());
-    for (parent, name, path) in report.surplus_links {
-        let path = path.escape_debug();
-        match replace_with_copy(&client, parent, name).await {
-            Ok(()) => print_line(format!(
-                "repaired: {path} is now a copy, because a rename or link of its file is lost"
-            ))?,
-            Err(error) => eprintln!(
-                "warning: {path} stays a hard link, although it may have been renamed: {error:#}"
-            ),
-        }
-    }
-    Ok(client.close().await?)
-}
-
 async fn recover_groups(arguments: RecoverArguments) -> Result<()> {
     let connector = arguments.admin.create_connector()?;
     let options = RecoveryOptions {
@@ -282,12 +265,16 @@ async fn recover_groups(arguments: RecoverArguments) -> Result<()> {
         Ok(report.map(|report| format!("the {} has no leader", report.group)))
     })
     .await?;
-    let mut report = RepairReport::default();
-    let repair_result = repair_namespace(&cluster, &mut report).await;
-    for repair in &report.descriptions {
+    let mut repairs = Vec::new();
+    let client = &Client::new(cluster.clone(), ClientConfig::default());
+    let repair_result = repair_namespace(&cluster, &mut repairs, &|parent, name| {
+        Box::pin(duplicate_file(client, parent, name))
+    })
+    .await;
+    for repair in repairs {
         print_line(format!("repaired: {}", repair.escape_debug()))?;
     }
-    separate_links(&cluster, report).await?;
+    client.close().await?;
     // They record the new terms, so that a second recovery from the same source issues other ids.
     if has_restored_groups && let Err(error) = request_copies(&cluster).await {
         eprintln!("warning: not all copies were replaced; run `shinglefs metadata copy`: {error}");

@@ -64,9 +64,11 @@ fn recover_groups(cluster: &mut Cluster, options: RecoveryOptions) -> Result<Vec
     cluster.run_on_admin(async move |auditor| {
         let plans = plan_recovery(&mut survey, &options).await?;
         restore_groups(&survey, &plans, auditor.cluster.environment()).await?;
-        repair_namespace(&auditor.cluster, &mut Default::default())
-            .await
-            .map(|_| plans)
+        repair_namespace(&auditor.cluster, &mut Vec::new(), &|_, _| {
+            Box::pin(async { Err(FileError::NoSpace.into()) })
+        })
+        .await
+        .map(|_| plans)
     })
 }
 

@@ -7,10 +7,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::file::{CreateInode, DirectoryEntry, EntryTarget, FileKind, Timestamp};
 use shinglefs_protocol::maintenance::{NamespaceRepair, RepairNamespace};
-use shinglefs_protocol::{Error, InodeId, Result, ShardId};
+use shinglefs_protocol::{Error, GroupId, InodeId, Result, ShardId};
 use shinglefs_session::Sessions;
 
 use super::Namespace;
@@ -105,19 +106,16 @@ impl Namespace {
     }
 }
 
-#[derive(Default)]
-pub struct RepairReport {
-    /// Of each name that was removed or added.
-    pub descriptions: Vec<String>,
-    /// The parent, name and path of each hard link that may be the result of a lost rename.
-    pub surplus_links: Vec<(InodeId, Bytes, String)>,
-}
+/// Copies the file with a parent and a name to another name there. Returns that name and the new inode.
+pub type CopyFile<'a> =
+    dyn Fn(InodeId, Bytes) -> BoxFuture<'a, Result<(Bytes, InodeId)>> + Sync + 'a;
 
 struct Repairer<'a> {
     cluster: &'a ClusterClient,
     /// The directory for inodes without a path, and its name.
     adoptive_parent: Option<(InodeId, String)>,
-    report: &'a mut RepairReport,
+    descriptions: &'a mut Vec<String>,
+    copy_file: &'a CopyFile<'a>,
 }
 
 impl Repairer<'_> {
@@ -149,22 +147,80 @@ impl Repairer<'_> {
             .clone())
     }
 
+    /// Gives copies to some `links` of a file that has too many. A lost rename and a lost link leave the
+    /// same state, and a write to an old name must not change the renamed file. Returns false if one fails.
+    async fn separate_links(
+        &mut self,
+        mut links: Vec<(InodeId, &DirectoryEntry, String)>,
+    ) -> Result<bool> {
+        let map = self.cluster.get_map();
+        let is_current = |parent: InodeId| map.get_min_term(GroupId::Shard(parent.shard())) == 0;
+        links.sort_by_key(|link| !is_current(link.0));
+        let kept_count = links.partition_point(|link| is_current(link.0));
+        let kept_count = if kept_count == links.len() {
+            1
+        } else {
+            kept_count.max(1)
+        };
+        let kept_path = links[0].2.clone();
+        for (parent, entry, path) in links.split_off(kept_count) {
+            let (name, inode) = match (self.copy_file)(parent, entry.name.clone()).await {
+                Ok(copy) => copy,
+                Err(error) => {
+                    self.descriptions.push(format!(
+                        "{path} and {kept_path} are now hard links, because a copy failed: {error}; after a rename, remove the old name before writing to it"
+                    ));
+                    return Ok(false);
+                }
+            };
+            let copy = Some(EntryTarget {
+                inode,
+                ..entry.target
+            });
+            let changes = [
+                (entry.name.clone(), Some(entry.target), copy),
+                (name, copy, None),
+            ];
+            let repairs = changes.map(|(name, expected, target)| NamespaceRepair::SetEntry {
+                parent,
+                name,
+                expected,
+                target,
+            });
+            let (shard, repairs) = (parent.shard(), repairs.into());
+            query_shard(self.cluster, RepairNamespace { shard, repairs }).await?;
+            self.descriptions.push(format!(
+                "{path} is now a copy of {kept_path}, whose rename or link is lost"
+            ));
+        }
+        Ok(true)
+    }
+
     async fn apply_remedies(&mut self, namespace: &Namespace, remedies: Remedies) -> Result<()> {
         let mut paths = BTreeMap::from([(InodeId::ROOT, String::new())]);
-        let mut file_paths = BTreeMap::<InodeId, Vec<_>>::new();
-        namespace.walk_entries(|path, parent, entry| {
+        namespace.walk_entries(|path, _, entry| {
             if entry.target.kind == FileKind::Directory {
                 paths.insert(entry.target.inode, path.to_owned());
-            } else if entry.target.kind == FileKind::Regular
-                && remedies.contains_key(&entry.target.inode)
-            {
-                file_paths.entry(entry.target.inode).or_default().push((
-                    parent,
-                    entry.name.clone(),
-                    path.to_owned(),
-                ));
             }
         });
+        let format_path = |parent: InodeId, name: &[u8]| {
+            let path = paths
+                .get(&parent)
+                .cloned()
+                .unwrap_or_else(|| parent.to_string());
+            format!("{path}/{}", String::from_utf8_lossy(name))
+        };
+        let mut file_links = BTreeMap::<InodeId, Vec<_>>::new();
+        for (&parent, directory) in &namespace.directories {
+            for entry in &directory.entries {
+                if entry.target.kind == FileKind::Regular
+                    && remedies.contains_key(&entry.target.inode)
+                {
+                    let links = file_links.entry(entry.target.inode).or_default();
+                    links.push((parent, entry, format_path(parent, &entry.name)));
+                }
+            }
+        }
         let mut repairs = BTreeMap::<ShardId, Vec<_>>::new();
         let mut add_repair =
             |inode: InodeId, repair| repairs.entry(inode.shard()).or_default().push(repair);
@@ -176,14 +232,9 @@ impl Repairer<'_> {
                         false => "is lost",
                     };
                     for (parent, name, target) in entries {
-                        let path = paths
-                            .get(&parent)
-                            .cloned()
-                            .unwrap_or_else(|| parent.to_string());
-                        let text = String::from_utf8_lossy(&name);
-                        self.report.descriptions.push(format!(
-                            "removed the name {path}/{text}, whose {inode} {reason}"
-                        ));
+                        let path = format_path(parent, &name);
+                        self.descriptions
+                            .push(format!("removed the name {path}, whose {inode} {reason}"));
                         add_repair(
                             parent,
                             NamespaceRepair::SetEntry {
@@ -201,7 +252,7 @@ impl Repairer<'_> {
                         inode.to_number().to_string(),
                         Some(EntryTarget { inode, kind }),
                     );
-                    self.report.descriptions.push(format!(
+                    self.descriptions.push(format!(
                         "gave the name /{parent_name}/{name} to {inode}, which had none"
                     ));
                     add_repair(
@@ -215,13 +266,11 @@ impl Repairer<'_> {
                     );
                 }
                 Remedy::SetLinks { link_count, parent } => {
-                    // A lost rename and a lost link leave the same state.
-                    if let Some(mut links) = file_paths.remove(&inode) {
-                        links.sort_by_key(|(parent, ..)| parent.shard() != inode.shard());
-                        let known_count = namespace.inodes[&inode].link_count.max(1) as usize;
-                        self.report
-                            .surplus_links
-                            .extend(links.into_iter().skip(known_count));
+                    if link_count > namespace.inodes[&inode].link_count.max(1)
+                        && let Some(links) = file_links.remove(&inode)
+                        && self.separate_links(links).await?
+                    {
+                        continue;
                     }
                     add_repair(
                         inode,
@@ -251,12 +300,17 @@ impl Repairer<'_> {
     }
 }
 
-/// Fills `report` also if it fails. Needs admin credentials.
-pub async fn repair_namespace(cluster: &ClusterClient, report: &mut RepairReport) -> Result<()> {
+/// `descriptions` gets each name that it removes, adds or replaces, also if it fails. Needs admin credentials.
+pub async fn repair_namespace<'a>(
+    cluster: &'a ClusterClient,
+    descriptions: &'a mut Vec<String>,
+    copy_file: &'a CopyFile<'a>,
+) -> Result<()> {
     let mut repairer = Repairer {
         cluster,
         adoptive_parent: None,
-        report,
+        descriptions,
+        copy_file,
     };
     let mut earlier_remedies = Remedies::new();
     for _ in 0..MAX_LISTING_COUNT {

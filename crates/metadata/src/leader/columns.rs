@@ -135,6 +135,20 @@ impl ShardLeader {
     }
 
     pub(crate) async fn mark_extents_lost(self: Arc<Self>, request: MarkExtentsLost) -> Result<()> {
+        let map = self.cluster.get_map();
+        let min_term = map.get_min_term(GroupId::Shard(self.shard));
+        if (request.extents.iter())
+            .any(|(_, extent)| AllocationId(extent.stripe.segment.0).term() < min_term)
+            && let Some((drive, ..)) = (map.list_drives()).find(|(_, info, health)| {
+                !health.is_readable() || info.unverified_start_id.is_some()
+            })
+        {
+            let reason = format!(
+                "{drive} may hold columns that moved before the restore of {}",
+                self.shard
+            );
+            return Err(Error::InvalidRequest { reason });
+        }
         self.commit_action(Action::MarkExtentsLost(request)).await
     }
 

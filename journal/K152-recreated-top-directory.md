@@ -14,7 +14,7 @@ The hint at `--as` appeared only if nothing was restored.
 
 ## Fix
 
-The command looks for a removed directory of that name in the parent's trash.
+The command looks for a removed directory of that path in the trash of each ancestor.
 
 ## Cost
 

@@ -26,7 +26,7 @@ pub use quotas::{change_quota, fetch_quota_report};
 pub use removals::Omission;
 pub use service::{MaintenanceConfig, MaintenanceService};
 pub use trash::{
-    RestoreRequest, RestoreSummary, describe_trash, has_removed_contents, list_trash, purge_trash,
+    RestoreRequest, RestoreSummary, describe_trash, has_removed_directory, list_trash, purge_trash,
     restore_path,
 };
 

@@ -131,8 +131,27 @@ async fn list_hidden_directories(
     Ok(directories)
 }
 
+/// Whether `names` leads from `parent`, through removed directories, to one with entries in the trash.
+pub async fn has_removed_directory(
+    cluster: &ClusterClient,
+    parent: InodeId,
+    names: &[&[u8]],
+) -> Result<bool> {
+    let mut directories = vec![parent];
+    for name in names {
+        for directory in std::mem::take(&mut directories) {
+            for entry in list_trash(cluster, directory, true).await? {
+                if entry.name == name && has_removed_contents(cluster, &entry).await? {
+                    directories.push(entry.target.inode);
+                }
+            }
+        }
+    }
+    Ok(!directories.is_empty())
+}
+
 /// Whether `entry` is a directory with entries in the trash.
-pub async fn has_removed_contents(cluster: &ClusterClient, entry: &TrashEntry) -> Result<bool> {
+async fn has_removed_contents(cluster: &ClusterClient, entry: &TrashEntry) -> Result<bool> {
     Ok(entry.target.kind == FileKind::Directory
         && !list_trash(cluster, entry.target.inode, true)
             .await?
@@ -203,9 +222,6 @@ impl RestorePlan {
             entries.retain(|entry| entry.name == name);
             let mut entry = entries.last().cloned().ok_or(FileError::NotFound)?;
             if index + 1 == request.names.len() {
-                for entry in list_hidden_directories(cluster, &entries).await? {
-                    plan.omissions.push((entry, Omission::NameRemovedAgain));
-                }
                 entry.name = request.new_name.clone().unwrap_or(entry.name);
             }
             plan.locations

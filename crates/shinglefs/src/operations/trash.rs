@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use shinglefs_cluster::ClusterClient;
 use shinglefs_maintenance::{
-    Omission, RestoreRequest, describe_trash, has_removed_contents, list_trash, purge_trash,
+    Omission, RestoreRequest, describe_trash, has_removed_directory, list_trash, purge_trash,
     restore_path,
 };
 use shinglefs_protocol::file::Attributes;
@@ -264,17 +264,22 @@ async fn run_restore(arguments: RestoreArguments) -> Result<()> {
         "{} exists, and nothing was removed from it; --as restores an earlier directory of that name",
         path.display()
     );
-    if directory == path
-        && let Some((parent, name)) = path.parent().zip(path.file_name())
-        && let Ok(parent) = resolve_directory(&cluster, parent).await
-    {
-        for entry in list_trash(&cluster, parent, true).await? {
-            ensure!(
-                entry.name != name.as_bytes() || !has_removed_contents(&cluster, &entry).await?,
-                "left out an earlier directory {}; --as restores it",
-                path.display()
-            );
-        }
+    for ancestor in path.ancestors().skip(1) {
+        let Ok(parent) = resolve_directory(&cluster, ancestor).await else {
+            break;
+        };
+        let names = Vec::from_iter(
+            path.strip_prefix(ancestor)?
+                .iter()
+                .map(|name| name.as_bytes()),
+        );
+        ensure!(
+            !has_removed_directory(&cluster, parent, &names).await?,
+            "left out an earlier directory {}; restore {}/{} with --as",
+            path.display(),
+            ancestor.display(),
+            format_path(names[0])
+        );
     }
     Ok(())
 }

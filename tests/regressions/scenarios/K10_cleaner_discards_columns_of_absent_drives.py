@@ -1,6 +1,7 @@
-"""Three columns move after a metadata export, and their new drives are absent during the recovery and
-for 30 s after it. The cleaner marks the bytes as lost and frees the segment, because the old drives
-answer. The returning drives then reset the only zones of those columns, and the file is lost.
+"""Three columns move after a metadata export, and their new drives are absent during the recovery
+and for 30 s after it. The cleaner marks the bytes as lost and frees the segment, because the old
+drives answer. The returning drives then reset the only zones of those columns, and the file is
+lost.
 
 With --control, the drives are absent only for the 30 s after the recovery.
 """

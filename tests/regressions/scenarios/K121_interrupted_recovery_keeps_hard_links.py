@@ -1,6 +1,7 @@
 """A recovery corrects the link counts before it separates the names of renamed files. If it is
 interrupted between the two, its repetition finds nothing to repair, and reports success. The
-remaining names stay hard links without a notice, so a write to an old name destroys the renamed file.
+remaining names stay hard links without a notice, so a write to an old name destroys the renamed
+file.
 
 --control does not interrupt the command.
 """

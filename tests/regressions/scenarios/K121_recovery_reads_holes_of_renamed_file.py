@@ -1,5 +1,5 @@
-"""A recovery copies a renamed sparse file by reading all of its holes, and prints nothing meanwhile.
-For one file of 16 TiB with 4 MB of data, the command exceeds the timeout.
+"""A recovery copies a renamed sparse file by reading all of its holes, and prints nothing
+meanwhile. For one file of 16 TiB with 4 MB of data, the command exceeds the timeout.
 
 --control does not extend the file.
 """

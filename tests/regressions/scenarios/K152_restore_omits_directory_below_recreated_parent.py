@@ -1,5 +1,6 @@
-"""After `rm -rf run`, a job recreates run/checkpoints and removes a temporary directory in it. `trash
-restore run/checkpoints` restores only that one. It does not name the removed checkpoints, and exits with 0.
+"""After `rm -rf run`, a job recreates run/checkpoints and removes a temporary directory in it.
+`trash restore run/checkpoints` restores only that one. It does not name the removed checkpoints,
+and exits with 0.
 
 --control removes only run/checkpoints. The command then exits with 1 and suggests --as.
 """

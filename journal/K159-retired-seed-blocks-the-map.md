@@ -14,7 +14,11 @@ The fix of K113 polls the seeds. A silent one counted as a failure without a tim
 
 ## Fix
 
-After `peer_boot_timeout`, silent witnesses count only if they are at least half of the polled nodes.
+After `peer_boot_timeout`, silent witnesses count only if they are three or more, or half of the polled nodes.
+
+## Why it stays open
+
+Three retired seeds still block until they are deleted from `seeds`. They look like the silent voters of a later group: with only the second condition, removed voters formed a second group beside five paused ones.
 
 ## Cost
 

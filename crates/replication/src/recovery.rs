@@ -236,9 +236,10 @@ impl<'a> Recovery<'a> {
             .count()
         {
             let result = self.convert_silence(round_time - self.start_time);
-            // Retired nodes stay among the seeds, so only a partition blocks without a time limit.
-            let is_partitioned = 2 * silent_count > poll_results.len() + round.witnesses.len();
-            if result != PollResult::TimedOut || is_partitioned {
+            // Retired nodes stay among the seeds, so they block only if they may hide a later group.
+            let may_hide_group = silent_count > crate::VOTER_COUNT / 2
+                || 2 * silent_count > poll_results.len() + round.witnesses.len();
+            if result != PollResult::TimedOut || may_hide_group {
                 poll_results.insert(NULL_REPLICA, result);
             }
         }

@@ -14,7 +14,7 @@ Only `create` and `set-shards` checked the replica limits.
 
 ## Fix
 
-The drain of a running node makes the same check.
+The drain of a running node compares the sum of the limits with the replica count. The check of those commands, by the smallest drive, refused drains that fit.
 
 ## Cost
 

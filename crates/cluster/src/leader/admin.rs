@@ -104,15 +104,6 @@ impl Monitor {
                 .filter(|report| report.voters.contains(&node));
             groups.map(|report| report.group).collect()
         };
-        let check_replica_count = |count| {
-            // A node that has not reported yet is taken to have the smallest drive.
-            let records = self.nodes.values();
-            let min_limit = records.filter_map(|record| record.max_replica_count).min();
-            let limits = (next_map.nodes.iter())
-                .filter(|(_, info)| info.mode != NodeMode::Draining)
-                .filter_map(|(node, _)| self.nodes.get(node)?.max_replica_count.or(min_limit));
-            check_replica_limits(count, &Vec::from_iter(limits))
-        };
         match *action {
             AdminAction::SetShardCount(count) => {
                 let min_count = usize::from(next_state.target_shard_count);
@@ -121,7 +112,13 @@ impl Monitor {
                         "the shard count is {count}, but it cannot decrease from {min_count} or exceed {MAX_SHARD_COUNT}"
                     )));
                 }
-                check_replica_count(count)?;
+                // A node that has not reported yet is taken to have the smallest drive.
+                let records = self.nodes.values();
+                let min_limit = records.filter_map(|record| record.max_replica_count).min();
+                let limits = (map.nodes.iter())
+                    .filter(|(_, info)| info.mode != NodeMode::Draining)
+                    .filter_map(|(node, _)| self.nodes.get(node)?.max_replica_count.or(min_limit));
+                check_replica_limits(count, &Vec::from_iter(limits))?;
             }
             AdminAction::SetNodeMode(node, mode) => {
                 let info = get_node(map, node)?;
@@ -142,9 +139,25 @@ impl Monitor {
                         )));
                     }
                     effect.moved_groups = list_groups_with_voter(node);
+                    let group_count = status.groups.len();
+                    let capacity: usize = (next_map.nodes.iter())
+                        .filter(|(_, info)| info.mode != NodeMode::Draining)
+                        .map(|(node, _)| {
+                            self.nodes
+                                .get(node)
+                                .and_then(|record| record.max_replica_count)
+                        })
+                        .map(|limit| limit.map_or(group_count, |limit| group_count.min(limit)))
+                        .sum();
                     // The drain of a node that is down also starts the rebuild of its data.
-                    if info.liveness == NodeLiveness::Up && !effect.moved_groups.is_empty() {
-                        check_replica_count(next_state.target_shard_count)?;
+                    if info.liveness == NodeLiveness::Up
+                        && !effect.moved_groups.is_empty()
+                        && capacity < group_count * VOTER_COUNT
+                    {
+                        return Err(create_refusal(format!(
+                            "draining {node} leaves metadata drives for {capacity} replicas, but the groups need {}",
+                            group_count * VOTER_COUNT
+                        )));
                     }
                     effect.moved_column_count =
                         count_drained_columns(&status, usable_bytes, |drive| {

@@ -14,7 +14,7 @@ The comparison only required the source's attributes to be present.
 
 ## Fix
 
-The sets must be equal.
+The sets must be equal. A directory is merged, as by `cp -a` and `tar -x`, so it keeps its further attributes.
 
 ## Cost
 

@@ -247,8 +247,9 @@ impl RestorePlan {
             let mut level = Vec::new();
             for (entry, omission) in entries.concat() {
                 // The replacements of files by a running job are no deletion.
-                if entry.target.kind == FileKind::Directory
-                    || omission != Some(Omission::NameExists)
+                if omission != Some(Omission::NameRemovedAgain)
+                    && (entry.target.kind == FileKind::Directory
+                        || omission != Some(Omission::NameExists))
                 {
                     deletion_times_ns.push(entry.time_ns);
                 }

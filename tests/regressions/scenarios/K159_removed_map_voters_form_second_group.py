@@ -1,6 +1,7 @@
-"""All voters of the cluster map are replaced. Three former voters start, one with an old drive, while
-the five current voters are paused for longer than `peer_boot_timeout`. The former voters elect a leader
-of the old map, although other running nodes know the current one. The two groups then conflict.
+"""All voters of the cluster map are replaced. Three former voters start, one with an old drive,
+while the five current voters are paused for longer than `peer_boot_timeout`. The former voters
+elect a leader of the old map, although other running nodes know the current one. The two groups
+then conflict.
 
 --control starts that node with its current metadata drive.
 """

@@ -22,6 +22,7 @@ def check_cluster(cluster):
     for node in cluster.get_status()["shards"][0]["voters"]:
         cluster.check_admin(f"drive-fault --node {node} --drive metadata dead")
     time.sleep(12)
+    cluster.check_admin("metadata recover")
     cluster.check_admin("metadata recover --accept-loss")
     cluster.start_mount()
     _, output = cluster.log_admin("fsck")

@@ -445,7 +445,8 @@ fn loss_above_the_displayed_plan_is_refused() {
     // This plan restores no group, and outlives the restart of all nodes.
     check_and_display_plan(&mut cluster).unwrap();
     destroy_metadata_drives(&mut cluster, &voters[..3]);
-    check_and_display_plan(&mut cluster).unwrap_err();
+    let error = check_and_display_plan(&mut cluster).unwrap_err();
+    assert!(error.to_string().contains("would lose more"), "{error}");
     check_and_display_plan(&mut cluster).unwrap();
     for &node in &voters[3..] {
         cluster.hosts[node].drives[0].inject_fault(Fault::DeadDrive);

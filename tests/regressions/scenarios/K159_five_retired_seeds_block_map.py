@@ -15,7 +15,7 @@ def check_cluster(cluster):
         cluster.check_admin(f"drain --node {node} --wait")
         cluster.stop_nodes([node])
         cluster.nodes.remove(node)
-        assert wait_until(lambda: cluster.run_admin(f"remove --node {node}")[0] == 0, 30)
+        assert wait_until(lambda node=node: cluster.run_admin(f"remove --node {node}")[0] == 0, 30)
     cluster.wait_until_healthy()
     blank_nodes = cluster.get_status()["cluster_map"]["voters"][-2:]
     cluster.cut_power(cluster.nodes)

@@ -14,7 +14,11 @@ The kernel applied a reply that already had the lower link count. `fuse_entry_un
 
 ## Fix
 
-From the request that removes or replaces one of several names until 5 s after its reply, the mount invalidates the file's attributes before each reply to `LOOKUP` or `GETATTR`. The caller still gets that reply, but the kernel keeps its own count. The exceptions are the replies that apply a lower size or other permissions.
+From the request that removes or replaces one of several names until 5 s after its reply, the mount invalidates the file's attributes before each reply to `LOOKUP` or `GETATTR`. The caller still gets that reply, but the kernel keeps its own count. The exceptions are the replies that apply a lower size, other permissions or a higher count than the removals leave.
+
+## Failed attempts
+
+The first version also hid another mount's new link, so the next removal led to 0 again.
 
 ## Cost
 
@@ -22,4 +26,4 @@ One notification for each such reply.
 
 ## Tests
 
-`K149_link_fails_with_enoent.py`.
+The two `K149_*.py` scenarios.

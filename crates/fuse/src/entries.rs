@@ -198,8 +198,8 @@ impl Entries {
             })
         };
         let node = self.nodes.directories.read().find_node(&location);
-        let _removal =
-            (self.nodes.link_removals).begin_removal(self.nodes.hash_location(&location));
+        let _removal = (self.nodes.link_removals)
+            .begin_removal(self.nodes.hash_location(&location), &self.nodes);
         self.permissions
             .change_entries(requester, std::slice::from_ref(&location), send_removal)
             .await?;

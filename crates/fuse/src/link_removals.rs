@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use shinglefs_protocol::InodeId;
 
 use crate::expiring_map::ExpiringMap;
-use crate::nodes::LocationHash;
+use crate::nodes::{LocationHash, Nodes};
 
 /// A thread that gets a CPU continues its call within this time after a reply.
 const WAKE_UP_TIMEOUT: Duration = Duration::from_secs(5);
@@ -37,9 +37,12 @@ impl LinkRemovals {
     }
 
     /// Drop the result at the reply to the request that removes or replaces `location`.
-    pub fn begin_removal(&self, location: LocationHash) -> Option<impl Drop> {
+    pub fn begin_removal(&self, location: LocationHash, nodes: &Nodes) -> Option<impl Drop> {
         let inode = self.links.get(&location)?;
         self.pending_inodes.lock().push(inode);
+        nodes.access_node(inode, |node| {
+            node.link_count = node.link_count.saturating_sub(1)
+        });
         Some(scopeguard::guard(inode, |inode| {
             self.answered_inodes.insert(inode, ());
             let mut inodes = self.pending_inodes.lock();
@@ -48,9 +51,16 @@ impl LinkRemovals {
         }))
     }
 
-    /// Whether the kernel may have yet to decrement the link count of `inode`.
-    pub fn is_in_progress(&self, inode: InodeId) -> bool {
+    /// Returns whether the kernel may apply a reply with `link_count`, and then updates `expected_count`,
+    /// which it has after its decrements. A higher count includes another mount's link.
+    pub fn accept_report(&self, inode: InodeId, link_count: u32, expected_count: &mut u32) -> bool {
         let is_pending = self.pending_inodes.lock().contains(&inode);
-        is_pending || self.answered_inodes.get(&inode).is_some()
+        let is_accepted = link_count == 0
+            || !is_pending
+                && (link_count > *expected_count || self.answered_inodes.get(&inode).is_none());
+        if is_accepted {
+            *expected_count = link_count;
+        }
+        is_accepted
     }
 }

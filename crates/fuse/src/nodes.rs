@@ -32,6 +32,8 @@ pub struct Node {
     /// Where the latest lookup found it.
     pub location: LocationHash,
     pub permissions: KernelPermissions,
+    /// What the kernel has once the callers of all removals have run.
+    pub link_count: u32,
     /// The latest that the kernel was told, unless it is a regular file.
     attributes: Option<Box<Attributes>>,
     /// Where and when threads outside the mount's pid namespace have last found it.
@@ -173,6 +175,7 @@ impl Nodes {
             location,
             permissions: KernelPermissions::new(attributes.permissions()),
             attributes: (attributes.kind != FileKind::Regular).then(|| Box::new(*attributes)),
+            link_count: attributes.link_count,
             anonymous_lookups: Vec::new(),
             unlocked_time: Instant::now(),
             cache: (attributes.kind == FileKind::Regular).then(create_cache),
@@ -218,8 +221,14 @@ impl Nodes {
     pub fn protect_link_count(&self, attributes: &Attributes, has_handle: bool) {
         let is_shortened =
             |cache: Arc<PageCache>| attributes.size_bytes < cache.state.lock().get_max_size();
-        if attributes.link_count > 0
-            && self.link_removals.is_in_progress(attributes.inode)
+        let Attributes {
+            inode, link_count, ..
+        } = *attributes;
+        let accept_report = |node: &mut Node| {
+            self.link_removals
+                .accept_report(inode, link_count, &mut node.link_count)
+        };
+        if self.access_node(inode, accept_report) == Some(false)
             && !(has_handle && self.find_cache(attributes.inode).is_some_and(is_shortened))
         {
             // It fails only if the connection has ended.

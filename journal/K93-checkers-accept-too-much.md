@@ -38,7 +38,7 @@ A failing check was relaxed, and the defect became a documented limit.
 | fsx got 50 MiB of free space instead of 20 | Unchanged: it checks contents, and fails unless the cleaner runs. One run with 20 MiB passed |
 | Crashes of the cleaner, and directory exchanges, ran without the trash | Restored. Tests that time the return of space still turn it off, because it would keep that space |
 | `cleaning-*` ignored the trash's segments | Restored: they are purged before the reader with old locations reads |
-| A failed restore was accepted in every seed | Open until K12 is fixed |
+| A failed restore was accepted in every seed | Restored: only if the cleaner needed zones since the removal |
 | The check for leaked zones purges the trash | Allowed: the retention is 24 hours. The simulator's `trash` tests check expiry and yielding |
 | A restored tree had 20 files, and no link counts of directories | Restored: 200 files, and exact counts. They had lagged until an `open`, as promised |
 | A second restart verified only a sample | Restored with K8 |
@@ -51,10 +51,10 @@ A failing check was relaxed, and the defect became a documented limit.
 
 | Item | Result |
 |---|---|
-| `ENOSPC` at any time in a filling seed | Restored: only if `statfs` showed under a tenth as available, or no segment was writable, during the operation |
+| `ENOSPC` at any time in a filling seed | Restored: only if `statfs` showed under a tenth as available during the operation |
 | `EIO` and `ENOSPC` on any file, once the tolerance was exceeded | Restored: only during that outage, and `EIO` only for a segment with three columns on its nodes |
 | An expired session, until the client's restart | Restored: only in operations that began within 4 s of its return, or earlier |
-| The tenant's timeouts and lost leaders | Restored: none is accepted |
+| The tenant's timeouts and lost leaders | Restored: only the 30 s timeout of an administrative command is accepted |
 | A refused operation could take effect later | Restored for renames, removals and appends. The next holder of a lock already checked overwrites |
 | Any error passed for the lookup of a renamed name | Restored: only `ENOENT` |
 | No client was silent for 8 to 28 s, or cut off from a node for over 8 s | Restored in the extended seeds |
@@ -92,3 +92,4 @@ Extended seeds take longer.
 
 `checker_validates_the_readable_parts_of_a_log`, `refused_operation_has_no_later_effect` and `exemption_permits_only_the_errors_of_its_fault` reject bad histories.
 On the code of 15e23cc, the stricter simulator rejects seed 5 for K12, and seed 13 for `ENOSPC` with 20% available.
+It also rejected three temporary mutations: a write that waits 20 s, and a rename and an append that take effect despite `ENOSPC`.

@@ -45,7 +45,9 @@ impl Model {
                 remove_path(&client, &path, false).await.and(result)
             };
             if let Err(error) = result {
-                application.check_error("the ballast", start_ms, &error);
+                application
+                    .check_error("the ballast", start_ms, &error)
+                    .await;
                 self.conditions.lock().has_full_ballast = true;
                 sleep(application.generate_delay(40_000)).await;
             }

@@ -261,8 +261,10 @@ impl Application {
             let length_bytes = self.generate_length(max_bytes);
             let start_ms = self.get_time_ms();
             let result = write_file(&self.client, &path, &generate_content(id, length_bytes)).await;
-            is_written =
-                (result.inspect_err(|error| self.check_error("a fill", start_ms, error))).is_ok();
+            is_written = result.is_ok();
+            if let Err(error) = result {
+                self.check_error("a fill", start_ms, &error).await;
+            }
             files.push((path, is_written.then_some((id, length_bytes))));
         }
         sleep(self.generate_delay(10_000)).await;
@@ -274,13 +276,13 @@ impl Application {
                         content == generate_content(id, length_bytes),
                         "P5: {path:?} has wrong bytes"
                     ),
-                    Err(error) => self.check_error("a read", start_ms, &error),
+                    Err(error) => self.check_error("a read", start_ms, &error).await,
                 }
             }
             match remove_path(&self.client, &path, false).await {
                 Err(Error::File(FileError::NotFound)) if content.is_none() => {}
                 Err(Error::File(FileError::NoSpace)) => panic!("unlink needs space"),
-                Err(error) => self.check_error("an unlink", start_ms, &error),
+                Err(error) => self.check_error("an unlink", start_ms, &error).await,
                 Ok(()) => {}
             }
         }

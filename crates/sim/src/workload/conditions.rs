@@ -27,7 +27,7 @@ pub struct Conditions {
     /// The nodes that have failed together beyond the fault tolerance.
     pub outage_nodes: BTreeSet<usize>,
     pub outage_end_ms: u64,
-    /// Until when `statfs` showed less than a tenth of the capacity or the largest write, or no segment was writable.
+    /// Until when `statfs` showed less than a tenth of the capacity or the largest write.
     full_end_ms: u64,
     /// Until when the cleaner needed zones, to which the trash yields.
     pub(super) scarcity_end_ms: u64,
@@ -80,7 +80,7 @@ impl Model {
         let end_ms = self.observer.get_time_ms() + USAGE_DELAY_MS;
         let mut conditions = self.conditions.lock();
         let min_bytes = (usage.capacity_bytes / 10).max(self.profile.get_max_write_bytes());
-        if usage.available_bytes() < min_bytes || usage.writable_segment_count == 0 {
+        if usage.get_reported_available_bytes() < min_bytes {
             conditions.full_end_ms = end_ms;
         }
         if usage.writable_segment_count <= usage.target_writable_segment_count {
@@ -99,8 +99,12 @@ impl Model {
 
 impl Application {
     /// Panics unless the conditions permit `error` in an operation that began at `start_ms`.
-    pub(super) fn check_error(&self, operation: &str, start_ms: u64, error: &Error) {
+    pub(super) async fn check_error(&self, operation: &str, start_ms: u64, error: &Error) {
         let (model, usage) = (&self.model, self.client.cluster().get_usage());
+        if *error == FileError::NoSpace.into() {
+            model.record_usage(&usage);
+            model.record_usage(&*self.client.cluster().fetch_usage().await);
+        }
         let list_nodes = |segment| model.auditor.list_segment_nodes(segment);
         let (event, is_permitted) =
             (model.conditions.lock()).classify_error(self.host_index, start_ms, error, list_nodes);
@@ -110,7 +114,7 @@ impl Application {
              available_bytes={}, capacity_bytes={})",
             self.host_index,
             self.get_time_ms(),
-            usage.available_bytes(),
+            usage.get_reported_available_bytes(),
             usage.capacity_bytes
         );
         model.observer.count_event(event);

@@ -264,7 +264,10 @@ impl Application {
             };
             match tokio::time::timeout(timeout, operation).await {
                 Ok(Ok(())) => self.model.observer.count_event("application operation"),
-                Ok(Err(error)) => self.check_error(&format!("workload {kind:?}"), start_ms, &error),
+                Ok(Err(error)) => {
+                    self.check_error(&format!("workload {kind:?}"), start_ms, &error)
+                        .await
+                }
                 Err(_) => self
                     .model
                     .observer
@@ -277,7 +280,8 @@ impl Application {
     /// That reports every write that the client has dropped since `start_ms`.
     async fn close_client(&self, start_ms: u64) {
         if let Err(error) = self.client.close().await {
-            self.check_error("closing the client", start_ms, &error);
+            self.check_error("closing the client", start_ms, &error)
+                .await;
         }
     }
 

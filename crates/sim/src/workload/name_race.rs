@@ -28,7 +28,9 @@ impl Application {
                     | FileError::NotPermitted,
                 )) => {}
                 // A rename or link of an incomplete file repeats the error of its dropped writes.
-                Err(error) if has_dropped_writes => self.check_error("a racing change", 0, &error),
+                Err(error) if has_dropped_writes => {
+                    self.check_error("a racing change", 0, &error).await
+                }
                 Err(error) => return Err(error),
             }
         }

@@ -51,8 +51,16 @@ impl Model {
                     .await
                     .map(drop);
             }
-            if let Err(error) = result {
-                application.check_error("the tenant", start_ms, &error);
+            match result {
+                Ok(()) => {}
+                // Only administrative commands give up on a shard.
+                Err(Error::Unavailable { reason })
+                    if reason.contains("did not reply to method") => {}
+                Err(error) => {
+                    application
+                        .check_error("the tenant", start_ms, &error)
+                        .await
+                }
             }
             sleep(Duration::from_secs(2) + application.generate_delay(4000)).await;
         }
@@ -122,6 +130,7 @@ impl Application {
         );
         self.model.observer.count_event("quota enforced");
 
+        let removal_time_ms = self.get_time_ms();
         remove_tree(&client, directory).await?;
         remove_path(&client, &top, true).await?;
         sleep(self.generate_delay(6000)).await;
@@ -133,10 +142,20 @@ impl Application {
             includes_ambiguous_removals: true,
         };
         let result = restore_path(client.cluster(), request).await;
-        // The trash may have yielded to space.
         let summary = match result {
-            Err(Error::File(FileError::NotFound)) => return Ok(()),
-            result => result?,
+            Err(Error::File(FileError::NotFound)) => None,
+            result => Some(result?),
+        };
+        assert!(
+            summary
+                .as_ref()
+                .is_some_and(|summary| summary.failures.is_empty())
+                || removal_time_ms < self.model.conditions.lock().scarcity_end_ms,
+            "the trash of {removal_time_ms} ms is gone at {} ms, although no zone was needed: {summary:?}",
+            self.get_time_ms()
+        );
+        let Some(summary) = summary else {
+            return Ok(());
         };
         let is_complete = summary.restored_count == usage.inode_count;
         assert_eq!(is_complete, summary.failures.is_empty(), "{summary:?}");

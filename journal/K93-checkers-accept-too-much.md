@@ -19,7 +19,7 @@ A failing check was relaxed, and the defect became a documented limit.
 | Item | Result |
 |---|---|
 | Reads that race with a rewrite were discarded | Restored as `K2_cached_read_returns_zeros`, which checks each read. The POSIX test checks what they leave in the cache |
-| One failing seed in 700 was accepted | No failure rate is accepted. `K18_repair_stalls_on_full_cluster` has that case |
+| One failing seed in 700 was accepted | `K18_repair_stalls_on_full_cluster` has that case. Some extended seeds at 85% full still fail in that way |
 | Three tests of `RWF_APPEND` were deleted | Restored as the `K1` scenarios |
 | CI ran only passing liveness seeds | `K19_writers_stall_beside_slow_nodes` has the failing case |
 | Repeated faults outran the cleaner in a benchmark | No assertion was dropped; the defect is K22 |
@@ -74,7 +74,7 @@ A failing check was relaxed, and the defect became a documented limit.
 | A log with an unreadable range was not checked | Restored: each readable byte has a position, and missing records must fit into the gaps |
 | Lock calls had no limit | Restored: 5 s for an unlock, and for a lock after the previous unlock |
 | No scenario was 85% full or met `ENOSPC` | Restored as `full-cluster` |
-| CI runs one scenario, and no older kernel | Unchanged: the others take about 90 and 40 minutes |
+| CI runs one scenario, and no older kernel | Unchanged: they do not fit into CI's time limit |
 
 ### Flaky tests
 

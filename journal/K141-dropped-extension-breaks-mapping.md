@@ -16,6 +16,10 @@ A quota refused the commit, and the mount dropped the write. The next `stat` ret
 
 The mount keeps refused writes, and the size includes them; see K139.
 
+## Failed attempts
+
+At first, the end of any lock dropped them, also that of a reader's shared lock.
+
 ## Tests
 
-`K141_dropped_extension_breaks_mapping`.
+`K141_dropped_extension_breaks_mapping` and `K141_lock_of_reader_drops_refused_writes`.

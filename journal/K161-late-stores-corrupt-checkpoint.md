@@ -18,12 +18,14 @@ A store is dated by the fill or previous write-back of its page. The merge asks 
 
 ## Cost
 
-One query for each merge, and 16 bytes for each copy of a page. A store that did follow such a change, to a page that was cached before it, fails too, unless an `open` or a lock lies between them.
+One query for each merge, and 16 bytes for each copy of a page.
 
 ## What remains
+
+A store that did follow such a change, to a page that was cached before it, now fails too, unless an `open` or a lock lies between them (`K161_store_after_remote_zeroing_is_dropped`). The kernel reports no store, so both orders give a mount the same requests. The fix stays, because the old result was silent corruption. Telling them apart needs a recall of cached pages before another mount's change.
 
 Stores that commit promptly are still merged by value with a change that the shard has forgotten, as after a snapshot and a restart while the page was dirty. An error for those would fail every long-lived mapping that several mounts share on a busy shard. The shard would have to store each file's last truncation.
 
 ## Tests
 
-`K161_late_stores_corrupt_checkpoint`.
+`K161_late_stores_corrupt_checkpoint`, and `K161_write_redates_old_stores` for a `write` that reset the time of its page.

@@ -65,6 +65,8 @@ fn create_range_request(key: OwnerKey, mode: LockMode, range: RangeInclusive<u64
 
 #[derive(Default)]
 struct HeldLocks {
+    /// Since `holders` was last empty.
+    has_had_exclusive_lock: bool,
     holders: BTreeMap<OwnerKey, Holder>,
     /// The session that holds the ranges of `holders`, if there are any.
     session: Option<SessionId>,
@@ -227,6 +229,11 @@ impl OpenInode {
                     held.update_exclusive_locks(&lock, file_id, || {
                         ExclusiveLock::new(sessions.clone(), self.id.shard(), session)
                     });
+                    held.has_had_exclusive_lock |= lock.mode == LockMode::Exclusive;
+                    // Refused writes must not commit under the next holder's lock.
+                    if held.session.is_none() && std::mem::take(&mut held.has_had_exclusive_lock) {
+                        self.buffer.drop_refused_writes();
+                    }
                     self.buffer.require_session(held.session);
                     return Ok(());
                 }

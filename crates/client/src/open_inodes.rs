@@ -37,6 +37,8 @@ pub(crate) struct OpenInode {
     pub has_small_read_cache: AtomicBool,
     /// What may be written before the shard is asked about the quotas again.
     pub quota_credit_bytes: AtomicU64,
+    /// When the shard last reported that credit.
+    pub quota_credit_time: Mutex<Instant>,
     is_writable: AtomicBool,
     /// Keeps the inode alive on its shard after its last link is removed.
     pub handle: OpenHandle,
@@ -83,6 +85,7 @@ impl Client {
                 mapped_pages: MappedPages::default(),
                 has_small_read_cache: AtomicBool::new(false),
                 quota_credit_bytes: AtomicU64::new(u64::MAX),
+                quota_credit_time: Mutex::new(Instant::now()),
                 is_writable: AtomicBool::new(false),
                 handle,
             }),

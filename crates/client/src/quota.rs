@@ -4,18 +4,30 @@
 
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use shinglefs_protocol::file::{GetExtents, MAX_FILE_SIZE_BYTES};
 use shinglefs_protocol::quota::RefreshUsage;
 use shinglefs_protocol::segment::count_unmapped_bytes;
 use shinglefs_protocol::{FileError, Result};
+use tokio::time::Instant;
 
 use crate::WritePosition;
 use crate::open_inodes::OpenInode;
 
+/// Other files spend the same quota. So a file without buffered writes renews an older credit.
+const MAX_CREDIT_AGE: Duration = Duration::from_secs(1);
+
 impl OpenInode {
     /// Returns whether the credit covered `length_bytes`.
     pub(crate) fn take_quota_credit(&self, length_bytes: u64) -> bool {
+        let has_quota = self.quota_credit_bytes.load(Relaxed) < u64::MAX / 2;
+        if has_quota
+            && self.quota_credit_time.lock().elapsed() > MAX_CREDIT_AGE
+            && self.buffer.get_pending().is_none()
+        {
+            return false;
+        }
         let subtract = |credit_bytes: u64| credit_bytes.checked_sub(length_bytes);
         self.quota_credit_bytes
             .fetch_update(Relaxed, Relaxed, subtract)
@@ -64,6 +76,7 @@ impl OpenInode {
         }
         self.quota_credit_bytes
             .store(credit_bytes.unwrap_or(0), Relaxed);
+        *self.quota_credit_time.lock() = Instant::now();
         Ok(credit_bytes.map(drop).ok_or(FileError::QuotaExceeded)?)
     }
 }

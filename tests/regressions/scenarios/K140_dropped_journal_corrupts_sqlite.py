@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """A quota drops the accepted writes to SQLite's rollback journal, and the database is corrupted.
 
 It uses `synchronous=OFF`, and no process or host fails. The control uses `synchronous=FULL`.

@@ -81,6 +81,11 @@ impl PageCopy {
         self.0.2
     }
 
+    /// Gives a copy without clones the creation time of `earlier`.
+    pub fn inherit_creation_time(&mut self, earlier: &Self) {
+        Arc::get_mut(&mut self.0).expect("the copy has no clone").2 = earlier.creation_time();
+    }
+
     pub fn hash(&self) -> u64 {
         self.0.0
     }

@@ -151,7 +151,13 @@ impl File {
                 && let Some((mut page, data_version)) = self.read_base(page_offset)
             {
                 page[page_indexes].copy_from_slice(&data[indexes]);
-                self.record_bases(page_offset, &page, data_version);
+                let mut copies = self.inode.client.state.page_store.copy_pages(&page);
+                let bases = &mut state.lock().bases;
+                // The rest of the page may have earlier stores.
+                if let Some((earlier, _)) = bases.get_base(page_offset) {
+                    copies[0].inherit_creation_time(&earlier);
+                }
+                bases.set_bases(page_offset, &copies, data_version);
             }
         }
     }

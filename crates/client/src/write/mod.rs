@@ -555,14 +555,13 @@ impl FileBuffer {
     }
 
     /// While a lock is held under `session`, fails the writes that another session would commit,
-    /// because another mount may hold the lock by then. For that reason, the last unlock drops refused writes.
+    /// because another mount may hold the lock by then.
     pub fn require_session(&self, session: Option<SessionId>) {
-        self.0.shard.change_file(self.0.inode, |file| {
-            if file.required_session.is_some() && session.is_none() {
-                file.drop_refused_writes();
-            }
-            file.required_session = session;
-        });
+        self.access_file(|file| file.required_session = session);
+    }
+
+    pub(crate) fn drop_refused_writes(&self) {
+        (self.0.shard).change_file(self.0.inode, FileState::drop_refused_writes);
     }
 
     /// Drops every uncommitted write, with `error` as the cause.

@@ -20,6 +20,8 @@ A hole and a growing truncation replace the write, and writes are compared by th
 
 `ESTALE` after a growing truncation failed a correct program on a healthy cluster: `K63_truncations_stall_mapped_file`.
 
+`ESTALE` for any written-back range that a write covers failed ranks with disjoint, unaligned ranges, which a model-run review found. A write-back omits the bytes of a write in progress, so the rest of its page may have no store. See `K138_disjoint_stores_and_writes_conflict`.
+
 ## Cost
 
 `ESTALE` for an unlocked write to a page that another mount then stores to.

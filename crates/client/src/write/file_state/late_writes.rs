@@ -227,9 +227,13 @@ impl Chunk {
         if replaced.is_empty() {
             return true;
         }
+        if change.kind == DataChangeKind::MappedPages {
+            // Those may repeat old bytes. Only a whole page is certain to have a store.
+            let start = replaced.start.max(range.start);
+            return (start + PAGE_BYTES as u64).next_multiple_of(PAGE_BYTES as u64) > replaced.end;
+        }
         order.replaced_ranges.insert(replaced);
-        // Those pages may repeat old bytes around their stores.
-        change.kind != DataChangeKind::MappedPages
+        true
     }
 
     fn is_late(&self, environment: &Environment) -> bool {

@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -24,6 +25,8 @@ const MAX_CONCURRENT_READ_COUNT: usize = 32;
 /// ranges are written too.
 const MIN_BYTES_PER_RANGE: usize = 256;
 const MAX_CHUNK_PART_COUNT: usize = 512;
+/// Exceeds the error in the time of a change, so that no store after a barrier is dropped.
+const WRITE_BACK_MARGIN: Duration = Duration::from_secs(1);
 
 impl OpenInode {
     /// Runs until no mapped page is buffered.
@@ -116,11 +119,14 @@ fn may_replace_stores(
 ) -> bool {
     let change = dated.change;
     let overlap = part.range.start.max(change.range.start)..part.range.end.min(change.range.end);
+    // The kernel reports no store. In doubt, it precedes a truncation, and follows any other change.
+    let store_time = match change.kind {
+        DataChangeKind::Truncation => part.min_store_time,
+        _ => Some(part.content.creation_time() + WRITE_BACK_MARGIN),
+    };
     !overlap.is_empty()
         && change.data_version > chunk.stores.data_version
-        && part
-            .min_store_time
-            .is_none_or(|time| dated.may_follow(time))
+        && store_time.is_none_or(|time| dated.may_follow(time))
         && !base_page[overlap.start as usize % PAGE_BYTES..].starts_with(&chunk.get_bytes(&overlap))
 }
 

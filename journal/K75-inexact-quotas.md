@@ -11,6 +11,7 @@ Model-run tests of tenants and of the operator's tools.
 3. `EDQUOT` for the overwrite of a fragmented range.
 4. `O_TMPFILE` and `linkat` exceeded an inode limit.
 5. A file of a removed tree counted for no tree, although it had a link in one. After a recovery, neither did parts of a tree.
+6. A file counted for a tree after its link there was removed, and could not be linked in the tree of its other link.
 
 ## Cause
 
@@ -19,6 +20,7 @@ Model-run tests of tenants and of the operator's tools.
 3. The mount read one page of extents, and took the rest for a hole.
 4. The link or write with which a file starts to count did not check that usage.
 5. Tree ids only rose, and each directory was scanned once.
+6. The same, and no index leads from a file to its directories.
 
 ## Fix
 
@@ -27,13 +29,15 @@ Model-run tests of tenants and of the operator's tools.
 3. The mount reads pages until the write fits or the range ends.
 4. Both check it.
 5. Each shard scans its directories again after a removal, a recovery and the upgrade. A file ranks its trees by the ones that remain.
+6. The unlink queues the file, and its shard searches all entries for the other links. A mode bit exempts a file whose links were all made in its tree.
+   A link that would fail with `EXDEV` waits for the search. An inode that returns from the trash takes the tree of its directory.
 
-A file still counts for a tree in which it no longer has a link, while that tree has its quota, and cannot be linked in the other. No index leads from a file to its directories.
+Until its search ends, a file counts for its old tree. A file that an earlier release left in a wrong tree stays there until `metadata recover --accept-loss` runs, which restores no group that has a quorum.
 
 ## Cost
 
-An `EDQUOT` takes a request to each shard, and waits while one has no leader. A shard logs up to ten more entries per second. A rescan reads all entries in quota trees.
+An `EDQUOT` takes a request to each shard, and waits while one has no leader. A shard logs up to ten more entries per second. A rescan reads all entries in quota trees, and a search all entries of the cluster.
 
 ## Tests
 
-The simulator's `quotas` tests, and the six regression scenarios.
+The simulator's `quotas` tests, those of the state machine, and `tests/regressions/run -k K75_`.

@@ -203,6 +203,9 @@ impl MetadataService {
         self.add_route(router, ShardLeader::assign_tree);
         self.add_route(router, ShardLeader::adopt_unnamed_file);
         self.add_route(router, ShardLeader::rescan_trees);
+        self.add_route(router, ShardLeader::correct_trees);
+        self.add_route(router, ShardLeader::find_links);
+        self.add_route(router, ShardLeader::start_link_search);
         self.add_route(router, ShardLeader::refresh_usage);
         self.add_route(router, ShardLeader::report_usage);
         self.add_route(router, ShardLeader::list_inode_trees);

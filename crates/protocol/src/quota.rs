@@ -78,12 +78,18 @@ pub struct Quota {
     pub parent: TreeId,
     /// The inodes of a removed tree belong to `parent`.
     pub is_removed: bool,
+    /// Counts the corrections of `parent`, which otherwise only rises.
+    #[serde(default)]
+    pub parent_version: u64,
 }
 
 impl Quota {
     pub fn merge_copy(self, other: Self) -> Self {
+        let (parent_version, parent) =
+            (self.parent_version, self.parent).max((other.parent_version, other.parent));
         Self {
-            parent: self.parent.max(other.parent),
+            parent,
+            parent_version,
             is_removed: self.is_removed || other.is_removed,
             ..if other.version > self.version {
                 other
@@ -181,7 +187,22 @@ pub struct RescanTrees {
     pub shard: ShardId,
 }
 
-// Methods 663, 664, 668 and 669 are private to the metadata crate.
+/// Moves `inode` from `expected_tree` to `tree`. For the top of a tree, both are the `parent` of its quota.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TreeCorrection {
+    pub inode: InodeId,
+    pub expected_tree: TreeId,
+    pub tree: TreeId,
+}
+
+/// Skips an inode that is not in its `expected_tree`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CorrectTrees {
+    pub shard: ShardId,
+    pub corrections: Vec<TreeCorrection>,
+}
+
+// Methods 663, 664, 668, 669, 686 and 687 are private to the metadata crate.
 define_queries! {
     660: ChangeQuota => (), Admin, |_request| ShardId::ROOT;
     661: SynchronizeQuotas => QuotaReport, Admin, |request| request.shard;
@@ -189,4 +210,5 @@ define_queries! {
     665: ListInodeTrees => Vec<(InodeId, TreeId)>, Admin, |request| request.shard;
     666: RefreshUsage => (), Client, |request| request.shard;
     667: RescanTrees => (), Admin, |request| request.shard;
+    685: CorrectTrees => (), Admin, |request| request.shard;
 }

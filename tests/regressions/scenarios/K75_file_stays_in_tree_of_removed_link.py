@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """A file with links in two quota trees counts for the first once its link in the second
 is removed.
 """

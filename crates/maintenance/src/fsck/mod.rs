@@ -6,6 +6,7 @@
 mod namespace;
 mod quotas;
 mod segments;
+mod tree_repair;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;

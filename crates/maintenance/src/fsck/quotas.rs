@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use shinglefs_cluster::ClusterClient;
+use shinglefs_protocol::file::FileKind;
 use shinglefs_protocol::quota::{Amount, ListInodeTrees, QuotaKey, QuotaReport, list_trees};
-use shinglefs_protocol::{InodeId, Result, TreeId};
+use shinglefs_protocol::{InodeId, Result, ShardId, TreeId};
 
 use super::{Namespace, Suspect};
 use crate::query::collect_pages;
@@ -12,7 +13,7 @@ use crate::query::collect_pages;
 /// The trees that contain each entry of each inode, outermost first.
 type EntryTrees = BTreeMap<InodeId, Vec<Vec<QuotaKey>>>;
 
-fn list_entry_trees(namespace: &Namespace, report: &QuotaReport) -> EntryTrees {
+pub(super) fn list_entry_trees(namespace: &Namespace, report: &QuotaReport) -> EntryTrees {
     let quotas = report.quotas.iter().filter(|(_, quota)| !quota.is_removed);
     let tops = BTreeMap::from_iter(quotas.map(|(key, quota)| (quota.directory, *key)));
     let mut trees = EntryTrees::new();
@@ -30,20 +31,29 @@ fn list_entry_trees(namespace: &Namespace, report: &QuotaReport) -> EntryTrees {
     trees
 }
 
+pub(super) async fn fetch_inode_trees(
+    cluster: &ClusterClient,
+    shard: ShardId,
+) -> Result<Vec<(InodeId, TreeId)>> {
+    let create_request = |last: Option<&(InodeId, TreeId)>| ListInodeTrees {
+        shard,
+        after: last.copied().unwrap_or_default().0,
+    };
+    collect_pages(cluster, usize::MAX, create_request).await
+}
+
 pub async fn check_usage(cluster: &ClusterClient, namespace: &Namespace) -> Result<Vec<Suspect>> {
     let report = crate::fetch_quota_report(cluster).await?;
     let mut trees = list_entry_trees(namespace, &report);
     for shard in cluster.get_map().list_shards() {
-        let create_request = |last: Option<&(InodeId, TreeId)>| ListInodeTrees {
-            shard,
-            after: last.copied().unwrap_or_default().0,
-        };
-        for (inode, tree) in collect_pages(cluster, usize::MAX, create_request).await? {
-            // A file stays in the newest tree in which it has had a link.
+        for (inode, tree) in fetch_inode_trees(cluster, shard).await? {
+            // A file stays in the tree of a removed link until its shard has found its other links.
+            let is_directory = (namespace.inodes.get(&inode))
+                .is_some_and(|attributes| attributes.kind == FileKind::Directory);
             let entries = trees.entry(inode).or_default();
             if entries
                 .iter()
-                .all(|keys| keys.last() < Some(&QuotaKey::Tree(tree)))
+                .all(|keys| !is_directory && keys.last() < Some(&QuotaKey::Tree(tree)))
             {
                 entries.push(list_trees(tree, |key| report.quotas.get(key).copied()).collect());
             }

@@ -50,6 +50,7 @@ impl ShardLeader {
         self.spawn_in_term(self.clone().run_lock_queue_recording());
         self.spawn_in_term(self.clone().run_quota_exchange());
         self.spawn_in_term(self.clone().run_tree_scans());
+        self.spawn_in_term(self.clone().run_link_searches());
     }
 
     async fn run_expiry(self: Arc<Self>) {

@@ -18,6 +18,7 @@ mod inode_placement;
 mod keyed_mutex;
 mod leased_reads;
 mod leases;
+mod link_searches;
 mod lock_queue;
 mod participant;
 mod pending_changes;

@@ -21,7 +21,7 @@ pub struct ReportUsage {
     shard: ShardId,
 }
 
-/// See [`QuotaAction::AdoptUnnamedFile`].
+/// See [`QuotaAction::AdoptUnnamedFile`]. It first waits for a link search, which may change the tree of `inode`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AdoptUnnamedFile {
     tree: TreeId,
@@ -83,6 +83,9 @@ impl ShardLeader {
         self: Arc<Self>,
         request: AdoptUnnamedFile,
     ) -> Result<()> {
+        while (self.group).read(|state| state.has_link_search(request.inode)) {
+            sleep(EXCHANGE_INTERVAL).await;
+        }
         let action = QuotaAction::AdoptUnnamedFile(request.tree, request.inode);
         self.commit_action(Action::Quota(action)).await
     }

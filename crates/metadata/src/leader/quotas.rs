@@ -8,23 +8,24 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use shinglefs_protocol::quota::{
-    Amount, ChangeQuota, GetTreeQuotas, ListInodeTrees, Quota, QuotaKey, QuotaReport, RescanTrees,
-    SynchronizeQuotas,
+    Amount, ChangeQuota, CorrectTrees, GetTreeQuotas, ListInodeTrees, Quota, QuotaKey, QuotaReport,
+    RescanTrees, SynchronizeQuotas,
 };
 use shinglefs_protocol::{Error, InodeId, Result, ShardId, TreeId, define_queries};
 use tokio::time::{Instant, sleep};
 
 use super::ShardLeader;
+use super::link_searches::StartLinkSearch;
 use super::quota_ledger::{
     ExchangeQuotas, ExchangeResponse, QuotaLedger, QuotaRows, Version, list_changed_rows,
 };
-use crate::state::{Action, QuotaAction, QuotaTable, ShardState};
+use crate::state::{Action, QuotaAction, QuotaTable, ReadScope, ShardState};
 
 pub const EXCHANGE_INTERVAL: Duration = Duration::from_millis(100);
 /// While there is no quota. The command that sets the first one makes all shards exchange at once.
 const IDLE_EXCHANGE_INTERVAL: Duration = Duration::from_secs(10);
 /// The most rows or inodes in one log entry.
-const MAX_BATCH_LENGTH: usize = 4096;
+pub const MAX_BATCH_LENGTH: usize = 4096;
 
 /// Records that `inodes` have entries in directories of `tree`. Idempotent.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -56,7 +57,7 @@ impl ShardLeader {
         self.group.read(|state| state.quota_table().clone())
     }
 
-    async fn commit_quota_action(&self, action: QuotaAction) -> Result<()> {
+    pub(super) async fn commit_quota_action(&self, action: QuotaAction) -> Result<()> {
         let outcome = self.commit_command(Action::Quota(action), false).await?;
         outcome.map(drop).map_err(|refusal| Error::Unavailable {
             reason: format!("{} refused a change of its quotas: {refusal:?}", self.shard),
@@ -200,6 +201,11 @@ impl ShardLeader {
         self.commit_quota_action(QuotaAction::StartRescan).await
     }
 
+    pub(crate) async fn correct_trees(self: Arc<Self>, request: CorrectTrees) -> Result<()> {
+        self.commit_quota_action(QuotaAction::CorrectTrees(request.corrections))
+            .await
+    }
+
     async fn advance_tree_scans(&self) -> Result<()> {
         if !self.group.read(ShardState::has_tree_scans) {
             let started_scan_count = self.group.read(ShardState::started_scan_count);
@@ -210,10 +216,8 @@ impl ShardLeader {
                 .await;
         }
         let (mut scans, mut batches) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
-        for (scan, inodes) in self
-            .group
-            .read(|state| state.list_unassigned_inodes(MAX_BATCH_LENGTH))
-        {
+        let scanned_state = self.group.read(ShardState::clone);
+        for (scan, inodes) in scanned_state.list_unassigned_inodes(MAX_BATCH_LENGTH) {
             for inode in inodes {
                 batches
                     .entry((inode.shard(), scan.tree))
@@ -233,6 +237,15 @@ impl ShardLeader {
                     }),
             );
         try_join_all(requests.iter().map(|request| self.call_shard(request))).await?;
+        for scan in &scans {
+            self.wait_for_intents(ReadScope::InodeAndEntries(scan.directory))
+                .await;
+        }
+        let removed_files =
+            (self.group).read(|state| scanned_state.list_removed_files(&scans, state));
+        let calls = (removed_files.into_iter())
+            .map(|inode| async move { self.call_shard(&StartLinkSearch { inode }).await });
+        try_join_all(calls).await?;
         self.commit_quota_action(QuotaAction::AdvanceScans(scans))
             .await
     }

@@ -24,6 +24,8 @@ pub const ANONYMOUS_BIT: u16 = 1 << 15;
 pub const LONG_LIVED_BIT: u16 = 1 << 14;
 /// Marks a file that was written without a link, and so counts toward its quotas.
 pub const WRITTEN_UNLINKED_BIT: u16 = 1 << 13;
+/// Marks a file whose links are all known to be in its quota tree.
+pub const SINGLE_TREE_BIT: u16 = 1 << 12;
 
 fn convert_to_timestamp(nanoseconds: i64) -> Timestamp {
     Timestamp {
@@ -38,7 +40,8 @@ pub struct Inode {
     pub kind: FileKind,
     /// The lifetime of the parent directory's files when this inode was created.
     pub lifetime: Lifetime,
-    /// The permission bits, [`ANONYMOUS_BIT`], [`LONG_LIVED_BIT`] and [`WRITTEN_UNLINKED_BIT`].
+    /// The permission bits, [`ANONYMOUS_BIT`], [`LONG_LIVED_BIT`], [`WRITTEN_UNLINKED_BIT`] and
+    /// [`SINGLE_TREE_BIT`].
     pub mode: u16,
     pub uid: u32,
     pub gid: u32,

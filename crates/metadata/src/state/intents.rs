@@ -224,6 +224,7 @@ impl ShardState {
     /// Applies checked `steps`. An inode that they create gets `new_inode_sequence`.
     pub(super) fn apply_steps(&mut self, steps: &[Step], new_inode_sequence: u64, time: Timestamp) {
         for step in steps {
+            self.track_link_change(step);
             match step {
                 Step::SetEntry {
                     expected, target, ..
@@ -396,6 +397,7 @@ impl ShardState {
                 self.revive_inode(*inode);
             }
         }
+        self.reset_restored_trees(&request.steps);
         self.counters.last_sequence += 1;
         let intent = Intent {
             steps: request.steps,

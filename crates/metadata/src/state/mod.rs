@@ -35,6 +35,7 @@ mod snapshot;
 mod tests;
 mod trash;
 mod trash_tables;
+mod tree_corrections;
 
 use std::sync::Arc;
 
@@ -72,6 +73,7 @@ pub use rules::RulesVersion;
 use sessions::Session;
 pub use snapshot::SnapshotChunk;
 pub use trash_tables::TrashTables;
+pub use tree_corrections::{LinkPage, LinkSearch};
 
 use crate::transaction::TransactionId;
 
@@ -151,6 +153,8 @@ pub struct ShardState {
     inode_trees: PagedMap<InodeId, TreeId, PackedItems<2>>,
     /// The directories whose entries are being assigned to their tree.
     tree_scans: OrdMap<InodeId, quotas::TreeScan>,
+    /// The files that may have no link in their tree, with the generation of each search.
+    link_searches: OrdMap<InodeId, u64>,
     trash: TrashTables,
     provisional_log: Option<ProvisionalLog>,
 

@@ -385,6 +385,7 @@ impl ShardState {
         {
             self.counters.last_sequence += 1;
         }
+        self.reset_restored_trees(&plan.local_steps);
         self.apply_steps(&plan.local_steps, self.counters.last_sequence, context.time);
         if !change.participants.is_empty() {
             let votes = change

@@ -1,8 +1,8 @@
 //! Assigns inodes to quota trees, and charges them to their tree and their owner.
 //!
 //! Invariants:
-//! - An inode's tree id only rises, so a late or repeated assignment has no effect. The exception is
-//!   a file of a removed tree, which joins any remaining tree in which it has a link.
+//! - An inode's tree id only rises, so a late or repeated assignment has no effect. The exceptions are
+//!   `tree_corrections`, and a file of a removed tree, which joins any remaining tree in which it has a link.
 //! - A directory's entries have at least its tree id, unless it is in `tree_scans`. For the top of
 //!   another tree, that holds for the `parent` of its quota instead. A rescan of all directories
 //!   restores this after a recovery or the removal of a tree.
@@ -11,14 +11,15 @@ use serde::{Deserialize, Serialize};
 use shinglefs_protocol::file::FileKind;
 use shinglefs_protocol::quota::{
     Amount, ChangeQuota, MAX_QUOTA_COUNT, Quota, QuotaChange, QuotaKey, QuotaReport, QuotaSubject,
+    TreeCorrection,
 };
 use shinglefs_protocol::{Error, FileError, InodeId, Result, TreeId};
 
 use super::inode::{ANONYMOUS_BIT, Inode, WRITTEN_UNLINKED_BIT};
 use super::packed_items::Row;
 use super::{
-    Context, NamespaceChange, Operation, Plan, QuotaTable, ReadScope, Refusal, RulesVersion,
-    ShardState,
+    Context, LinkSearch, NamespaceChange, Operation, Plan, QuotaTable, ReadScope, Refusal,
+    RulesVersion, ShardState,
 };
 use crate::transaction::Step;
 
@@ -42,6 +43,14 @@ pub enum QuotaAction {
     },
     /// Moves a file that has never had a link, which no scan reaches, into a tree inside its own.
     AdoptUnnamedFile(TreeId, InodeId),
+    CorrectTrees(Vec<TreeCorrection>),
+    /// For a file that a scan may have assigned after the removal of its entry.
+    StartLinkSearch(InodeId),
+    /// Has no effect if `started_scan_count` has changed.
+    FinishLinkSearches {
+        started_scan_count: u64,
+        searches: Vec<LinkSearch>,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -54,7 +63,7 @@ pub struct TreeScan {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ScanProgress {
-    directory: InodeId,
+    pub directory: InodeId,
     pub tree: TreeId,
     /// The first entry that is not assigned yet.
     next_cookie: Option<u64>,
@@ -72,7 +81,7 @@ impl Row<2> for (InodeId, TreeId) {
 
 impl Inode {
     /// An unlink returns the quota at once, although the shard learns of the last close only later.
-    fn get_charge(&self) -> Amount {
+    pub(super) fn get_charge(&self) -> Amount {
         match self.link_count > 0 || self.mode & WRITTEN_UNLINKED_BIT != 0 {
             true => Amount::for_inode(self.allocated_bytes),
             false => Amount::default(),
@@ -210,7 +219,7 @@ impl ShardState {
     }
 
     /// Returns the quota of the tree whose top is `directory`.
-    fn find_own_quota(&self, directory: InodeId) -> Option<(QuotaKey, Quota)> {
+    pub(super) fn find_own_quota(&self, directory: InodeId) -> Option<(QuotaKey, Quota)> {
         let key = QuotaKey::Tree(self.get_tree(directory));
         let quota = *self.quota_table.quotas.get(&key)?;
         (quota.directory == directory && !quota.is_removed).then_some((key, quota))
@@ -266,13 +275,10 @@ impl ShardState {
     }
 
     fn raise_tree(&mut self, inode: InodeId, tree: TreeId) {
-        let old_tree = self.get_tree(inode);
         if let Ok(record) = self.get_inode(inode)
             && self.is_tree_preferred(inode, record.kind, tree)
         {
-            self.quota_table
-                .move_usage(record.get_charge(), old_tree, tree);
-            self.inode_trees.insert(inode, tree);
+            self.set_tree(inode, tree);
             self.start_scan(inode);
         }
     }
@@ -450,6 +456,22 @@ impl ShardState {
         scans.collect()
     }
 
+    /// Lists the files among the entries that `scans` of this state cover, and that `later` lacks.
+    pub fn list_removed_files(&self, scans: &[ScanProgress], later: &Self) -> Vec<InodeId> {
+        let entries = scans.iter().flat_map(|scan| {
+            let (directory, end_cookie) = (scan.directory, scan.next_cookie.unwrap_or(u64::MAX));
+            (self
+                .entries
+                .iter_from((directory, self.tree_scans[&directory].cookie)))
+            .take_while(move |(key, _)| *key < (directory, end_cookie))
+        });
+        let removed = entries.filter(|(key, entry)| {
+            entry.target().kind != FileKind::Directory
+                && later.entries.get(key).map(|found| found.target()) != Some(entry.target())
+        });
+        removed.map(|(_, entry)| entry.target().inode).collect()
+    }
+
     pub(super) fn apply_quota_action(
         &mut self,
         context: Context,
@@ -479,6 +501,22 @@ impl ShardState {
             }
             QuotaAction::AdoptUnnamedFile(tree, inode) => {
                 self.adopt_unnamed_file(context, inode, tree)?
+            }
+            QuotaAction::CorrectTrees(corrections) => {
+                for correction in corrections {
+                    self.correct_tree(correction);
+                }
+            }
+            QuotaAction::StartLinkSearch(inode) => self.start_link_search(inode),
+            QuotaAction::FinishLinkSearches {
+                started_scan_count,
+                searches,
+            } => {
+                if started_scan_count == self.counters.started_scan_count {
+                    for search in searches {
+                        self.finish_link_search(search);
+                    }
+                }
             }
             QuotaAction::StartRescan => self.start_rescan(),
             QuotaAction::AdvanceRescan { started_scan_count } => {

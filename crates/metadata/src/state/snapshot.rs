@@ -61,6 +61,7 @@ enum Record {
     ProvisionalCommand(Bytes),
     IdleTime((SessionId, u64)),
     LockQueue((InodeId, Arc<Vec<HeldLock>>)),
+    LinkSearch((InodeId, u64)),
 }
 
 /// One chunk of a snapshot, whose segments a recovery can correct without the whole state.
@@ -147,6 +148,7 @@ impl ShardState {
             .chain(self.trash.into_records().map(Record::Trash))
             .chain(self.idle_times.into_iter().map(Record::IdleTime))
             .chain(self.lock_queues.into_iter().map(Record::LockQueue))
+            .chain(self.link_searches.into_iter().map(Record::LinkSearch))
     }
 
     pub(super) fn encode_chunks(mut self) -> impl Iterator<Item = Vec<u8>> + Send {
@@ -233,6 +235,7 @@ impl ShardState {
             Record::TreeScan(id, scan) => _ = self.tree_scans.insert(id, scan),
             Record::IdleTime((id, seconds)) => _ = self.idle_times.insert(id, seconds),
             Record::LockQueue((id, waiters)) => _ = self.lock_queues.insert(id, waiters),
+            Record::LinkSearch((id, generation)) => _ = self.link_searches.insert(id, generation),
             Record::Trash(record) => return self.trash.restore_record(record),
             Record::ProvisionalCommand(encoded) => match codec::decode::<Command>(&encoded) {
                 Ok(command) => _ = self.apply(command.term, command),

@@ -194,9 +194,18 @@ pub async fn run_quota(command: QuotaCommand) -> Result<()> {
         Some(path) => QuotaSubject::Directory(resolve_directory(&cluster, &path).await?),
         None => QuotaSubject::User(subject.user.expect("the group is required")),
     };
+    let mut quotas = fetch_quota_report(&cluster).await?.quotas.into_iter();
+    let had_quota = quotas.any(|(key, quota)| {
+        quota.is_in_effect(key)
+            && match subject {
+                QuotaSubject::User(uid) => key == QuotaKey::User(uid),
+                QuotaSubject::Directory(directory) => quota.directory == directory,
+            }
+    });
     let report = change_quota(&cluster, ChangeQuota { subject, change }).await?;
     print_line(match change {
         QuotaChange::Set { .. } => format_rows(list_rows(&cluster, &report, Some(subject)).await?),
-        QuotaChange::Remove => "Removed the quota".to_owned(),
+        QuotaChange::Remove if had_quota => "Removed the quota".to_owned(),
+        QuotaChange::Remove => "There is no such quota, so nothing was changed".to_owned(),
     })
 }

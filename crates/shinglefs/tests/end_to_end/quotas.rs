@@ -68,7 +68,10 @@ fn quotas_limit_a_tree_and_a_user() {
     assert_eq!(rows[0], expected);
     cluster.assert_consistent();
 
-    assert_success(cluster.run_admin("quota remove --path mnt/0/team"));
+    for expected in ["Removed the quota", "There is no such quota"] {
+        let output = assert_success(cluster.run_admin("quota remove --path mnt/0/team"));
+        assert!(output.starts_with(expected), "{output}");
+    }
     fs::rename(&other, team.join("moved")).unwrap();
     let uid = file.metadata().unwrap().uid();
     assert_success(cluster.run_admin(&format!("quota set --user {uid} --bytes 8MiB")));

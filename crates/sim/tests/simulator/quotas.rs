@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use shinglefs_client::{Access, Client, File, WritePosition};
-use shinglefs_maintenance::change_quota;
+use shinglefs_maintenance::{change_quota, repair_namespace};
 use shinglefs_protocol::file::{
-    CreateLink, MAX_EXTENT_COUNT, RenameEntry, RenameMode, SetAttributes,
+    CreateLink, EntryTarget, FileKind, MAX_EXTENT_COUNT, RenameEntry, RenameMode, SetAttributes,
 };
+use shinglefs_protocol::maintenance::{NamespaceRepair, RepairNamespace};
 use shinglefs_protocol::quota::{Amount, ChangeQuota, QuotaChange, QuotaSubject};
 use shinglefs_protocol::{Error, FileError, InodeId, Result};
 use shinglefs_sim::audit::Auditor;
@@ -347,4 +348,121 @@ fn links_and_renames_succeed_inside_a_tree_that_is_being_scanned() {
     });
     assert_eq!(limit_bytes(&mut cluster, outer, 1000).inode_count, 16);
     cluster.wait_for_task("the renames", task);
+}
+
+fn get_used_bytes(cluster: &mut Cluster, directories: [InodeId; 2]) -> [u64; 2] {
+    directories.map(|directory| limit_bytes(cluster, directory, 1000).bytes)
+}
+
+#[test]
+fn file_leaves_each_tree_with_its_last_link_there() {
+    let (mut cluster, [outer, middle, inner]) = start_cluster(10);
+    let (file, snapshot) = cluster.run_on_client(0, async move |client| {
+        let snapshot = create_directory_on(&client, &create_path(outer, "snapshot"), 0).await;
+        let file = create_file(&client, middle, "file").await;
+        file.write(WritePosition::At(0), &[1; 100]).await.unwrap();
+        file.flush().await.unwrap();
+        for (parent, name) in [(outer, "file"), (snapshot, "file"), (snapshot, "link")] {
+            link_file(&client, &file, parent, name).await.unwrap();
+        }
+        (file, snapshot)
+    });
+    let trees = [middle, snapshot];
+    get_used_bytes(&mut cluster, trees);
+    let remove_link = |cluster: &mut Cluster, parent, name| {
+        let path = create_path(parent, name);
+        (cluster.run_on_client(0, async move |client| {
+            remove_path(&client, &path, false).await
+        }))
+        .unwrap();
+        cluster.run_for(Duration::from_secs(2));
+        get_used_bytes(cluster, trees)
+    };
+    assert_eq!(remove_link(&mut cluster, snapshot, "link"), [0, 100]);
+    cluster
+        .run_on_client(0, async move |client| {
+            remove_path(&client, &create_path(snapshot, "file"), false).await?;
+            link_file(&client, &file, inner, "link").await
+        })
+        .unwrap();
+    assert_eq!(remove_link(&mut cluster, middle, "file"), [100, 0]);
+    assert_eq!(remove_link(&mut cluster, inner, "link"), [0, 0]);
+    assert_eq!(
+        cluster.run_on_admin(Auditor::check_filesystem).errors,
+        [""; 0]
+    );
+    cluster.compare_replicas();
+}
+
+#[test]
+fn links_that_are_removed_during_the_scan_of_their_tree_do_not_count() {
+    const FILE_COUNT: usize = 200;
+    let (mut cluster, [outer, _, inner]) = start_cluster(11);
+    cluster.run_on_client(0, async move |client| {
+        for index in 0..FILE_COUNT {
+            let file = create_file(&client, outer, &index.to_string()).await;
+            let ((parent, name), inode) = (
+                create_path(inner, index),
+                file.get_cached_attributes().inode,
+            );
+            client
+                .create_link(CreateLink {
+                    parent,
+                    name,
+                    inode,
+                })
+                .await
+                .unwrap();
+        }
+    });
+    let task = cluster.spawn_on_client(0, async move |client| {
+        for index in 0..FILE_COUNT {
+            remove_path(&client, &create_path(inner, index), false)
+                .await
+                .unwrap();
+        }
+    });
+    limit_bytes(&mut cluster, inner, 1000);
+    cluster.wait_for_task("the removals", task);
+    cluster.run_for(Duration::from_secs(2));
+    assert_eq!(limit_bytes(&mut cluster, inner, 1000).inode_count, 1);
+}
+
+#[test]
+fn repair_takes_an_unnamed_directory_and_its_nested_tree_out_of_their_tree() {
+    let (mut cluster, [outer, middle, inner]) = start_cluster(12);
+    get_used_bytes(&mut cluster, [outer, inner]);
+    for (directory, length_bytes) in [(outer, 1), (middle, 10), (inner, 100)] {
+        write_bytes(&mut cluster, directory, length_bytes).unwrap();
+    }
+    assert_eq!(get_used_bytes(&mut cluster, [outer, inner]), [111, 100]);
+    cluster.run_on_admin(async move |auditor| {
+        let repairs = vec![NamespaceRepair::SetEntry {
+            parent: outer,
+            name: "directory".into(),
+            expected: Some(EntryTarget {
+                inode: middle,
+                kind: FileKind::Directory,
+            }),
+            target: None,
+        }];
+        let request = RepairNamespace {
+            shard: outer.shard(),
+            repairs,
+        };
+        auditor.cluster.call_shard(&request).await.unwrap();
+        repair_namespace(&auditor.cluster, &mut Vec::new(), &|_, _| {
+            unreachable!("no file has two names")
+        })
+        .await
+        .unwrap();
+    });
+    write_bytes(&mut cluster, middle, 5000).unwrap();
+    write_bytes(&mut cluster, inner, 200).unwrap();
+    assert_eq!(get_used_bytes(&mut cluster, [outer, inner]), [1, 300]);
+    assert_eq!(
+        cluster.run_on_admin(Auditor::check_filesystem).errors,
+        [""; 0]
+    );
+    cluster.compare_replicas();
 }

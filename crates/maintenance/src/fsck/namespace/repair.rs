@@ -15,6 +15,7 @@ use shinglefs_protocol::{Error, GroupId, InodeId, Result, ShardId};
 use shinglefs_session::Sessions;
 
 use super::Namespace;
+use crate::fsck::tree_repair::repair_trees;
 use crate::query::query_shard;
 
 /// An inode needs at most three repairs in succession, each after two listings.
@@ -326,8 +327,8 @@ pub async fn repair_namespace<'a>(
                 .is_some_and(|(_, earlier_remedy)| earlier_remedy == remedy)
         });
         if remedies.is_empty() {
-            crate::quotas::rescan_trees(cluster).await?;
-            return Ok(());
+            drop(namespace);
+            return repair_trees(cluster).await;
         }
         remedies.retain(|inode, remedy| earlier_remedies[inode] == *remedy);
         earlier_remedies.clear();

@@ -12,6 +12,7 @@ Model-run tests of tenants and of the operator's tools.
 4. `O_TMPFILE` and `linkat` exceeded an inode limit.
 5. A file of a removed tree counted for no tree, although it had a link in one. After a recovery, neither did parts of a tree.
 6. A file counted for a tree after its link there was removed, and could not be linked in the tree of its other link.
+7. After the fix of 1, a write above a quota blocked the mount's other commits to its shard while any shard had no leader.
 
 ## Cause
 
@@ -21,6 +22,7 @@ Model-run tests of tenants and of the operator's tools.
 4. The link or write with which a file starts to count did not check that usage.
 5. Tree ids only rose, and each directory was scanned once.
 6. The same, and no index leads from a file to its directories.
+7. The shard held the whole commit during the exchange. A commit has several files, and a mount has four in flight.
 
 ## Fix
 
@@ -31,12 +33,13 @@ Model-run tests of tenants and of the operator's tools.
 5. Each shard scans its directories again after a removal, a recovery and the upgrade. A file ranks its trees by the ones that remain.
 6. The unlink queues the file, and its shard searches all entries for the other links. A mode bit exempts a file whose links were all made in its tree.
    A link that would fail with `EXDEV` waits for the search. An inode that returns from the trash takes the tree of its directory.
+7. The shard refuses only that file's update, at once. The mount requests the exchange outside of its four commits, and then repeats the same chunks.
 
 Until its search ends, a file counts for its old tree. A file that an earlier release left in a wrong tree stays there until `metadata recover --accept-loss` runs, which restores no group that has a quorum.
 
 ## Cost
 
-An `EDQUOT` takes a request to each shard, and waits while one has no leader. A shard logs up to ten more entries per second. A rescan reads all entries in quota trees, and a search all entries of the cluster.
+An `EDQUOT` takes a request to each shard, and waits while one has no leader. Like any call that waits for such a shard, a write keeps its part of the mount's buffer, and a creation or link its slot in the session's window of 4,096 mutations. A shard logs up to ten more entries per second. A rescan reads all entries in quota trees, and a search all entries of the cluster.
 
 ## Tests
 

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Shard 2 has no leader. A tenant on shard 1 exceeds its quota, and `fsync` then blocks for files
 of shard 1 outside that quota.
 

@@ -8,6 +8,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use shinglefs_protocol::activity::WaitCause;
 use shinglefs_protocol::file::{Attributes, CommitWrites, MAX_EXTENT_COUNT};
+use shinglefs_protocol::quota::RefreshUsage;
 use shinglefs_protocol::segment::Lifetime;
 use shinglefs_protocol::{Error, FileError, InodeId, Result, ShardId};
 use tokio::sync::Notify;
@@ -30,6 +31,13 @@ pub(super) struct ShardBuffer {
     state: Mutex<State>,
     /// Wakes [`Self::run`].
     pub(super) changed: Notify,
+}
+
+/// Why the shard refused an update that may succeed after another request.
+enum RetryCause {
+    Conflict,
+    /// Other shards may have freed the quota since their last report.
+    UnconfirmedUsage,
 }
 
 #[derive(Default)]
@@ -307,23 +315,30 @@ impl ShardBuffer {
             (self.context.writer.waits()).begin_wait(self.shard, WaitCause::Shard(self.shard));
         let result = self.context.sessions.mutate(request).await;
         drop(wait);
-        let conflicts = self.apply_commit_result(inodes, updated_inodes, result);
+        let retries = self.apply_commit_result(inodes, updated_inodes, result);
         join_all(
-            conflicts
+            retries
                 .into_iter()
-                .map(|inode| self.resolve_conflict(inode)),
+                .map(|(inode, cause)| self.prepare_retry(inode, cause)),
         )
         .await;
     }
 
-    /// Returns the files whose commit [`Self::resolve_conflict`] must end.
+    async fn prepare_retry(&self, inode: InodeId, cause: RetryCause) {
+        match cause {
+            RetryCause::Conflict => self.resolve_conflict(inode).await,
+            RetryCause::UnconfirmedUsage => self.refresh_usage(inode).await,
+        }
+    }
+
+    /// Returns the files whose commit [`Self::prepare_retry`] must end.
     fn apply_commit_result(
         &self,
         inodes: Vec<InodeId>,
         updated_inodes: Vec<InodeId>,
         result: Result<Vec<Result<Attributes, FileError>>>,
-    ) -> BTreeSet<InodeId> {
-        let (mut state, mut conflicts) = (self.state.lock(), BTreeSet::new());
+    ) -> BTreeMap<InodeId, RetryCause> {
+        let (mut state, mut retries) = (self.state.lock(), BTreeMap::new());
         let environment = self.context.sessions.cluster().environment();
         state.commit_count -= 1;
         let mut sizes_bytes = BTreeMap::new();
@@ -343,13 +358,16 @@ impl ShardBuffer {
                 Err(_) if !file.has_committing_chunks() => {}
                 Err(FileError::WriteConflict)
                     if !file.is_late(environment) && file.begin_merge() => {}
-                Err(FileError::WriteConflict) => _ = conflicts.insert(inode),
+                Err(FileError::WriteConflict) => _ = retries.insert(inode, RetryCause::Conflict),
+                Err(FileError::QuotaExceeded) if file.begin_usage_refresh() => {
+                    _ = retries.insert(inode, RetryCause::UnconfirmedUsage)
+                }
                 Err(error) => file.refuse_writes((*error).into(), &self.context.refusal_budget),
             }
         }
         for inode in inodes
             .into_iter()
-            .filter(|inode| !conflicts.contains(inode))
+            .filter(|inode| !retries.contains_key(inode))
         {
             let file = state.get_file(inode);
             file.is_commit_in_flight = false;
@@ -368,7 +386,24 @@ impl ShardBuffer {
             }
             state.release_file(inode);
         }
-        conflicts
+        retries
+    }
+
+    /// Waits while any shard has no leader, so it must not count toward [`MAX_COMMIT_COUNT`].
+    async fn refresh_usage(&self, inode: InodeId) {
+        let (cluster, shard) = (self.context.sessions.cluster(), self.shard);
+        let wait = (self.context.writer.waits()).begin_wait(shard, WaitCause::Shard(shard));
+        let result = cluster.call_shard(&RefreshUsage { shard }).await;
+        drop(wait);
+        let mut state = self.state.lock();
+        let file = state.get_file(inode);
+        file.is_commit_in_flight = false;
+        match result {
+            _ if !file.has_committing_chunks() => {}
+            Ok(()) => file.retry_commit(&[]),
+            Err(error) => file.fail_writes(error),
+        }
+        state.release_file(inode);
     }
 
     async fn resolve_conflict(&self, inode: InodeId) {

@@ -348,9 +348,9 @@ impl ShardLeader {
 
     /// Commits and applies `action`. Only a `NotLeader` error leaves it in doubt.
     async fn propose(&self, action: Action) -> Result<Result<Applied, Refusal>> {
-        if self
-            .group
-            .read(|state| !state.quota_table().quotas.is_empty())
+        // The mount confirms the refusal of a write itself, so that its other files need not wait.
+        if !matches!(action, Action::Mutate(_, Change::CommitWrites(_)))
+            && (self.group).read(|state| !state.quota_table().quotas.is_empty())
         {
             match self.commit_command(action.clone(), true).await? {
                 Err(Refusal::UnconfirmedUsage) => _ = Box::pin(self.poll_shards()).await?,

@@ -9,7 +9,7 @@ use shinglefs_protocol::file::{
 };
 use shinglefs_protocol::maintenance::{NamespaceRepair, RepairNamespace};
 use shinglefs_protocol::quota::{Amount, ChangeQuota, QuotaChange, QuotaSubject};
-use shinglefs_protocol::{Error, FileError, InodeId, Result};
+use shinglefs_protocol::{Error, FileError, GroupId, InodeId, Result};
 use shinglefs_sim::audit::Auditor;
 use shinglefs_sim::files::{
     create_directory_on, create_path, describe_inode, find_inode, remove_path, write_file,
@@ -465,4 +465,35 @@ fn repair_takes_an_unnamed_directory_and_its_nested_tree_out_of_their_tree() {
         [""; 0]
     );
     cluster.compare_replicas();
+}
+
+#[test]
+fn write_above_a_quota_does_not_delay_other_files_while_a_shard_has_no_leader() {
+    let (mut cluster, [outer, middle, _]) = start_cluster(13);
+    limit_bytes(&mut cluster, outer, 1000);
+    let files = cluster.run_on_client(0, async move |client| {
+        let mut files = Vec::new();
+        for index in 0..8 {
+            files.push(create_file(&client, outer, &index.to_string()).await);
+        }
+        files
+    });
+    write_bytes(&mut cluster, middle, 1000).unwrap();
+    let required_voters =
+        [ROOT_GROUP, GroupId::ClusterMap].map(|group| list_voters(&mut cluster, group));
+    let mut nodes = list_voters(&mut cluster, GroupId::Shard(middle.shard()));
+    nodes.sort_by_key(|node| required_voters.concat().contains(node));
+    nodes.truncate(3);
+    nodes.iter().for_each(|&node| cluster.cut_power(node));
+    let task = cluster.spawn_on_client(0, async move |_| {
+        let flushes = files.iter().map(|file| async move {
+            file.write(WritePosition::At(0), &[1; 600]).await.unwrap();
+            file.flush().await
+        });
+        assert_eq!(futures::future::join_all(flushes).await, [EXCEEDED; 8]);
+    });
+    cluster.run_for(Duration::from_secs(30));
+    write_bytes(&mut cluster, InodeId::ROOT, 5000).unwrap();
+    nodes.iter().for_each(|&node| cluster.start_node(node));
+    cluster.wait_for_task("the refused writes", task);
 }

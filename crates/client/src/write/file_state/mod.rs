@@ -87,6 +87,8 @@ pub(super) struct FileState {
     committing_count: usize,
     /// It stays set if those chunks are dropped, so that no later commit overtakes theirs.
     pub(super) is_commit_in_flight: bool,
+    /// The chunks below this sequence number precede a `RefreshUsage`, so their `QuotaExceeded` is final.
+    usage_refresh_sequence: u64,
     end_offset: u64,
     appended_bytes: u64,
     /// The sequence numbers of the chunks that commit together. An open group ends at `u64::MAX`.
@@ -388,7 +390,11 @@ impl FileState {
             self.fail_writes(Error::SessionExpired { session });
         }
         let mut chunk_count = 0;
-        let max_count = self.count_whole_chunks(self.count_compatible_chunks());
+        let mut max_count = self.count_compatible_chunks();
+        if self.usage_refresh_sequence > self.first_sequence {
+            max_count = max_count.min((self.usage_refresh_sequence - self.first_sequence) as usize);
+        }
+        let max_count = self.count_whole_chunks(max_count);
         for (chunk, written) in self.list_durable_chunks().take(max_count) {
             let is_append = chunk.position == WritePosition::Append;
             // With one update for each file, a conflict leaves none of its chunks committed.
@@ -455,6 +461,15 @@ impl FileState {
         }
         self.is_commit_in_flight = chunk_count > 0;
         self.is_commit_in_flight
+    }
+
+    /// Call it after `QuotaExceeded`. Returns whether the commit must be repeated after a `RefreshUsage`.
+    pub(super) fn begin_usage_refresh(&mut self) -> bool {
+        let is_unconfirmed = self.usage_refresh_sequence <= self.first_sequence;
+        if is_unconfirmed {
+            self.usage_refresh_sequence = self.first_sequence + self.committing_count as u64;
+        }
+        is_unconfirmed
     }
 
     fn list_durable_chunks(&self) -> impl Iterator<Item = (&Chunk, &WrittenPiece)> {

@@ -14,10 +14,15 @@ The first two decoded every extent for the file's exact totals, and searched the
 
 ## Fix
 
-Only for truncations and holes: they sum the packed lengths page by page. For a million extents that takes 4.3 ms, against 62 ms for listing them
+Truncations and holes sum the packed lengths page by page. For a million extents that takes 4.3 ms, against 62 ms for listing them
 (shortest of 20 runs of a development build, on a loaded machine).
 
-An overwrite still takes 1.3 µs for each extent that it covers, measured in the same way on 100,000. The conversion of staged files was not examined.
+From rules version `V4` on, an overwrite drops whole pages of the extent map and the segment index, and changes each segment's live bytes once. For 25,000 extents that takes 2.2 ms,
+against 55 ms, measured in the same way. The time is still proportional to the extents: about 0.09 s for a million, by extrapolation.
+
+The conversion of staged files was not changed, because the overload did not recur. Its report in [metadata-scale.md](metadata-scale.md) precedes the limit of 1,024 moves in flight (7e2ebfb).
+After a fill of 300,000 files on one shard, the cleaner converted the last 180,000 beside 500 creates a second. The slowest create took 90 ms
+(one run of `bench metadata` with a development build, without drive timing). [docs/sizing.md](../docs/sizing.md) has the latencies during a conversion of 16 million files.
 
 ## Failed attempts
 
@@ -30,4 +35,4 @@ None.
 
 ## Tests
 
-`partial_truncation_takes_less_time_than_listing_its_extents`. The model test of extents and the stored logs check the totals.
+`partial_truncation_takes_less_time_than_listing_its_extents` and `overwrite_of_many_extents_equals_their_single_removals_and_takes_less_time`. The model test of extents and the stored logs check the totals.

@@ -1,18 +1,22 @@
 //! The extent maps of all files.
 //!
-//! Invariants: a file's extents do not overlap. Only `insert_extent` and `remove_extent` change
-//! them, and both keep the segment index, live bytes and a `TotalsChange` for the inode in step (I5).
+//! Invariants: a file's extents do not overlap. Only `insert_extent`, `remove_extent` and `remove_extents`
+//! change them, and all keep the segment index, live bytes and a `TotalsChange` for the inode in step (I5).
 //! An extent is wholly inside or outside a discarded range. One inside counts only for its segment.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use shinglefs_protocol::segment::{Extent, StripeAddress};
 use shinglefs_protocol::{InodeId, SegmentId};
 
-use super::ShardState;
 use super::inode::MANY_EXTENTS_COUNT;
 use super::packed_items::Row;
+use super::{RulesVersion, ShardState};
+
+/// From this many consecutive extents on, they are removed page by page.
+const MIN_BULK_REMOVAL_COUNT: usize = 16;
 
 /// An [`Extent`] without its file offset, which is in the map's key.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -177,6 +181,47 @@ impl ShardState {
         totals.extent_count -= 1;
     }
 
+    /// Subtracts the extents that start in `range` and are not discarded.
+    fn subtract_extents(&self, inode: InodeId, range: Range<u64>, totals: &mut TotalsChange) {
+        for gap in self.discarded_ranges.list_gaps(inode, range) {
+            for (page, indexes) in
+                (self.extents).list_page_ranges((inode, gap.start)..(inode, gap.end))
+            {
+                totals.extent_count -= indexes.len() as i32;
+                totals.allocated_bytes -= page.sum_column(LENGTH_COLUMN, indexes) as i64;
+            }
+        }
+    }
+
+    /// `extents` must be consecutive, and not empty.
+    fn remove_extents(&mut self, inode: InodeId, extents: &[Extent], totals: &mut TotalsChange) {
+        let (start, end) = (
+            extents[0].file_offset,
+            extents[extents.len() - 1].end_offset(),
+        );
+        self.subtract_extents(inode, start..end, totals);
+        self.extents.remove_range((inode, start)..(inode, end));
+        let mut segment_bytes = BTreeMap::<_, i64>::new();
+        for extent in extents {
+            *segment_bytes.entry(extent.stripe.segment).or_default() +=
+                i64::from(extent.length_bytes);
+        }
+        // The segments with lost bytes remain, because their counts depend on each extent's position.
+        segment_bytes.retain(|&segment, bytes| {
+            (self.segment_index).remove_range((segment, inode, start)..(segment, inode, end));
+            let is_intact = (self.segments.get(&segment)).is_some_and(|found| found.loss.is_none());
+            if is_intact {
+                self.adjust_live_bytes(segment, -*bytes);
+            }
+            !is_intact
+        });
+        for extent in extents {
+            if segment_bytes.contains_key(&extent.stripe.segment) {
+                self.account_extent(*extent, -1);
+            }
+        }
+    }
+
     /// A relocation changes no total, and so copies no inode page that a snapshot shares.
     fn update_totals(&mut self, inode: InodeId, totals: TotalsChange) {
         if totals == TotalsChange::default() {
@@ -197,7 +242,13 @@ impl ShardState {
 
     fn clip_extents(&mut self, inode: InodeId, range: Range<u64>) -> TotalsChange {
         let mut totals = TotalsChange::default();
-        let overlapping: Vec<_> = self.list_stored_extents(inode, range.clone()).collect();
+        let mut overlapping: Vec<_> = self.list_stored_extents(inode, range.clone()).collect();
+        // The pages of a snapshot differ from those after single removals.
+        if overlapping.len() >= MIN_BULK_REMOVAL_COUNT && self.rules_version >= RulesVersion::V4 {
+            let inner_indexes = 1..overlapping.len() - 1;
+            self.remove_extents(inode, &overlapping[inner_indexes.clone()], &mut totals);
+            overlapping.drain(inner_indexes);
+        }
         for extent in overlapping {
             let totals = match self.discarded_ranges.find_range(inode, extent.file_offset) {
                 Some(_) => &mut TotalsChange::default(),
@@ -239,14 +290,7 @@ impl ShardState {
             totals.allocated_bytes -= file.allocated_bytes as i64;
             totals.extent_count -= file.extent_count as i32;
         } else {
-            for gap in self.discarded_ranges.list_gaps(inode, range.clone()) {
-                for (page, indexes) in
-                    (self.extents).list_page_ranges((inode, gap.start)..(inode, gap.end))
-                {
-                    totals.extent_count -= indexes.len() as i32;
-                    totals.allocated_bytes -= page.sum_column(LENGTH_COLUMN, indexes) as i64;
-                }
-            }
+            self.subtract_extents(inode, range.clone(), &mut totals);
         }
         self.update_totals(inode, totals);
         self.discarded_ranges.insert_range(inode, range);

@@ -284,6 +284,30 @@ impl<K: Ord + Copy + Default, V: Clone, P: Items<K, V>> PagedMap<K, V, P> {
         Some(value)
     }
 
+    /// Removes the items of the non-empty `range`. It decodes only the first and the last of their pages.
+    pub fn remove_range(&mut self, range: Range<K>) {
+        let edge_bounds = [range.start, range.end].map(|key| *self.find_page(&key).0);
+        let pages = self.pages.range(edge_bounds[0]..=edge_bounds[1]);
+        for (bound, old_length) in
+            Vec::from_iter(pages.map(|(bound, page)| (*bound, page.count_items())))
+        {
+            self.length -= old_length;
+            if !edge_bounds.contains(&bound) {
+                self.pages.remove(&bound);
+                continue;
+            }
+            let page_length = self.find_page_mut(&bound).1.update_items(|items| {
+                items.retain(|(key, _)| !range.contains(key));
+                reallocate_page(items, items.len());
+                items.len()
+            });
+            self.length += page_length;
+            if page_length < MAX_PAGE_LENGTH / 2 {
+                self.merge_into_previous_page(bound, page_length);
+            }
+        }
+    }
+
     fn merge_into_previous_page(&mut self, bound: K, page_length: usize) {
         let previous = self.pages.range(..bound).next_back();
         if previous.is_some_and(|(_, page)| page.count_items() + page_length <= MAX_PAGE_LENGTH) {
@@ -351,6 +375,11 @@ mod tests {
                     assert_eq!(map.insert(key, value), expected.insert(key, value));
                 } else {
                     assert_eq!(map.remove(&key), expected.remove(&key));
+                }
+                if step % 500 == 499 {
+                    let range = key..key + generator.random_range(1..400);
+                    expected.retain(|key, _| !range.contains(key));
+                    map.remove_range(range);
                 }
                 let key = generator.random_range(0..3000);
                 let copy_pair = |(key, value): (&u32, &u64)| (*key, *value);

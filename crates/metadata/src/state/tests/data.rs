@@ -368,6 +368,16 @@ fn random_locks_match_byte_model_and_end_with_their_session() {
     assert_eq!(shard.state.variable_bytes, 0);
 }
 
+/// The shortest of several runs excludes preemptions.
+fn measure_duration(run: &dyn Fn()) -> std::time::Duration {
+    let durations = (0..20).map(|_| {
+        let start_time = std::time::Instant::now();
+        run();
+        start_time.elapsed()
+    });
+    durations.min().unwrap()
+}
+
 #[test]
 fn partial_truncation_takes_less_time_than_listing_its_extents() {
     const EXTENT_COUNT: u64 = 1_000_000;
@@ -383,15 +393,6 @@ fn partial_truncation_takes_less_time_than_listing_its_extents() {
     }
     state.removal_budget = 0;
     state.unmap_range(inode, 1001..9001);
-    // The shortest of several runs excludes preemptions.
-    let measure_duration = |run: &dyn Fn()| {
-        let durations = (0..20).map(|_| {
-            let start_time = std::time::Instant::now();
-            run();
-            start_time.elapsed()
-        });
-        durations.min().unwrap()
-    };
     let listing = measure_duration(&|| assert!(state.list_extents(inode, 0..u64::MAX).count() > 0));
     let truncation = measure_duration(&|| {
         let mut state = state.clone();
@@ -403,4 +404,62 @@ fn partial_truncation_takes_less_time_than_listing_its_extents() {
         truncation * 2 < listing,
         "{truncation:?} against {listing:?}"
     );
+}
+
+#[test]
+fn overwrite_of_many_extents_equals_their_single_removals_and_takes_less_time() {
+    const SIZE_BYTES: u64 = 200_000;
+    let mut generator = ChaCha8Rng::seed_from_u64(1);
+    let mut shard = TestShard::new(ShardId::ROOT);
+    let inodes = ["a", "b", "c"].map(|name| shard.create_file(name));
+    let segments = [(); 3].map(|()| shard.create_segment().segment);
+    for inode in inodes {
+        for offset in (0..SIZE_BYTES).step_by(4) {
+            let segment = match offset % 1000 {
+                0 => SegmentId::for_lost_bytes(ShardId::ROOT),
+                _ => segments[generator.random_range(0..3)],
+            };
+            (shard.state).map_extent(inode, build_extent(segment, 0, offset, 3));
+        }
+    }
+    shard.state.removal_budget = 0;
+    shard.state.unmap_range(inodes[1], 1001..9001);
+    let overwrite_range = |rules_version, offset, length_bytes| {
+        let mut state = ShardState {
+            rules_version,
+            ..shard.state.clone()
+        };
+        state.map_extent(
+            inodes[1],
+            build_extent(segments[0], 1, offset, length_bytes),
+        );
+        state
+    };
+    let describe_state = |state: ShardState| {
+        (
+            inodes.map(|inode| Vec::from_iter(state.list_extents(inode, 0..u64::MAX))),
+            Vec::from_iter(state.segment_index.iter_from(Default::default())),
+            (state.extents.len(), state.segment_index.len()),
+            state.get_inode(inodes[1]).cloned(),
+            segments.map(|segment| state.segments[&segment].live_bytes),
+            state.counters,
+        )
+    };
+    for _ in 0..20 {
+        let (offset, length_bytes) = (
+            generator.random_range(0..10_000),
+            generator.random_range(1..3000),
+        );
+        let [expected, actual] = [RulesVersion::V3, RulesVersion::V4]
+            .map(|version| describe_state(overwrite_range(version, offset, length_bytes)));
+        assert!(
+            actual == expected,
+            "offset={offset} length_bytes={length_bytes}"
+        );
+    }
+    let [single, bulk] = [RulesVersion::V3, RulesVersion::V4].map(|version| {
+        measure_duration(&|| drop(overwrite_range(version, 1, SIZE_BYTES as u32 / 2)))
+    });
+    println!("{bulk:?} against {single:?}");
+    assert!(bulk * 2 < single);
 }

@@ -25,6 +25,15 @@ and the zone that even an empty snapshot takes. Local renames were never refused
 
 A drive holds about 7% less metadata. Many replicas on a drive of a few GB write snapshots more often. A drive that already has more replicas than the limit delays their first snapshots, and can still fill up. Counting it as full at once stopped all writes of a working cluster after the upgrade.
 
+## Why it stays open
+
+A snapshot takes whole zones, and a replica purges its log only after a snapshot. So a drive with about as many replicas as zones cannot run them all, whatever the
+thresholds are. A fix needs a stored format in which snapshots share a zone, which was not attempted.
+
+A cluster of 2004859 with 64 shards on five metadata drives of 64 MiB was upgraded. Overwrites of extended attributes then failed with `ENOSPC` at 0.7 MB of metadata.
+`status` named the full drives, and a deletion and a read on each shard still worked (one run).
+
 ## Tests
 
 `tests/regressions/run -k K77_`, `logs_of_the_most_replicas_that_a_drive_accepts_never_fill_it` and `shards_are_added_to_live_cluster`.
+`small_snapshots_of_replicas_above_the_limit_leave_space_for_commands` is the expected failure for the rest.

@@ -441,3 +441,27 @@ async fn empty_replicas_above_the_limit_do_not_fill_the_drive() {
     }
     assert!(store.count_replicas() > store.get_max_replica_count());
 }
+
+/// Expected failure, see journal/K77-full-metadata-drives-refuse-deletion.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the drive is full")]
+async fn small_snapshots_of_replicas_above_the_limit_leave_space_for_commands() {
+    let (store, _writer) = open_store(&create_drive(0)).await;
+    let replicas = 1..=ReplicaId::from(GEOMETRY.zone_count);
+    for replica in replicas.clone() {
+        (store.create_replica(GroupId::ClusterMap, replica).await).unwrap();
+    }
+    for replica in replicas {
+        let snapshot = async {
+            let mut writer = store.begin_built_snapshot(replica).await;
+            writer.write_chunk(&[0]).await?;
+            let snapshot = writer.finish_snapshot().await?;
+            (store
+                .publish_snapshot(replica, SnapshotMeta::default(), snapshot)
+                .await)?;
+            store.check_space(1)
+        };
+        // A replica without a snapshot cannot purge its log, which then takes the remaining zones.
+        snapshot.await.expect("the drive is full");
+    }
+}

@@ -510,7 +510,10 @@ impl HealthCheck<'_> {
         let description = format!("{count} segments have too many columns in one rack");
         if count > 0 && usage.are_racks_full {
             problems.add_problem(
-                Health::Healthy,
+                match self.writable_nodes.is_rack_tolerant() {
+                    true => Health::Degraded,
+                    false => Health::Healthy,
+                },
                 format!("{description}, because the smaller racks are full"),
                 "Add drives to the smaller racks, or delete files. Until then, the loss of a rack loses data.",
             );

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use shinglefs_cluster::{ClusterClient, RackRule};
+use shinglefs_cluster::{ClusterClient, RackRule, WritableNodes};
 use shinglefs_protocol::cluster::ClusterMap;
 use shinglefs_protocol::file::GetExtents;
 use shinglefs_protocol::loss::ColumnLoss;
@@ -56,7 +56,10 @@ impl SegmentCheck {
         check.add_suspects(find_shared_zones(&segments));
         let rack_violations = find_rack_violations(&map, &segments);
         check.rack_violation_segment_count = rack_violations.len() as u64;
-        if !rack_violations.is_empty() && !cluster.fetch_usage().await.are_racks_full {
+        if !rack_violations.is_empty()
+            && (WritableNodes::new(&map).is_rack_tolerant()
+                || !cluster.fetch_usage().await.are_racks_full)
+        {
             check.add_suspects(rack_violations);
         }
         let mut mapped_bytes = BTreeMap::<InodeId, u64>::new();

@@ -4,6 +4,8 @@
 
 use shinglefs_protocol::segment::{Lifetime, OLDEST_GENERATION, Stream};
 
+use super::layout::PADDING_DIVISOR;
+
 /// Three further generations keep three more segments of each shard open. With fewer free segments per
 /// shard, that would take over 5% of the free space from the writers.
 const MIN_GENERATIONAL_FREE_SEGMENT_COUNT: u64 = 64;
@@ -28,9 +30,10 @@ pub fn compute_utilization(
     live_bytes as f64 * expansion / (column_count as u64 * column_payload_bytes) as f64
 }
 
-/// Returns the highest utilization at which a copy still frees space after its own padding.
+/// Returns the highest utilization at which a copy still frees a row after its own padding.
 pub fn compute_max_utilization(column_block_count: u32) -> f64 {
-    1.0 - (2.0 / f64::from(column_block_count)).clamp(1.0 / 64.0, 0.5)
+    let min_yield = 1.0 / f64::from(column_block_count) + 1.0 / PADDING_DIVISOR as f64;
+    1.0 - min_yield.clamp(1.0 / 64.0, 0.5)
 }
 
 /// Converts an age on one shard's write clock to bytes written to the whole cluster, so that the

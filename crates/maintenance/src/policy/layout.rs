@@ -10,7 +10,7 @@ use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, InodeId, MAX_DATA_COLUMN_COUNT, Se
 
 const PAYLOAD_BYTES: u32 = BLOCK_PAYLOAD_BYTES as u32;
 /// A cell is padded by at most one part in this many, which is below the least yield of a victim.
-const PADDING_DIVISOR: usize = 256;
+pub const PADDING_DIVISOR: usize = 256;
 /// How far the packer looks ahead for a file that fills the end of a cell.
 const LOOKAHEAD_COUNT: usize = 64;
 

@@ -149,3 +149,21 @@ fn copy_that_starts_in_a_narrow_segment_keeps_the_reserve() {
         }
     });
 }
+
+#[test]
+fn padding_of_one_row_is_reclaimed_on_small_zones() {
+    let mut options = ClusterOptions {
+        node_count: 7,
+        shard_count: 1,
+        ..ClusterOptions::default()
+    };
+    options.data_geometry.zone_size_bytes = 32 << 10;
+    let mut cluster = Cluster::start(6, options);
+    // Each stripe takes two rows of five blocks, so at most 80% fit without a copy.
+    let capacity_bytes = 63 * 7 * 5 * BLOCK_PAYLOAD_BYTES;
+    let file_count = capacity_bytes * 81 / 100 / STRIPE_BYTES;
+    write_files(
+        &mut cluster,
+        &Vec::from_iter((0..file_count).map(|index| STRIPE_BYTES - index)),
+    );
+}

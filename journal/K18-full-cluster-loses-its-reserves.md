@@ -18,6 +18,7 @@ Rebuilds and writes waited over 200 s for a zone. Every copy failed with "0 node
 | A victim had to yield two rows, so on zones of 32 KiB the cleaner left up to 29% of garbage | One row suffices. Zones from 512 KiB are not affected |
 | Mounts borrowed the zones of repair while any copy ran, also if no garbage was left to return them | They borrow only what the garbage can refill, and nothing once repair has stalled for 10 s |
 | Repair yielded to waiting writers without a limit | It still takes one zone a second |
+| The last rebuilds asked for a zone only every 30 s, and copies and moves took each one in between | Their backoff is 0.2 s for each waiting rebuild |
 
 ## Cost
 

@@ -20,7 +20,8 @@ racks, and the limit rose when a rack was down. Nothing looked at a segment agai
 An outage narrows new segments. The count of writable segments respects racks, so the cleaner keeps space in each. Repair moves excess columns after all other rebuilds.
 
 A hard limit was rejected: it would cut the capacity of racks of 5, 4, 4, 4 and 3 nodes by a quarter, and make a cluster full at its upgrade.
-So the limit yields, with a notice in `status`, once live data fills the smaller racks.
+So the limit yields once live data fills 90% of the smaller racks, and applies again below 85%. With one threshold, each checkpoint started and undid moves.
+While a segment is above a limit of two, `status` is `degraded` and `fsck` fails.
 
 ## Failed attempts
 
@@ -30,7 +31,12 @@ Counting the trash too was too late. On unequal racks, a limit that tolerates no
 ## Cost
 
 A burst on unequal racks leaves some drives unused. Segments written without one of five racks are 6+2, take 7% more space, and are copied once more to widen them.
-A writer can wait up to 3 s for space in a rack. An upgraded cluster is `degraded` until its excess columns have moved.
+A writer can wait up to 3 s for space in a rack. An upgraded cluster is `degraded` until its excess columns have moved. So is one whose smaller racks are full, and `wait-healthy` does not end there.
+
+## Why it stays open
+
+No placement within the limit exists once the smaller racks are full. Five racks of four nodes at 85% reach that state when one node is lost, because only 75% then fit within the limit.
+Writes must continue after that failure, so the limit and that promise cannot both hold. `K32_full_unequal_racks_exceed_rack_limit` shows the excess.
 
 ## Tests
 

@@ -20,6 +20,11 @@ The survey counts all intact columns of a node as one. Such a segment is then un
 
 None.
 
+## Why it stays open
+
+The columns share a host from the moment the drive is attached, before any software can act. Refusing the drive leaves the segment with one column less, and the failure of that host
+and one other still erases three. Only a drain before the move avoids it. `K96_moved_drive_shares_node_until_repair` shows the interval until repair.
+
 ## Tests
 
 `survey_counts_columns_on_one_node_as_one`, with `maintenance_is_refused_while_segments_have_no_redundancy`.

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """On 12 nodes of 64 zones at 85% full, replacing files fails with ENOSPC or stalls once one node is
 down. The control kills no node.
 """

@@ -37,4 +37,12 @@ def check_cluster(cluster):
         return f"{violation_count} segments of a healthy cluster exceed the rack limit"
 
 
-run_scenario(check_cluster, drive_size="64MiB", drives_per_node=1, mounts=1, nodes=len(RACKS), shards=1, racks=RACKS)
+run_scenario(
+    check_cluster,
+    drive_size="64MiB",
+    drives_per_node=1,
+    mounts=1,
+    nodes=len(RACKS),
+    shards=1,
+    racks=RACKS,
+)

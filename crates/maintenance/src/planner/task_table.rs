@@ -11,6 +11,9 @@ use crate::policy::survey::TaskHistory;
 
 const MIN_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(30);
+/// The rebuilds that wait for a zone together make an attempt this often. With the full backoff, copies
+/// and moves would take each freed zone before the last of them.
+const ZONE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A file that stays fragmented, such as a sparse one, is not visited again for this long.
 const DEFRAGMENTATION_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -42,6 +45,8 @@ struct Record {
     /// `None` while a task runs.
     retry_time: Option<Instant>,
     failure_count: u32,
+    /// Whether the last failure was that of a rebuild without a zone.
+    lacks_zone: bool,
 }
 
 /// Dropping the table cancels its tasks.
@@ -50,6 +55,8 @@ pub struct TaskTable {
     tasks: JoinSet<(TaskKind, Subject, Result<()>)>,
     counts: FxHashMap<TaskKind, usize>,
     records: FxHashMap<Subject, Record>,
+    /// The records with `lacks_zone`, at the last [`Self::expire_records`].
+    zone_waiter_count: u32,
 }
 
 impl TaskTable {
@@ -92,7 +99,14 @@ impl TaskTable {
         };
         let (kind, subject, result) = output.expect("a task does not panic");
         *self.counts.entry(kind).or_default() -= 1;
+        let lacks_zone = matches!(kind, TaskKind::Rebuild | TaskKind::UrgentRebuild)
+            && matches!(result, Err(Error::NoWritableSegment { .. }));
+        let max_backoff = match lacks_zone {
+            true => (ZONE_POLL_INTERVAL * (self.zone_waiter_count + 1)).min(MAX_BACKOFF),
+            false => MAX_BACKOFF,
+        };
         let record = self.records.entry(subject).or_default();
+        record.lacks_zone = lacks_zone;
         let backoff = match (result, subject) {
             (Ok(()) | Err(Error::File(FileError::StaleInode)), Subject::File(_)) => {
                 DEFRAGMENTATION_INTERVAL
@@ -108,7 +122,7 @@ impl TaskTable {
                 let failure_count = record.failure_count + 1;
                 tracing::warn!(?kind, ?subject, failure_count, %error, "a maintenance task failed");
                 record.failure_count = failure_count;
-                MAX_BACKOFF.min(MIN_BACKOFF * (1 << (failure_count - 1).min(16)))
+                max_backoff.min(MIN_BACKOFF * (1 << (failure_count - 1).min(16)))
             }
         };
         record.retry_time = Some(Instant::now() + backoff);
@@ -121,6 +135,11 @@ impl TaskTable {
                 .retry_time
                 .is_none_or(|time| time.elapsed() < MAX_BACKOFF)
         });
+        self.zone_waiter_count = self
+            .records
+            .values()
+            .filter(|record| record.lacks_zone)
+            .count() as u32;
     }
 }
 
@@ -152,6 +171,21 @@ mod tests {
         table.start_task(TaskKind::Cleaning, SUBJECT, ready(Ok(())));
         table.wait_for_task().await;
         assert_eq!(table.get_history(SUBJECT).failure_count, 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn last_rebuild_without_a_zone_is_retried_soon() {
+        let mut table = TaskTable::default();
+        for _ in 0..10 {
+            let error = Error::NoWritableSegment {
+                reason: String::new(),
+            };
+            table.start_task(TaskKind::Rebuild, SUBJECT, ready(Err(error)));
+            table.wait_for_task().await;
+            sleep(Duration::from_secs(1)).await;
+            table.expire_records();
+            assert!(!table.get_history(SUBJECT).is_blocked);
+        }
     }
 
     #[tokio::test]

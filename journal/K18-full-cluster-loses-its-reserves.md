@@ -24,6 +24,11 @@ Rebuilds and writes waited over 200 s for a zone. Every copy failed with "0 node
 
 Near `ENOSPC`, writers wait for the cleaner earlier. A copy of a degraded victim into the last zones gets a narrower destination.
 
+## What remains
+
+The cleaner can still lose its reserve. Seed 7301592 passed on two builds with these fixes and failed on a third: only three of five nodes had an empty zone, no victim fitted a segment
+of three columns, and writes waited 186 s without `ENOSPC`. Just before, a copy had committed and left 332 bytes in its victim, which thus returned no zone. That this is the cause is not shown.
+
 ## Tests
 
 `copy_that_starts_in_a_narrow_segment_keeps_the_reserve` has the seed's situation. `copy_takes_the_last_zones_only_where_its_victim_returns_them`,

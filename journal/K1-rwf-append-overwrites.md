@@ -17,7 +17,7 @@ A `WRITE` has only the descriptor's flags, and the kernel's outdated size as its
 The mount reads the call's flags from `/proc/TID/syscall`. It waits only for that thread, and a call that it cannot read keeps its descriptor's flags.
 
 An extending write of `io_submit` ends before that call continues, so the mount reads its control blocks. It matches a request to one by the descriptor's inode and the request's bytes.
-Those alone made an append of an overwrite whose thread went on to append the same bytes. So a request is none if it lies below a completed write, or if another has arrived at the kernel's size.
+Those alone made an append of an overwrite whose thread went on to append the same bytes. So a request is none if it lies below a completed write, or if another one ends beyond the record that it would begin.
 
 The request of an unknown caller is that of a `pwrite` at the kernel's size. If another mount has committed bytes other than zeros in its range, the mount raises that size and returns `EINTR`.
 The offset of a repetition is right for both kinds. Python repeats the call by itself; C's `stdio` reports the error.
@@ -43,7 +43,7 @@ Recalling the kernel's size before another mount's commit is acknowledged was no
 
 One read of `/proc` for each write; [fuse-gaps.md](fuse-gaps.md) measured 3.8 µs. At a load average of 140, the median 4 KiB write took 18 and 22 µs in two runs, and 16 µs before.
 
-An extending write of `io_submit` is copied once more and hashed. That of an unknown caller without `O_TRUNC` needs the file's leased attributes, so it waits during an outage. Such a caller's
+An extending write of `io_submit` is copied once more and hashed. That of an unknown caller without `O_TRUNC` needs the file's leased attributes, so it waits during an outage. On a loaded host, 4 KiB took 0.55 to 1.0 ms instead of 0.1 ms. Such a caller's
 plain overwrite at exactly the old size gets the `EINTR` too.
 
 ## Tests

@@ -4,6 +4,7 @@
 //! starts at the kernel's size, and each later one at the end of its predecessor.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,8 +17,6 @@ use crate::page_cache::PageCache;
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// The time for a predecessor to arrive, on a mount that is detached and so has no barrier.
 const ARRIVAL_TIMEOUT: Duration = Duration::from_millis(500);
-/// The kernel splits one buffer after 256 pages, of which the first may be incomplete.
-const MIN_SPLIT_REQUEST_BYTES: u64 = 255 * 4096;
 
 #[derive(Default)]
 struct State {
@@ -66,23 +65,6 @@ impl AppendOrder {
 }
 
 impl QueuedAppend {
-    /// Whether this request, which ends at `end_offset`, is an asynchronous overwrite whose thread has gone
-    /// on to an append. That one then has a request of its own, at the kernel's size.
-    pub async fn precedes_append(&self, cache: &PageCache, end_offset: u64) -> bool {
-        let is_below_size = || self.offset < cache.state.lock().get_min_append_offset();
-        if is_below_size() {
-            return true;
-        }
-        // Without a barrier, the requests that have arrived decide.
-        let _ = cache.kernel.wait_for_requests().await;
-        let may_be_continued = end_offset - self.offset >= MIN_SPLIT_REQUEST_BYTES;
-        let min_offset = end_offset + u64::from(may_be_continued);
-        let sizes = cache.state.lock().list_possible_sizes();
-        let has_append =
-            |size: &u64| *size >= min_offset && self.order.0.lock().offsets.contains(size);
-        sizes.iter().any(has_append) || is_below_size()
-    }
-
     /// Fails if a predecessor has. The call returns the error of that one.
     pub async fn wait_for_predecessors(&self, cache: &PageCache) -> RequestResult<()> {
         let may_be_first = || cache.state.lock().may_have_size(self.offset);
@@ -106,5 +88,43 @@ impl QueuedAppend {
 impl Drop for QueuedAppend {
     fn drop(&mut self) {
         self.order.0.lock().offsets.remove(&self.offset);
+    }
+}
+
+/// An unanswered write through any handle of a file.
+pub struct PendingWrite {
+    cache: Arc<PageCache>,
+    range: Range<u64>,
+}
+
+impl PendingWrite {
+    /// Call it on the FUSE thread that has received the request.
+    pub fn new(cache: Arc<PageCache>, range: Range<u64>) -> Self {
+        cache.state.lock().pending_end_offsets.push(range.end);
+        Self { cache, range }
+    }
+
+    /// Whether this is an asynchronous overwrite whose thread has gone on to an append, with requests for
+    /// up to `length_bytes` at once. That one excludes later writes, and so is the only one to end higher.
+    pub async fn precedes_append(&self, length_bytes: u64) -> bool {
+        let is_overtaken = || {
+            let state = self.cache.state.lock();
+            self.range.start < state.get_min_append_offset()
+                || (state.pending_end_offsets.iter())
+                    .any(|end| *end > self.range.start + length_bytes)
+        };
+        if !is_overtaken() {
+            // Without a barrier, the requests that have arrived decide.
+            let _ = self.cache.kernel.wait_for_requests().await;
+        }
+        is_overtaken()
+    }
+}
+
+impl Drop for PendingWrite {
+    fn drop(&mut self) {
+        let offsets = &mut self.cache.state.lock().pending_end_offsets;
+        let index = offsets.iter().position(|end| *end == self.range.end);
+        offsets.swap_remove(index.expect("each write has added its offset"));
     }
 }

@@ -91,6 +91,8 @@ pub struct CacheState {
     /// Whether this mount has begun a truncation to a size above 0, or an `fallocate`. During those, newer
     /// kernels limit the size in a `stat` to their own.
     pub has_been_extended: bool,
+    /// Of the unanswered writes.
+    pub pending_end_offsets: Vec<u64>,
     /// Of a write that was refused before the kernel's size had been raised above it.
     pub refused_offset: Option<u64>,
     /// The `GETATTR` requests of the calls that have looked the file up while it is writable.
@@ -369,6 +371,7 @@ impl CacheState {
         self.record_size(size_bytes);
         (self.padding_offset, self.written_size_bytes) = (size_bytes, size_bytes);
         self.reported_sizes = [size_bytes; 4];
+        self.record_inode_lock();
         self.raise_size_version(size_bytes, data_version);
         self.truncation_time = Some(Instant::now());
         if size_bytes == 0 && self.handle_count == 0 {

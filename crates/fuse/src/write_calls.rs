@@ -86,6 +86,14 @@ impl WriteCall {
         matches!(read.await, Ok(Some(prefix)) if prefix == *data)
     }
 
+    /// Returns the number of the call's bytes, or a bound on it.
+    pub async fn count_bytes(self) -> u64 {
+        let buffers = spawn_blocking(move || self.list_buffers(0..MAX_CALL_BYTES)).await;
+        let sum_lengths =
+            |buffers: Vec<[usize; 2]>| buffers.iter().map(|[_, length_bytes]| length_bytes).sum();
+        buffers.ok().flatten().map_or(MAX_CALL_BYTES, sum_lengths) as u64
+    }
+
     /// Returns those of the call's bytes that have `indexes`. It blocks.
     pub fn read_bytes(self, indexes: Range<usize>) -> Option<Vec<u8>> {
         self.caller.read_memory(&self.list_buffers(indexes)?)

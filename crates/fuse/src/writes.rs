@@ -15,7 +15,7 @@ use shinglefs_protocol::Error;
 use tokio::task::spawn_blocking;
 
 use crate::ambiguous_writes::AmbiguousWrite;
-use crate::append_order::QueuedAppend;
+use crate::append_order::{PendingWrite, QueuedAppend};
 use crate::cached_writes::CachedWrite;
 use crate::callers::{Caller, SLEEP_TIMEOUT, SystemCall};
 use crate::convert::RequestResult;
@@ -56,6 +56,7 @@ pub struct UnfinishedWrite {
     data_hash: Option<u64>,
     ambiguous_write: Option<AmbiguousWrite>,
     queued_append: Option<QueuedAppend>,
+    pending_write: PendingWrite,
     /// `None` if the data is in the write buffer.
     data: RequestResult<Option<StalledData>>,
 }
@@ -237,6 +238,7 @@ impl FileWriter {
             (request.is_append || write_call.is_pending() || ambiguous_write.is_some())
                 .then(|| open.append_order.add_request(range.start));
         Some(UnfinishedWrite {
+            pending_write: PendingWrite::new(open.cache.clone(), range.clone()),
             request,
             change,
             is_awaited,
@@ -288,6 +290,7 @@ impl FileWriter {
             data_hash,
             ambiguous_write,
             queued_append,
+            pending_write,
             data,
         } = write;
         let (range, cache) = (&request.range.clone(), &open.cache);
@@ -306,12 +309,16 @@ impl FileWriter {
             let mut call = request
                 .find_write(open, system_call, data_hash, is_awaited)
                 .await;
-            if let Some((candidate, append)) = call.zip(queued_append.as_ref())
-                && !is_awaited
-                && candidate.append_override == Some(true)
-                && Box::pin(append.precedes_append(cache, range.end)).await
+            if let Some(candidate) =
+                call.filter(|call| !is_awaited && call.append_override == Some(true))
             {
-                call = None;
+                let length_bytes = match request.is_serial(call) {
+                    true => range.end - range.start,
+                    false => candidate.count_bytes().await,
+                };
+                if Box::pin(pending_write.precedes_append(length_bytes)).await {
+                    call = None;
+                }
             }
             let append_override = call.and_then(|call| call.append_override);
             if call.is_some_and(|call| !call.is_asynchronous) && append_override.is_none() {

@@ -151,7 +151,6 @@ impl Entries {
                 .update_kernel(node, attributes.kind, timeout)
                 .await;
         }
-        self.nodes.protect_link_count(&attributes, false);
         Ok((scopeguard::ScopeGuard::into_inner(lookup_guard), attributes))
     }
 
@@ -198,8 +197,6 @@ impl Entries {
             })
         };
         let node = self.nodes.directories.read().find_node(&location);
-        let _removal = (self.nodes.link_removals)
-            .begin_removal(self.nodes.hash_location(&location), &self.nodes);
         self.permissions
             .change_entries(requester, std::slice::from_ref(&location), send_removal)
             .await?;

@@ -297,11 +297,6 @@ impl Filesystem for FuseFilesystem {
                         .prepare_node_use(thread_id, node, &attributes)
                         .await;
                 }
-                if call.is_none() {
-                    services
-                        .nodes
-                        .protect_link_count(&attributes, handle.is_some());
-                }
                 attributes
             },
             send_attributes

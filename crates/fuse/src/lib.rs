@@ -26,7 +26,6 @@ mod files;
 mod filesystem;
 mod kernel;
 mod kernel_size;
-mod link_removals;
 mod lock_holders;
 mod locks;
 mod loopback;

@@ -18,7 +18,6 @@ use crate::convert::RequestResult;
 use crate::directory_nodes::{DirectoryNodes, Location};
 use crate::kernel::{Kernel, run_kernel_call};
 use crate::kernel_size::InodeLock;
-use crate::link_removals::LinkRemovals;
 use crate::node_limit::{NodeLimit, evict_nodes};
 use crate::page_cache::PageCache;
 use crate::permissions::KernelPermissions;
@@ -32,8 +31,6 @@ pub struct Node {
     /// Where the latest lookup found it.
     pub location: LocationHash,
     pub permissions: KernelPermissions,
-    /// What the kernel has once the callers of all removals have run.
-    pub link_count: u32,
     /// The latest that the kernel was told, unless it is a regular file.
     attributes: Option<Box<Attributes>>,
     /// Where and when threads outside the mount's pid namespace have last found it.
@@ -65,7 +62,6 @@ impl Node {
 
 pub struct Nodes {
     pub directories: RwLock<DirectoryNodes>,
-    pub link_removals: LinkRemovals,
     /// By node id. It has no aliases of files.
     inodes: Mutex<FxHashMap<InodeId, Node>>,
     limit: Mutex<NodeLimit>,
@@ -79,7 +75,6 @@ impl Nodes {
         client.limit_leases(limit.max_count);
         Self {
             directories: RwLock::new(DirectoryNodes::new(options.root.clone())),
-            link_removals: LinkRemovals::default(),
             inodes: Mutex::default(),
             limit: limit.into(),
             client,
@@ -175,18 +170,12 @@ impl Nodes {
             location,
             permissions: KernelPermissions::new(attributes.permissions()),
             attributes: (attributes.kind != FileKind::Regular).then(|| Box::new(*attributes)),
-            link_count: attributes.link_count,
             anonymous_lookups: Vec::new(),
             unlocked_time: Instant::now(),
             cache: (attributes.kind == FileKind::Regular).then(create_cache),
             hold: None,
         });
         node.lookup_count += 1;
-        if attributes.kind != FileKind::Directory && attributes.link_count > 1 {
-            for location in [node.location, location] {
-                self.link_removals.record_link(location, attributes.inode);
-            }
-        }
         node.location = location;
         node.add_parent(parent);
         node.record_attributes(attributes, None);
@@ -213,28 +202,6 @@ impl Nodes {
             if node.lookup_count == 0 {
                 entry.remove();
             }
-        }
-    }
-
-    /// Call it before a reply to `LOOKUP` or `GETATTR`. During the removal of a link, the kernel then
-    /// passes `attributes` to its caller without keeping them. But `SEEK_END` needs a lower size kept.
-    pub fn protect_link_count(&self, attributes: &Attributes, has_handle: bool) {
-        let is_shortened =
-            |cache: Arc<PageCache>| attributes.size_bytes < cache.state.lock().get_max_size();
-        let Attributes {
-            inode, link_count, ..
-        } = *attributes;
-        let accept_report = |node: &mut Node| {
-            self.link_removals
-                .accept_report(inode, link_count, &mut node.link_count)
-        };
-        if self.access_node(inode, accept_report) == Some(false)
-            && !(has_handle && self.find_cache(attributes.inode).is_some_and(is_shortened))
-        {
-            // It fails only if the connection has ended.
-            let _ = self
-                .kernel
-                .invalidate_attributes(INodeNo(attributes.inode.0));
         }
     }
 

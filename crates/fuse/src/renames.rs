@@ -40,8 +40,6 @@ impl Publisher {
         self.nodes
             .prepare_unconditional_report(&mut attributes, request_time)
             .await?;
-        self.nodes
-            .access_node(inode, |node| node.link_count = attributes.link_count);
         Ok((self.nodes.add_lookup(&location, &attributes), attributes))
     }
 
@@ -74,9 +72,6 @@ impl Publisher {
                 expected_entries,
             })
         };
-        let _removal = (mode == RenameMode::Replace).then(|| {
-            (self.nodes.link_removals).begin_removal(self.nodes.hash_location(target), &self.nodes)
-        });
         let changed_locations = &locations[..1 + usize::from(mode != RenameMode::NoReplace)];
         self.permissions
             .change_entries(requester, changed_locations, send_rename)

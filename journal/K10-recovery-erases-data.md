@@ -15,7 +15,7 @@ The new leader could also add an old replica as a learner, which gave the old gr
 - The recovery lists the shard's zone headers, and corrects the table in the snapshot that it uploads. It adopts a zone only if its last committed block is valid.
   So the shard never runs with an old location, and no command changes.
 - A drive that was absent then offers its orphans from before the restore to the shard, which adopts those whose columns are missing, damaged or placeholders.
-  No bytes of such a segment are given up until every drive has returned or is removed.
+  No bytes of such a segment are given up until every drive has offered its orphans or is removed.
 - A restore raises the term by 4,096. The map leader records a rise of over 2,048 in `ClusterMap::min_terms`, so an interrupted command, or a recovery by an earlier release, gets its fence too.
 - With that map, a node deletes superseded replicas, its drives refuse their resets, and callers drop routes to them. `CreateReplica` never returns one.
   A superseded map leader learns of its successor from the replies to its announcements.

@@ -144,6 +144,11 @@ impl Reconciler {
             .into_iter()
             .map(|summary| (summary.zone, summary))
             .collect();
+        // A restored shard gives up its missing bytes once all drives are verified.
+        if !self.cluster.get_map().min_terms.is_empty() && listing.completeness.is_ok() {
+            self.reset_orphans(&zones, &listing.columns).await?;
+            return self.check_columns(&zones, &mut listing).await;
+        }
         // An old drive has many orphans, and each costs a seek, so the columns go first.
         let result = self.check_columns(&zones, &mut listing).await;
         if listing.completeness.is_ok() {

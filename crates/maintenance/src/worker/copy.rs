@@ -269,6 +269,12 @@ impl Copy<'_> {
         let (data, loss) = read.await?;
         let (fragments, extents) = split_fragments(fragments, column, &loss);
         if !extents.is_empty() && loss.absent_zones.is_empty() {
+            // The shard may have adopted a column meanwhile.
+            let row = crate::query::find_segment(&self.worker.cluster, segment).await?;
+            if row.is_some_and(|row| row.layout != *layout) {
+                let reason = format!("the layout of {segment} has changed");
+                return Err(Error::Unavailable { reason });
+            }
             let shard = self.shard;
             query_shard(&self.worker.cluster, MarkExtentsLost { shard, extents }).await?;
         } else if !extents.is_empty() {

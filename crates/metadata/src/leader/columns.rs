@@ -15,6 +15,7 @@ use shinglefs_protocol::segment::{Segment, SegmentLayout, SegmentState};
 use shinglefs_protocol::{
     AllocationId, DriveId, Error, GroupId, LeaseEpoch, Result, SegmentId, ZoneId,
 };
+use shinglefs_replication::is_term_superseded;
 use tokio::time::Instant;
 
 use super::zones::BACKGROUND_DRIVE_TIMEOUT;
@@ -136,12 +137,11 @@ impl ShardLeader {
 
     pub(crate) async fn mark_extents_lost(self: Arc<Self>, request: MarkExtentsLost) -> Result<()> {
         let map = self.cluster.get_map();
-        let min_term = map.get_min_term(GroupId::Shard(self.shard));
-        if (request.extents.iter())
-            .any(|(_, extent)| AllocationId(extent.stripe.segment.0).term() < min_term)
-            && let Some((drive, ..)) = (map.list_drives()).find(|(_, info, health)| {
-                !health.is_readable() || info.unverified_start_id.is_some()
-            })
+        // The map records a restore only after the election.
+        if (request.extents.iter()).any(|(_, extent)| {
+            is_term_superseded(AllocationId(extent.stripe.segment.0).term(), self.term)
+        }) && let Some((drive, ..)) = (map.list_drives())
+            .find(|(_, info, health)| !health.is_readable() || info.unverified_start_id.is_some())
         {
             let reason = format!(
                 "{drive} may hold columns that moved before the restore of {}",

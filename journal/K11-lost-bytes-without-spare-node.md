@@ -25,3 +25,7 @@ One new variant in the shard's log.
 
 `drain_continues_past_undecodable_codeword_by_moving_or_by_cleaning` again asserts the count and the end of the drain on ten nodes, and also removes the node.
 `cleaner_leaves_only_the_bytes_that_an_absent_drive_can_restore` asserts the count too. The scenario `K11`.
+
+## Limit
+
+The drain of a readable drive still waits for such a segment, and says so. When it did not, its removal lost a block that the codeword needed after a stopped node had returned.

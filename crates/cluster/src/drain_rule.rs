@@ -34,11 +34,8 @@ impl<'a> DrainRule<'a> {
             return Some(DriveDependency::PendingMove(id));
         }
         let is_unreadable = |other| !map.get_drive_health(other).is_readable();
-        if segment.is_retained()
-            && is_unreadable(drive)
-            && segment.count_erasures(is_unreadable) > PARITY_COLUMN_COUNT
-        {
-            return None;
+        if segment.is_retained() && segment.count_erasures(is_unreadable) > PARITY_COLUMN_COUNT {
+            return (!is_unreadable(drive)).then_some(DriveDependency::LastColumn(id));
         }
         let siblings = segment.layout.list_drives().filter(|other| *other != drive);
         let sibling_nodes = siblings.filter_map(|other| Some(map.drives.get(&other)?.node));
@@ -47,6 +44,9 @@ impl<'a> DrainRule<'a> {
         }
         let is_leaving = |other: &DriveId| is_unreadable(*other) || map.is_drive_draining(*other);
         let leaving_count = segment.layout.list_drives().filter(is_leaving).count();
-        (leaving_count > PARITY_COLUMN_COUNT).then_some(DriveDependency::LastColumn(id))
+        // An undecodable codeword needs every readable block, in case another one returns.
+        let is_needed = !segment.is_retained() && !is_unreadable(drive);
+        (is_needed || leaving_count > PARITY_COLUMN_COUNT)
+            .then_some(DriveDependency::LastColumn(id))
     }
 }

@@ -28,4 +28,4 @@ One new variant in the shard's log.
 
 ## Limit
 
-The drain of a readable drive still waits for such a segment, and says so. When it did not, its removal lost a block that the codeword needed after a stopped node had returned.
+The drain of a drive with a valid block of the codeword still waits for such a segment, and says so. When it did not, its removal lost a block that the codeword needed after a stopped node had returned.

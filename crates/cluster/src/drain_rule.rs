@@ -44,8 +44,12 @@ impl<'a> DrainRule<'a> {
         }
         let is_leaving = |other: &DriveId| is_unreadable(*other) || map.is_drive_draining(*other);
         let leaving_count = segment.layout.list_drives().filter(is_leaving).count();
-        // An undecodable codeword needs every readable block, in case another one returns.
-        let is_needed = !segment.is_retained() && !is_unreadable(drive);
+        // An undecodable codeword needs every valid block, in case another one returns.
+        let is_needed = !segment.is_retained()
+            && !is_unreadable(drive)
+            && segment
+                .list_absent_zones()
+                .all(|(_, zone)| zone.drive != drive);
         (is_needed || leaving_count > PARITY_COLUMN_COUNT)
             .then_some(DriveDependency::LastColumn(id))
     }

@@ -86,6 +86,8 @@ pub struct CacheState {
     /// Cleared once its caller is known to have released the inode's lock.
     pub unapplied_reply: Option<SizeReply>,
     lowering: Option<Box<Lowering>>,
+    /// The size that the latest lowering has set, until a raise, write or truncation follows it.
+    lowered_size_bytes: Option<u64>,
     /// When the latest truncation on this mount was committed.
     truncation_time: Option<Instant>,
     /// Whether this mount has begun a truncation to a size above 0, or an `fallocate`. During those, newer
@@ -237,10 +239,22 @@ impl CacheState {
     }
 
     /// No raise to an earlier size begins after this.
-    pub fn set_lowering_target(&mut self, target: Attributes, request_time: Instant) {
+    ///
+    /// While the previous lowering `is_truncating` the pages, it can zero the bytes above its size in a
+    /// later fill. They must stay beyond the kernel's size, or a write-back commits the zeros as stores.
+    pub fn set_lowering_target(
+        &mut self, target: Attributes, request_time: Instant, is_truncating: bool,
+    ) {
+        let limit_bytes = (self.lowered_size_bytes)
+            .filter(|_| is_truncating && self.may_have_stores())
+            .unwrap_or(u64::MAX);
+        let reported_bytes = self.lowering.get_or_insert_default().max_size_bytes;
         self.record_report(target.size_bytes, target.data_version, request_time);
         self.raise_size_version(target.size_bytes, target.data_version);
-        self.lowering.get_or_insert_default().target = Some(target);
+        self.lowering = Some(Box::new(Lowering {
+            target: Some(target),
+            max_size_bytes: reported_bytes.max(target.size_bytes.min(limit_bytes)),
+        }));
     }
 
     pub fn get_lowering_target(&self) -> Option<Attributes> {
@@ -255,7 +269,10 @@ impl CacheState {
     pub fn confirm_lowering(&mut self, size_bytes: u64) -> bool {
         let target = self.get_lowering_target();
         let target = target.filter(|target| size_bytes <= target.size_bytes);
-        self.max_size_bytes = target.map_or(self.max_size_bytes, |target| target.size_bytes);
+        if let Some(target) = target {
+            self.max_size_bytes = target.size_bytes;
+            self.lowered_size_bytes = Some(target.size_bytes);
+        }
         target.is_some()
     }
 
@@ -358,6 +375,7 @@ impl CacheState {
 
     pub fn finish_raise(&mut self, size_bytes: u64, data_version: u64, request_time: Instant) {
         self.raise_max_size(size_bytes);
+        self.lowered_size_bytes = None;
         if !self.is_outdated(size_bytes, data_version, request_time) {
             self.padding_offset = self.padding_offset.max(size_bytes);
             let reply = self.unapplied_reply.filter(|reply| !reply.is_write);
@@ -371,6 +389,7 @@ impl CacheState {
         self.record_size(size_bytes);
         (self.padding_offset, self.written_size_bytes) = (size_bytes, size_bytes);
         self.reported_sizes = [size_bytes; 4];
+        self.lowered_size_bytes = None;
         self.record_inode_lock();
         self.raise_size_version(size_bytes, data_version);
         self.truncation_time = Some(Instant::now());
@@ -396,6 +415,7 @@ impl CacheState {
     pub fn finish_write(&mut self, end_offset: u64, is_append: bool) {
         self.record_write_end(end_offset, is_append);
         self.record_reply(end_offset, true);
+        self.lowered_size_bytes = None;
         self.min_append_offset = self.min_append_offset.max(end_offset);
         self.padding_offset = self.padding_offset.max(end_offset);
     }

@@ -9,6 +9,7 @@
 //! - Before a reply has a larger size, the padded page is dropped and the size is raised.
 //! - Before a fill is short, the size is lowered to at most its end.
 //! - Neither happens while an earlier reply or notification could still undo it.
+//! - A lowering of a mapped file does not exceed an earlier one that is still truncating the pages.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -201,7 +202,8 @@ impl PageCache {
         if target.size_bytes >= max_size_bytes {
             return Ok(true);
         }
-        self.state.lock().set_lowering_target(target, request_time);
+        let is_truncating = !self.size_changes.lowerings.is_empty();
+        (self.state.lock()).set_lowering_target(target, request_time, is_truncating);
         let Some(file) = LoopbackFile::find(self).await else {
             return Ok(false);
         };

@@ -12,7 +12,8 @@ The restored table had the old locations, so the new ones were orphans. A comple
 The new leader could also add an old replica as a learner, which gave the old group the higher term.
 
 ## Fix
-- The recovery lists the shard's zone headers, and corrects the table in the snapshot that it uploads. It adopts a zone only if its last committed block is valid.
+- The recovery lists the shard's zone headers, and corrects the table in the snapshot that it uploads. It adopts a zone only if its last committed block is valid,
+  and not the placeholders of a rebuild after an earlier recovery, which would hide the loss from `fsck`.
   So the shard never runs with an old location, and no command changes.
 - A drive that was absent then offers its orphans from before the restore to the shard, which adopts those whose columns are missing, damaged or placeholders.
   No bytes of such a segment are given up until every drive has offered its orphans or is removed.

@@ -162,7 +162,12 @@ impl MaintenanceService {
             let drive = service.storage.get_drive(request.drive)?;
             let mut results = Vec::new();
             for reference in request.columns {
-                results.push(inspect_column(&drive, reference, IoClass::Scrub).await?);
+                results.push(
+                    inspect_column(&drive, reference, IoClass::Scrub).await?
+                        && (!request.is_data_required
+                            || crate::drive::has_column_data(&drive, reference, IoClass::Scrub)
+                                .await?),
+                );
             }
             Ok(results)
         });

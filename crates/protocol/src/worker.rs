@@ -77,6 +77,8 @@ impl Segment {
 pub struct InspectColumns {
     pub drive: DriveId,
     pub columns: Vec<ColumnReference>,
+    /// Whether a column that starts and ends with placeholders is invalid.
+    pub is_data_required: bool,
 }
 
 /// Verifies at most [`MAX_SCRUB_BLOCK_COUNT`] blocks of a column, and returns their digest under

@@ -92,7 +92,11 @@ impl ColumnLocator {
             let (drive, columns) = (candidate.location.drive, Vec::new());
             requests
                 .entry(drive)
-                .or_insert(InspectColumns { drive, columns })
+                .or_insert(InspectColumns {
+                    drive,
+                    columns,
+                    is_data_required: true,
+                })
                 .columns
                 .push(candidate);
         }

@@ -95,6 +95,27 @@ pub async fn inspect_column(
             .is_some())
 }
 
+/// Returns false if the column starts and ends with placeholders. A restored shard has no record of
+/// that loss, so it must not take the zone for its column.
+pub async fn has_column_data(
+    drive: &DriveService,
+    reference: ColumnReference,
+    class: IoClass,
+) -> Result<bool> {
+    for block in [0, reference.committed_block_count.saturating_sub(1)] {
+        let address = BlockAddress {
+            segment: reference.segment,
+            column: reference.column,
+            block,
+        };
+        let data = read_intact_blocks(drive, reference, block..block + 1, class).await?;
+        if data.is_some_and(|data| !is_placeholder(address, &data)) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 async fn report_damage(cluster: &ClusterClient, reference: ColumnReference) -> Result<()> {
     let ColumnReference {
         segment, location, ..

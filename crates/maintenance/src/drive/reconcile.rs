@@ -22,7 +22,7 @@ use shinglefs_storage::{DriveService, ZoneState, ZoneSummary};
 use tokio::time::{Instant, sleep};
 
 use super::recent_columns::select_recent_zones;
-use super::{create_header, inspect_column, is_drive_accepted, report_damage};
+use super::{create_header, has_column_data, inspect_column, is_drive_accepted, report_damage};
 use crate::query::{find_segment, list_columns, query_shard, seal_open_segment};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -279,6 +279,7 @@ impl Reconciler {
             };
             return Ok(
                 inspect_column(&self.drive, reference, IoClass::Repair).await?
+                    && has_column_data(&self.drive, reference, IoClass::Repair).await?
                     && query_shard(&self.cluster, AdoptColumn(reference)).await?,
             );
         }

@@ -23,9 +23,11 @@ pub enum RulesVersion {
     V2,
     /// Release 15e23cc.
     V3,
+    /// Release 5349e9c.
+    V4,
     /// The current version.
     #[default]
-    V4,
+    V5,
 }
 
 impl Command {

@@ -26,7 +26,8 @@ def log(*values):
 
 
 def list_mount_points():
-    return [line.split()[1] for line in read_text("/proc/self/mounts").splitlines()]
+    paths = [line.split()[1] for line in read_text("/proc/self/mounts").splitlines()]
+    return [re.sub(r"\\([0-7]{3})", lambda match: chr(int(match[1], 8)), path) for path in paths]
 
 
 class Cluster:

@@ -16,16 +16,18 @@ The trash also yielded if slow drives or missing reports made no segment seem wr
 ## Fix
 
 Repair releases nothing. It repeats failed rebuilds, and keeps a segment that has no destination. Such a segment is a notice in `status`, so `wait-healthy` still ends.
-`DrainRule` lets a drain or removal leave it behind, unless it would then lack three columns; `drain --wait` then says what it waits for. A restore makes the segment live, and repair narrows it.
+`DrainRule` lets a drain or removal leave it behind, unless it would then lack three columns, or a drain would take its last parity; `drain --wait` then says what it waits for. A restore makes the segment live, and repair narrows it.
 Because damaged trash now exists, a restore names each file with bytes that cannot be decoded, and exits with 1. The trash yields to a deficit only if some node lacks zones.
+
+Repair at first skipped undecodable trash altogether, so it blocked the drain of its other drives. Their columns are now copied, parity included, so the segment still returns with the absent drives.
 
 Putting the column on a node that already has one was rejected: it survives no further node failure, and the tables assume one column per drive.
 
 ## Cost
 
-Without a spare node, the trash loses one parity column with each removed node. The third such drain waits until the trash is restored, purged or expired. A restore makes one more request for each 1,024 entries.
+Without a spare node, a drain costs the trash one parity column. A second such drain, or one beside undecodable trash, waits until the trash is restored, purged or expired. A restore makes one more request for each 1,024 entries.
 
 ## Tests
 
-The last three tests of `simulator::trash`, `repair_of_trash_continues_after_failures`, `deficit_is_unreliable_while_no_node_lacks_zones`, and the scenarios `K12`.
+The last four tests of `simulator::trash`, `repair_of_trash_continues_after_failures`, `deficit_is_unreliable_while_no_node_lacks_zones`, and the scenarios `K12`.
 The simulator's wait for repair now skips a retained segment's lost column if no node can take it.

@@ -34,8 +34,9 @@ impl<'a> DrainRule<'a> {
             return Some(DriveDependency::PendingMove(id));
         }
         let is_unreadable = |other| !map.get_drive_health(other).is_readable();
-        if segment.is_retained() && segment.count_erasures(is_unreadable) > PARITY_COLUMN_COUNT {
-            return (!is_unreadable(drive)).then_some(DriveDependency::LastColumn(id));
+        let is_undecodable = segment.count_erasures(is_unreadable) > PARITY_COLUMN_COUNT;
+        if segment.is_retained() && is_undecodable && is_unreadable(drive) {
+            return None;
         }
         let siblings = segment.layout.list_drives().filter(|other| *other != drive);
         let sibling_nodes = siblings.filter_map(|other| Some(map.drives.get(&other)?.node));
@@ -50,7 +51,11 @@ impl<'a> DrainRule<'a> {
             && segment
                 .list_absent_zones()
                 .all(|(_, zone)| zone.drive != drive);
-        (is_needed || leaving_count > PARITY_COLUMN_COUNT)
+        // A drain, unlike a failure, leaves the trash one parity column.
+        let is_last_parity = segment.is_retained()
+            && !is_unreadable(drive)
+            && segment.count_erasures(|other| is_leaving(&other)) >= PARITY_COLUMN_COUNT;
+        (is_needed || is_last_parity || leaving_count > PARITY_COLUMN_COUNT)
             .then_some(DriveDependency::LastColumn(id))
     }
 }

@@ -33,8 +33,8 @@ pub struct RebuildColumn {
     pub column: u8,
     pub block_count: u32,
     pub destination: ColumnLocation,
-    /// The column is then decoded, not copied. A parity column always is.
-    pub is_damaged: bool,
+    /// Whether the column is computed from the others, and not copied.
+    pub is_decoded: bool,
     pub class: IoClass,
 }
 

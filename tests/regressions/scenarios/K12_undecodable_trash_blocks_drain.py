@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Three drives are lost for good, and the operator deletes the lost file and removes the drives.
 The cluster is healthy and has six spare nodes. A drain of another drive then never ends, and does
 not say why: it waits for a move of a column of undecodable trash, which repair never starts.

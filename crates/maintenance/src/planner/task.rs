@@ -12,7 +12,7 @@ use shinglefs_protocol::drive::IoClass;
 use shinglefs_protocol::maintenance::{AllocateColumn, ReplaceColumn};
 use shinglefs_protocol::segment::{OLDEST_GENERATION, Segment, SegmentState, Stream};
 use shinglefs_protocol::worker::{CleanSegment, FindTask, RebuildColumn};
-use shinglefs_protocol::{DriveId, Error, NodeId, Request, Result, codec};
+use shinglefs_protocol::{DriveId, Error, NodeId, PARITY_COLUMN_COUNT, Request, Result, codec};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::DropGuard;
 
@@ -116,7 +116,11 @@ pub async fn rebuild_column(
     preemption: DropGuard,
 ) -> Result<()> {
     let row = seal_segment(&cluster, segment).await?;
-    let is_damaged = row.is_column_damaged(column);
+    let map = cluster.get_map();
+    let erasure_count = row.count_erasures(|drive| !map.get_drive_health(drive).is_readable());
+    // Wrong parity passes its CRC, so parity is copied only if it cannot be computed from the data.
+    let is_decoded = row.is_column_damaged(column)
+        || column >= row.layout.data_column_count() && erasure_count <= PARITY_COLUMN_COUNT;
     let (layout, block_count) = (row.layout, row.committed_block_count);
     let (segment, source) = (layout.id, layout.columns[usize::from(column)]);
     let destination = query_shard(
@@ -135,7 +139,7 @@ pub async fn rebuild_column(
                 column,
                 block_count,
                 destination,
-                is_damaged,
+                is_decoded,
                 class,
             };
             let outage_timeout = drive.map_or(Duration::ZERO, |_| MOVE_OUTAGE_TIMEOUT);

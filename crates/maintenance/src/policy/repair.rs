@@ -159,6 +159,16 @@ pub fn select_repair(
     if faults.is_transient() && faults.unreadable == 0 {
         return select_rack_repair(segment, faults, topology);
     }
+    // An intact column is copied, so its drain need not wait for the absent ones.
+    if faults.is_unreadable()
+        && let Some(column) = list_columns(faults.draining & !faults.lost)
+            .find(|&column| topology.has_destination(segment, column))
+    {
+        return Some(Repair {
+            column: Some(column),
+            is_urgent: false,
+        });
+    }
     let is_retained = segment.is_retained();
     if is_retained && (faults.is_transient() || faults.is_unreadable()) {
         return None;

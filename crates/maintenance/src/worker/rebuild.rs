@@ -23,13 +23,11 @@ impl Worker {
             column,
             block_count,
             destination: location,
-            is_damaged,
+            is_decoded,
             class,
         } = request;
         let cell_block_count = self.cluster.get_map().parameters.max_cell_block_count();
         let source_count = usize::from(layout.data_column_count());
-        // Wrong parity passes its CRC, so parity is computed from the data and never copied.
-        let is_decoded = is_damaged || column >= layout.data_column_count();
         let append_cell = async |cell: Option<(u32, Bytes)>| {
             let Some((first_block, blocks)) = cell else {
                 return Ok(());

@@ -218,11 +218,9 @@ fn trash_survives_the_loss_and_removal_of_a_node_without_a_spare_one() {
 #[test]
 fn drain_without_a_spare_node_waits_only_for_the_last_columns_of_the_trash() {
     let (mut cluster, columns) = start_cluster_with_trash(8);
-    for &location in &columns[..2] {
-        drain_node(&mut cluster, location);
-        wait_until_drained(&mut cluster, location);
-        remove_node(&mut cluster, location);
-    }
+    drain_node(&mut cluster, columns[0]);
+    wait_until_drained(&mut cluster, columns[0]);
+    remove_node(&mut cluster, columns[0]);
     drain_node(&mut cluster, columns[2]);
     cluster.run_for(Duration::from_secs(5));
     let dependency = find_dependency(&mut cluster, columns[2]);
@@ -253,4 +251,24 @@ fn trash_returns_with_three_failed_drives_and_is_reported_as_damaged_until_then(
             false => assert_restorable(&mut cluster),
         }
     }
+}
+
+#[test]
+fn drain_moves_data_and_parity_of_undecodable_trash() {
+    let (mut cluster, columns) = start_cluster_with_trash(16);
+    let drives = [0, 1, 2].map(|column| find_drive(&cluster, columns[column]));
+    (drives.iter()).for_each(|drive| drive.inject_fault(Fault::DeadDrive));
+    cluster.run_on_admin(async |auditor| auditor.scrub_drives().await);
+    cluster.run_for(Duration::from_secs(10));
+    for location in [columns[5], columns[9]] {
+        drain_node(&mut cluster, location);
+        wait_until_drained(&mut cluster, location);
+    }
+    // With eight columns, a read needs both of the moved ones.
+    drives[0].clear_faults();
+    wait_for_status(&mut cluster, |status| {
+        status.map.get_drive_health(columns[0].drive).is_readable()
+    });
+    cluster.run_for(Duration::from_secs(1));
+    assert_restorable(&mut cluster);
 }

@@ -27,6 +27,9 @@ const LAST_RESORT_DELAY: Duration = Duration::from_secs(3);
 /// If a copy has had no destination for this long, its victim's nodes have lost their reserve. It may
 /// then take that of any nodes, but no more zones than it frees.
 const FOREIGN_RESERVE_DELAY: Duration = Duration::from_secs(3);
+/// If the other copies have freed no segment for this long, the empty zones are on too few nodes, and
+/// a copy accepts the narrowest destination that takes fewer zones than it frees.
+const NARROWING_DELAY: Duration = Duration::from_secs(10);
 
 /// Why a segment is opened.
 #[derive(Clone, Copy, PartialEq)]
@@ -181,10 +184,11 @@ impl Placer {
         let min_width = match (stream, request.purpose) {
             (_, Purpose::Throughput) => unavoided_count.max(reduced_width),
             (Stream::Survivor(_), Purpose::Space) if needs_avoided_nodes => max_width,
-            (Stream::Survivor(_), _) => reduced_width.min(
-                (request.reservation)
-                    .map_or(MAX_COLUMN_COUNT, |reservation| reservation.min_column_count),
-            ),
+            (Stream::Survivor(_), _) => match request.reservation {
+                Some(copy) if request.wait_duration >= NARROWING_DELAY => copy.min_column_count,
+                Some(copy) => copy.min_column_count.max(reduced_width),
+                None => reduced_width,
+            },
             _ if is_overdue => reduced_width,
             _ => self.nodes.get_min_width(avoided_count),
         };
@@ -263,10 +267,14 @@ impl Placer {
         request: &PlacementRequest,
     ) -> Result<Vec<ColumnPlacement>, String> {
         let Some(reservation) = request.reservation else {
-            let class = match self.usage.can_borrow_reserve {
-                true => (request.stream.allocation_class()).max(AllocationClass::Repair),
-                false => request.stream.allocation_class(),
-            };
+            let class = request.stream.allocation_class();
+            if self.usage.can_borrow_reserve
+                && class == AllocationClass::Foreground
+                && let Ok(columns) =
+                    self.choose_columns(request, MAX_COLUMN_COUNT, |_| AllocationClass::Repair)
+            {
+                return Ok(columns);
+            }
             return self.choose_columns(request, MAX_COLUMN_COUNT, |_| class);
         };
         let victim_nodes = self.list_victim_nodes(reservation);
@@ -280,6 +288,50 @@ impl Placer {
             }
             result => result,
         }
+    }
+
+    /// Fails if a segment on `nodes` would take reserved zones that the cleaner may not get back (I13).
+    ///
+    /// The surplus parity of a narrow segment is reclaimed only with zones of further nodes. So reserved
+    /// zones narrow no data, although those of a freed segment are reported one after another.
+    fn check_reserve_use(
+        &self,
+        request: &PlacementRequest,
+        nodes: &[NodeId],
+    ) -> Result<(), String> {
+        let (stream, width) = (request.stream, nodes.len());
+        let exceeds_class =
+            |class| (nodes.iter()).any(|&node| self.usage.count_available_zones(node, class) == 0);
+        if !exceeds_class(AllocationClass::Foreground) {
+            return Ok(());
+        }
+        let source_width = match request.reservation {
+            Some(copy) if request.wait_duration < NARROWING_DELAY => {
+                self.list_victim_nodes(copy).len()
+            }
+            None if stream.allocation_class() == AllocationClass::Foreground => MAX_COLUMN_COUNT,
+            _ => MIN_COLUMN_COUNT,
+        };
+        let min_width = (self
+            .nodes
+            .get_min_width(self.count_avoided_drives(stream).len()))
+        .min(self.get_max_width(stream))
+        .min(source_width);
+        if width < min_width {
+            return Err(format!(
+                "{width} nodes can take a column for {stream:?}, but reserved zones require {min_width}"
+            ));
+        }
+        let capacity_bytes =
+            (width - PARITY_COLUMN_COUNT) as u64 * self.map.parameters.column_payload_bytes();
+        if (request.reservation).is_some_and(|copy| copy.length_bytes > capacity_bytes)
+            && exceeds_class(AllocationClass::Repair)
+        {
+            return Err(format!(
+                "the copy does not fit the last zones of {width} nodes"
+            ));
+        }
+        Ok(())
     }
 
     /// Prefers the nodes on which the stream uses the smallest share of the drives, so that its
@@ -370,21 +422,10 @@ impl Placer {
         };
         columns.sort_by_key(|(excess_count, _)| *excess_count);
         columns.truncate(width);
-        let capacity_bytes =
-            (width - PARITY_COLUMN_COUNT) as u64 * self.map.parameters.column_payload_bytes();
-        let takes_reserve = |&(_, node): &(usize, NodeId)| {
-            self.usage
-                .count_available_zones(node, AllocationClass::Repair)
-                == 0
-        };
-        if (request.reservation)
-            .is_some_and(|reservation| reservation.length_bytes > capacity_bytes)
-            && columns.iter().any(takes_reserve)
-        {
-            return Err(format!(
-                "the copy does not fit the last zones of {width} nodes"
-            ));
-        }
+        self.check_reserve_use(
+            request,
+            &Vec::from_iter(columns.iter().map(|entry| entry.1)),
+        )?;
         // Parity columns serve no reads, so every node gets its share of them.
         columns.shuffle(&mut self.generator);
         let list_drives = |(_, node)| {

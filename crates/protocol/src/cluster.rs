@@ -269,6 +269,8 @@ pub struct MaintenanceReport {
     pub pending_repair_bytes: u64,
     /// Zones that cleaning all sealed segments would yield.
     pub reclaimable_zone_count: u64,
+    /// The part of them for which the cleaner needs no zone outside its own reserve.
+    pub refillable_zone_count: u64,
     /// The cleaner's score of the shard's best victim; zero if there is none.
     pub best_victim_score: f64,
     /// Running copies of victims, each of which holds a destination.

@@ -100,7 +100,8 @@ pub struct ReserveSpace {
     pub session: SessionId,
     pub id: GrantId,
     pub length_bytes: u64,
-    /// The fewest columns of a segment that is opened for this reservation.
+    /// The fewest columns at which the copy has a yield. No narrower segment is opened for it, unless
+    /// that is the full width.
     pub min_column_count: usize,
     /// How long earlier requests for this space have failed.
     pub wait_duration: Duration,

@@ -168,6 +168,8 @@ fn reservation_uses_zones_on_few_nodes_only_if_it_accepts_that_width() {
         .iter_mut()
         .for_each(|report| report.empty_zone_count = 0);
     model.advance_time(TICK);
+    assert!(is_waiting(model.reserve_segments(0.1, 3)));
+    model.reservation_wait = 10 * SECOND;
     assert!(is_waiting(model.reserve_segments(0.1, 5)));
     assert!(model.reserve_segments(0.1, 3).is_ok());
 }

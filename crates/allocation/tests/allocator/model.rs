@@ -55,6 +55,7 @@ pub struct Model {
     pub shard: ShardReport,
     /// Of the next reservations. Initially all drives.
     pub victim_drives: Vec<DriveId>,
+    pub reservation_wait: Duration,
     pub now: Instant,
 }
 
@@ -106,6 +107,7 @@ impl Model {
             space: SpaceTracker::new(Arc::default(), Arc::default(), now),
             columns: ColumnPlacer::default(),
             last_id: 0,
+            reservation_wait: Duration::ZERO,
             victim_drives: map.drives.keys().copied().collect(),
             map,
             reports,
@@ -292,7 +294,7 @@ impl Model {
                 id,
                 length_bytes,
                 min_column_count,
-                wait_duration: Duration::ZERO,
+                wait_duration: self.reservation_wait,
                 victim_drives: self.victim_drives.clone(),
             },
             reply,

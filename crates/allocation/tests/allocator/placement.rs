@@ -251,7 +251,7 @@ fn mounts_borrow_from_the_reserve_only_while_a_copy_runs() {
     set_available_zones(&mut model, 0..10, 0);
     assert!(is_waiting(model.allocate_segment(BULK)));
     model.shard.maintenance.cleaning_task_count = 1;
-    model.shard.maintenance.reclaimable_zone_count = 1000;
+    model.shard.maintenance.refillable_zone_count = 1000;
     for index in 0..11 {
         model.advance_time(TICK);
         assert_eq!(model.allocate_segment(BULK).is_ok(), index < 10);
@@ -263,7 +263,7 @@ fn mounts_borrow_no_more_than_the_garbage_can_refill() {
     let mut model = Model::new(10, 1, 1000, 5);
     set_available_zones(&mut model, 0..10, 0);
     model.shard.maintenance.cleaning_task_count = 1;
-    model.shard.maintenance.reclaimable_zone_count = 25;
+    model.shard.maintenance.refillable_zone_count = 25;
     for index in 0..3 {
         model.advance_time(TICK);
         assert_eq!(model.allocate_segment(BULK).is_ok(), index < 2);
@@ -275,7 +275,7 @@ fn starved_repair_gets_zones_although_writers_wait() {
     let mut model = Model::new(10, 1, 1000, 5);
     set_available_zones(&mut model, 0..10, 0);
     model.shard.maintenance.cleaning_task_count = 1;
-    model.shard.maintenance.reclaimable_zone_count = 1000;
+    model.shard.maintenance.refillable_zone_count = 1000;
     model.shard.maintenance.pending_repair_bytes = 1;
     model.shard.allocation.waiting_request_count = 1;
     model.advance_time(11 * SECOND);
@@ -298,13 +298,73 @@ fn copy_takes_the_last_zones_only_where_its_victim_returns_them() {
     (model.reports.iter_mut()).for_each(|report| report.empty_zone_count = 1);
     model.advance_time(TICK);
     model.victim_drives = (0..3).map(DriveId).collect();
-    assert!(is_waiting(model.reserve_segments(0.1, 10)));
+    assert!(is_waiting(model.reserve_segments(0.1, 3)));
     model.victim_drives = (0..8).map(DriveId).collect();
-    assert!(is_waiting(model.reserve_segments(0.8, 10)));
+    assert!(is_waiting(model.reserve_segments(0.8, 8)));
     assert!(model.tables.open_segments.is_empty());
-    model.reserve_segments(0.7, 10).unwrap();
+    model.reserve_segments(0.7, 8).unwrap();
     for (index, report) in model.reports.iter().enumerate() {
         assert_eq!(report.empty_zone_count, u32::from(index >= 8));
+    }
+}
+
+#[test]
+fn copy_opens_no_segment_that_is_too_narrow_for_a_yield() {
+    let mut model = Model::new(10, 1, 100, 5);
+    model.reports[0].empty_zone_count = 0;
+    model.advance_time(TICK);
+    assert!(is_waiting(model.reserve_segments(0.5, 10)));
+    assert!(model.reserve_segments(0.5, 9).is_ok());
+}
+
+#[test]
+fn reserved_zones_are_not_bound_until_all_nodes_have_reported_a_freed_segment() {
+    for is_copy in [false, true] {
+        let mut model = Model::new(10, 1, 1000, 5);
+        model.shard.maintenance.cleaning_task_count = 1;
+        model.shard.maintenance.refillable_zone_count = 1000;
+        for reported_count in [8, 9, 10] {
+            for (index, report) in model.reports.iter_mut().enumerate() {
+                report.empty_zone_count = u32::from(index < reported_count)
+                    + u32::from(!is_copy) * report.reserved_zone_count / 3;
+            }
+            model.advance_time(TICK);
+            let request = GrantStripe {
+                wait_duration: 3 * SECOND,
+                ..model.build_request(BULK, 0)
+            };
+            let is_placed = match is_copy {
+                true => model.reserve_segments(0.1, 3).is_ok(),
+                false => model.place_request(request).is_ok(),
+            };
+            assert_eq!(is_placed, reported_count == 10, "is_copy={is_copy}");
+        }
+    }
+}
+
+#[test]
+fn small_commits_and_deletions_do_not_defer_no_space() {
+    for is_starved in [false, true] {
+        let mut model = create_model_with_garbage();
+        (model.reports.iter_mut()).for_each(|report| report.empty_zone_count = 1);
+        model.shard.allocation.waiting_request_count = 1;
+        let step_bytes = match is_starved {
+            true => 4096,
+            false => model.map.parameters.max_segment_payload_bytes() / 2,
+        };
+        for _ in 0..7 {
+            assert!(is_waiting(model.allocate_segment(BULK)));
+            model.shard.user_bytes_written += step_bytes;
+            model.shard.live_bytes -= 4096;
+            model.advance_time(7 * SECOND);
+        }
+        let request = GrantStripe {
+            wait_duration: 60 * SECOND,
+            ..model.build_request(BULK, 0)
+        };
+        let available_bytes = model.advance_time(TICK).get_reported_available_bytes();
+        assert_eq!(available_bytes == 0, is_starved);
+        assert_eq!(model.place_request(request) == Err(NO_SPACE), is_starved);
     }
 }
 

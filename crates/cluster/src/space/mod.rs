@@ -20,7 +20,7 @@ use crate::racks::group_by_rack;
 pub use capacity::compute_full_width;
 pub(crate) use capacity::list_counted_drives;
 use capacity::{Capacity, count_segments_in_racks};
-use exhaustion::ExhaustionTimer;
+use exhaustion::{EXHAUSTION_TIMEOUT, ExhaustionTimer};
 use reserve::{RepairTimer, can_refill_reserve};
 
 /// Below this, a copy that opens two destinations could take the last of the cleaner's reserve.
@@ -149,12 +149,17 @@ impl SpaceTracker {
         (usage.move_destinations, usage.underfilled_drives) =
             imbalance::list_move_destinations(self, &usage, now - self.start_time);
         let has_faulty_node = self.nodes.absent_node_count > 0 || !usage.slow_drives.is_empty();
-        usage.space_timeout =
-            (self.exhaustion).update_timeout(&usage, is_complete, has_faulty_node, now);
+        usage.space_timeout = (self.exhaustion).update_timeout(
+            &usage,
+            is_complete,
+            has_faulty_node,
+            capacity.segment_bytes,
+            now,
+        );
         let has_refused_writes =
             (usage.shards.iter()).any(|shard| shard.allocation.has_refused_writes);
-        usage.is_exhausted =
-            (usage.space_timeout).is_some_and(|timeout| timeout.is_zero() || has_refused_writes);
+        usage.is_exhausted = (usage.space_timeout)
+            .is_some_and(|timeout| timeout <= EXHAUSTION_TIMEOUT || has_refused_writes);
         // A busy cleaner would otherwise take every zone that it frees.
         let is_cleaning = usage.sum_shards(|shard| {
             shard.maintenance.cleaning_task_count + shard.maintenance.pending_reset_count

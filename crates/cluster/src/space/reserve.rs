@@ -16,7 +16,7 @@ pub(super) fn can_refill_reserve(usage: &ClusterUsage) -> bool {
         .sum();
     let returning_count = usage.sum_shards(|shard| {
         let report = &shard.maintenance;
-        report.reclaimable_zone_count + report.pending_reset_count * MAX_COLUMN_COUNT as u64
+        report.refillable_zone_count + report.pending_reset_count * MAX_COLUMN_COUNT as u64
     });
     returning_count >= u64::from(missing_count) + MAX_COLUMN_COUNT as u64
 }

@@ -25,9 +25,10 @@ pub fn compute_utilization(
     destination_column_count: usize,
     column_payload_bytes: u64,
 ) -> f64 {
-    let expansion = destination_column_count as f64
-        / (destination_column_count - shinglefs_protocol::PARITY_COLUMN_COUNT) as f64;
-    live_bytes as f64 * expansion / (column_count as u64 * column_payload_bytes) as f64
+    let data_column_count = destination_column_count - shinglefs_protocol::PARITY_COLUMN_COUNT;
+    // One division, so that a copy without yield gives exactly 1.
+    live_bytes as f64 * destination_column_count as f64
+        / ((data_column_count * column_count) as u64 * column_payload_bytes) as f64
 }
 
 /// Returns the highest utilization at which a copy still frees a row after its own padding.

@@ -179,6 +179,7 @@ impl Survey {
 #[derive(Default)]
 struct Candidates {
     reclaimable_zone_count: f64,
+    refillable_zone_count: f64,
     /// Sealed segments, and the open ones of mounts. A tail scores like other garbage, so an
     /// open segment is chosen only after it has been idle.
     victims: Vec<(f64, SegmentId)>,
@@ -231,6 +232,9 @@ impl Candidates {
         }
         if history.failure_count <= MAX_COUNTED_FAILURE_COUNT {
             self.reclaimable_zone_count += column_count as f64 * (1.0 - utilization);
+            self.refillable_zone_count += (topology.get_reserve_utilization(segment))
+                .filter(|&value| topology.has_yield(value))
+                .map_or(0.0, |value| column_count as f64 * (1.0 - value));
             self.has_blocked_victim |= history.is_blocked;
         }
         if history.is_blocked {
@@ -295,6 +299,7 @@ impl Candidates {
             return;
         }
         survey.report.reclaimable_zone_count = self.reclaimable_zone_count as u64;
+        survey.report.refillable_zone_count = self.refillable_zone_count as u64;
         // Copying an open survivor segment mostly moves its tail, so it is the last resort.
         let is_exhausted =
             self.victims.is_empty() && !self.has_blocked_victim && !input.has_writable_segment;
@@ -331,7 +336,7 @@ fn select_best_victims(
 
 #[cfg(test)]
 mod tests {
-    use shinglefs_protocol::cluster::{ClusterMap, NodeLiveness};
+    use shinglefs_protocol::cluster::{ClusterMap, ClusterUsage, NodeLiveness, NodeSpace};
     use shinglefs_protocol::{DriveId, NodeId};
 
     use super::*;
@@ -381,6 +386,26 @@ mod tests {
         let survey = run_survey(&create_map(12), &[create_segment(1, 10, 0.2)], |_| {});
         assert!(survey.victims.is_empty());
         assert_eq!(survey.report, MaintenanceReport::default());
+    }
+
+    #[test]
+    fn full_narrow_segment_is_a_victim_only_if_further_nodes_have_zones() {
+        let (map, segment) = (create_map(5), create_segment(1, 4, 1.0));
+        let mut topology = Topology::new(&map, &Default::default());
+        for empty_zone_count in [1, 2] {
+            let space = NodeSpace {
+                empty_zone_count,
+                reserved_zone_count: 2,
+                ..NodeSpace::default()
+            };
+            topology.record_usage(&ClusterUsage {
+                nodes: map.nodes.keys().map(|&node| (node, space)).collect(),
+                ..ClusterUsage::default()
+            });
+            let utilization = topology.get_utilization(&segment).unwrap();
+            assert_eq!(topology.has_yield(utilization), empty_zone_count == 2);
+            assert_eq!(topology.get_reserve_utilization(&segment), Some(1.0));
+        }
     }
 
     #[test]

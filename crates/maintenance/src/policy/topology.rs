@@ -9,7 +9,7 @@ use shinglefs_protocol::cluster::{
 };
 use shinglefs_protocol::drive::AllocationClass;
 use shinglefs_protocol::segment::Segment;
-use shinglefs_protocol::{DriveId, NodeId, PARITY_COLUMN_COUNT};
+use shinglefs_protocol::{DriveId, MIN_COLUMN_COUNT, NodeId, PARITY_COLUMN_COUNT};
 
 use super::cleaning::{compute_max_utilization, compute_utilization};
 
@@ -40,6 +40,8 @@ pub struct Topology {
     spare_drives: Vec<(NodeId, DriveId)>,
     /// The writable nodes without any empty zone.
     depleted_nodes: BTreeSet<NodeId>,
+    /// The writable nodes that have no empty zone outside the cleaner's reserve.
+    full_nodes: BTreeSet<NodeId>,
 }
 
 impl Topology {
@@ -82,6 +84,7 @@ impl Topology {
             is_space_scarce: false,
             spare_drives: Vec::new(),
             depleted_nodes: BTreeSet::new(),
+            full_nodes: BTreeSet::new(),
         }
     }
 
@@ -97,6 +100,9 @@ impl Topology {
             })
             .map(|(&node, drives)| (node, drives[0]))
             .collect();
+        self.full_nodes = (self.writable_nodes.iter().copied())
+            .filter(|&node| usage.count_available_zones(node, AllocationClass::Repair) == 0)
+            .collect();
         self.depleted_nodes = (usage.nodes.iter())
             .filter_map(|(&node, space)| (space.empty_zone_count == 0).then_some(node))
             .collect();
@@ -104,9 +110,7 @@ impl Topology {
 
     /// Whether `segment` has a column on a node that has lost the cleaner's reserve.
     pub fn has_depleted_node(&self, segment: &Segment) -> bool {
-        (segment.layout.list_drives())
-            .filter_map(|drive| self.find_node(drive))
-            .any(|node| self.depleted_nodes.contains(&node))
+        self.count_columns_on(segment, &self.depleted_nodes) > 0
     }
 
     pub fn get_rack_rule(&self) -> &RackRule {
@@ -179,19 +183,47 @@ impl Topology {
     }
 
     /// Returns the utilization of `segment` as a victim, or `None` if nothing can be written.
+    ///
+    /// A node's reserve serves only victims with a column there, so the destination may be narrow.
     pub fn get_utilization(&self, segment: &Segment) -> Option<f64> {
+        let max_width = self.get_destination_column_count()?;
+        let mut width = self.writable_nodes.len() - self.full_nodes.len();
+        if width < max_width {
+            width += self.count_columns_on(segment, &self.full_nodes);
+        }
+        Some(self.compute_copy_utilization(segment, width.min(max_width)))
+    }
+
+    /// Like [`Self::get_utilization`], if all nodes had only the cleaner's reserve left.
+    pub fn get_reserve_utilization(&self, segment: &Segment) -> Option<f64> {
+        let width = self.count_columns_on(segment, &self.writable_nodes);
+        Some(
+            self.compute_copy_utilization(segment, width.min(self.get_destination_column_count()?)),
+        )
+    }
+
+    fn count_columns_on(&self, segment: &Segment, nodes: &BTreeSet<NodeId>) -> usize {
+        (segment.layout.list_drives())
+            .filter(|&drive| {
+                self.find_node(drive)
+                    .is_some_and(|node| nodes.contains(&node))
+            })
+            .count()
+    }
+
+    fn compute_copy_utilization(&self, segment: &Segment, destination_width: usize) -> f64 {
         // Only these columns free a zone that a destination could use (I13).
         let freed_count = (segment.layout.list_drives())
             .filter(|drive| {
                 self.get_health(*drive).is_readable() && !self.stranded_drives.contains(drive)
             })
             .count();
-        Some(compute_utilization(
+        compute_utilization(
             segment.live_bytes,
             freed_count.max(1),
-            self.get_destination_column_count()?,
+            destination_width.max(MIN_COLUMN_COUNT),
             self.parameters.column_payload_bytes(),
-        ))
+        )
     }
 
     pub fn has_yield(&self, utilization: f64) -> bool {

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::segment::{OLDEST_GENERATION, SegmentLayout, Stream};
-use shinglefs_protocol::{MAX_COLUMN_COUNT, MIN_COLUMN_COUNT, Result, ShardId};
+use shinglefs_protocol::{
+    BLOCK_PAYLOAD_BYTES, MAX_COLUMN_COUNT, MIN_COLUMN_COUNT, PARITY_COLUMN_COUNT, Result, ShardId,
+};
 use shinglefs_segment::{Reservation, SegmentWriter};
 use tokio::time::{Instant, sleep};
 
@@ -12,9 +14,6 @@ use crate::policy::cleaning::compute_utilization;
 use crate::policy::layout::add_max_padding;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
-/// If the other copies have freed no segment for this long, the empty zones are on too few nodes, and
-/// a copy accepts the narrowest destination that takes fewer zones than it frees.
-const NARROWING_DELAY: Duration = Duration::from_secs(10);
 /// The task then fails, so that an emptier victim gets its turn.
 const RESERVATION_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -33,11 +32,10 @@ pub(super) async fn reserve_destination(
         .filter(|other| *other != generation);
     let generations = Vec::from_iter(std::iter::once(generation).chain(other_generations));
     let start_time = Instant::now();
+    let min_column_count = victim
+        .and_then(|victim| find_min_width(cluster, victim, length_bytes))
+        .unwrap_or(MAX_COLUMN_COUNT);
     loop {
-        let min_column_count = victim
-            .filter(|_| start_time.elapsed() >= NARROWING_DELAY)
-            .and_then(|victim| find_min_width(cluster, victim, length_bytes))
-            .unwrap_or(MAX_COLUMN_COUNT);
         for &generation in &generations {
             let stream = Stream::Survivor(generation);
             match writer
@@ -59,6 +57,7 @@ pub(super) async fn reserve_destination(
     }
 }
 
+/// Returns the fewest columns at which the copy, with its last row padded, takes less than it frees.
 fn find_min_width(
     cluster: &ClusterClient,
     victim: &SegmentLayout,
@@ -71,6 +70,8 @@ fn find_min_width(
         .count();
     let column_bytes = map.parameters.column_payload_bytes();
     (MIN_COLUMN_COUNT..MAX_COLUMN_COUNT).find(|&width| {
-        compute_utilization(length_bytes as u64, freed_count, width, column_bytes) < 1.0
+        let row_bytes = (width - PARITY_COLUMN_COUNT) * BLOCK_PAYLOAD_BYTES;
+        let padded_bytes = length_bytes.next_multiple_of(row_bytes) as u64;
+        compute_utilization(padded_bytes, freed_count, width, column_bytes) < 1.0
     })
 }

@@ -11,6 +11,10 @@ use super::{Application, Model};
 use crate::files::{generate_content, read_file, remove_path, write_file};
 
 const FILL_PERCENTAGE: u64 = 85;
+/// If lost or drained nodes raise the fill above this, and writes have failed with `NoSpace` for
+/// [`DELETION_DELAY_MS`], only a deletion can make the cluster healthy.
+const MAX_FILL_PERCENTAGE: u64 = 90;
+const DELETION_DELAY_MS: u64 = 20_000;
 
 impl Model {
     pub async fn run_ballast(self: Arc<Self>, host_index: usize) {
@@ -18,9 +22,19 @@ impl Model {
         let mut application = Application::new(client.clone(), host_index, self.clone());
         let zone_size_bytes = self.profile.cluster.data_geometry.zone_size_bytes as usize;
         let (mut files, mut capacity_bytes) = (Vec::new(), 0);
+        let mut overflow_time_ms = None;
         while !self.conditions.lock().is_stopping {
             let (start_ms, usage) = (application.get_time_ms(), client.cluster().get_usage());
-            // No file is deleted because a node is lost.
+            // No file is deleted because a node is lost, unless the others have no space.
+            overflow_time_ms
+                .take_if(|_| usage.live_bytes * 100 <= usage.capacity_bytes * MAX_FILL_PERCENTAGE);
+            if usage.capacity_bytes > 0
+                && overflow_time_ms.is_some_and(|time_ms| start_ms >= time_ms + DELETION_DELAY_MS)
+            {
+                capacity_bytes = 0;
+            } else if usage.capacity_bytes > 0 && usage.get_reported_available_bytes() == 0 {
+                overflow_time_ms.get_or_insert(start_ms);
+            }
             capacity_bytes = usage.capacity_bytes.max(capacity_bytes);
             let result = if usage.live_bytes * 100 <= capacity_bytes * FILL_PERCENTAGE {
                 let path = application.generate_path("ballast");

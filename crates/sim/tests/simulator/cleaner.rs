@@ -9,12 +9,14 @@ use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, Error, FileError, InodeId, ShardId
 use shinglefs_segment::SegmentWriter;
 use shinglefs_session::Sessions;
 use shinglefs_sim::audit::Auditor;
-use shinglefs_sim::files::{create_path, generate_content, remove_path, write_file};
+use shinglefs_sim::files::{
+    create_directory_on, create_path, generate_content, remove_path, write_file,
+};
 use shinglefs_sim::{Cluster, ClusterOptions};
 use shinglefs_zone::{DeviceGeometry, Fault};
 use tokio::time::timeout;
 
-use crate::fixture::{get_path, list_live_segments, verify_files, write_files};
+use crate::fixture::{get_log_level, get_path, list_live_segments, verify_files, write_files};
 
 /// A file of at most this length fills one stripe of eight one-block cells.
 const STRIPE_BYTES: usize = 8 * BLOCK_PAYLOAD_BYTES;
@@ -166,4 +168,35 @@ fn padding_of_one_row_is_reclaimed_on_small_zones() {
         &mut cluster,
         &Vec::from_iter((0..file_count).map(|index| STRIPE_BYTES - index)),
     );
+}
+
+#[test]
+fn churn_continues_on_small_drives_at_85_percent_with_a_node_down() {
+    const SHARD_COUNT: u16 = 4;
+    const FILE_COUNT: usize = 318;
+    let mut options = ClusterOptions {
+        shard_count: SHARD_COUNT,
+        log_level: get_log_level(),
+        ..ClusterOptions::default()
+    };
+    options.data_geometry.zone_size_bytes = 64 << 10;
+    options.data_geometry.max_open_zone_count = 128;
+    let mut cluster = Cluster::start(0, options);
+    let directories = Vec::from_iter((0..SHARD_COUNT).map(|shard| {
+        cluster.run_on_client(0, async move |client| {
+            create_directory_on(&client, &create_path(InodeId::ROOT, shard), shard).await
+        })
+    }));
+    for count in 0..FILE_COUNT + 300 {
+        if count == FILE_COUNT {
+            cluster.cut_power(11);
+        }
+        let index = count * if count < FILE_COUNT { 1 } else { 127 } % FILE_COUNT;
+        let path = create_path(directories[index % directories.len()], index);
+        let result = cluster.run_on_client(0, async move |client| {
+            let _ = remove_path(&client, &path, false).await;
+            write_file(&client, &path, &generate_content(0, 3 * STRIPE_BYTES)).await
+        });
+        assert_eq!(result, Ok(()), "count={count}");
+    }
 }

@@ -157,3 +157,8 @@ fn full_shard_of_8881a29_that_2004859_continued_keeps_the_files_of_the_latter() 
 fn full_shard_of_15e23cc_keeps_its_files() {
     verify_full_shard("full-15e23cc");
 }
+
+#[test]
+fn full_shard_of_5349e9c_keeps_its_files() {
+    verify_full_shard("full-5349e9c");
+}

@@ -124,3 +124,8 @@ fn log_of_8881a29_that_2004859_continued_keeps_the_results_of_the_latter() {
 fn logs_of_15e23cc_keep_their_results() {
     replay_logs("15e23cc");
 }
+
+#[test]
+fn logs_of_5349e9c_keep_their_results() {
+    replay_logs("5349e9c");
+}

@@ -23,13 +23,19 @@ state before the old commands, and applies them again if a command of 2004859 fo
 The other inputs of `apply` were checked by reading the whole difference between the releases, and by the stored logs. Three more effects differed, without harm:
 the quota mark of a file that is written without a link, the trash's horizon, and the trees in a vote. They now depend on the version. The cluster map's commands did not differ.
 
-Replicas that 2004859 had already made differ, because it replayed from different snapshots, each keep their own state. Nothing detects that on a running cluster.
+2004859 may already have made replicas differ, because it replayed from different snapshots. Answers then depended on the leader. So a leader now
+[compares the voters' states](../docs/replication.md#comparison-of-states) after each restart, and only the selected state is served. `status` and `fsck` name the other replicas.
 
 ## Failed attempts
 
 Logging the leader's decision was rejected on paper: the leader does not know the effect of its thousands of proposals in flight, so it would overshoot a small shard's headroom.
 
+Erasing the minority automatically was rejected too: the replica with the latest snapshot of 8881a29 may be the only correct one.
+So was stopping the shard, because the operator must read its files to choose a state.
+
 ## Cost
+
+After a restart of all voters, a shard serves only once three of them have encoded their state. Each restart of one voter makes all five do so.
 
 Until the first new command, a replica holds the old log twice. The first start of a continued log applies its older part twice, the second time in one step.
 
@@ -38,4 +44,5 @@ Until the first new command, a replica holds the old log twice. The first start 
 - `stored_logs`. The logs are the first 800 commands of each shard in simulator seeds and scenarios of each release, and all those of `store_full_shard`.
   A build of the release printed each entry that it applied, and ran the test's `apply_and_hash` on them.
 - `stored_cluster::full_shard_*` start clusters of both releases, with and without snapshots during the replay, and cut the power.
+- `divergent_replicas` restores a shard from two different snapshots.
 - Those and every simulator seed compare the digests of all replicas.

@@ -119,6 +119,7 @@ fn create_heartbeat(context: &Context, report: NodeReport) -> Heartbeat {
             leader: Some(context.config.node),
             voters: status.voters,
             healthy_voter_count: status.healthy_voter_count,
+            divergent_voters: status.divergent_voters,
             stall_duration: status.stall_duration,
         });
     Heartbeat {

@@ -12,7 +12,7 @@ use shinglefs_protocol::file::{
 };
 use shinglefs_protocol::session::{Mutation, RequestId, SessionRequest, ShardRequest};
 use shinglefs_protocol::{Error, GroupId, Result, ShardId};
-use shinglefs_replication::{Group, GroupSet, ReplicaHost};
+use shinglefs_replication::{Group, GroupSet, ReplicaHost, Verification};
 use shinglefs_rpc::Router;
 use tokio::sync::SetOnce;
 use tokio_util::task::AbortOnDropHandle;
@@ -267,9 +267,13 @@ async fn follow_leadership(shared: Arc<Shared>, group: Arc<Group<ShardState>>) {
     };
     let cluster = shared.cluster.wait().await;
     let mut leadership = group.watch_leadership();
+    let mut verification = group.watch_verification();
+    let is_verified = |result: &Verification| *result == Verification::Verified;
     loop {
         let term = *leadership.borrow_and_update();
-        let _registration = term.map(|term| {
+        let serve_term = async {
+            let term = term?;
+            verification.wait_for(is_verified).await.ok()?;
             let (environment, config) = (shared.environment.clone(), shared.config.clone());
             let leader = ShardLeader::start(
                 shard,
@@ -280,16 +284,23 @@ async fn follow_leadership(shared: Arc<Shared>, group: Arc<Group<ShardState>>) {
                 config,
             );
             shared.leaders.write().insert(shard, leader.clone());
-            LeaderRegistration {
+            let _registration = LeaderRegistration {
                 shared: &shared,
                 leader,
-            }
-        });
-        if leadership
-            .wait_for(|current| *current != term)
-            .await
-            .is_err()
-        {
+            };
+            let end = verification.wait_for(|result| !is_verified(result));
+            end.await.ok().map(drop)
+        };
+        let serve_once = async {
+            serve_term.await;
+            std::future::pending().await
+        };
+        let is_running = tokio::select! {
+            biased;
+            result = leadership.wait_for(|current| *current != term) => result.is_ok(),
+            never = serve_once => never,
+        };
+        if !is_running {
             return;
         }
     }

@@ -467,8 +467,20 @@ pub struct GroupReport {
     pub leader: Option<NodeId>,
     pub voters: Vec<NodeId>,
     pub healthy_voter_count: usize,
+    /// The voters whose state is not the one that the group serves.
+    pub divergent_voters: Vec<NodeId>,
     /// How long the leader has refused or not committed its commands. Zero below a few seconds.
     pub stall_duration: Duration,
+}
+
+impl GroupReport {
+    /// Returns one message for each divergent voter.
+    pub fn describe_divergence(&self) -> impl Iterator<Item = String> {
+        let group = self.group;
+        (self.divergent_voters.iter()).map(move |node| {
+            format!("the replica of the {group} on {node} differs from the state that is served")
+        })
+    }
 }
 
 /// Why a node answers late.

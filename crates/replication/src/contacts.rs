@@ -12,6 +12,7 @@ use shinglefs_environment::Environment;
 use shinglefs_protocol::{Error, Result};
 use tokio::time::Instant;
 
+use crate::comparison::Verification;
 use crate::messages::Readiness;
 use crate::types::ReplicaId;
 
@@ -40,6 +41,7 @@ pub(crate) struct Contacts {
 #[derive(Clone, Copy)]
 pub(crate) struct PeerReport {
     pub readiness: Readiness,
+    pub verification: Verification,
     pub fill_ratio: f64,
     pub delay: Duration,
     pub stall_duration: Duration,
@@ -152,10 +154,6 @@ impl Contacts {
     pub fn is_out_of_space(&self, peer: ReplicaId) -> bool {
         (self.reports.get(&peer)).is_some_and(|report| report.readiness == Readiness::OutOfSpace)
             || self.full_times.contains_key(&peer)
-    }
-
-    pub fn has_responded(&self, peer: ReplicaId) -> bool {
-        self.responses.contains_key(&peer)
     }
 
     pub fn get_health(&self, peer: ReplicaId) -> PeerHealth {

@@ -16,6 +16,7 @@ use shinglefs_rpc::MAX_BODY_BYTES;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
+use crate::comparison::Verification;
 use crate::config::MIN_REPORTED_STALL_DURATION;
 use crate::proposals::ProposalQueue;
 use crate::replica::{Replica, convert_raft_error};
@@ -37,8 +38,10 @@ pub struct GroupStatus {
     pub term: u64,
     pub leader: Option<NodeId>,
     pub voters: Vec<NodeId>,
-    /// Voters that respond to the leader, itself included. Zero on a replica that does not lead.
+    /// The leader, and the verified voters that respond to it. Zero on a replica that does not lead.
     pub healthy_voter_count: usize,
+    /// The voters whose state is not the one that the group serves. Only a leader knows them.
+    pub divergent_voters: Vec<NodeId>,
     pub learners: Vec<NodeId>,
     /// Bytes of the entries that are not purged.
     pub log_bytes: u64,
@@ -72,23 +75,24 @@ impl Replica {
         };
         let raft = self.get_raft().ok();
         let is_leader = self.leadership.borrow().is_some();
-        let is_healthy = |&voter: &_| {
-            let contacts = self.contacts.lock();
-            voter == self.member.replica
-                || contacts.has_responded(voter)
-                    && contacts
-                        .get_health(voter)
-                        .is_responsive(self.context.config.get_term_timeout())
-        };
+        let (mut healthy_voter_count, mut divergent_voters) = (0, Vec::new());
+        for voter in membership.voter_ids().filter(|_| is_leader) {
+            let member = membership.get_node(&voter);
+            let verification = member.and_then(|member| self.find_verification(member));
+            if verification == Some(Verification::Divergent) {
+                divergent_voters.push(voter);
+            }
+            if voter == self.member.replica || verification == Some(Verification::Verified) {
+                healthy_voter_count += 1;
+            }
+        }
         GroupStatus {
             group: self.group,
             term,
             leader: self.get_leader().map(|leader| leader.node),
             voters: list_nodes(membership.voter_ids().collect()),
-            healthy_voter_count: membership
-                .voter_ids()
-                .filter(|voter| is_leader && is_healthy(voter))
-                .count(),
+            healthy_voter_count,
+            divergent_voters: list_nodes(divergent_voters),
             learners: list_nodes(membership.non_write_voter_ids().collect()),
             log_bytes,
             snapshot_bytes,
@@ -284,6 +288,11 @@ impl<S: StateMachine> Group<S> {
     /// `Some(term)` while this replica leads and has applied an entry of that term. A term never recurs.
     pub fn watch_leadership(&self) -> watch::Receiver<Option<u64>> {
         self.replica.leadership.subscribe()
+    }
+
+    /// A leader whose state is not verified may answer differently than its successor.
+    pub fn watch_verification(&self) -> watch::Receiver<Verification> {
+        self.adapter.verifier.verification.subscribe()
     }
 
     pub fn get_status(&self) -> GroupStatus {

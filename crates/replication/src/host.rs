@@ -38,6 +38,9 @@ use crate::store::{SnapshotFile, Store, StoreError};
 use crate::supervisor::run_replica;
 use crate::types::{NULL_REPLICA, ReplicaId, SnapshotMeta};
 
+/// Each digest of a state occupies a core.
+const MAX_CONCURRENT_DIGEST_COUNT: usize = 2;
+
 /// What all replicas of a node share.
 pub(crate) struct HostContext {
     pub node: NodeId,
@@ -49,6 +52,7 @@ pub(crate) struct HostContext {
     pub candidates: Mutex<Arc<BTreeMap<NodeId, Candidate>>>,
     pub directory: Mutex<PeerDirectory>,
     pub proposal_bytes: Semaphore,
+    pub digest_permits: Semaphore,
     pub scrubber: Scrubber,
     pub delays: DelayMonitor,
 }
@@ -69,6 +73,7 @@ impl HostContext {
             environment,
             config,
             proposal_bytes: Semaphore::new(store.in_flight_limit_bytes as usize),
+            digest_permits: Semaphore::new(MAX_CONCURRENT_DIGEST_COUNT),
             store,
             candidates: Mutex::default(),
             directory: Mutex::default(),
@@ -474,6 +479,15 @@ impl ReplicaHost {
         });
         self.add_replica_route(router, |replica, _: MeasureRoundTrip| async move {
             replica.measure_round_trip().await
+        });
+        self.add_replica_route(router, |replica, body| async move {
+            replica.begin_comparison(body)
+        });
+        self.add_replica_route(router, |replica, body| async move {
+            replica.get_digest(body).await
+        });
+        self.add_replica_route(router, |replica, body| async move {
+            replica.finish_comparison(body)
         });
 
         let host = self.clone();

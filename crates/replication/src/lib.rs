@@ -5,6 +5,7 @@
 //! and the on-drive format.
 
 mod bootstrap;
+mod comparison;
 mod config;
 mod contacts;
 mod delay;
@@ -30,6 +31,7 @@ mod transfer;
 mod types;
 
 pub use bootstrap::{create_replicas, initialize_group, initialize_group_in_term};
+pub use comparison::Verification;
 pub use config::ReplicationConfig;
 pub use group::{Group, GroupSet, GroupStatus};
 pub use host::ReplicaHost;

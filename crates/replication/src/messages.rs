@@ -9,6 +9,7 @@ use openraft::raft::{
 use serde::{Deserialize, Serialize};
 use shinglefs_protocol::{Address, GroupId, NodeId, define_requests};
 
+use crate::comparison::Verification;
 use crate::lost_state::Freshness;
 use crate::types::{LogId, Member, RaftTypes, ReplicaId, SnapshotMeta, StoredMembership, Vote};
 
@@ -36,6 +37,7 @@ pub(crate) struct AppendReply {
     /// See [`crate::store::Store::get_fill_ratio`].
     pub fill_ratio: f64,
     pub readiness: Readiness,
+    pub verification: Verification,
     /// How long the drive has not completed a command, or zero if that is below the term timeout.
     pub stall_duration: Duration,
     /// The recent delay of the node's process and drive, or zero if they are not slow.
@@ -48,7 +50,7 @@ pub(crate) struct AppendReply {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Readiness {
     Ready,
-    /// It has free space, but has restarted and not yet caught up.
+    /// It has free space, but has not caught up since its restart, or its state is not verified.
     Recovering,
     /// Its drive has no space for commands or for its snapshot.
     OutOfSpace,
@@ -110,6 +112,32 @@ pub(crate) struct SnapshotStep {
 /// Asks a replica for its shortest round trip to another voter.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct MeasureRoundTrip;
+
+/// Returns the position of the replica's state, and the result of its previous comparison.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct BeginComparison {
+    pub id: u64,
+}
+
+/// Asks for the digest of the state after the committed entry at `position`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GetDigest {
+    pub id: u64,
+    pub position: Option<LogId>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct DigestReply {
+    /// `None` while it is being computed.
+    pub digest: Option<u64>,
+}
+
+/// Sets the replica's result, and returns the previous one.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FinishComparison {
+    pub id: u64,
+    pub verification: Verification,
+}
 
 /// Asks a node for the state of its replica of `group`, whichever id that has.
 #[derive(Serialize, Deserialize)]
@@ -174,4 +202,7 @@ define_requests! {
     105: Envelope<TransferLeaderRequest<RaftTypes>> => Option<TransferLeaderResponse<RaftTypes>>, Node, Control;
     106: Envelope<SnapshotStep> => Option<Vote>, Node, Bulk;
     107: Envelope<MeasureRoundTrip> => Option<Duration>, Node, Control;
+    108: Envelope<BeginComparison> => Option<(Option<LogId>, Verification)>, Node, Control;
+    109: Envelope<GetDigest> => Option<DigestReply>, Node, Control;
+    110: Envelope<FinishComparison> => Option<Verification>, Node, Control;
 }

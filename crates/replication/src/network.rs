@@ -107,6 +107,18 @@ impl PeerConnection {
         })
     }
 
+    pub fn is_local(&self) -> bool {
+        self.target.replica == self.replica.member.replica
+    }
+
+    pub async fn call_with_term_timeout<B, T>(&self, body: B) -> Result<T>
+    where
+        Envelope<B>: Request<Response = Option<T>>,
+    {
+        let timeout = self.replica.context.config.get_term_timeout();
+        self.call(body, Vec::new(), timeout).await
+    }
+
     /// Like [`Self::call`], but fails if the term of `vote` has timed out before the response arrives.
     async fn call_in_term<B, T>(
         &self,
@@ -151,6 +163,7 @@ impl PeerConnection {
         contacts.record_drive_state(self.target.replica, reply.is_drive_full);
         let report = PeerReport {
             readiness: reply.readiness,
+            verification: reply.verification,
             fill_ratio: reply.fill_ratio,
             delay: reply.delay,
             stall_duration: reply.stall_duration,

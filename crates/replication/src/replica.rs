@@ -237,6 +237,7 @@ impl Replica {
                 || self.context.store.is_nearly_full(),
             fill_ratio: self.context.store.get_fill_ratio(),
             readiness: self.get_readiness(),
+            verification: self.get_verification(),
             stall_duration: Some(self.context.store.get_stall_duration())
                 .filter(|duration| *duration >= self.context.config.get_term_timeout())
                 .unwrap_or_default(),

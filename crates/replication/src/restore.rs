@@ -96,11 +96,10 @@ impl Replica {
         })
     }
 
-    /// Applies the rest of the log, committed or not, to `adapter`, which Raft does not use.
-    async fn apply_log(&self, adapter: &RaftAdapter) -> Result<()> {
-        let end_index = self.log.get_last_log_id()?.next_index();
+    /// Applies the log before `end_index`, committed or not, to `adapter`, which Raft does not use.
+    pub(crate) async fn apply_log(&self, adapter: &RaftAdapter, end_index: u64) -> Result<()> {
         loop {
-            let index = adapter.applied.read().meta.last_log_id.next_index();
+            let index = adapter.get_applied_log_id().next_index();
             if index >= end_index {
                 return Ok(());
             }
@@ -190,7 +189,8 @@ impl ReplicaHost {
                         error => error.into(),
                     })?;
             }
-            replica.apply_log(&adapter).await?;
+            let end_index = replica.log.get_last_log_id()?.next_index();
+            replica.apply_log(&adapter, end_index).await?;
         } else {
             result?;
         }

@@ -16,6 +16,7 @@ use shinglefs_environment::Environment;
 use shinglefs_protocol::{GroupId, Result, codec};
 use tokio::time::Instant;
 
+use crate::comparison::Verifier;
 use crate::store::{RaftLog, SnapshotFile, StoreError};
 use crate::types::{
     Entry, ErasedResponse, LogId, RaftTypes, SnapshotMeta, StoredMembership, get_entry_size_bytes,
@@ -44,6 +45,9 @@ pub trait StateMachine: Clone + Send + Sync + 'static {
     /// Drops what only a continuation of this log needs.
     fn prepare_export(&mut self) {}
 
+    /// Follows [`Self::prepare_export`], and drops what correct replicas may encode differently.
+    fn prepare_comparison(&mut self) {}
+
     /// Called for each chunk in order, starting on [`Self::new`].
     fn restore_chunk(&mut self, chunk: &[u8]) -> Result<()>;
 
@@ -62,6 +66,7 @@ pub(crate) trait ErasedState: Any + Send + Sync {
     fn apply_encoded(&mut self, term: u64, command: &[u8]) -> Result<Box<dyn Any + Send>>;
     fn clone_state(&self) -> Box<dyn ErasedState>;
     fn clone_for_export(&self) -> Box<dyn ErasedState>;
+    fn clone_for_comparison(&self) -> Box<dyn ErasedState>;
     fn encode_chunks(self: Box<Self>) -> Box<dyn Iterator<Item = Vec<u8>> + Send>;
     fn decode_chunk(&mut self, chunk: &[u8]) -> Result<(), StoreError>;
     fn skip_ids(&mut self, term: u64);
@@ -80,6 +85,13 @@ impl<S: StateMachine> ErasedState for S {
     fn clone_for_export(&self) -> Box<dyn ErasedState> {
         let mut state = self.clone();
         state.prepare_export();
+        Box::new(state)
+    }
+
+    fn clone_for_comparison(&self) -> Box<dyn ErasedState> {
+        let mut state = self.clone();
+        state.prepare_export();
+        state.prepare_comparison();
         Box::new(state)
     }
 
@@ -129,6 +141,7 @@ pub(crate) struct AppliedState {
 #[derive(Clone)]
 pub(crate) struct RaftAdapter {
     pub applied: Arc<RwLock<AppliedState>>,
+    pub verifier: Arc<Verifier>,
     initial_state: Arc<dyn ErasedState>,
     log: RaftLog,
     environment: Environment,
@@ -148,6 +161,7 @@ impl RaftAdapter {
         };
         Self {
             applied: Arc::new(RwLock::new(applied)),
+            verifier: Arc::default(),
             initial_state: initial_state.into(),
             log,
             environment,
@@ -156,6 +170,19 @@ impl RaftAdapter {
 
     pub fn create_initial_state(&self) -> Box<dyn ErasedState> {
         self.initial_state.clone_state()
+    }
+
+    pub fn get_applied_log_id(&self) -> Option<LogId> {
+        self.applied.read().meta.last_log_id
+    }
+
+    /// Returns an adapter with a clone of the state, to which Raft applies nothing.
+    pub fn copy_state(&self) -> Self {
+        let (log, environment) = (self.log.clone(), self.environment.clone());
+        let copy = Self::new(self.create_initial_state(), log, environment);
+        let applied = self.applied.read();
+        copy.replace_state(applied.state.clone_state(), applied.meta.clone());
+        copy
     }
 
     /// Sets the state to the stored snapshot, if there is one.
@@ -319,6 +346,7 @@ impl RaftStateMachine<RaftTypes> for RaftAdapter {
             .publish_snapshot(self.log.replica, meta.clone(), data.file)
             .await?;
         self.replace_state(state, meta.clone());
+        self.verifier.reset();
         Ok(())
     }
 

@@ -77,7 +77,10 @@ impl Drop for RunningGuard<'_> {
         let _ = self.raft.shutdown().now_or_never();
         self.replica.leadership.send_replace(None);
         self.registry.remove_group(self.replica);
-        self.replica.running.write().take();
+        let running = self.replica.running.write().take();
+        if let Some((_, adapter)) = running {
+            adapter.verifier.reset();
+        }
     }
 }
 
@@ -128,6 +131,7 @@ async fn run_raft(
         run_elections,
         replace_voters(replica, raft),
         replica.transfer_leadership_when_unfit(),
+        replica.run_comparisons(),
         track_progress(replica, raft),
         wait_for_compaction
     )?;

@@ -1,5 +1,5 @@
-//! The transfer of leadership: on request, and away from a leader that is slow or unreachable, or
-//! whose drive is full.
+//! The transfer of leadership: on request, and away from a leader that is slow, unreachable or
+//! divergent, or whose drive is full.
 //!
 //! Invariant: a leader hands over by itself only to a voter that is better in the same respect, so
 //! leadership settles when all nodes are slow or all drives are full.
@@ -13,6 +13,7 @@ use futures::stream::FuturesUnordered;
 use shinglefs_protocol::{Error, NodeId, Result};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::comparison::Verification;
 use crate::contacts::PeerReport;
 use crate::delay::{DelayEstimate, is_much_slower};
 use crate::messages::{MeasureRoundTrip, Readiness};
@@ -28,7 +29,7 @@ impl Replica {
         let store = &self.context.store;
         if self.is_out_of_space.load(Ordering::Relaxed) || store.check_space(0).is_err() {
             Readiness::OutOfSpace
-        } else if self.floor.lock().is_some() {
+        } else if self.get_verification() != Verification::Verified || self.floor.lock().is_some() {
             Readiness::Recovering
         } else if self.context.delays.is_unreachable() {
             Readiness::Unreachable
@@ -157,6 +158,12 @@ impl Replica {
         let Some((voter, _)) = followers.first().cloned() else {
             return Ok(None);
         };
+        if self.get_verification() == Verification::Divergent {
+            return Ok(Some((
+                voter,
+                "its state differs from that of the other voters",
+            )));
+        }
         if context.delays.is_unreachable() {
             return Ok(Some((voter, "other nodes cannot reach it")));
         }
@@ -170,12 +177,7 @@ impl Replica {
             target: voter.clone(),
         };
         if !link_delay.is_zero()
-            && let Ok(round_trip) = (connection.call(
-                MeasureRoundTrip,
-                Vec::new(),
-                context.config.get_term_timeout(),
-            ))
-            .await
+            && let Ok(round_trip) = connection.call_with_term_timeout(MeasureRoundTrip).await
             && is_much_slower(link_delay, round_trip)
         {
             context.delays.record_fault();

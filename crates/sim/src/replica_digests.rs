@@ -25,13 +25,18 @@ async fn compute_digests(host: Arc<ReplicaHost>) -> Vec<(GroupId, LogPosition, u
 }
 
 impl Cluster {
+    /// Returns `None` unless the node runs.
+    pub fn get_replica_host(&self, node: usize) -> Option<Arc<ReplicaHost>> {
+        self.hosts[node].process.as_ref()?;
+        self.hosts[node].replica_host.lock().upgrade()
+    }
+
     /// Panics if two replicas differ. Compares at least two of each group. No node may be paused.
     pub fn compare_replicas(&mut self) {
         let (mut digests, mut compared_groups) = (BTreeMap::new(), BTreeSet::new());
         for _ in 0..MAX_ATTEMPT_COUNT {
             let tasks = Vec::from_iter((0..self.options.node_count).filter_map(|node| {
-                let host = self.hosts[node].replica_host.lock().upgrade()?;
-                self.hosts[node].process.as_ref()?;
+                let host = self.get_replica_host(node)?;
                 Some((node, self.spawn_task(node, compute_digests(host))))
             }));
             for (node, task) in tasks {

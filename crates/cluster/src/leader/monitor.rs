@@ -565,6 +565,7 @@ impl Monitor {
                         leader: None,
                         voters: self.map.get_voters(group).to_vec(),
                         healthy_voter_count: 0,
+                        divergent_voters: Vec::new(),
                         stall_duration: Duration::ZERO,
                     })
             })

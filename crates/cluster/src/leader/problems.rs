@@ -396,6 +396,13 @@ impl HealthCheck<'_> {
         }
         for report in &self.status.groups {
             let (group, healthy_count) = (report.group, report.healthy_voter_count);
+            for description in report.describe_divergence() {
+                problems.add_problem(
+                    Health::Degraded,
+                    description,
+                    "Stop the writers, and verify the files before you erase a replica. See operations/metadata-recovery.md.",
+                );
+            }
             let (health, description) = if report.leader.is_none() {
                 (Health::Unavailable, format!("the {group} has no leader"))
             } else if !report.stall_duration.is_zero() {
@@ -404,7 +411,7 @@ impl HealthCheck<'_> {
                     Health::Unavailable,
                     format!("the {group} has made no progress for {seconds} s"),
                 )
-            } else if healthy_count < VOTER_COUNT {
+            } else if healthy_count + report.divergent_voters.len() < VOTER_COUNT {
                 (
                     Health::Degraded,
                     format!("the {group} has {healthy_count} of {VOTER_COUNT} healthy voters"),

@@ -15,6 +15,7 @@ use std::time::Duration;
 use serde::Serialize;
 use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::Result;
+use shinglefs_protocol::cluster::{GetClusterStatus, GroupReport};
 use shinglefs_protocol::file::Timestamp;
 
 use namespace::Namespace;
@@ -68,6 +69,15 @@ fn merge_ranges(ranges: &mut Vec<Range<u64>>) {
     });
 }
 
+async fn list_divergent_replicas(cluster: &ClusterClient) -> Result<Vec<Suspect>> {
+    let status = cluster.call_map_leader(&GetClusterStatus).await?;
+    let messages = (status.groups.iter()).flat_map(GroupReport::describe_divergence);
+    Ok(Vec::from_iter(messages.map(|message| Suspect {
+        message,
+        change_time: None,
+    })))
+}
+
 /// Needs admin credentials. Fails if a shard does not answer.
 pub async fn check_filesystem(cluster: &ClusterClient) -> Result<FsckReport> {
     let mut inspections = Inspections::new();
@@ -79,6 +89,9 @@ pub async fn check_filesystem(cluster: &ClusterClient) -> Result<FsckReport> {
         let mut check = SegmentCheck::check_segments(cluster, &namespace, &mut inspections).await?;
         check.suspects.append(&mut namespace.find_suspects());
         check.suspects.extend(usage_suspects);
+        check
+            .suspects
+            .extend(list_divergent_replicas(cluster).await?);
         if let Some((suspects, lost_inodes)) = &earlier {
             check.suspects.retain(|suspect| suspects.contains(suspect));
             check

@@ -360,6 +360,11 @@ impl StateMachine for ShardState {
         self.provisional_log = None;
     }
 
+    /// The encoding of a recorded response is that of the release which applied its command.
+    fn prepare_comparison(&mut self) {
+        self.results.clear();
+    }
+
     fn restore_chunk(&mut self, chunk: &[u8]) -> Result<()> {
         self.restore_records(chunk)
     }

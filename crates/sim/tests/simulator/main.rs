@@ -5,6 +5,7 @@ mod cleaner;
 mod cleaner_reserve;
 mod creation_lease;
 mod deletion;
+mod divergent_replicas;
 mod dropped_writes;
 mod failover;
 mod fence_model;

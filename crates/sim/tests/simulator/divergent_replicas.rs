@@ -1,0 +1,107 @@
+//! Replicas that have different states after the same log, as an upgrade to 2004859 could leave them.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use shinglefs_protocol::NodeId;
+use shinglefs_protocol::cluster::Health;
+use shinglefs_replication::{Member, RESTORE_TERM_MARGIN};
+use shinglefs_sim::audit::Auditor;
+use shinglefs_sim::{Cluster, ClusterOptions};
+
+use crate::fixture::{verify_files, wait_for_status, write_files};
+use crate::metadata_drives::{ROOT_GROUP, fetch_group_report, fetch_status};
+
+const NODE_COUNT: usize = 5;
+
+fn export_shard(cluster: &mut Cluster) -> Vec<Vec<u8>> {
+    cluster.run_for(Duration::from_secs(1));
+    let host = cluster.get_replica_host(0).unwrap();
+    let task = cluster.spawn_task(0, async move {
+        Vec::from_iter(host.export_state(ROOT_GROUP, true).await.unwrap().1)
+    });
+    cluster.wait_for_task("exporting the shard", task)
+}
+
+/// Returns a cluster with files of 100 and 200 bytes. The replicas on `divergent_nodes` lack the second.
+fn create_cluster(seed: u64, divergent_nodes: &[usize]) -> Cluster {
+    let options = ClusterOptions {
+        node_count: NODE_COUNT,
+        shard_count: 1,
+        ..ClusterOptions::default()
+    };
+    let mut cluster = Cluster::start(seed, options);
+    let snapshots = [100, 200].map(|length_bytes| {
+        write_files(&mut cluster, &[length_bytes]);
+        export_shard(&mut cluster)
+    });
+    let members = Vec::from_iter((0..NODE_COUNT).map(|node| {
+        cluster.network.isolate_host(&cluster.hosts[node].name);
+        let summaries = cluster.get_replica_host(node).unwrap().list_summaries();
+        Member {
+            replica: 1 + node as u64,
+            ..summaries[0].member.clone()
+        }
+    }));
+    cluster.run_for(Duration::from_secs(5));
+    for node in 0..NODE_COUNT {
+        let (host, members) = (cluster.get_replica_host(node).unwrap(), members.clone());
+        let chunks = snapshots[usize::from(!divergent_nodes.contains(&node))].clone();
+        let task = cluster.spawn_task(node, async move {
+            let mut state = host.begin_restore(ROOT_GROUP)?;
+            chunks.iter().try_for_each(|chunk| state.add_chunk(chunk))?;
+            let replica = state.write_snapshot(RESTORE_TERM_MARGIN, &members).await?;
+            replica.start_replica().await
+        });
+        cluster.wait_for_task("restoring a replica", task).unwrap();
+    }
+    cluster.network.heal_partitions();
+    cluster
+}
+
+#[test]
+fn divergent_replicas_serve_nothing_and_are_reported_until_they_are_erased() {
+    // The replica with the lowest id stands first in an election.
+    for (seed, divergent_nodes) in [(1, [0, 1]), (2, [2, 4])] {
+        let mut cluster = create_cluster(seed, &divergent_nodes);
+        let expected = BTreeSet::from(divergent_nodes.map(|node| NodeId(node as u32)));
+        for _ in 0..2 {
+            verify_files(&mut cluster, &[100, 200]);
+            cluster.run_for(Duration::from_secs(10));
+            let report = fetch_group_report(&mut cluster, ROOT_GROUP);
+            assert_eq!(BTreeSet::from_iter(report.divergent_voters), expected);
+            assert_eq!(fetch_status(&mut cluster).health, Health::Degraded);
+            let errors = cluster.run_on_admin(Auditor::check_filesystem).errors;
+            assert_eq!(errors.len(), 2, "{errors:?}");
+            for node in 0..NODE_COUNT {
+                cluster.cut_power(node);
+                cluster.start_node(node);
+            }
+        }
+
+        // One verified replica serves beside the two divergent ones.
+        verify_files(&mut cluster, &[100, 200]);
+        cluster.run_for(Duration::from_secs(2));
+        let other_nodes = (0..NODE_COUNT).filter(|node| !divergent_nodes.contains(node));
+        let stopped_nodes = Vec::from_iter(other_nodes.take(2));
+        for &node in &stopped_nodes {
+            cluster.kill_process(node);
+        }
+        cluster.run_for(Duration::from_secs(10));
+        verify_files(&mut cluster, &[100, 200]);
+        for node in stopped_nodes {
+            cluster.start_node(node);
+        }
+
+        for node in divergent_nodes {
+            cluster.run_for(Duration::from_secs(10));
+            cluster.cut_power(node);
+            cluster.hosts[node].drives[0] = cluster.create_drive(node, 0);
+            cluster.start_node(node);
+        }
+        cluster.run_for(Duration::from_secs(10));
+        wait_for_status(&mut cluster, |status| status.health == Health::Healthy);
+        cluster.compare_replicas();
+        verify_files(&mut cluster, &[100, 200]);
+    }
+}

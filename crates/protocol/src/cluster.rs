@@ -510,6 +510,8 @@ pub enum MetadataDriveFault {
     /// Scrub has found invalid blocks, whose content is not written again yet.
     #[error("has damaged blocks")]
     Damaged,
+    #[error("has a damaged label")]
+    DamagedLabel,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

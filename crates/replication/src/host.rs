@@ -306,7 +306,7 @@ impl ReplicaHost {
         } else if is_out_of_space || store.get_fill_ratio() >= 1.0 {
             Some(MetadataDriveFault::Full)
         } else {
-            (self.get_context().scrubber.is_damaged()).then_some(MetadataDriveFault::Damaged)
+            self.get_context().scrubber.find_fault()
         }
     }
 

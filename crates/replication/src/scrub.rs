@@ -7,6 +7,7 @@ use std::sync::Weak;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use shinglefs_protocol::cluster::MetadataDriveFault;
 use shinglefs_protocol::worker::ScrubStatus;
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -31,6 +32,10 @@ struct ScrubResults {
     damage_count: u64,
     /// Whether no pass has been clean since the last damage.
     is_damaged: bool,
+    /// Passes that have found a damaged label.
+    damaged_label_count: u64,
+    /// A label is not written again, because a crash after the reset of its zone would cost the drive.
+    is_label_damaged: bool,
 }
 
 impl Scrubber {
@@ -45,19 +50,23 @@ impl Scrubber {
             pending_drive_count: is_pending.into(),
             verified_bytes: results.verified_bytes,
             metadata_damage_count: results.damage_count,
+            damaged_label_count: results.damaged_label_count,
             ..ScrubStatus::default()
         }
     }
 
-    pub fn is_damaged(&self) -> bool {
-        self.results.lock().is_damaged
+    pub fn find_fault(&self) -> Option<MetadataDriveFault> {
+        let results = self.results.lock();
+        (results.is_damaged.then_some(MetadataDriveFault::Damaged)).or(results
+            .is_label_damaged
+            .then_some(MetadataDriveFault::DamagedLabel))
     }
 
     /// Never returns.
     pub async fn run_passes(&self, context: &HostContext, host: Weak<ReplicaHost>) {
         let mut requests = self.request_count.subscribe();
         loop {
-            let delay = match self.is_damaged() {
+            let delay = match self.results.lock().is_damaged {
                 true => RECHECK_DELAY,
                 false => context.config.scrub_period,
             };
@@ -93,7 +102,13 @@ impl Scrubber {
                 replica.snapshot_request.notify_one();
             }
         }
+        let is_label_damaged = !store.verify_labels().await?;
+        if is_label_damaged {
+            tracing::error!("the label of the metadata drive is damaged");
+        }
         let mut results = self.results.lock();
+        results.is_label_damaged = is_label_damaged;
+        results.damaged_label_count += u64::from(is_label_damaged);
         results.is_damaged = results.damage_count > previous_damage_count;
         Ok(())
     }

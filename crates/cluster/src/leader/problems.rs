@@ -246,6 +246,11 @@ impl HealthCheck<'_> {
             MetadataDriveFault::Damaged => {
                 format!("If the damage lasts or recurs, replace {location}.")
             }
+            MetadataDriveFault::DamagedLabel => {
+                format!(
+                    "Format or replace {location}, one node at a time. See operations/drives.md."
+                )
+            }
             MetadataDriveFault::Hung { .. } => {
                 format!("Check the cable of {location}, and replace the drive if this lasts.")
             }

@@ -104,10 +104,12 @@ pub async fn replay_log(store: &Store) -> Result<LogWriter, StoreError> {
     let device = store.pool.get_device()?;
     // Frames of the previous process may be readable but not yet durable.
     device.flush().await?;
-    let reports = list_unlabelled_zones(device).await?;
-    let mut zones: BTreeMap<ZoneId, ZoneReport> = reports
-        .filter(|(_, report)| report.condition != ZoneCondition::Offline)
-        .collect();
+    let mut zones: BTreeMap<ZoneId, ZoneReport> = list_unlabelled_zones(device).await?.collect();
+    store.pool.label_zones.get_or_init(|| {
+        let all_zones = (0..device.geometry().zone_count).map(ZoneId);
+        all_zones.filter(|zone| !zones.contains_key(zone)).collect()
+    });
+    zones.retain(|_, report| report.condition != ZoneCondition::Offline);
 
     let mut log_zones = Vec::new();
     for (&zone, report) in &zones {

@@ -1,9 +1,11 @@
-//! Verifies the log and the snapshots while the store runs, and writes a damaged log again.
+//! Verifies the labels, the log and the snapshots while the store runs, and writes a damaged log again.
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use shinglefs_protocol::BLOCK_SIZE_BYTES;
+use shinglefs_zone::{DriveKind, ZoneError, decode_label};
 use tokio::time::{Instant, sleep};
 
 use super::frame::{FrameKind, FrameReader, READ_AHEAD_BYTES};
@@ -23,6 +25,22 @@ async fn wait_after_read(start_time: Instant) {
 }
 
 impl Store {
+    /// Returns whether both copies in each zone with a label are intact.
+    pub async fn verify_labels(&self) -> Result<bool, StoreError> {
+        let mut is_intact = true;
+        for &zone in self.pool.label_zones.get().into_iter().flatten() {
+            let read = self.pool.get_device()?.read(zone, 0, 2 * BLOCK_SIZE_BYTES);
+            is_intact &= match read.await {
+                Ok(blocks) => blocks.chunks(BLOCK_SIZE_BYTES).all(|block| {
+                    decode_label(zone, block).is_ok_and(|label| label.kind == DriveKind::Metadata)
+                }),
+                Err(error @ ZoneError::DriveFailed { .. }) => return Err(error.into()),
+                Err(_) => false,
+            };
+        }
+        Ok(is_intact)
+    }
+
     /// Checks that a restart would find every frame of the log.
     pub async fn verify_log(&self) -> Result<VerifiedBytes, StoreError> {
         let mut zones = Vec::new();

@@ -3,7 +3,7 @@
 //! Invariant: a released zone is allocated again only after it has been reset.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use shinglefs_protocol::ZoneId;
@@ -16,6 +16,8 @@ use super::StoreError;
 pub struct ZonePool {
     device: Arc<dyn ZonedDevice>,
     pub zone_size_bytes: u64,
+    /// Set by the replay.
+    pub label_zones: OnceLock<Vec<ZoneId>>,
     /// Cancelled when the store stops. No write or reset is issued afterwards.
     pub stop: CancellationToken,
     /// Held from a write until its flush. A snapshot write between the two would add a seek and a
@@ -32,6 +34,7 @@ impl ZonePool {
         Self {
             zone_size_bytes: device.geometry().zone_size_bytes,
             device,
+            label_zones: OnceLock::new(),
             stop: CancellationToken::new(),
             write_lock: tokio::sync::Mutex::default(),
             empty_zones: Mutex::default(),

@@ -111,7 +111,7 @@ pub async fn run_scrub(arguments: ScrubArguments) -> Result<()> {
     }
     if let count @ 1.. = progress.damaged_label_count {
         print_line(format!(
-            "Found {count} drives with a damaged label. `shinglefs status` names them; drain and format them."
+            "Found {count} drives with a damaged label. `shinglefs status` names them. Format them, and drain a data drive first."
         ))?;
     }
     if progress.wrong_parity_column_count > 0 {

@@ -50,7 +50,7 @@ pub(crate) struct AppendReply {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Readiness {
     Ready,
-    /// It has free space, but has not caught up since its restart, or its state is not verified.
+    /// It has free space, but has not caught up since its restart, or is divergent.
     Recovering,
     /// Its drive has no space for commands or for its snapshot.
     OutOfSpace,

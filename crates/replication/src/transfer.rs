@@ -29,7 +29,8 @@ impl Replica {
         let store = &self.context.store;
         if self.is_out_of_space.load(Ordering::Relaxed) || store.check_space(0).is_err() {
             Readiness::OutOfSpace
-        } else if self.get_verification() != Verification::Verified || self.floor.lock().is_some() {
+        } else if self.get_verification() == Verification::Divergent || self.floor.lock().is_some()
+        {
             Readiness::Recovering
         } else if self.context.delays.is_unreachable() {
             Readiness::Unreachable
@@ -40,13 +41,15 @@ impl Replica {
         }
     }
 
-    /// Returns the other voters that respond, except those behind a slow link. The fittest is first.
+    /// Returns the other verified voters that respond, except those behind a slow link. The fittest is first.
     fn list_followers(&self) -> Result<Vec<Follower>> {
         let (voters, contacts) = (self.list_voters()?, self.contacts.lock());
         let mut followers = Vec::from_iter(voters.into_iter().filter_map(|voter| {
             let report = *contacts.reports.get(&voter.replica)?;
             let health = contacts.get_health(voter.replica);
-            (health.is_responsive(self.context.config.leader_lease)).then_some((voter, report))
+            (health.is_responsive(self.context.config.leader_lease)
+                && report.verification == Verification::Verified)
+                .then_some((voter, report))
         }));
         let min_round_trip =
             (followers.iter().map(|(_, report)| report.round_trip).min()).unwrap_or_default();
@@ -71,6 +74,14 @@ impl Replica {
         }
         if node == self.member.node {
             return Ok(());
+        }
+        let config = &self.context.config;
+        let deadline = Instant::now() + config.get_response_timeout();
+        let is_unverified = |voter: &Member| {
+            voter.node == node && self.find_verification(voter) == Some(Verification::Unverified)
+        };
+        while Instant::now() < deadline && self.list_voters()?.iter().any(is_unverified) {
+            sleep(config.get_heartbeat_interval()).await;
         }
         let is_leaving = (self.context.candidates.lock().get(&self.member.node))
             .is_some_and(|candidate| candidate.is_in_maintenance || !candidate.is_available);

@@ -12,9 +12,9 @@ The restored table had the old locations, so the new ones were orphans. A comple
 The new leader could also add an old replica as a learner, which gave the old group the higher term.
 
 ## Fix
-- The recovery lists the shard's zone headers, and corrects the table in the snapshot that it uploads. It adopts a zone only if its last committed block is valid,
-  and not the placeholders of a rebuild after an earlier recovery, which would hide the loss from `fsck`.
+- The recovery lists the shard's zone headers, and corrects the table in the snapshot that it uploads. It adopts a zone only if its last committed block is valid.
   So the shard never runs with an old location, and no command changes.
+- The restored table lacks the losses of later rebuilds, so `fsck` missed them. Each adopted zone is therefore read whole, and its placeholders are recorded as lost blocks.
 - A drive that was absent then offers its orphans from before the restore to the shard, which adopts those whose columns are missing, damaged or placeholders.
   No bytes of such a segment are given up until every drive has offered its orphans or is removed.
 - A restore raises the term by 4,096. The map leader records a rise of over 2,048 in `ClusterMap::min_terms`, so an interrupted command, or a recovery by an earlier release, gets its fence too.
@@ -24,7 +24,8 @@ The new leader could also add an old replica as a learner, which gave the old gr
 ## Cost
 - A shard's recovery reads every zone header that is not in memory, at a seek each, and the command holds the shard's headers in memory.
 - The map has a new field and a new command.
-- Each orphan zone from before a restore costs a read and two requests before its reset.
+- It also reads each column that has moved since its source, which takes about as long as writing them did.
+- Each orphan zone from before a restore is read whole before its reset, if its segment exists.
 - Old voters of the map that reach no other node cannot know of the recovery.
 
 ## Tests

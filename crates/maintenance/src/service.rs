@@ -11,8 +11,8 @@ use shinglefs_metadata::MetadataService;
 use shinglefs_protocol::cluster::{MaintenanceReport, ShardReport};
 use shinglefs_protocol::drive::IoClass;
 use shinglefs_protocol::worker::{
-    CleanSegment, DefragmentFile, FindTask, GetScrubStatus, InspectColumns, RebuildColumn,
-    ReportSuspectBlocks, ScrubBlocks, ScrubStatus, StartScrub,
+    CleanSegment, DefragmentFile, FindPlaceholders, FindTask, GetScrubStatus, InspectColumns,
+    RebuildColumn, ReportSuspectBlocks, ScrubBlocks, ScrubStatus, StartScrub,
 };
 use shinglefs_protocol::{DriveId, Error, NodeId, Request, Result, ShardId, codec};
 use shinglefs_rpc::Router;
@@ -162,14 +162,13 @@ impl MaintenanceService {
             let drive = service.storage.get_drive(request.drive)?;
             let mut results = Vec::new();
             for reference in request.columns {
-                results.push(
-                    inspect_column(&drive, reference, IoClass::Scrub).await?
-                        && (!request.is_data_required
-                            || crate::drive::has_column_data(&drive, reference, IoClass::Scrub)
-                                .await?),
-                );
+                results.push(inspect_column(&drive, reference, IoClass::Scrub).await?);
             }
             Ok(results)
+        });
+        self.add_route(router, |service, FindPlaceholders(reference)| async move {
+            let drive = service.storage.get_drive(reference.location.drive)?;
+            crate::drive::find_placeholders(&drive, reference).await
         });
         self.add_route(router, |service, _: StartScrub| async move {
             let environment = service.get_worker()?.cluster.environment();

@@ -39,6 +39,10 @@ pub fn append_range<T: PartialEq>(ranges: &mut Vec<Range<T>>, range: Range<T>) {
     }
 }
 
+pub fn count_blocks(ranges: &[Range<u32>]) -> usize {
+    ranges.iter().map(Range::len).sum()
+}
+
 impl ColumnLoss {
     /// Adds a loss at higher block indexes.
     pub fn append_loss(&mut self, next: Self) {
@@ -85,6 +89,21 @@ impl ColumnLoss {
 impl Segment {
     pub fn list_losses(&self) -> impl Iterator<Item = (&u8, &ColumnLoss)> {
         self.loss.iter().flat_map(|loss| &loss.columns)
+    }
+
+    /// Returns the loss of `column` once a zone with `placeholders` has replaced its present one, which
+    /// is kept if it `may_restore` them.
+    pub fn compute_adopted_loss(
+        &self,
+        column: u8,
+        placeholders: Vec<Range<u32>>,
+        may_restore: bool,
+    ) -> ColumnLoss {
+        let source = may_restore.then(|| (column, self.layout.columns[usize::from(column)]));
+        ColumnLoss {
+            blocks: placeholders,
+            absent_zones: self.list_absent_zones().chain(source).collect(),
+        }
     }
 
     /// Returns the parts of `extent` that lie in lost blocks, in file order.

@@ -117,7 +117,10 @@ pub struct FindOrphanZones {
 /// Offers a complete orphan zone from before a restore of the shard, in place of a column that is missing.
 /// Idempotent. Returns whether the column is now in that zone.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct AdoptColumn(pub ColumnReference);
+pub struct AdoptColumn {
+    pub reference: ColumnReference,
+    pub placeholders: Vec<std::ops::Range<u32>>,
+}
 
 /// Seals the segment and marks the column at `location` as damaged, if it is still there.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -192,7 +195,7 @@ define_queries! {
     621: FindName => Option<Bytes>, Client, |request| request.parent.shard();
     620: RepairNamespace => (), Admin, |request| request.shard;
     605: FindOrphanZones => Vec<ColumnLocation>, Node, |request| request.shard;
-    629: AdoptColumn => bool, Node, |request| request.0.segment.shard();
+    629: AdoptColumn => bool, Node, |request| request.reference.segment.shard();
     606: ReportDamagedColumn => (), Node, |request| request.segment.shard();
     607: AllocateColumn => ColumnLocation, Node, |request| request.segment.shard();
     608: ReplaceColumn => bool, Node, |request| request.segment.shard();

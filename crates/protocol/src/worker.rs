@@ -77,9 +77,12 @@ impl Segment {
 pub struct InspectColumns {
     pub drive: DriveId,
     pub columns: Vec<ColumnReference>,
-    /// Whether a column that starts and ends with placeholders is invalid.
-    pub is_data_required: bool,
 }
+
+/// Reads a whole column, and returns the blocks that are placeholders. Returns `None` if
+/// [`InspectColumns`] would reject the column, or if it has no other blocks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindPlaceholders(pub ColumnReference);
 
 /// Verifies at most [`MAX_SCRUB_BLOCK_COUNT`] blocks of a column, and returns their digest under
 /// `seed`. If they are damaged, it reports the column and returns `None`.
@@ -138,6 +141,7 @@ define_requests! {
     659: ScrubBlocks => Option<Bytes>, Node, Control;
     648: ReportSuspectBlocks => (), Client, Control;
     643: InspectColumns => Vec<bool>, Admin, Control;
+    646: FindPlaceholders => Option<Vec<Range<u32>>>, Admin, Control;
     644: StartScrub => ScrubStatus, Admin, Control;
     645: GetScrubStatus => ScrubStatus, Admin, Control;
 }

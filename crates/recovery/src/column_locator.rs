@@ -3,12 +3,15 @@
 //! A running shard resets every zone that its table does not name, and repairs only the columns that
 //! it knows to be missing.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::ops::Range;
 
 use futures::future::try_join_all;
 use shinglefs_metadata::state::SnapshotChunk;
 use shinglefs_protocol::drive::ColumnLocation;
-use shinglefs_protocol::worker::{ColumnReference, InspectColumns};
+use shinglefs_protocol::loss::count_blocks;
+use shinglefs_protocol::worker::{ColumnReference, FindPlaceholders};
 use shinglefs_protocol::{Address, DriveId, Request, Result, SegmentId, ShardId};
 use shinglefs_rpc::RpcClient;
 
@@ -82,30 +85,26 @@ impl ColumnLocator {
         is_missing.then(|| candidates.collect())
     }
 
-    /// Omits the destinations of moves that were interrupted.
+    /// Returns the placeholders of each candidate. Omits the destinations of moves that were interrupted.
     async fn select_complete_columns(
         &self,
         candidates: Vec<ColumnReference>,
-    ) -> Result<BTreeSet<ColumnReference>> {
-        let mut requests = BTreeMap::new();
+    ) -> Result<BTreeMap<ColumnReference, Vec<Range<u32>>>> {
+        let mut requests = BTreeMap::<DriveId, Vec<_>>::new();
         for candidate in candidates {
-            let (drive, columns) = (candidate.location.drive, Vec::new());
-            requests
-                .entry(drive)
-                .or_insert(InspectColumns {
-                    drive,
-                    columns,
-                    is_data_required: true,
-                })
-                .columns
-                .push(candidate);
+            let drive_requests = requests.entry(candidate.location.drive).or_default();
+            drive_requests.push(FindPlaceholders(candidate));
         }
-        let validities = self.call_drives(&requests).await?.concat();
-        let columns = requests.into_values().flat_map(|request| request.columns);
-        Ok(columns
-            .zip(validities)
-            .filter_map(|(column, is_valid)| is_valid.then_some(column))
-            .collect())
+        let scans = requests.into_iter().map(|(drive, requests)| async move {
+            let (address, mut columns) = (&self.addresses[&drive], Vec::new());
+            for request in requests {
+                let call = || self.rpc.call(address, &request, DRIVE_SCAN_TIMEOUT);
+                let placeholders = run_with_retries(call).await?;
+                columns.extend(placeholders.map(|blocks| (request.0, blocks)));
+            }
+            Result::<_>::Ok(columns)
+        });
+        Ok(try_join_all(scans).await?.into_iter().flatten().collect())
     }
 
     /// Returns the snapshot chunk with the present zone of each moved column, and with a damage mark on
@@ -127,12 +126,25 @@ impl ColumnLocator {
                 let Some(candidates) = self.list_candidates(reference) else {
                     continue;
                 };
-                let latest = (candidates.into_iter())
-                    .filter(|candidate| complete_columns.contains(candidate))
-                    .max_by_key(|candidate| candidate.location.allocation);
-                if let Some(candidate) = latest {
-                    segment.layout.columns[usize::from(reference.column)] = candidate.location;
-                } else if self.addresses.contains_key(&reference.location.drive) {
+                let best = (candidates.iter())
+                    .filter_map(|candidate| {
+                        Some((candidate.location, complete_columns.get(candidate)?))
+                    })
+                    .min_by_key(|(location, blocks)| {
+                        (count_blocks(blocks), Reverse(location.allocation))
+                    });
+                let is_drive_absent = !self.addresses.contains_key(&reference.location.drive);
+                if let Some((location, blocks)) = best {
+                    let column = reference.column;
+                    let loss =
+                        segment.compute_adopted_loss(column, blocks.clone(), is_drive_absent);
+                    segment
+                        .loss
+                        .get_or_insert_default()
+                        .columns
+                        .insert(column, loss);
+                    segment.layout.columns[usize::from(column)] = location;
+                } else if !is_drive_absent {
                     segment.damaged_columns |= 1 << reference.column;
                 }
             }

@@ -14,6 +14,7 @@ use bytes::Bytes;
 use shinglefs_cluster::ClusterClient;
 use shinglefs_erasure::{BlockAddress, check_block_versions, is_placeholder, verify_block};
 use shinglefs_protocol::drive::{IoClass, ReadBlocks};
+use shinglefs_protocol::loss::{append_range, count_blocks};
 use shinglefs_protocol::maintenance::ReportDamagedColumn;
 use shinglefs_protocol::worker::ColumnReference;
 use shinglefs_protocol::{BLOCK_SIZE_BYTES, Error, NodeId, Result};
@@ -95,25 +96,33 @@ pub async fn inspect_column(
             .is_some())
 }
 
-/// Returns false if the column starts and ends with placeholders. A restored shard has no record of
-/// that loss, so it must not take the zone for its column.
-pub async fn has_column_data(
+/// Serves `FindPlaceholders`. A restored shard has no record of the losses of later rebuilds.
+pub async fn find_placeholders(
     drive: &DriveService,
     reference: ColumnReference,
-    class: IoClass,
-) -> Result<bool> {
-    for block in [0, reference.committed_block_count.saturating_sub(1)] {
-        let address = BlockAddress {
-            segment: reference.segment,
-            column: reference.column,
-            block,
-        };
-        let data = read_intact_blocks(drive, reference, block..block + 1, class).await?;
-        if data.is_some_and(|data| !is_placeholder(address, &data)) {
-            return Ok(true);
+) -> Result<Option<Vec<Range<u32>>>> {
+    const READ_BLOCK_COUNT: u32 = 256;
+    let (class, block_count) = (IoClass::Repair, reference.committed_block_count);
+    if !inspect_column(drive, reference, class).await? {
+        return Ok(None);
+    }
+    let mut placeholders = Vec::new();
+    for first_block in (0..block_count).step_by(READ_BLOCK_COUNT as usize) {
+        let blocks = first_block..block_count.min(first_block + READ_BLOCK_COUNT);
+        // Scrub reports a column with invalid blocks, and its rebuild then records the whole loss.
+        let data = read_intact_blocks(drive, reference, blocks.clone(), class).await?;
+        for (block, bytes) in blocks.zip(data.unwrap_or_default().chunks(BLOCK_SIZE_BYTES)) {
+            let address = BlockAddress {
+                segment: reference.segment,
+                column: reference.column,
+                block,
+            };
+            if is_placeholder(address, bytes) {
+                append_range(&mut placeholders, block..block + 1);
+            }
         }
     }
-    Ok(false)
+    Ok((count_blocks(&placeholders) < block_count as usize).then_some(placeholders))
 }
 
 async fn report_damage(cluster: &ClusterClient, reference: ColumnReference) -> Result<()> {

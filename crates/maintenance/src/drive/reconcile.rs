@@ -22,7 +22,7 @@ use shinglefs_storage::{DriveService, ZoneState, ZoneSummary};
 use tokio::time::{Instant, sleep};
 
 use super::recent_columns::select_recent_zones;
-use super::{create_header, has_column_data, inspect_column, is_drive_accepted, report_damage};
+use super::{create_header, find_placeholders, inspect_column, is_drive_accepted, report_damage};
 use crate::query::{find_segment, list_columns, query_shard, seal_open_segment};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -277,11 +277,13 @@ impl Reconciler {
                 location,
                 ..current
             };
-            return Ok(
-                inspect_column(&self.drive, reference, IoClass::Repair).await?
-                    && has_column_data(&self.drive, reference, IoClass::Repair).await?
-                    && query_shard(&self.cluster, AdoptColumn(reference)).await?,
-            );
+            if let Some(placeholders) = find_placeholders(&self.drive, reference).await? {
+                let request = AdoptColumn {
+                    reference,
+                    placeholders,
+                };
+                return query_shard(&self.cluster, request).await;
+            }
         }
         Ok(false)
     }

@@ -238,7 +238,6 @@ async fn inspect_drive(
         let request = InspectColumns {
             drive,
             columns: batch.to_vec(),
-            is_data_required: false,
         };
         match cluster
             .call_drive(drive, &request, Vec::new(), INSPECTION_TIMEOUT)

@@ -6,7 +6,7 @@ use std::time::Duration;
 use shinglefs_cluster::{DrainRule, RackRule};
 use shinglefs_protocol::cluster::{ClusterMap, DriveHealth, PlaceColumn};
 use shinglefs_protocol::drive::{AllocationClass, BindZone, ColumnLocation, ResetZone};
-use shinglefs_protocol::loss::{ListAbsentZones, MarkExtentsLost, RecordLostBlocks};
+use shinglefs_protocol::loss::{ListAbsentZones, MarkExtentsLost, RecordLostBlocks, count_blocks};
 use shinglefs_protocol::maintenance::{
     AdoptColumn, AllocateColumn, DriveDependency, FindDependentSegment, FindOrphanZones,
     ReplaceColumn, ReportDamagedColumn,
@@ -93,7 +93,10 @@ impl ShardLeader {
 
     pub(crate) async fn adopt_column(
         self: Arc<Self>,
-        AdoptColumn(reference): AdoptColumn,
+        AdoptColumn {
+            reference,
+            placeholders,
+        }: AdoptColumn,
     ) -> Result<bool> {
         let (segment, column, destination) =
             (reference.segment, reference.column, reference.location);
@@ -115,13 +118,15 @@ impl ShardLeader {
             && source != destination
             && (row.is_column_damaged(column)
                 || !map.get_drive_health(source.drive).is_readable()
-                || row.list_losses().any(|(&index, _)| index == column))
+                || row.list_losses().any(|(&index, loss)| {
+                    index == column && count_blocks(&loss.blocks) > count_blocks(&placeholders)
+                }))
         {
             self.commit_action(Action::ReplaceColumn {
                 expected_layout: row.layout.clone(),
                 column,
                 destination,
-                loss: Default::default(),
+                loss: row.compute_adopted_loss(column, placeholders, true),
             })
             .await?;
         }

@@ -25,6 +25,12 @@ impl ShardState {
                 .expect("the inode was just listed")
                 .data_version = sequence;
         }
+        // The recovery has changed the losses of the columns that it adopted, but not their totals.
+        for (id, segment) in self.segments.clone() {
+            if let Some((&column, loss)) = segment.list_losses().next() {
+                self.set_column_loss(id, column, loss.clone());
+            }
+        }
         // The sessions' results are incomplete (I11), and open segments have been appended to (I6).
         self.end_sessions(&self.list_sessions());
         for segment in self.open_segments.clone() {

@@ -13,15 +13,18 @@ Revocations were only in memory and came with the first map. The recovery and Ra
 Each node keeps a growing set of serials in its Raft log, and applies it before it listens or connects. `credentials revoke` waits until the
 running nodes have stored it. A restored map gets the union of all nodes' sets, and the recovery itself refuses revoked nodes as sources and voters.
 
+A node that was down during a revocation asks its seeds, its groups' voters and the nodes that those name. Until two have answered or it has a map, it serves only the cluster service.
+That costs no recovery, which needs three nodes too.
+
 ## Failed attempts
 None. A copy on the data drives would outlive a metadata drive, but finding it would cost a seek per zone at every start.
 
 ## Why it stays open
-A node that was down during a revocation, and reaches no node that knows of it, has the same state and input as without the revocation. It must serve both cases or neither,
-and neither would end recovery, which runs without a quorum. So `credentials revoke` refuses while a node does not answer, unless it is forced.
+Three nodes that all missed a revocation, and reach only each other, have the same state and input as without it. Refusing them would end recovery, which runs without a quorum.
+So `credentials revoke` refuses while a node does not answer, unless it is forced. A node whose seeds are all down must also accept a map leader's announcement, which a revoked node could send.
 
 ## Cost
-A new log record, `RevokedSerials`. A node that was down during the revocation, or has a blank metadata drive, cannot know it before its first map.
+A new log record, `RevokedSerials`. `metadata list` needs three running nodes.
 
 ## Tests
 `revoked_serials_survive_reclamation_and_crashes`; the regression scenario `K54`.

@@ -6,10 +6,12 @@
 //! - Heartbeats start after all drives, because a drive that is not reported counts as failed.
 //! - No file data is served and no fault is injected before the first cluster map, which lists the
 //!   revoked certificates. Those that the node knew before its restart are refused on every route.
+//! - No Raft or recovery request is served before that map, or the revocations of two other nodes.
 //! - Dropping a [`Node`] is a crash: nothing is flushed, and a restart recovers from the drives.
 
 pub mod admin;
 mod drives;
+mod revocations;
 
 use std::collections::BTreeSet;
 use std::io;
@@ -32,6 +34,7 @@ use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
 
 pub use drives::NodeDrive;
+use revocations::RevocationFetcher;
 
 #[derive(Clone, Debug)]
 pub struct NodeOptions {
@@ -131,10 +134,11 @@ impl Node {
 
         let cluster = ClusterService::start(
             host.clone(),
-            rpc,
+            rpc.clone(),
             environment.clone(),
             options.cluster.clone(),
         );
+        let fetcher = RevocationFetcher::new(options.cluster.clone(), host.clone());
         let recovery = RecoveryService::start(
             options.cluster,
             cluster.client().clone(),
@@ -159,10 +163,9 @@ impl Node {
             }
         });
         host.register_routes(&mut router);
-        cluster.register_routes(&mut router);
+        recovery.register_routes(&mut router);
         metadata.register_routes(&mut router);
         maintenance.register_routes(&mut router);
-        recovery.register_routes(&mut router);
         admin::register_query_routes(drives.clone(), &mut router);
         router.add({
             let context = (host.clone(), refresh_revocations.clone());
@@ -175,6 +178,9 @@ impl Node {
                 }
             }
         });
+        fetcher.register_routes(&mut router);
+        // A node whose seeds are all down learns of the map leader through these.
+        cluster.register_routes(&mut router);
         cluster.register_relay(&mut router);
 
         let sources = (drives, maintenance.clone());
@@ -182,6 +188,10 @@ impl Node {
             move || create_report(&sources.0, &sources.1),
             storage.subscribe(),
         );
+        let fetch_task = AbortOnDropHandle::new(tokio::spawn({
+            let (fetcher, refresh_revocations) = (fetcher.clone(), refresh_revocations.clone());
+            async move { fetcher.fetch_from_peers(&rpc, refresh_revocations).await }
+        }));
         let handle_map = {
             let (host, storage) = (host.clone(), storage.clone());
             move |map: &ClusterMap| {
@@ -189,6 +199,8 @@ impl Node {
                 host.add_revoked_serials(&map.revoked_serials);
                 refresh_revocations();
                 has_map.store(true, Ordering::Release);
+                fetcher.mark_as_complete();
+                fetch_task.abort();
             }
         };
         let attachment = attach_services(

@@ -90,6 +90,10 @@ pub enum Error {
     /// Reading the replica, copy or export again fails in the same way.
     #[error("the metadata is damaged: {reason}")]
     DamagedMetadata { reason: String },
+    #[error(
+        "{node} serves this request once it has reached two other nodes; start them, or correct its `seeds`"
+    )]
+    RevocationsUnknown { node: NodeId },
 }
 
 impl Error {
@@ -102,6 +106,7 @@ impl Error {
                 | Self::Unavailable { .. }
                 | Self::NotLeader { .. }
                 | Self::NodeStarting { .. }
+                | Self::RevocationsUnknown { .. }
         )
     }
 }

@@ -61,12 +61,17 @@ pub async fn create_replicas(
 ) -> Result<Vec<Member>> {
     let nodes = &nodes[..nodes.len().min(VOTER_COUNT)];
     check_nodes(group, nodes.iter().map(|(node, _)| *node).collect())?;
-    try_join_all(
-        nodes
-            .iter()
-            .map(|(node, address)| create_replica(rpc, group, *node, address, 0)),
-    )
-    .await
+    let deadline = Instant::now() + INITIALIZATION_TIMEOUT;
+    loop {
+        let calls =
+            (nodes.iter()).map(|(node, address)| create_replica(rpc, group, *node, address, 0));
+        match try_join_all(calls).await {
+            Err(Error::RevocationsUnknown { .. }) if Instant::now() < deadline => {
+                sleep(POLL_INTERVAL).await
+            }
+            result => return result,
+        }
+    }
 }
 
 /// Starts `group` with `members` as its voters and the first of them as its first candidate, unless

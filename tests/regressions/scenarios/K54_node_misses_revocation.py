@@ -1,5 +1,4 @@
-# Expected: failure in some runs
-"""A node that was down during a revocation serves the revoked admin while it reaches no other node.
+"""A node that was down during a revocation serves the revoked admin while the map has no leader.
 
 With --control, it runs during the revocation.
 """
@@ -23,12 +22,15 @@ def check_cluster(cluster):
     cluster.stop_nodes([] if IS_CONTROL else [NODE])
     cluster.check_admin("credentials revoke --force", re.search(r"serial (\w+)", output)[1])
     cluster.kill_nodes(cluster.nodes)
-    cluster.start_node(NODE)
-    assert wait_until(lambda: "shard 0" in cluster.run_admin("metadata list")[1], 30)
-    _, output = cluster.run_binary("metadata", "list", "--config", config_path)
-    print(output)
-    if "shard 0" in output:
-        return f"node {NODE} listed its replicas for the revoked credentials"
+    for nodes in ([NODE], [0, 1]):
+        cluster.start_nodes(nodes)
+        pattern = "shard 0|two other nodes" if nodes == [NODE] else rf"shard 0 +\w+ +\S*{NODE}"
+        assert wait_until(
+            lambda pattern=pattern: re.search(pattern, cluster.log_admin("metadata list")[1]), 30
+        )
+        _, output = cluster.run_binary("metadata", "list", "--config", config_path)
+        if "shard 0" in output:
+            return f"node {NODE} listed its replicas for the revoked credentials: {output}"
 
 
 run_scenario(check_cluster, mounts=1, nodes=6, shards=1)

@@ -463,3 +463,23 @@ fn overwrite_of_many_extents_equals_their_single_removals_and_takes_less_time() 
     println!("{bulk:?} against {single:?}");
     assert!(bulk * 2 < single);
 }
+
+/// Expected failure, see journal/K24-long-steps-on-many-extents.md.
+#[test]
+#[should_panic(expected = "exceeds removal_budget")]
+fn overwrite_removes_no_more_extents_than_its_budget() {
+    const REMOVAL_BUDGET: usize = 100;
+    let mut shard = TestShard::new(ShardId::ROOT);
+    let (inode, segment) = (shard.create_file("a"), shard.create_segment().segment);
+    for offset in (0..4000).step_by(4) {
+        (shard.state).map_extent(inode, build_extent(segment, 0, offset, 3));
+    }
+    let old_count = shard.state.extents.len();
+    shard.state.removal_budget = REMOVAL_BUDGET;
+    (shard.state).map_extent(inode, build_extent(segment, 1, 0, 4000));
+    let removed_count = old_count + 1 - shard.state.extents.len();
+    assert!(
+        removed_count <= REMOVAL_BUDGET,
+        "removed_count={removed_count} exceeds removal_budget={REMOVAL_BUDGET}"
+    );
+}

@@ -16,9 +16,13 @@ The fix of K113 polls the seeds. A silent one counted as a failure without a tim
 
 After `peer_boot_timeout`, silent witnesses count only if they are three or more, or half of the polled nodes.
 
-## Why it stays open
+`remove` now records the node's address in the map's state. A restarted replica reads those from its own log, and does not count them after that timeout, unless a peer names them as voters.
+Earlier releases recorded no addresses, so three nodes that they removed must still be deleted from `seeds`.
 
-Three retired seeds still block until they are deleted from `seeds`. They look like the silent voters of a later group: with only the second condition, removed voters formed a second group beside five paused ones.
+## Failed attempts
+
+With only the condition on half of the polled nodes, removed voters formed a second group beside five paused ones.
+Ignoring all seeds that the stored map lacks was rejected on paper: they may have joined later, and be those voters.
 
 ## Cost
 

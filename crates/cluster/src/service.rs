@@ -13,7 +13,7 @@ use shinglefs_protocol::cluster_update::{
     ClusterUpdate, GetClusterUsage, UsageUpdate, WatchCluster,
 };
 use shinglefs_protocol::{Error, GroupId, Request, Result};
-use shinglefs_replication::{GroupSet, ReplicaHost};
+use shinglefs_replication::{GroupSet, ReplicaHost, StateMachine};
 use shinglefs_rpc::{Router, RpcClient};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -115,6 +115,19 @@ impl Context {
         Ok(group.read(|state| state.map.clone()))
     }
 
+    /// Keeps a restarted replica of the map from waiting for the seeds that its own log has removed.
+    async fn exclude_retired_seeds(self: Arc<Self>) {
+        let mut state = MapState::default();
+        if let Ok((_, mut chunks)) = self.host.export_state(GroupId::ClusterMap, true).await
+            && chunks.all(|chunk| state.restore_chunk(&chunk).is_ok())
+        {
+            let seeds = self.config.seeds.iter();
+            let retired_seeds = seeds.filter(|seed| state.is_address_retired(seed));
+            self.host
+                .set_retired_seeds(retired_seeds.cloned().collect());
+        }
+    }
+
     fn inspect_node(&self) -> NodeInspection {
         let statuses = self.host.list_statuses();
         NodeInspection {
@@ -159,6 +172,7 @@ impl ClusterService {
         });
         let mut tasks = JoinSet::new();
         tasks.spawn(leader::follow_leadership(context.clone()));
+        tasks.spawn(context.clone().exclude_retired_seeds());
         Arc::new(Self {
             context,
             tasks: Mutex::new(tasks),

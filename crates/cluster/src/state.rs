@@ -5,6 +5,7 @@
 //! - Every drive's node is in the map.
 //! - A shard is in the map only after its Raft group has been initialized.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -12,7 +13,7 @@ use shinglefs_protocol::cluster::{
     AdminAction, ClusterMap, DriveInfo, NodeInfo, NodeLiveness, NodeMode, ShardInfo,
 };
 use shinglefs_protocol::file::Timestamp;
-use shinglefs_protocol::{DriveId, GroupId, NodeId, Result, ShardId, codec};
+use shinglefs_protocol::{Address, DriveId, GroupId, NodeId, Result, ShardId, codec};
 use shinglefs_replication::{Member, StateMachine};
 
 use crate::messages::{InitializeMap, NodeIdentity};
@@ -37,6 +38,8 @@ pub(crate) enum MapChange {
     SetMinTerm(GroupId, u64),
     /// Has an effect only in the first command.
     SetCreationTime(Timestamp),
+    /// Records the address of a node that is being removed.
+    RetireAddress(Address),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -45,9 +48,17 @@ pub(crate) struct MapState {
     pub target_shard_count: u16,
     /// Recorded before a group is initialized, so that a new map leader continues with the same one.
     pub planned_shards: Arc<Vec<Vec<Member>>>,
+    /// The addresses of removed nodes. Later nodes may have them again.
+    #[serde(default)]
+    pub retired_addresses: Arc<BTreeSet<Address>>,
 }
 
 impl MapState {
+    pub fn is_address_retired(&self, address: &Address) -> bool {
+        self.retired_addresses.contains(address)
+            && self.map.nodes.values().all(|node| node.address != *address)
+    }
+
     pub fn apply_change(&mut self, change: MapChange) {
         let map = Arc::make_mut(&mut self.map);
         match change {
@@ -86,6 +97,9 @@ impl MapState {
                 }
             }
             MapChange::SetMinTerm(group, term) => _ = map.min_terms.insert(group, term),
+            MapChange::RetireAddress(address) => {
+                Arc::make_mut(&mut self.retired_addresses).insert(address);
+            }
             MapChange::PlanShards(plans) => self.planned_shards = Arc::new(plans),
             MapChange::PublishShard(shard) => {
                 if usize::from(shard.0) == map.shards.len() && !self.planned_shards.is_empty() {

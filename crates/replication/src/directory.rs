@@ -1,6 +1,6 @@
 //! What a node knows about its peers apart from the memberships in its logs, which may be outdated.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use shinglefs_protocol::cluster::ClusterMap;
@@ -12,6 +12,8 @@ use crate::types::Member;
 pub(crate) struct PeerDirectory {
     /// `None` if the host's groups are not listed in a cluster map.
     pub seeds: Option<Vec<Address>>,
+    /// The seeds of removed nodes.
+    pub retired_seeds: BTreeSet<Address>,
     /// Has version 0 until the first map arrives.
     map: Arc<ClusterMap>,
     /// The addresses that nodes have reported in polls. Each holds until the map changes it.

@@ -209,6 +209,11 @@ impl ReplicaHost {
         self.context.read().directory.lock().seeds = Some(seeds);
     }
 
+    /// Sets the seeds whose silence blocks a restarted replica only until its recovery timeout.
+    pub fn set_retired_seeds(&self, seeds: BTreeSet<Address>) {
+        self.context.read().directory.lock().retired_seeds = seeds;
+    }
+
     /// Sets the map from which replicas take the addresses and the current voters of their groups.
     pub fn set_cluster_map(&self, map: Arc<ClusterMap>) {
         self.context.read().directory.lock().set_map(map);

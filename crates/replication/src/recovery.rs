@@ -42,6 +42,8 @@ struct BestMembership {
 struct Round {
     peers: Vec<(Member, Option<PollReply>)>,
     witnesses: Vec<Option<PollReply>>,
+    /// The silent witnesses that are retired seeds, and that no peer names as voters.
+    retired_count: usize,
     /// Whether the answers name voters that the round did not ask.
     is_outdated: bool,
 }
@@ -119,6 +121,19 @@ impl BestMembership {
             }
         }
         let witnesses = replies.split_off(peers.len());
+        let retired_count = {
+            let directory = context.directory.lock();
+            let own_voter_addresses = directory.list_voter_addresses(replica.group);
+            let is_retired = |address| {
+                replica.group == GroupId::ClusterMap
+                    && directory.retired_seeds.contains(address)
+                    && !own_voter_addresses.contains(address)
+                    && !self.voter_addresses.contains(address)
+            };
+            std::iter::zip(&addresses[peers.len()..], &witnesses)
+                .filter(|(address, reply)| reply.is_none() && is_retired(address))
+                .count()
+        };
         let peers = peers.into_iter().zip(replies).map(|(peer, reply)| {
             // Another node at the peer's address knows nothing about the peer's drive.
             let reply = reply.filter(|reply| reply.node == peer.node);
@@ -127,6 +142,7 @@ impl BestMembership {
         Ok(Round {
             peers: peers.collect(),
             witnesses,
+            retired_count,
             is_outdated: voter_sets != *self.membership.get_joint_config()
                 || (self.voter_addresses.iter())
                     .any(|address| *address != context.address && !addresses.contains(address)),
@@ -237,8 +253,10 @@ impl<'a> Recovery<'a> {
         {
             let result = self.convert_silence(round_time - self.start_time);
             // Retired nodes stay among the seeds, so they block only if they may hide a later group.
+            let silent_count = silent_count - round.retired_count;
             let may_hide_group = silent_count > crate::VOTER_COUNT / 2
-                || 2 * silent_count > poll_results.len() + round.witnesses.len();
+                || 2 * silent_count
+                    > poll_results.len() + round.witnesses.len() - round.retired_count;
             if result != PollResult::TimedOut || may_hide_group {
                 poll_results.insert(NULL_REPLICA, result);
             }

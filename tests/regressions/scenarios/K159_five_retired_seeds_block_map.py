@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """After a power cut with two blank voters, the cluster map waits for ever if five of its seeds were
 drained and removed. All five voters answer, and three have their metadata drives.
 

@@ -58,7 +58,12 @@ pub(crate) async fn change_cluster(
         }
     }
     if !request.is_dry_run {
-        commit_changes(&context, &group, vec![change]).await?;
+        let removed_nodes =
+            (state.map.nodes.iter()).filter(|(node, _)| !next_state.map.nodes.contains_key(node));
+        let retirements =
+            removed_nodes.map(|(_, info)| MapChange::RetireAddress(info.address.clone()));
+        let changes = retirements.chain([change]).collect();
+        commit_changes(&context, &group, changes).await?;
     }
     Ok(effect)
 }

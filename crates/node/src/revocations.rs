@@ -83,7 +83,7 @@ impl RevocationFetcher {
     fn check_completion(&self) -> Result<()> {
         match self.is_complete.load(Ordering::Acquire) {
             true => Ok(()),
-            false => Err(Error::RevocationsUnknown {
+            false => Err(Error::NodeStarting {
                 node: self.config.node,
             }),
         }

@@ -90,10 +90,6 @@ pub enum Error {
     /// Reading the replica, copy or export again fails in the same way.
     #[error("the metadata is damaged: {reason}")]
     DamagedMetadata { reason: String },
-    #[error(
-        "{node} serves this request once it has reached two other nodes; start them, or correct its `seeds`"
-    )]
-    RevocationsUnknown { node: NodeId },
 }
 
 impl Error {
@@ -106,7 +102,6 @@ impl Error {
                 | Self::Unavailable { .. }
                 | Self::NotLeader { .. }
                 | Self::NodeStarting { .. }
-                | Self::RevocationsUnknown { .. }
         )
     }
 }

@@ -24,7 +24,7 @@ def check_cluster(cluster):
     cluster.kill_nodes(cluster.nodes)
     for nodes in ([NODE], [0, 1]):
         cluster.start_nodes(nodes)
-        pattern = "shard 0|two other nodes" if nodes == [NODE] else rf"shard 0 +\w+ +\S*{NODE}"
+        pattern = "shard 0|no cluster map" if nodes == [NODE] else rf"shard 0 +\w+ +\S*{NODE}"
         assert wait_until(
             lambda pattern=pattern: re.search(pattern, cluster.log_admin("metadata list")[1]), 30
         )

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use shinglefs_client::{Access, Client, File, NewInode, SeekTarget, WritePosition};
 use shinglefs_protocol::file::SetAttributes;
+use shinglefs_protocol::quota::QUOTA_EXEMPT_UID;
 use shinglefs_protocol::{Error, FileError, InodeId, Result};
 
 use crate::entry::{CHUNK_BYTES, EntryAttributes};
@@ -32,7 +33,8 @@ async fn copy_data(source: &File, destination: &File) -> Result<()> {
     }
 }
 
-/// Copies the regular file `name` to a temporary name in `parent`. Returns that name and the new inode.
+/// Copies the regular file `name` to a temporary name in `parent`, also above a quota.
+/// Returns that name and the new inode.
 pub async fn duplicate_file(
     client: &Client,
     parent: InodeId,
@@ -43,8 +45,8 @@ pub async fn duplicate_file(
     let entry = NewInode {
         parent,
         name,
-        mode,
-        uid,
+        mode: 0o600,
+        uid: QUOTA_EXEMPT_UID,
         gid,
     };
     remove_temporary(client, &entry).await?;

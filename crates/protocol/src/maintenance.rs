@@ -179,6 +179,33 @@ pub enum NamespaceRepair {
         link_count: u32,
         parent: InodeId,
     },
+    /// Clears the result of [`GetLossTime`].
+    FinishRecovery,
+}
+
+/// Returns the time after which a restored shard has lost its changes, in nanoseconds since the epoch.
+/// It is `None` for any other shard, and once the shards agree again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetLossTime {
+    pub shard: ShardId,
+}
+
+/// A shard keeps only so many [`LinkChange`] records, the latest.
+pub const MAX_LINK_CHANGE_COUNT: usize = 131_072;
+
+/// A transaction that removed a name of the regular file `inode` from `peer`, or raised its link count there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LinkChange {
+    pub time_ns: i64,
+    pub inode: InodeId,
+    pub peer: ShardId,
+}
+
+/// Lists the records in ascending order. An empty page is the end.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListLinkChanges {
+    pub shard: ShardId,
+    pub after: Option<LinkChange>,
 }
 
 define_mutations! {
@@ -194,6 +221,8 @@ define_queries! {
     604: ListInodes => Vec<Attributes>, Admin, |request| request.shard;
     621: FindName => Option<Bytes>, Client, |request| request.parent.shard();
     620: RepairNamespace => (), Admin, |request| request.shard;
+    690: GetLossTime => Option<i64>, Admin, |request| request.shard;
+    691: ListLinkChanges => Vec<LinkChange>, Admin, |request| request.shard;
     605: FindOrphanZones => Vec<ColumnLocation>, Node, |request| request.shard;
     629: AdoptColumn => bool, Node, |request| request.reference.segment.shard();
     606: ReportDamagedColumn => (), Node, |request| request.segment.shard();

@@ -9,6 +9,9 @@ use crate::{InodeId, ShardId, TreeId, define_queries};
 
 /// The most quotas in effect.
 pub const MAX_QUOTA_COUNT: usize = 16_384;
+/// No quota limits a file of this owner, who has the copies of a recovery until they are complete.
+/// It is `(uid_t) -1`, which no process can have or pass to `chown`.
+pub const QUOTA_EXEMPT_UID: u32 = u32::MAX;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum QuotaKey {

@@ -6,6 +6,7 @@
 use futures::future::try_join_all;
 use shinglefs_cluster::encode_map_snapshot;
 use shinglefs_environment::Environment;
+use shinglefs_metadata::state::SnapshotChunk;
 use shinglefs_protocol::{GroupId, Request, Result};
 use shinglefs_replication::Member;
 use shinglefs_rpc::RpcClient;
@@ -72,6 +73,10 @@ async fn restore_group(survey: &Survey, plan: &GroupPlan, environment: &Environm
     {
         while let Some(chunk) = reader.read_chunk().await? {
             cursors = send_chunk(cursors, locator.correct_chunk(&chunk).await?.into()).await?;
+        }
+        if let Source::Copy(_, header) | Source::File(_, header) = &plan.source {
+            let chunk = SnapshotChunk::from_loss_time(header.time);
+            cursors = send_chunk(cursors, chunk.encode().into()).await?;
         }
     }
     let requests = (cursors.into_iter())

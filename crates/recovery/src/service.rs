@@ -97,8 +97,9 @@ impl RecoveryService {
                 });
             }
         };
-        let (position, chunks) = self.host.export_state(group, includes_uncommitted).await?;
+        // The archive must contain every change before `time`.
         let (cluster, time) = (self.config.cluster, self.environment.get_wall_time().into());
+        let (position, chunks) = self.host.export_state(group, includes_uncommitted).await?;
         Ok(encode_archive(
             ArchiveHeader {
                 cluster,

@@ -1,4 +1,3 @@
-# Expected: failure
 """A file has two hard links in the metadata copy, and gets a third one on another shard after it.
 The recovery replaces each of the two older names by a copy of its own, although no change of
 them was lost. A write through one of them is then not visible through the other.

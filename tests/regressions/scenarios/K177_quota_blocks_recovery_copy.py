@@ -1,4 +1,3 @@
-# Expected: failure
 """A quota refuses the copy by which a recovery separates the two names of a renamed file, although
 the file is readable and the cluster is empty. They stay hard links, so a write to the old name
 destroys the renamed file.

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """`metadata recover` is interrupted once its groups have started, and then repeated. The repetition
 succeeds without replacing the copies. A second recovery therefore issues the same inode ids again.
 

@@ -1,5 +1,6 @@
 //! Checks directory entries against inodes: reachability, kinds, link counts and parents.
 
+mod lost_changes;
 pub mod repair;
 
 use std::collections::{BTreeMap, BTreeSet};

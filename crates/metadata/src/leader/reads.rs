@@ -13,7 +13,8 @@ use shinglefs_protocol::file::{
     ReadSymlink,
 };
 use shinglefs_protocol::maintenance::{
-    FindName, ListColumns, ListInodes, ListLiveExtents, ListSegments, ListedColumn, LiveExtent,
+    FindName, GetLossTime, LinkChange, ListColumns, ListInodes, ListLinkChanges, ListLiveExtents,
+    ListSegments, ListedColumn, LiveExtent,
 };
 use shinglefs_protocol::segment::{GetSegment, Segment};
 use shinglefs_protocol::{Error, FileError, Result};
@@ -157,6 +158,21 @@ impl ShardLeader {
     ) -> Result<Vec<Attributes>> {
         self.synchronize_shard().await?;
         Ok(self.group.read(|state| state.list_inodes(&request)))
+    }
+
+    pub(crate) async fn get_loss_time(self: Arc<Self>, _: GetLossTime) -> Result<Option<i64>> {
+        self.synchronize_shard().await?;
+        Ok(self.group.read(|state| state.loss_time_ns()))
+    }
+
+    pub(crate) async fn list_link_changes(
+        self: Arc<Self>,
+        request: ListLinkChanges,
+    ) -> Result<Vec<LinkChange>> {
+        self.synchronize_shard().await?;
+        Ok(self
+            .group
+            .read(|state| state.list_link_changes(request.after)))
     }
 
     pub(crate) async fn find_name(

@@ -225,7 +225,7 @@ impl ShardState {
     /// Returns the usage that `update` adds and the allowance for it, or `None` if no quota applies.
     fn compute_added_usage(&self, update: &FileUpdate) -> Option<(Amount, Amount)> {
         let file = self.get_regular_file(update.inode).ok()?;
-        let allowance = (self.quota_table).find_allowance(file.uid, self.get_tree(update.inode))?;
+        let allowance = self.find_allowance(file.uid, self.get_tree(update.inode))?;
         let base_offset = if update.is_append { file.size_bytes } else { 0 };
         let mut usage = match self.rules_version >= RulesVersion::V3 {
             true => file.get_uncharged_usage(),

@@ -16,6 +16,7 @@ mod files;
 mod inode;
 mod intents;
 mod lifetime;
+mod link_changes;
 mod locks;
 mod longevity;
 mod losses;
@@ -44,6 +45,7 @@ use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 use shinglefs_protocol::drive::ColumnLocation;
 use shinglefs_protocol::file::Timestamp;
+use shinglefs_protocol::maintenance::LinkChange;
 use shinglefs_protocol::segment::{Segment, SegmentState};
 use shinglefs_protocol::{
     Error, FileError, GroupId, InodeId, MAX_DATA_COLUMN_COUNT, Result, SegmentId, SessionId,
@@ -155,6 +157,9 @@ pub struct ShardState {
     tree_scans: OrdMap<InodeId, quotas::TreeScan>,
     /// The files that may have no link in their tree, with the generation of each search.
     link_searches: OrdMap<InodeId, u64>,
+    link_changes: OrdSet<LinkChange>,
+    /// A restored state has lost its changes after this time. The repair of the namespace clears it.
+    loss_time_ns: Option<i64>,
     trash: TrashTables,
     provisional_log: Option<ProvisionalLog>,
 

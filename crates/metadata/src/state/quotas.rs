@@ -10,8 +10,8 @@
 use serde::{Deserialize, Serialize};
 use shinglefs_protocol::file::FileKind;
 use shinglefs_protocol::quota::{
-    Amount, ChangeQuota, MAX_QUOTA_COUNT, Quota, QuotaChange, QuotaKey, QuotaReport, QuotaSubject,
-    TreeCorrection,
+    Amount, ChangeQuota, MAX_QUOTA_COUNT, QUOTA_EXEMPT_UID, Quota, QuotaChange, QuotaKey,
+    QuotaReport, QuotaSubject, TreeCorrection,
 };
 use shinglefs_protocol::{Error, FileError, InodeId, Result, TreeId};
 
@@ -154,13 +154,17 @@ impl ShardState {
         new
     }
 
+    /// Returns what the inodes of `uid` in `tree` may grow by, or `None` if no quota applies.
+    pub(super) fn find_allowance(&self, uid: u32, tree: TreeId) -> Option<Amount> {
+        if uid == QUOTA_EXEMPT_UID && self.rules_version >= RulesVersion::V5 {
+            return None;
+        }
+        self.quota_table.find_allowance(uid, tree)
+    }
+
     /// Returns the bytes that `inode` may grow by, or `None` if no quota applies.
     pub(super) fn find_allowed_bytes(&self, inode: InodeId, uid: u32) -> Option<u64> {
-        Some(
-            self.quota_table
-                .find_allowance(uid, self.get_tree(inode))?
-                .bytes,
-        )
+        Some(self.find_allowance(uid, self.get_tree(inode))?.bytes)
     }
 
     pub(super) fn check_inode_quotas(
@@ -177,7 +181,7 @@ impl ShardState {
                 }
                 _ => continue,
             };
-            context.check_allowance(usage, self.quota_table.find_allowance(uid, tree))?;
+            context.check_allowance(usage, self.find_allowance(uid, tree))?;
         }
         Ok(())
     }

@@ -18,6 +18,10 @@ impl ShardState {
         let sequence = term << RESTORED_SEQUENCE_SHIFT;
         self.counters.last_sequence = sequence;
         self.counters.last_session_sequence = sequence;
+        // A replica has no time of its own.
+        let inodes = self.inodes.iter_from(InodeId::default());
+        let change_time_ns = inodes.map(|(_, inode)| inode.change_time_ns).max();
+        self.loss_time_ns.get_or_insert(change_time_ns.unwrap_or(0));
         let ids = Vec::from_iter(self.inodes.iter_from(InodeId::default()).map(|(id, _)| *id));
         for id in ids {
             self.inodes
@@ -37,6 +41,10 @@ impl ShardState {
             self.seal_segment(segment);
         }
         self.free_emptied_segments();
+    }
+
+    pub fn loss_time_ns(&self) -> Option<i64> {
+        self.loss_time_ns
     }
 
     pub(super) fn repair_namespace(&mut self, time: Timestamp, repairs: Vec<NamespaceRepair>) {
@@ -70,6 +78,7 @@ impl ShardState {
                     }
                     self.set_link_count(inode, link_count, time);
                 }
+                NamespaceRepair::FinishRecovery => self.loss_time_ns = None,
             }
         }
     }

@@ -13,6 +13,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shinglefs_protocol::drive::ColumnLocation;
+use shinglefs_protocol::file::Timestamp;
+use shinglefs_protocol::maintenance::LinkChange;
 use shinglefs_protocol::quota::{Amount, Quota, QuotaKey};
 use shinglefs_protocol::segment::Segment;
 use shinglefs_protocol::{Error, InodeId, Result, SegmentId, SessionId, ShardId, TreeId, codec};
@@ -62,6 +64,9 @@ enum Record {
     IdleTime((SessionId, u64)),
     LockQueue((InodeId, Arc<Vec<HeldLock>>)),
     LinkSearch((InodeId, u64)),
+    LinkChange(LinkChange),
+    /// The first one counts.
+    LossTime(i64),
 }
 
 /// One chunk of a snapshot, whose segments a recovery can correct without the whole state.
@@ -70,6 +75,11 @@ pub struct SnapshotChunk(Vec<Record>);
 impl SnapshotChunk {
     pub fn decode(chunk: &[u8]) -> Result<Self> {
         codec::decode(chunk).map(Self)
+    }
+
+    /// Returns the last chunk of a source that has the changes up to `time`.
+    pub fn from_loss_time(time: Timestamp) -> Self {
+        Self(vec![Record::LossTime(time.to_nanoseconds())])
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -149,6 +159,8 @@ impl ShardState {
             .chain(self.idle_times.into_iter().map(Record::IdleTime))
             .chain(self.lock_queues.into_iter().map(Record::LockQueue))
             .chain(self.link_searches.into_iter().map(Record::LinkSearch))
+            .chain(self.link_changes.into_iter().map(Record::LinkChange))
+            .chain(self.loss_time_ns.map(Record::LossTime))
     }
 
     pub(super) fn encode_chunks(mut self) -> impl Iterator<Item = Vec<u8>> + Send {
@@ -236,6 +248,8 @@ impl ShardState {
             Record::IdleTime((id, seconds)) => _ = self.idle_times.insert(id, seconds),
             Record::LockQueue((id, waiters)) => _ = self.lock_queues.insert(id, waiters),
             Record::LinkSearch((id, generation)) => _ = self.link_searches.insert(id, generation),
+            Record::LinkChange(change) => _ = self.link_changes.insert(change),
+            Record::LossTime(time_ns) => _ = self.loss_time_ns.get_or_insert(time_ns),
             Record::Trash(record) => return self.trash.restore_record(record),
             Record::ProvisionalCommand(encoded) => match codec::decode::<Command>(&encoded) {
                 Ok(command) => _ = self.apply(command.term, command),

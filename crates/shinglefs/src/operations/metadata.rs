@@ -208,8 +208,6 @@ async fn recover_groups(arguments: RecoverArguments) -> Result<()> {
         is_empty_shard_allowed: arguments.is_empty_shard_allowed,
     };
     let deadline = Instant::now() + RESTORE_RETRY_TIMEOUT;
-    // A later plan omits the groups that an earlier one has restored.
-    let mut has_restored_groups = false;
     let (survey, plans) = loop {
         let mut survey = collect_survey(&connector).await;
         let plans = plan_recovery(&mut survey, &options).await?;
@@ -243,7 +241,6 @@ async fn recover_groups(arguments: RecoverArguments) -> Result<()> {
             return print_line("Nothing was changed. To proceed, add --accept-loss.");
         }
         check_accepted_loss(&survey, &plans)?;
-        has_restored_groups |= !plans.is_empty();
         match restore_groups(&survey, &plans, &Environment::from_system()).await {
             Err(error @ Error::Unavailable { .. }) if Instant::now() < deadline => {
                 eprintln!("warning: {error}; planning again");
@@ -276,7 +273,8 @@ async fn recover_groups(arguments: RecoverArguments) -> Result<()> {
     }
     client.close().await?;
     // They record the new terms, so that a second recovery from the same source issues other ids.
-    if has_restored_groups && let Err(error) = request_copies(&cluster).await {
+    // That is necessary without a plan too, because an interrupted command may have restored the groups.
+    if let Err(error) = request_copies(&cluster).await {
         eprintln!("warning: not all copies were replaced; run `shinglefs metadata copy`: {error}");
     }
     repair_result.context(

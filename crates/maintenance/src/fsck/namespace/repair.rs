@@ -9,16 +9,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use shinglefs_cluster::ClusterClient;
-use shinglefs_protocol::file::{CreateInode, DirectoryEntry, EntryTarget, FileKind, Timestamp};
+use shinglefs_protocol::file::{
+    Attributes, CreateInode, DirectoryEntry, EntryTarget, FileKind, Timestamp,
+};
 use shinglefs_protocol::maintenance::{NamespaceRepair, RepairNamespace};
-use shinglefs_protocol::{Error, GroupId, InodeId, Result, ShardId};
+use shinglefs_protocol::{Error, InodeId, Result, ShardId};
 use shinglefs_session::Sessions;
 
 use super::Namespace;
+use super::lost_changes::LostChanges;
 use crate::fsck::tree_repair::repair_trees;
 use crate::query::query_shard;
 
-/// An inode needs at most three repairs in succession, each after two listings.
+/// An inode needs at most four repairs in succession, each after two listings.
 const MAX_LISTING_COUNT: usize = 16;
 const MAX_BATCH_LENGTH: usize = 128;
 
@@ -28,6 +31,8 @@ enum Remedy {
     RemoveEntries(Vec<(InodeId, Bytes, EntryTarget)>),
     /// Names the inode in a directory for inodes without a path.
     AddEntry(FileKind),
+    /// Gives each generation of a file's names but the latest its own copy.
+    SeparateLinks,
     SetLinks {
         link_count: u32,
         parent: InodeId,
@@ -38,6 +43,8 @@ enum Remedy {
 type Remedies = BTreeMap<InodeId, (Timestamp, Remedy)>;
 /// The parents and entries that name each inode.
 type Links<'a> = BTreeMap<InodeId, Vec<(InodeId, &'a DirectoryEntry)>>;
+/// A parent, one of its entries, and the path of that.
+type NamedLink<'a> = (InodeId, &'a DirectoryEntry, String);
 
 /// Whether `directory` has the lowest id in a cycle of directories.
 fn is_first_in_cycle(links: &Links, directory: InodeId) -> bool {
@@ -59,7 +66,7 @@ fn create_removal(links: &[(InodeId, &DirectoryEntry)]) -> Remedy {
 }
 
 impl Namespace {
-    fn plan_remedies(&self) -> Remedies {
+    fn plan_remedies(&self, repairer: &Repairer) -> Remedies {
         let mut links = Links::new();
         for (&parent, directory) in &self.directories {
             for entry in &directory.entries {
@@ -73,10 +80,13 @@ impl Namespace {
             .filter(|(inode, _)| !self.inodes.contains_key(inode))
             .map(|(&inode, links)| (inode, (Timestamp::default(), create_removal(links))));
         let existing = self.inodes.iter().filter_map(|(&inode, attributes)| {
-            Some((
-                inode,
-                (attributes.change_time, self.find_remedy(&links, inode)?),
-            ))
+            let remedy = match links.get(&inode) {
+                Some(links) if repairer.needs_separation(attributes, links) => {
+                    Remedy::SeparateLinks
+                }
+                _ => self.find_remedy(&links, inode)?,
+            };
+            Some((inode, (attributes.change_time, remedy)))
         });
         dangling.chain(existing).collect()
     }
@@ -117,6 +127,9 @@ struct Repairer<'a> {
     adoptive_parent: Option<(InodeId, String)>,
     descriptions: &'a mut Vec<String>,
     copy_file: &'a CopyFile<'a>,
+    lost_changes: LostChanges,
+    /// The files whose copy has failed.
+    inseparable_files: BTreeSet<InodeId>,
 }
 
 impl Repairer<'_> {
@@ -148,53 +161,74 @@ impl Repairer<'_> {
             .clone())
     }
 
-    /// Gives copies to some `links` of a file that has too many. A lost rename and a lost link leave the
-    /// same state, and a write to an old name must not change the renamed file. Returns false if one fails.
-    async fn separate_links(
-        &mut self,
-        mut links: Vec<(InodeId, &DirectoryEntry, String)>,
-    ) -> Result<bool> {
-        let map = self.cluster.get_map();
-        let is_current = |parent: InodeId| map.get_min_term(GroupId::Shard(parent.shard())) == 0;
-        links.sort_by_key(|link| !is_current(link.0));
-        let kept_count = links.partition_point(|link| is_current(link.0));
-        let kept_count = if kept_count == links.len() {
-            1
-        } else {
-            kept_count.max(1)
-        };
-        let kept_path = links[0].2.clone();
-        for (parent, entry, path) in links.split_off(kept_count) {
-            let (name, inode) = match (self.copy_file)(parent, entry.name.clone()).await {
-                Ok(copy) => copy,
-                Err(error) => {
-                    self.descriptions.push(format!(
-                        "{path} and {kept_path} are now hard links, because a copy failed: {error}; after a rename, remove the old name before writing to it"
-                    ));
-                    return Ok(false);
-                }
-            };
-            let copy = Some(EntryTarget {
-                inode,
-                ..entry.target
-            });
-            let changes = [
-                (entry.name.clone(), Some(entry.target), copy),
-                (name, copy, None),
-            ];
-            let repairs = changes.map(|(name, expected, target)| NamespaceRepair::SetEntry {
-                parent,
-                name,
-                expected,
-                target,
-            });
-            let (shard, repairs) = (parent.shard(), repairs.into());
-            query_shard(self.cluster, RepairNamespace { shard, repairs }).await?;
-            self.descriptions.push(format!(
-                "{path} is now a copy of {kept_path}, whose rename or link is lost"
-            ));
+    /// A lost rename and a lost link leave the same state, and a write to an old name must not change
+    /// the renamed file.
+    fn needs_separation(&self, file: &Attributes, links: &[(InodeId, &DirectoryEntry)]) -> bool {
+        let get_generation = |link: &(InodeId, _)| self.lost_changes.get_generation(link.0);
+        file.kind == FileKind::Regular
+            && (links.len() > file.link_count as usize
+                || self.lost_changes.may_affect_file(file.inode))
+            && (links.iter()).any(|link| get_generation(link) != get_generation(&links[0]))
+            && !self.inseparable_files.contains(&file.inode)
+    }
+
+    async fn separate_links(&mut self, links: Vec<NamedLink<'_>>) -> Result<()> {
+        let mut generations = BTreeMap::<_, Vec<_>>::new();
+        for link in links {
+            let generation = self.lost_changes.get_generation(link.0);
+            generations.entry(generation).or_default().push(link);
         }
-        Ok(true)
+        let (_, kept_links) = generations.pop_last().expect("the file has names");
+        for links in generations.into_values() {
+            self.replace_by_copy(&links, &kept_links[0].2).await?;
+        }
+        Ok(())
+    }
+
+    /// Makes `links`, which are on one shard, the hard links of one copy of their file.
+    async fn replace_by_copy(&mut self, links: &[NamedLink<'_>], kept_path: &str) -> Result<()> {
+        let (parent, DirectoryEntry { name, target, .. }, _) = links[0];
+        let (temporary_name, inode) = match (self.copy_file)(parent, name.clone()).await {
+            Ok(copy) => copy,
+            Err(error) => {
+                self.inseparable_files.insert(target.inode);
+                self.descriptions.extend(links.iter().map(|(_, _, path)| format!(
+                    "{path} and {kept_path} are now hard links, because a copy failed: {error}; after a rename, remove the old name before writing to it"
+                )));
+                return Ok(());
+            }
+        };
+        let copy = Some(EntryTarget { inode, ..*target });
+        // The copy has a link count of 1, so the first batch must remove its temporary name.
+        let mut repairs = vec![NamespaceRepair::SetEntry {
+            parent,
+            name: temporary_name,
+            expected: copy,
+            target: None,
+        }];
+        repairs.extend(
+            links
+                .iter()
+                .map(|(parent, entry, _)| NamespaceRepair::SetEntry {
+                    parent: *parent,
+                    name: entry.name.clone(),
+                    expected: Some(entry.target),
+                    target: copy,
+                }),
+        );
+        self.send_repairs(parent.shard(), &repairs).await?;
+        self.descriptions.extend(links.iter().map(|(_, _, path)| {
+            format!("{path} is now a copy of {kept_path}, whose rename or link is lost")
+        }));
+        Ok(())
+    }
+
+    async fn send_repairs(&self, shard: ShardId, repairs: &[NamespaceRepair]) -> Result<()> {
+        for batch in repairs.chunks(MAX_BATCH_LENGTH) {
+            let repairs = batch.to_vec();
+            query_shard(self.cluster, RepairNamespace { shard, repairs }).await?;
+        }
+        Ok(())
     }
 
     async fn apply_remedies(&mut self, namespace: &Namespace, remedies: Remedies) -> Result<()> {
@@ -214,9 +248,7 @@ impl Repairer<'_> {
         let mut file_links = BTreeMap::<InodeId, Vec<_>>::new();
         for (&parent, directory) in &namespace.directories {
             for entry in &directory.entries {
-                if entry.target.kind == FileKind::Regular
-                    && remedies.contains_key(&entry.target.inode)
-                {
+                if let Some((_, Remedy::SeparateLinks)) = remedies.get(&entry.target.inode) {
                     let links = file_links.entry(entry.target.inode).or_default();
                     links.push((parent, entry, format_path(parent, &entry.name)));
                 }
@@ -266,13 +298,11 @@ impl Repairer<'_> {
                         },
                     );
                 }
+                Remedy::SeparateLinks => {
+                    let links = file_links.remove(&inode).expect("the file has names");
+                    self.separate_links(links).await?;
+                }
                 Remedy::SetLinks { link_count, parent } => {
-                    if link_count > namespace.inodes[&inode].link_count.max(1)
-                        && let Some(links) = file_links.remove(&inode)
-                        && self.separate_links(links).await?
-                    {
-                        continue;
-                    }
                     add_repair(
                         inode,
                         NamespaceRepair::SetLinks {
@@ -286,16 +316,7 @@ impl Repairer<'_> {
             }
         }
         for (shard, repairs) in repairs {
-            for batch in repairs.chunks(MAX_BATCH_LENGTH) {
-                query_shard(
-                    self.cluster,
-                    RepairNamespace {
-                        shard,
-                        repairs: batch.to_vec(),
-                    },
-                )
-                .await?;
-            }
+            self.send_repairs(shard, &repairs).await?;
         }
         Ok(())
     }
@@ -312,11 +333,13 @@ pub async fn repair_namespace<'a>(
         adoptive_parent: None,
         descriptions,
         copy_file,
+        lost_changes: LostChanges::load(cluster).await?,
+        inseparable_files: BTreeSet::new(),
     };
     let mut earlier_remedies = Remedies::new();
     for _ in 0..MAX_LISTING_COUNT {
         let namespace = Namespace::load(cluster).await?;
-        let mut remedies = namespace.plan_remedies();
+        let mut remedies = namespace.plan_remedies(&repairer);
         if earlier_remedies.is_empty() && !remedies.is_empty() {
             earlier_remedies = remedies;
             continue;
@@ -328,6 +351,11 @@ pub async fn repair_namespace<'a>(
         });
         if remedies.is_empty() {
             drop(namespace);
+            for shard in repairer.lost_changes.list_restored_shards() {
+                repairer
+                    .send_repairs(shard, &[NamespaceRepair::FinishRecovery])
+                    .await?;
+            }
             return repair_trees(cluster).await;
         }
         remedies.retain(|inode, remedy| earlier_remedies[inode] == *remedy);

@@ -138,6 +138,7 @@ impl KeyList<'_> {
                 self.add_requested(CacheKey::list_for_change(*parent, name), true);
             }
             NamespaceRepair::SetLinks { inode, .. } => self.add_resolved(*inode, true),
+            NamespaceRepair::FinishRecovery => {}
         }
     }
 

@@ -8,10 +8,14 @@ A model-run test of the admin commands.
 
 `metadata recover` is interrupted once its groups have started, and then repeated. The repetition succeeds without replacing the copies. A second recovery therefore issues the same inode ids again.
 
+## Cause
+
+Only a command that had restored a group itself replaced the copies.
+
 ## Fix
 
-None. The bug is open.
+Every `metadata recover --accept-loss` replaces them.
 
 ## Tests
 
-The `K180` scenario, an expected failure.
+The `K180` scenario.

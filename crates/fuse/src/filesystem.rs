@@ -20,7 +20,7 @@ use rustix::fs::{Access, OFlags};
 use shinglefs_client::{ChangeKind, SeekTarget};
 use shinglefs_protocol::InodeId;
 use shinglefs_protocol::activity::Operation;
-use shinglefs_protocol::file::{Attributes, FileLock, RenameMode};
+use shinglefs_protocol::file::{Attributes, CLUSTER_XATTR, FileLock, RenameMode};
 
 use crate::accounting::Call;
 use crate::attributes::AttributeChange;
@@ -773,6 +773,14 @@ impl Filesystem for FuseFilesystem {
         &self, request: &Request, node: INodeNo, name: &OsStr, capacity_bytes: u32,
         reply: ReplyXattr,
     ) {
+        if name == CLUSTER_XATTR {
+            let map = self.get_services().client.cluster().get_map();
+            return send_xattr(
+                reply,
+                map.parameters.cluster.to_string().into(),
+                capacity_bytes,
+            );
+        }
         if name == MARKER_NAME {
             self.get_services().kernel.barrier.record_marker();
         } else if name == "security.capability"

@@ -1,6 +1,7 @@
 //! Finds or creates the directories of the destination, each once.
 
 use std::collections::HashMap;
+use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
@@ -53,20 +54,28 @@ pub(crate) async fn find_directory(
     Ok(inode)
 }
 
+/// For a directory that the source has not described.
 pub(crate) async fn create_or_find_directory(
     client: &Client,
     parent: InodeId,
     path: &Path,
 ) -> Result<InodeId> {
-    let Some(name) = path.file_name() else {
-        return Ok(parent);
-    };
-    match client
-        .create_directory(describe_inode(parent, path, UNDESCRIBED_MODE))
-        .await
-    {
+    create_or_find_entry(client, describe_inode(parent, path, UNDESCRIBED_MODE)).await
+}
+
+/// An empty name stands for the parent.
+async fn create_or_find_entry(client: &Client, entry: NewInode) -> Result<InodeId> {
+    if entry.name.is_empty() {
+        return Ok(entry.parent);
+    }
+    match client.create_directory(entry.clone()).await {
         Err(Error::File(FileError::AlreadyExists)) => {
-            find_directory(client, parent, name.as_ref()).await
+            find_directory(
+                client,
+                entry.parent,
+                OsStr::from_bytes(&entry.name).as_ref(),
+            )
+            .await
         }
         result => Ok(result?.inode),
     }
@@ -173,8 +182,11 @@ impl Directories {
         let inode = spawn_request(async move {
             predecessor.await;
             futures::future::join_all(previous_request).await;
-            let entry = describe_inode(parent.await?, &owned_path, UNDESCRIBED_MODE);
-            let inode = match create_or_find_directory(&client, entry.parent, &owned_path).await {
+            let entry = NewInode {
+                uid: initial_attributes.uid,
+                ..describe_inode(parent.await?, &owned_path, UNDESCRIBED_MODE)
+            };
+            let inode = match create_or_find_entry(&client, entry.clone()).await {
                 Err(Error::File(FileError::NotDirectory)) => {
                     replace_by_directory(&client, &entry).await?
                 }

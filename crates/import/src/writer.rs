@@ -46,7 +46,12 @@ impl EntryWriter {
         if let Content::Invalid(error) = entry.content {
             return Err(error);
         }
-        let (client, new_inode) = (&self.client, describe_inode(parent, &entry.path, 0o600));
+        let client = &self.client;
+        // A change of the owner checks no quota.
+        let new_inode = NewInode {
+            uid: entry.attributes.uid,
+            ..describe_inode(parent, &entry.path, 0o600)
+        };
         ensure!(!new_inode.name.is_empty(), "the entry has no name");
         let Some(existing) = find_existing(client, &new_inode).await? else {
             self.create_entry(entry, new_inode).await?;
@@ -149,8 +154,8 @@ impl EntryWriter {
         Ok(std::collections::BTreeMap::from_iter(xattrs) == expected_xattrs.cloned().collect())
     }
 
-    /// Returns whether `inode` has the bytes of `content`. If not, the equal chunks that the
-    /// comparison has consumed are read from `inode` instead.
+    /// Returns whether `inode` is readable and has the bytes of `content`. If not, the equal chunks
+    /// that the comparison has consumed are read from `inode` instead.
     async fn compare_content(&self, inode: InodeId, content: &mut FileContent) -> Result<bool> {
         let file = Arc::new(self.client.open_file(inode, Access::ReadOnly).await?);
         let read_chunk = move |offset| {
@@ -164,7 +169,7 @@ impl EntryWriter {
         };
         let mut offset = 0;
         while let Some(chunk) = content.chunks.try_next().await? {
-            if read_chunk(offset).await? != chunk {
+            if !read_chunk(offset).await.is_ok_and(|stored| stored == chunk) {
                 let equal_chunks =
                     stream::iter((0..offset).step_by(CHUNK_BYTES as usize)).then(read_chunk);
                 let later_chunks = std::mem::replace(&mut content.chunks, stream::empty().boxed());

@@ -11,6 +11,7 @@
 
 mod drive;
 mod fsck;
+mod health;
 mod planner;
 pub mod policy;
 mod query;
@@ -21,6 +22,7 @@ mod trash;
 mod worker;
 
 pub use fsck::{CopyFile, FsckReport, check_filesystem, repair_namespace};
+pub use health::has_unreported_degradation;
 pub use query::list_segments;
 pub use quotas::{change_quota, fetch_quota_report};
 pub use removals::Omission;

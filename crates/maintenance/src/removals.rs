@@ -19,6 +19,8 @@ pub enum Omission {
     NameExists,
     /// A directory whose name was removed again later.
     NameRemovedAgain,
+    /// Another kind of entry whose name was removed again later.
+    EarlierFile,
     /// Its name recurs or extends another file's name, and one of the two was written just before its removal.
     TemporaryFile,
     /// A program was writing to a file that remains in its directory.
@@ -28,8 +30,25 @@ pub enum Omission {
 impl Omission {
     /// Whether the entry can be restored only under another name.
     pub fn is_name_taken(self) -> bool {
-        matches!(self, Self::NameExists | Self::NameRemovedAgain)
+        matches!(
+            self,
+            Self::NameExists | Self::NameRemovedAgain | Self::EarlierFile
+        )
     }
+}
+
+/// Returns, for each name that `removed_entries` has with several files, the last removal of an earlier one.
+pub(crate) fn list_earlier_files(removed_entries: &[TrashEntry]) -> Vec<&TrashEntry> {
+    let (mut last_targets, mut files) = (BTreeMap::new(), BTreeMap::new());
+    for entry in removed_entries.iter().rev() {
+        if *last_targets.entry(&entry.name).or_insert(entry.target) != entry.target
+            && entry.target.kind != FileKind::Directory
+            && !entry.name.is_empty()
+        {
+            files.entry(&entry.name).or_insert(entry);
+        }
+    }
+    files.into_values().collect()
 }
 
 /// Returns the last of `removed_entries`, which are sorted by time, for each name.

@@ -18,7 +18,7 @@ use shinglefs_protocol::{Error, FileError, InodeId, Result};
 use shinglefs_session::Sessions;
 
 use crate::query::{collect_pages, query_shard, read_directory};
-use crate::removals::{Omission, classify_removals};
+use crate::removals::{Omission, classify_removals, list_earlier_files};
 
 const CONCURRENCY: usize = 256;
 const DESCRIPTION_BATCH_LENGTH: usize = 1024;
@@ -162,6 +162,7 @@ async fn has_removed_contents(cluster: &ClusterClient, entry: &TrashEntry) -> Re
 async fn list_removals(
     cluster: &ClusterClient,
     directory: InodeId,
+    request: &RestoreRequest,
 ) -> Result<(Vec<(TrashEntry, Option<Omission>)>, Vec<Subdirectory>)> {
     let removed_entries = list_trash(cluster, directory, true).await?;
     let live_entries = read_directory(cluster, directory)
@@ -176,6 +177,19 @@ async fn list_removals(
         &live_entries,
         &describe_trash(cluster, inodes).await?,
     );
+    for (_, omission) in &mut removals {
+        omission
+            .take_if(|omission| request.includes_ambiguous_removals && !omission.is_name_taken());
+    }
+    let restored_names = (removals.iter())
+        .filter(|(_, omission)| omission.is_none())
+        .map(|(entry, _)| entry.name.clone());
+    let restored_names = BTreeSet::from_iter(restored_names);
+    for entry in list_earlier_files(&removed_entries) {
+        if restored_names.contains(&entry.name) {
+            removals.push((entry.clone(), Some(Omission::EarlierFile)));
+        }
+    }
     for entry in list_hidden_directories(cluster, &removed_entries).await? {
         removals.push((entry, Some(Omission::NameRemovedAgain)));
     }
@@ -234,7 +248,7 @@ impl RestorePlan {
             Vec::from_iter(plan.levels.last().map(|level| level[0].time_ns));
         while !directories.is_empty() {
             let listings = stream::iter(std::mem::take(&mut directories))
-                .map(|directory| list_removals(cluster, directory));
+                .map(|directory| list_removals(cluster, directory, &request));
             let (entries, subdirectories): (Vec<_>, Vec<_>) =
                 listings.buffered(CONCURRENCY).try_collect().await?;
             for (directory, location) in subdirectories.into_iter().flatten() {
@@ -247,19 +261,17 @@ impl RestorePlan {
             let mut level = Vec::new();
             for (entry, omission) in entries.concat() {
                 // The replacements of files by a running job are no deletion.
-                if omission != Some(Omission::NameRemovedAgain)
-                    && (entry.target.kind == FileKind::Directory
-                        || omission != Some(Omission::NameExists))
+                if !matches!(
+                    omission,
+                    Some(Omission::NameRemovedAgain | Omission::EarlierFile)
+                ) && (entry.target.kind == FileKind::Directory
+                    || omission != Some(Omission::NameExists))
                 {
                     deletion_times_ns.push(entry.time_ns);
                 }
                 match omission {
-                    Some(omission)
-                        if omission.is_name_taken() || !request.includes_ambiguous_removals =>
-                    {
-                        plan.omissions.push((entry, omission))
-                    }
-                    _ => level.push(entry),
+                    Some(omission) => plan.omissions.push((entry, omission)),
+                    None => level.push(entry),
                 }
             }
             plan.levels.push(level);

@@ -22,6 +22,8 @@ pub const MAX_XATTR_BYTES: usize = 64 * 1024;
 pub const MAX_EXTENT_COUNT: usize = 8192;
 /// Overrides the lifetime that the shard infers: `short` or `long`. New directories inherit it.
 pub const LIFETIME_XATTR: &[u8] = b"user.shinglefs.lifetime";
+/// A mount answers this unlisted attribute of any inode with its cluster's id, as `ClusterId` displays it.
+pub const CLUSTER_XATTR: &str = "system.shinglefs.cluster";
 
 /// Wall time relative to the Unix epoch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -4,14 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::join_all;
 use shinglefs_protocol::cluster::ClusterMap;
-use shinglefs_protocol::{Address, ClusterId, Error, GroupId, NodeId, Result};
+use shinglefs_protocol::{Address, ClusterId, DriveId, Error, GroupId, NodeId, Result};
 use shinglefs_replication::{LogPosition, Member, ReplicaSummary};
 use shinglefs_rpc::RpcClient;
 
 use crate::messages::{
     CALL_TIMEOUT, DRIVE_SCAN_TIMEOUT, DriveScan, InspectReplicas, ReplicaInspection, ScanDataDrives,
 };
-use crate::{ArchiveHeader, create_refusal};
+use crate::{ArchiveHeader, GroupPlan, create_refusal};
 
 pub struct Survey {
     pub(crate) rpc: RpcClient,
@@ -108,6 +108,19 @@ impl Survey {
         let inspections = self.nodes.values().map(|(inspection, _)| inspection);
         let inspections = inspections.filter(|inspection| !inspection.is_metadata_drive_usable);
         inspections.map(|inspection| inspection.node).collect()
+    }
+
+    /// Lists the data drives of the latest map that no answering node can read.
+    pub fn list_absent_drives(&self, plans: &[GroupPlan]) -> Vec<(NodeId, DriveId)> {
+        let cached_maps = (self.nodes.values()).map(|(inspection, _)| &*inspection.cached_map);
+        let maps = cached_maps.chain(plans.iter().filter_map(|plan| plan.map.as_ref()));
+        let drives = (maps.max_by_key(|map| map.version).into_iter()).flat_map(|map| &map.drives);
+        let present_drives =
+            BTreeSet::from_iter(self.nodes.values().flat_map(|(_, scan)| &scan.drives));
+        let absent_drives = drives.filter(|(drive, _)| !present_drives.contains(drive));
+        absent_drives
+            .map(|(&drive, info)| (info.node, drive))
+            .collect()
     }
 
     /// Lists where the logs of `group` on failed metadata drives may end.

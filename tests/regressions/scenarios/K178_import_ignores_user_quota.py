@@ -1,4 +1,3 @@
-# Expected: failure
 """`import` ignores the byte and inode limits of the files' owner, and exits with 0.
 
 --control puts the same limits on the destination directory.

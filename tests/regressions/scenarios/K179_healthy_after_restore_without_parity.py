@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """A node of ten is retired while a tree is in the trash, whose segments then lack a column. After
 `trash restore`, `wait-healthy` succeeds at once, because the status still counts those segments as
 trash. Two failed nodes then make the restored files unreadable.

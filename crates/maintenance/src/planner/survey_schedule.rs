@@ -37,7 +37,8 @@ impl<Inputs: PartialEq> SurveyRecord<Inputs> {
         let min_change_count = segment_count / CHANGE_DIVISOR;
         let is_sufficient = |(count, change): (usize, DiffItem<SegmentId, Arc<Segment>>)| {
             count >= min_change_count
-                || matches!(change, DiffItem::Update { old, new } if old.1.damaged_columns != new.1.damaged_columns)
+                || matches!(change, DiffItem::Update { old, new } if old.1.damaged_columns != new.1.damaged_columns
+                    || old.1.is_retained() && !new.1.is_retained())
         };
         age >= MIN_INTERVAL_PER_SEGMENT * segment_count as u32
             && (min_change_count == 0

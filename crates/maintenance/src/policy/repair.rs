@@ -99,6 +99,11 @@ impl ColumnFaults {
         (self.unreadable | self.lost).count_ones() as usize
     }
 
+    /// Whether the segment tolerates fewer failures than its layout should.
+    pub fn is_degraded(self) -> bool {
+        self.count_erasures() + self.shared_node_count > 0 || self.has_final_loss
+    }
+
     /// Whether all faults but `rack_excess` end when the nodes that are down return.
     pub fn is_transient(self) -> bool {
         self.lost | self.draining | self.colocated == 0 && !self.is_pinned && !self.has_final_loss

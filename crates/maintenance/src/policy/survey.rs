@@ -107,7 +107,7 @@ impl Survey {
         // One node's failure erases all its columns, so each but the first adds no tolerance.
         let missing_count = erasure_count + faults.shared_node_count;
         let report = &mut self.report;
-        report.degraded_segment_count += u64::from(missing_count > 0 || faults.has_final_loss);
+        report.degraded_segment_count += u64::from(faults.is_degraded());
         report.unprotected_segment_count +=
             u64::from((erasure_count..=missing_count).contains(&PARITY_COLUMN_COUNT));
         report.unreadable_segment_count += u64::from(erasure_count > PARITY_COLUMN_COUNT);

@@ -226,6 +226,14 @@ async fn recover_groups(arguments: RecoverArguments) -> Result<()> {
                 format_nodes(failed_nodes)
             ))?;
         }
+        let absent_drives = survey.list_absent_drives(&plans);
+        if !plans.is_empty() && !absent_drives.is_empty() {
+            print_line(format!(
+                "{} data drives of nodes {} are absent or have failed. They may hold more recent copies, and the data of files.",
+                absent_drives.len(),
+                format_nodes(absent_drives.into_iter().map(|(node, _)| node))
+            ))?;
+        }
         if plans.iter().any(|plan| plan.group == GroupId::ClusterMap) {
             print_line(
                 "Lost changes of the cluster map can include revocations, drains and maintenance modes.",

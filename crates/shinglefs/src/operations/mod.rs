@@ -22,6 +22,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use shinglefs_cluster::ClusterClient;
+use shinglefs_maintenance::has_unreported_degradation;
 use shinglefs_protocol::cluster::{
     AdminAction, ChangeCluster, ChangeEffect, ClusterStatus, GetClusterStatus, NodeLiveness,
 };
@@ -65,6 +66,14 @@ async fn wait_for_leader<T>(
 
 async fn fetch_status(cluster: &ClusterClient) -> Result<ClusterStatus> {
     Ok(wait_for_leader("cluster map", cluster.call_map_leader(&GetClusterStatus)).await??)
+}
+
+async fn find_unreported_problem(
+    cluster: &ClusterClient,
+    status: &ClusterStatus,
+) -> Result<Option<String>> {
+    let is_degraded = has_unreported_degradation(cluster, status).await?;
+    Ok(is_degraded.then(|| "the status does not count some degraded segments yet".to_owned()))
 }
 
 async fn query_shard<R: ShardRequest>(cluster: &ClusterClient, request: &R) -> Result<R::Response> {

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use shinglefs_cluster::ClusterClient;
-use shinglefs_protocol::file::{ExtentPage, FileKind, GetExtents, ReadDirectory};
+use shinglefs_protocol::file::{CLUSTER_XATTR, ExtentPage, FileKind, GetExtents, ReadDirectory};
 use shinglefs_protocol::maintenance::FindName;
 use shinglefs_protocol::{Error, FileError, InodeId};
 
@@ -19,6 +19,9 @@ pub async fn fetch_first_extents(
 ) -> Result<ExtentPage> {
     let metadata =
         std::fs::metadata(path).with_context(|| format!("cannot stat {}", path.display()))?;
+    let mut buffer = [0; 64];
+    let mounted_cluster =
+        rustix::fs::getxattr(path, CLUSTER_XATTR, &mut buffer).map(|length| &buffer[..length]);
     let (inode, map, path) = (
         InodeId::from_number(metadata.ino()),
         cluster.get_map(),
@@ -30,12 +33,13 @@ pub async fn fetch_first_extents(
         _ => ensure!(metadata.is_file(), "{path} is not a regular file"),
     }
     ensure!(
-        map.list_shards().any(|shard| shard == inode.shard()),
+        mounted_cluster == Ok(map.parameters.cluster.to_string().as_bytes())
+            && map.list_shards().any(|shard| shard == inode.shard()),
         "{mismatch}"
     );
     let page = query_shard(cluster, &GetExtents { inode, offset: 0 }).await;
     let page = page.with_context(|| mismatch.clone())?;
-    // Another filesystem may use the same inode number. Reads and writes keep the access time.
+    // A cluster keeps its id when it is created again. Reads and writes keep the access time.
     ensure!(
         page.attributes.access_time == metadata.accessed()?.into(),
         "{mismatch}"

@@ -66,6 +66,10 @@ pub async fn run_scrub(arguments: ScrubArguments) -> Result<()> {
         Some(id) => vec![NodeId(id)],
         None => list_up_nodes(&cluster),
     };
+    let skipped_count = match arguments.node {
+        Some(_) => 0,
+        None => cluster.get_map().nodes.len().saturating_sub(nodes.len()),
+    };
     // One node's scrub changes the counters of the others, so all baselines precede the first start.
     let calls = nodes
         .iter()
@@ -121,5 +125,10 @@ pub async fn run_scrub(arguments: ScrubArguments) -> Result<()> {
         "Verified {}, and reported {} damaged columns for repair.",
         ByteSize(progress.verified_bytes),
         progress.damaged_column_count
-    ))
+    ))?;
+    anyhow::ensure!(
+        skipped_count == 0,
+        "{skipped_count} nodes were down, so their drives are not verified"
+    );
+    Ok(())
 }

@@ -5,14 +5,16 @@ use bytesize::ByteSize;
 use shinglefs_cluster::ClusterClient;
 use shinglefs_node::admin::{ListDataDrives, ListUnverifiedDrives};
 use shinglefs_protocol::cluster::{
-    AdminAction, ClusterStatus, Health, NodeInfo, NodeLiveness, NodeMode,
+    AdminAction, ClusterStatus, Health, NodeInfo, NodeLiveness, NodeMode, Problem, ProblemKind,
 };
 use shinglefs_protocol::maintenance::{DriveDependency, FindDependentSegment};
 use shinglefs_protocol::{DriveId, NodeId};
 use shinglefs_recovery::{DRIVE_SCAN_TIMEOUT, HandOverCopies};
 
-use super::{Switch, change_cluster, fetch_status, query_shard, wait_for_completion};
-use crate::admin::{AdminArguments, call_node};
+use super::{
+    Switch, change_cluster, fetch_status, find_unreported_problem, query_shard, wait_for_completion,
+};
+use crate::admin::{AdminArguments, CALL_TIMEOUT, call_node};
 use crate::config::{Period, parse_hex_id};
 use crate::process::print_line;
 use crate::status::get_pending_repair_bytes;
@@ -377,20 +379,31 @@ pub struct WaitHealthyArguments {
     /// Fail after this long [default: no limit]
     #[arg(long, value_name = "DURATION")]
     timeout: Option<Period>,
+    /// Wait only for the redundancy, and not for free space
+    #[arg(long = "ignore-space")]
+    is_space_ignored: bool,
 }
 
 pub async fn run_wait_healthy(arguments: WaitHealthyArguments) -> Result<()> {
     let connector = arguments.admin.create_connector()?;
+    let is_awaited = |problem: &Problem| match problem.health {
+        Health::Healthy => false,
+        Health::Degraded => !(arguments.is_space_ignored && problem.kind == ProblemKind::Space),
+        Health::Unavailable => true,
+    };
+    let find_problem = async || -> Result<Option<String>> {
+        let status = connector.fetch_status(CALL_TIMEOUT).await?;
+        if let Some(problem) = status.problems.iter().find(|problem| is_awaited(problem)) {
+            return Ok(Some(problem.description.clone()));
+        }
+        find_unreported_problem(&connector.connect(CALL_TIMEOUT).await?, &status).await
+    };
     wait_for_completion(arguments.timeout, async || {
-        Ok(
-            match connector.fetch_status(crate::admin::CALL_TIMEOUT).await {
-                Ok(status) => (status.problems.into_iter())
-                    .find(|problem| problem.health != Health::Healthy)
-                    .map(|problem| problem.description),
-                Err(error) => Some(format!("{error:#}")),
-            },
-        )
+        Ok((find_problem().await).unwrap_or_else(|error| Some(format!("{error:#}"))))
     })
     .await?;
+    if arguments.is_space_ignored {
+        return print_line("The cluster has its full redundancy.");
+    }
     print_line("The cluster is healthy.")
 }

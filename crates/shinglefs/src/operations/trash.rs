@@ -17,8 +17,10 @@ use shinglefs_protocol::file::Attributes;
 use shinglefs_protocol::trash::TrashEntry;
 use shinglefs_protocol::{Error, FileError, InodeId};
 
-use super::format_table;
 use super::paths::{find_directory_path, format_path, resolve_directory};
+use super::{
+    LEADER_TIMEOUT, fetch_status, find_unreported_problem, format_table, wait_for_completion,
+};
 use crate::admin::AdminArguments;
 use crate::config::Period;
 use crate::process::print_line;
@@ -187,6 +189,13 @@ async fn run_restore(arguments: RestoreArguments) -> Result<()> {
             .ok()
             .with_context(describe_error)?;
     };
+    // The safety checks of later commands rely on the status.
+    let status_update = wait_for_completion(Some(Period(LEADER_TIMEOUT)), async || {
+        find_unreported_problem(&cluster, &fetch_status(&cluster).await?).await
+    });
+    if let Err(error) = status_update.await {
+        eprintln!("warning: the status may not cover the restored files yet: {error:#}");
+    }
     for (path, error) in &summary.failures {
         let reason = match error {
             _ if path.is_empty() || path.ends_with(b"/") => {
@@ -216,6 +225,9 @@ async fn run_restore(arguments: RestoreArguments) -> Result<()> {
             Omission::NameExists => NAME_EXISTS_REASON,
             Omission::NameRemovedAgain => {
                 "an earlier directory had that name too; restore its path with --as"
+            }
+            Omission::EarlierFile => {
+                "an earlier file had that name too; restore its path with --as"
             }
             Omission::TemporaryFile => {
                 "it may be a journal or a lock file, whose return can damage other files"

@@ -14,7 +14,7 @@ Only a command that had restored a group itself replaced the copies.
 
 ## Fix
 
-Every `metadata recover --accept-loss` replaces them.
+A command also replaces them if a replica's term shows a restore after one of them.
 
 ## Tests
 

@@ -14,7 +14,7 @@ Only an earlier directory of a restored name was reported.
 
 ## Fix
 
-An earlier file of the same deletion is named too, and the command exits with 1. `--as` restores it.
+An earlier file of the same deletion is named too, unless it was empty, and the command exits with 1. `--as` restores it.
 
 ## Tests
 

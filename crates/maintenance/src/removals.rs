@@ -37,13 +37,18 @@ impl Omission {
     }
 }
 
-/// Returns, for each name that `removed_entries` has with several files, the last removal of an earlier one.
-pub(crate) fn list_earlier_files(removed_entries: &[TrashEntry]) -> Vec<&TrashEntry> {
+/// Returns, for each name that `removed_entries` has with several files, the last removal of an earlier
+/// one that was not empty.
+pub(crate) fn list_earlier_files<'a>(
+    removed_entries: &'a [TrashEntry],
+    attributes: &BTreeMap<InodeId, Option<Attributes>>,
+) -> Vec<&'a TrashEntry> {
     let (mut last_targets, mut files) = (BTreeMap::new(), BTreeMap::new());
     for entry in removed_entries.iter().rev() {
         if *last_targets.entry(&entry.name).or_insert(entry.target) != entry.target
             && entry.target.kind != FileKind::Directory
             && !entry.name.is_empty()
+            && attributes[&entry.target.inode].is_none_or(|file| file.size_bytes > 0)
         {
             files.entry(&entry.name).or_insert(entry);
         }

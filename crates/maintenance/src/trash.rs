@@ -172,11 +172,8 @@ async fn list_removals(
     if !inodes.is_empty() {
         inodes.extend(live_entries.iter().map(|entry| entry.target.inode));
     }
-    let mut removals = classify_removals(
-        &removed_entries,
-        &live_entries,
-        &describe_trash(cluster, inodes).await?,
-    );
+    let attributes = describe_trash(cluster, inodes).await?;
+    let mut removals = classify_removals(&removed_entries, &live_entries, &attributes);
     for (_, omission) in &mut removals {
         omission
             .take_if(|omission| request.includes_ambiguous_removals && !omission.is_name_taken());
@@ -185,7 +182,7 @@ async fn list_removals(
         .filter(|(_, omission)| omission.is_none())
         .map(|(entry, _)| entry.name.clone());
     let restored_names = BTreeSet::from_iter(restored_names);
-    for entry in list_earlier_files(&removed_entries) {
+    for entry in list_earlier_files(&removed_entries, &attributes) {
         if restored_names.contains(&entry.name) {
             removals.push((entry.clone(), Some(Omission::EarlierFile)));
         }

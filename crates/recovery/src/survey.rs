@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::future::join_all;
 use shinglefs_protocol::cluster::ClusterMap;
 use shinglefs_protocol::{Address, ClusterId, DriveId, Error, GroupId, NodeId, Result};
-use shinglefs_replication::{LogPosition, Member, ReplicaSummary};
+use shinglefs_replication::{LogPosition, Member, ReplicaSummary, is_term_superseded};
 use shinglefs_rpc::RpcClient;
 
 use crate::messages::{
@@ -171,6 +171,16 @@ impl Survey {
         let copies = (self.nodes.iter())
             .flat_map(|(&node, (_, scan))| scan.copies.iter().map(move |&copy| (node, copy)));
         copies.filter(|(_, copy)| copy.group == group).collect()
+    }
+
+    /// Whether a group has been restored, and still has a copy from before that, or none.
+    pub fn has_outdated_copies(&self) -> bool {
+        self.list_groups().into_iter().any(|group| {
+            let copies = self.list_copies(group);
+            let copy_term = copies.iter().map(|(_, copy)| copy.position.term).min();
+            (self.list_replicas(group).iter())
+                .any(|replica| is_term_superseded(copy_term.unwrap_or(0), replica.term))
+        })
     }
 
     /// Whether most voters of the most recent replica can vote, so that the group recovers unaided.

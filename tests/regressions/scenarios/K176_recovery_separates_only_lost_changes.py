@@ -1,5 +1,5 @@
-"""Changes the links of several files around a metadata copy, and recovers one shard twice. Names stay
-hard links exactly if they cannot be the old and the new name of a lost rename.
+"""Changes the links of several files around a metadata copy, and recovers one shard twice. Names
+stay hard links exactly if they cannot be the old and the new name of a lost rename.
 
 --control loses no shard, so that all names of a file stay hard links.
 """

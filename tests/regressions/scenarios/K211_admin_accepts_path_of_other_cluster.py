@@ -1,5 +1,5 @@
 """A host mounts two clusters. `quota set` and `trash restore` take the root of the second for the
-root of the cluster in admin.toml. They exit with 0, and change a filesystem that the path is not in.
+root of the cluster in admin.toml. They exit with 0, and change the wrong filesystem.
 
 --control changes the access time of the second root. Both commands then refuse the path.
 """

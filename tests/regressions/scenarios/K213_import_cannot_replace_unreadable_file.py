@@ -1,4 +1,4 @@
-"""A repeated `import` of an archive fails on a file whose stored bytes give `EIO`, and leaves it so.
+"""A repeated `import` of an archive fails on a file whose stored bytes give `EIO`.
 
 --control removes no drive.
 """

@@ -281,8 +281,10 @@ async fn recover_groups(arguments: RecoverArguments) -> Result<()> {
     }
     client.close().await?;
     // They record the new terms, so that a second recovery from the same source issues other ids.
-    // That is necessary without a plan too, because an interrupted command may have restored the groups.
-    if let Err(error) = request_copies(&cluster).await {
+    // A plan omits the groups that an earlier plan or an interrupted command has restored.
+    if (!plans.is_empty() || survey.has_outdated_copies())
+        && let Err(error) = request_copies(&cluster).await
+    {
         eprintln!("warning: not all copies were replaced; run `shinglefs metadata copy`: {error}");
     }
     repair_result.context(

@@ -93,6 +93,9 @@ pub struct CacheState {
     /// Whether this mount has begun a truncation to a size above 0, or an `fallocate`. During those, newer
     /// kernels limit the size in a `stat` to their own.
     pub has_been_extended: bool,
+    /// Whether the latest change was an empty `SETATTR`. The kernel sends one before a caller without
+    /// `CAP_FSETID` changes a setuid or setgid file, which identifies an unknown caller with user id 0.
+    pub is_privilege_removal_announced: bool,
     /// Of the unanswered writes.
     pub pending_end_offsets: Vec<u64>,
     /// Of a write that was refused before the kernel's size had been raised above it.
@@ -324,6 +327,7 @@ impl CacheState {
     /// Call it when a `WRITE` or `FALLOCATE` arrives, whose caller has taken the inode's lock.
     pub fn record_change_request(&mut self, is_direct_write: bool) {
         self.unapplied_reply = None;
+        self.is_privilege_removal_announced = false;
         self.may_skip_capability_query |= !is_direct_write;
     }
 

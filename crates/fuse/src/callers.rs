@@ -21,6 +21,8 @@ const MAX_YIELD_COUNT: usize = 16;
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// How long a thread that waits for a reply may need to get a CPU and go to sleep.
 pub const SLEEP_TIMEOUT: Duration = Duration::from_secs(30);
+/// The link of an `O_RDWR` descriptor has these permissions, and that of an `O_PATH` descriptor has none.
+pub const READ_WRITE_MODE: u32 = 0o600;
 /// The default action of each other signal ends the process.
 const HARMLESS_SIGNALS: [i32; 8] = [
     libc::SIGCHLD,
@@ -231,19 +233,28 @@ impl Caller {
         Some(((status.stx_dev_major, status.stx_dev_minor), status.stx_ino))
     }
 
-    /// Returns the same for each writable shared mapping. It blocks.
+    /// Returns the same for each shared mapping that is writable, or that `mprotect` can make so. It blocks.
     pub fn list_mapped_files(self) -> Option<Vec<((u32, u32), u64)>> {
         let bytes = fs::read(format!("/proc/{}/maps", self.thread_id)).ok()?;
         let mut maps = MemoryMaps::from_read(String::from_utf8_lossy(&bytes).as_bytes())
             .ok()?
             .0;
         maps.retain(|map| {
-            map.perms
-                .contains(MMPermissions::SHARED | MMPermissions::WRITE)
+            let (start, end) = map.address;
+            map.perms.contains(MMPermissions::SHARED)
+                && (map.perms.contains(MMPermissions::WRITE)
+                    || self.read_access_mode(&format!("map_files/{start:x}-{end:x}"))
+                        == READ_WRITE_MODE)
         });
         Some(Vec::from_iter(maps.iter().map(|map| {
             ((map.dev.0 as u32, map.dev.1 as u32), map.inode)
         })))
+    }
+
+    /// Returns the bits of [`READ_WRITE_MODE`] with which the file of the link `name` was opened.
+    pub fn read_access_mode(self, name: &str) -> u32 {
+        let status = rustix::fs::lstat(format!("/proc/{}/{name}", self.thread_id));
+        status.map_or(0, |status| status.st_mode & READ_WRITE_MODE)
     }
 
     pub fn list_descriptors(self) -> impl Iterator<Item = u32> {

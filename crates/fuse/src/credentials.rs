@@ -63,6 +63,16 @@ impl Requester {
         }
     }
 
+    /// Whether the caller has `capability` in the mount's user namespace, and not only in its own.
+    pub fn has_global_capability(self, capability: CapabilitySet) -> bool {
+        let credentials = self.read_credentials();
+        credentials.capabilities.contains(capability)
+            && credentials
+                .mapped_ids
+                .iter()
+                .all(|ids| *ids == list_all_ids())
+    }
+
     pub fn read_credentials(self) -> Credentials {
         let mut credentials = Credentials {
             uid: self.uid,

@@ -17,6 +17,7 @@ use fuser::{
     XattrFlags,
 };
 use rustix::fs::{Access, OFlags};
+use rustix::thread::CapabilitySet;
 use shinglefs_client::{ChangeKind, SeekTarget};
 use shinglefs_protocol::InodeId;
 use shinglefs_protocol::activity::Operation;
@@ -199,13 +200,15 @@ impl FuseFilesystem {
             (self, request, Repeatable, node, reply),
             Call::start(request, Operation::Lock),
             |services| {
+                let holders = &services.lock_holders;
+                let mappable_files = holders.list_mappable_files(&open, holder, &lock).await;
                 set_lock(
                     &open,
                     lock,
                     is_blocking.then(|| services.dispatcher.wait_for_interrupt(id)),
                 )
                 .await?;
-                services.lock_holders.add_lock(&open, holder, &lock);
+                holders.add_lock(&open, holder, &lock, mappable_files);
             },
             send_empty
         );
@@ -320,21 +323,28 @@ impl Filesystem for FuseFilesystem {
         if let Some(cache) = cache.as_ref().filter(|_| size_bytes.is_some()) {
             *cache.size_changes.truncating_thread.lock() = thread;
         }
+        if let Some(cache) = &cache {
+            let has_ids = values.uid.or(values.gid).is_some();
+            let has_times = values.atime.or(values.mtime).is_some();
+            cache.state.lock().is_privilege_removal_announced =
+                !has_ids && !has_times && values.mode.is_none() && size_bytes.is_none();
+        }
         let is_announced = cache.is_some_and(|cache| cache.state.lock().take_truncation());
         let truncated_file = values
             .size
             .and(handle)
             .and_then(|handle| self.get_services().files.find_file(handle));
-        let uid = request.uid().filter(|uid| *uid != 0);
+        let requester = Requester::from_request(request);
         // A change of owner has the flag whatever its caller's capabilities are.
-        let is_unprivileged = is_privilege_cleared && (uid.is_some() || values.size.is_some());
+        let is_unprivileged = is_privilege_cleared
+            && (values.size.is_some() || !requester.has_global_capability(CapabilitySet::FSETID));
         let caller = UnprivilegedCaller::from_request(request, is_unprivileged);
         let change = AttributeChange {
             node,
             values,
             is_privilege_cleared,
             has_handle: handle.is_some(),
-            requester: Requester::from_request(request),
+            requester,
             caller,
         };
         dispatch!(
@@ -807,13 +817,13 @@ impl Filesystem for FuseFilesystem {
     }
 
     fn listxattr(&self, request: &Request, node: INodeNo, capacity_bytes: u32, reply: ReplyXattr) {
-        let is_root = request.uid() == Some(0);
+        let requester = Requester::from_request(request);
         let respond = move |reply, names| send_xattr(reply, names, capacity_bytes);
         dispatch!(
             (self, request, Repeatable, node, reply),
             Call::start(request, Operation::Other),
             |services| Xattrs::new(&services.client, &services.nodes, node)
-                .list_names(is_root)
+                .list_names(requester)
                 .await?,
             respond
         );
@@ -862,7 +872,9 @@ impl Filesystem for FuseFilesystem {
             offset..offset + length_bytes,
         );
         // This request has no flag for the caller's capability.
-        let caller = UnprivilegedCaller::from_request(request, request.uid() != Some(0));
+        let is_unprivileged = open.cache.state.lock().is_privilege_removal_announced
+            || !Requester::from_request(request).has_global_capability(CapabilitySet::FSETID);
+        let caller = UnprivilegedCaller::from_request(request, is_unprivileged);
         dispatch!(
             (self, request, Mutation, node, reply),
             Call::start(request, Operation::Other),

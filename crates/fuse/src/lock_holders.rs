@@ -24,7 +24,7 @@ use crate::callers::Caller;
 use crate::convert::RequestResult;
 use crate::files::FileHandles;
 use crate::open_file::OpenFile;
-use crate::processes::{InheritedFiles, ProcessIds, Processes, list_fork_parents};
+use crate::processes::{InheritedFiles, MappableFiles, ProcessIds, Processes, list_fork_parents};
 use crate::unconfirmed_pages::drop_unconfirmed_pages;
 
 /// A mount doubts a session well over this long before its shard can grant its locks again.
@@ -69,6 +69,8 @@ struct Holder {
     uids: BTreeSet<Option<u32>>,
     /// The processes whose mappings one that has taken the lock may have inherited.
     fork_parent_ids: BTreeSet<i32>,
+    /// What each of `process_ids` had open or mapped when it took the lock, whoever has opened it.
+    mappable_files: BTreeMap<i32, MappableFiles>,
 }
 
 #[derive(Default)]
@@ -97,6 +99,11 @@ impl Holder {
         matches!(process, Process::Known(ids) if ids.first().is_some_and(|id| self.fork_parent_ids.contains(id)))
     }
 
+    fn may_map_file(&self, inode: InodeId) -> bool {
+        !self.lock.is_released()
+            && (self.mappable_files.values()).any(|files| files.may_contain(inode))
+    }
+
     fn is_related_to(&self, process: &Process) -> bool {
         match process {
             Process::Known(ids) => ids.iter().any(|id| self.process_ids.contains(id)),
@@ -114,8 +121,39 @@ impl LockHolders {
         }
     }
 
+    /// Call it before `sender` sets `request` through `open`, and pass the result to [`Self::add_lock`].
+    /// A store to a cached page needs no request, so only a scan finds an inherited mapping.
+    pub async fn list_mappable_files(
+        &self, open: &OpenFile, sender: Sender, request: &FileLock,
+    ) -> BTreeMap<i32, MappableFiles> {
+        let mut files = BTreeMap::new();
+        if request.mode != LockMode::Exclusive {
+            return files;
+        }
+        let ids = self.list_process_ids(sender);
+        for id in [ids.first(), open.opener_process_id.get()]
+            .into_iter()
+            .flatten()
+        {
+            let is_own = |mappers: &Vec<Process>| matches!(mappers.first(), Some(Process::Known(ids)) if ids.contains(id));
+            if !self.state.lock().mappers.values().all(is_own) {
+                files.insert(*id, self.processes.list_mappable_files(*id).await);
+            }
+        }
+        files
+    }
+
+    fn list_process_ids(&self, sender: Sender) -> ProcessIds {
+        (sender.caller).map_or_else(ProcessIds::default, |thread| {
+            self.processes.list_process_ids(thread)
+        })
+    }
+
     /// Records that `sender` has set `request` through `open`.
-    pub fn add_lock(&self, open: &Arc<OpenFile>, sender: Sender, request: &FileLock) {
+    pub fn add_lock(
+        &self, open: &Arc<OpenFile>, sender: Sender, request: &FileLock,
+        mappable_files: BTreeMap<i32, MappableFiles>,
+    ) {
         if request.mode == LockMode::Unlocked {
             return;
         }
@@ -127,9 +165,7 @@ impl LockHolders {
         let Some(lock) = lock.filter(|_| request.mode == LockMode::Exclusive) else {
             return;
         };
-        let ids = (sender.caller).map_or_else(ProcessIds::default, |thread| {
-            self.processes.list_process_ids(thread)
-        });
+        let ids = self.list_process_ids(sender);
         let process_ids = [ids.first(), open.opener_process_id.get()];
         let fork_parent_ids = list_fork_parents(&ids);
         let holders = &mut self.state.lock().holders;
@@ -143,11 +179,13 @@ impl LockHolders {
                 process_ids: BTreeSet::new(),
                 uids: BTreeSet::new(),
                 fork_parent_ids: BTreeSet::new(),
+                mappable_files: BTreeMap::new(),
             });
             holders.len() - 1
         });
         (holders[index].process_ids).extend(process_ids.into_iter().flatten());
         holders[index].fork_parent_ids.extend(fork_parent_ids);
+        holders[index].mappable_files.extend(mappable_files);
         if sender.caller.is_none() {
             holders[index].uids.insert(sender.uid);
         }
@@ -233,6 +271,11 @@ impl LockHolders {
                 locks.extend(children.map(|holder| holder.lock.clone()));
             }
             requirements.extend(locks.into_iter().map(|lock| open.file.require_lock(lock)));
+        }
+        if sender.is_none() {
+            let holders = &self.state.lock().holders;
+            let mappers = holders.iter().filter(|holder| holder.may_map_file(inode));
+            requirements.extend(mappers.map(|holder| open.file.require_lock(holder.lock.clone())));
         }
         requirements
     }

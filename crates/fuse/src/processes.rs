@@ -1,11 +1,13 @@
-//! Caches what decides whether a process shares another one's locks: its ancestors and descriptors.
+//! Caches what decides whether a process shares another one's locks: its ancestors, descriptors and mappings.
 
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::callers::Caller;
+use shinglefs_protocol::InodeId;
+
+use crate::callers::{Caller, READ_WRITE_MODE};
 use crate::expiring_map::ExpiringMap;
 use crate::files::FileHandles;
 use crate::kernel::run_kernel_call;
@@ -19,11 +21,33 @@ pub type ProcessIds = Arc<[i32]>;
 /// The ids of inodes.
 pub type InheritedFiles = Arc<BTreeSet<u64>>;
 
+/// The files to which a process can store without a request.
+#[derive(Clone)]
+pub enum MappableFiles {
+    /// By the kernel's inode number.
+    Known(Arc<BTreeSet<u64>>),
+    /// The scan has timed out.
+    Unknown,
+}
+
+impl MappableFiles {
+    pub fn may_contain(&self, inode: InodeId) -> bool {
+        match self {
+            // The kernel has the inode id as the number after a `LOOKUP`.
+            Self::Known(numbers) => {
+                numbers.contains(&inode.0) || numbers.contains(&inode.to_number())
+            }
+            Self::Unknown => true,
+        }
+    }
+}
+
 pub struct Processes {
     /// That of the mount.
     device: (u32, u32),
     process_ids: ExpiringMap<Caller, ProcessIds>,
     inherited_files: ExpiringMap<i32, InheritedFiles>,
+    mappable_files: ExpiringMap<i32, MappableFiles>,
 }
 
 /// Lists the ancestors in `process_ids` that no `execve` separates from its first process.
@@ -59,15 +83,10 @@ fn compare_descriptions(process_id: i32, first: u32, second: u32) -> Ordering {
 fn count_handles(process_id: i32, device: (u32, u32)) -> Option<BTreeMap<u64, usize>> {
     let process = Caller::from_thread_id(process_id as u32)?;
     let mut descriptors = BTreeMap::<u64, Vec<u32>>::new();
-    // The link of an `O_PATH` descriptor has no permission.
-    let has_handle = |descriptor| {
-        (rustix::fs::lstat(format!("/proc/{process_id}/fd/{descriptor}")))
-            .is_ok_and(|status| status.st_mode & 0o600 != 0)
-    };
     for descriptor in process.list_descriptors() {
         if let Some((file_device, inode_number)) = process.identify_file(descriptor)
             && file_device == device
-            && has_handle(descriptor)
+            && process.read_access_mode(&format!("fd/{descriptor}")) != 0
         {
             let distinct = descriptors.entry(inode_number).or_default();
             let compare = |other: &u32| compare_descriptions(process_id, *other, descriptor);
@@ -84,12 +103,32 @@ fn count_handles(process_id: i32, device: (u32, u32)) -> Option<BTreeMap<u64, us
     )
 }
 
+/// Lists the inode numbers of a process's `O_RDWR` descriptors and shared mappings on `device`. It blocks.
+fn scan_mappable_files(process_id: i32, device: (u32, u32)) -> BTreeSet<u64> {
+    let Some(process) = Caller::from_thread_id(process_id as u32) else {
+        return BTreeSet::new();
+    };
+    // Descriptors come first, because another thread can map one and close it.
+    let mut files = Vec::from_iter(
+        (process.list_descriptors())
+            .filter(|descriptor| {
+                process.read_access_mode(&format!("fd/{descriptor}")) == READ_WRITE_MODE
+            })
+            .filter_map(|descriptor| process.identify_file(descriptor)),
+    );
+    files.extend(process.list_mapped_files().unwrap_or_default());
+    (files.into_iter())
+        .filter_map(|(file_device, number)| (file_device == device).then_some(number))
+        .collect()
+}
+
 impl Processes {
     pub fn new(device: (u32, u32)) -> Self {
         Self {
             device,
             process_ids: ExpiringMap::new(CACHE_TTL),
             inherited_files: ExpiringMap::new(CACHE_TTL),
+            mappable_files: ExpiringMap::new(CACHE_TTL),
         }
     }
 
@@ -99,6 +138,20 @@ impl Processes {
             self.process_ids.insert(thread, process_ids.clone());
             process_ids
         })
+    }
+
+    pub async fn list_mappable_files(&self, process_id: i32) -> MappableFiles {
+        if let Some(files) = self.mappable_files.get(&process_id) {
+            return files;
+        }
+        let device = self.device;
+        let scan = run_kernel_call(move || Ok(scan_mappable_files(process_id, device)));
+        let files = match tokio::time::timeout(SCAN_TIMEOUT, scan).await {
+            Ok(Ok(numbers)) => MappableFiles::Known(numbers.into()),
+            _ => MappableFiles::Unknown,
+        };
+        self.mappable_files.insert(process_id, files.clone());
+        files
     }
 
     /// Returns the cached result of [`Self::list_inherited_files`].

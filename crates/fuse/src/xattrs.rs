@@ -2,12 +2,14 @@
 
 use bytes::Bytes;
 use fuser::{Errno, XattrFlags};
+use rustix::thread::CapabilitySet;
 use shinglefs_client::Client;
 pub use shinglefs_protocol::file::is_xattr_supported;
 use shinglefs_protocol::file::{SetXattr, XattrPrecondition};
 use shinglefs_protocol::{Error, FileError, InodeId};
 
 use crate::convert::RequestResult;
+use crate::credentials::Requester;
 use crate::nodes::Nodes;
 
 /// The extended attributes of one inode.
@@ -18,11 +20,15 @@ pub struct Xattrs<'a> {
     may_be_deleted: bool,
 }
 
+fn is_trusted(name: &[u8]) -> bool {
+    name.starts_with(b"trusted.")
+}
+
 /// Returns the NUL-terminated names that the caller may see.
-fn join_xattr_names(xattrs: &[(Bytes, Bytes)], is_root: bool) -> Vec<u8> {
+fn join_xattr_names(xattrs: &[(Bytes, Bytes)], is_administrator: bool) -> Vec<u8> {
     let names = xattrs.iter().map(|(name, _)| name);
     names
-        .filter(|name| is_root || !name.starts_with(b"trusted."))
+        .filter(|name| is_administrator || !is_trusted(name))
         .flat_map(|name| name.iter().copied().chain([0]))
         .collect()
 }
@@ -71,8 +77,11 @@ impl<'a> Xattrs<'a> {
         Ok(xattr.ok_or(Errno::ENODATA)?.1)
     }
 
-    pub async fn list_names(&self, is_root: bool) -> RequestResult<Bytes> {
-        Ok(join_xattr_names(&self.fetch_xattrs().await?, is_root).into())
+    pub async fn list_names(&self, requester: Requester) -> RequestResult<Bytes> {
+        let xattrs = self.fetch_xattrs().await?;
+        let is_administrator = xattrs.iter().any(|(name, _)| is_trusted(name))
+            && requester.has_global_capability(CapabilitySet::SYS_ADMIN);
+        Ok(join_xattr_names(&xattrs, is_administrator).into())
     }
 
     /// A deleted inode has none.

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """A daemon that has lost its lock replaces the next holder's fsynced bytes through a mapping.
 
 Its parent mapped and read the file, forked it, and exited before the daemon took the lock.

@@ -1,4 +1,4 @@
-# K174: append group stalls
+# K174: cached appends of unknown callers stalled and were split
 
 ## Found by
 
@@ -6,12 +6,29 @@ A model-run test of the mount.
 
 ## Symptom
 
-Three callers outside the mount's pid namespace append through O_RDWR descriptors with O_APPEND added by `fcntl`, and some of their records end at a page boundary. Their calls stall until an append group times out after 3 s, and another mount's append can still split a record.
+Three callers outside the mount's pid namespace appended through `O_RDWR` descriptors with `O_APPEND` added by `fcntl`. Their calls stalled until an [append group](K171-cached-append-is-split.md) timed out after 3 s, and another mount's append could still split a record.
+
+## Cause
+
+There were three, each after the mount had raised the kernel's size to include another mount's appends:
+
+- That size hid the end of the call, and the next holder of the inode's lock waited for the group's commit.
+- A fill waited for that commit with the page locked that the record's second part needed.
+- The raised size could equal the end of the first part, which ended the group too early.
 
 ## Fix
 
-None. The bug is open.
+A request whose caller holds the inode's lock ends the group. A read of committed bytes does not wait for an open group. A size that the mount may have set does not count as the end of the call.
+
+## Why it stays open
+
+`SEEK_END` can still wait 3 s, as can a rename of the file; no record is split then. `SEEK_END` holds the inode's lock, but its `GETATTR` is the same request as that of a read at the end of the file, which can arrive between the parts of a record.
+The mount's own wait for the lock is queued behind it.
+
+## Cost
+
+None.
 
 ## Tests
 
-The `K174` scenario, an expected failure.
+The `K174` scenarios, of which `seek_waits_for_append_group` is expected to fail.

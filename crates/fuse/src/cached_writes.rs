@@ -18,7 +18,6 @@ use shinglefs_client::{ChangeKind, PAGE_BYTES};
 use crate::convert::RequestResult;
 use crate::loopback::LoopbackFile;
 use crate::open_file::OpenFile;
-use crate::page_cache::PageCache;
 use crate::pending_requests::PendingRequests;
 
 /// Only a request between a write's copy and its arrival matters.
@@ -132,9 +131,9 @@ impl RacingRequests {
 }
 
 /// Waits until the append in progress has ended. The next holder of the inode's lock may wait for its
-/// commit, but the kernel's size shows an end at `end_offset` too.
-async fn wait_for_append(cache: &Arc<PageCache>, end_offset: u64) {
-    let Some(file) = LoopbackFile::find(cache).await else {
+/// commit, but the kernel's size shows an end at `end_offset` too, unless the mount may have set that size.
+async fn wait_for_append(open: &OpenFile, end_offset: u64) {
+    let Some(file) = LoopbackFile::find(&open.cache).await else {
         return tokio::time::sleep(LOCKED_PAGE_TIMEOUT).await;
     };
     let (mut lock_wait, mut interval) =
@@ -142,7 +141,8 @@ async fn wait_for_append(cache: &Arc<PageCache>, end_offset: u64) {
     while tokio::time::timeout(interval, &mut lock_wait)
         .await
         .is_err()
-        && file.get_size().await.ok() != Some(end_offset)
+        && (file.get_size().await.ok() != Some(end_offset)
+            || open.file.get_cached_attributes().size_bytes >= end_offset)
     {
         interval *= 2;
     }
@@ -202,8 +202,7 @@ impl<'a> CachedWrite<'a> {
         }
         let (open, group) = (self.open.clone(), self.open.file.begin_append_group());
         tokio::spawn(async move {
-            let _ =
-                tokio::time::timeout(CONTINUATION_TIMEOUT, wait_for_append(&open.cache, end)).await;
+            let _ = tokio::time::timeout(CONTINUATION_TIMEOUT, wait_for_append(&open, end)).await;
             open.file.end_append_group(Some(group));
         });
         true

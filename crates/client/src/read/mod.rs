@@ -89,7 +89,7 @@ impl File {
                 return overlay_stores(buffers, offset, &sample.refused_parts);
             }
         }
-        inode.wait_for_commits().await?;
+        self.wait_for_commits_below(range.end).await?;
         let sample = inode.buffer.sample_refusals(&range);
         self.check_range(&range)?;
         let buffers = read_committed(sample.end_offset).await?;

@@ -1,7 +1,16 @@
 //! Makes the parts of one appended record commit together, although each is a write of its own.
 
+use std::pin::pin;
+use std::time::Duration;
+
+use shinglefs_protocol::{InodeId, Result};
+use tokio::time::timeout;
+
 use super::FileState;
-use crate::File;
+use crate::write::FileBuffer;
+use crate::{Client, File};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The sequence number of a group's first chunk.
 #[derive(Clone, Copy, PartialEq)]
@@ -39,6 +48,14 @@ impl FileState {
         (group.end == u64::MAX).then_some(AppendGroup(group.start))
     }
 
+    /// Whether all buffered writes are appends of the open group.
+    fn has_only_open_group(&self) -> bool {
+        let mut positions = (self.chunks.iter().map(|chunk| chunk.position))
+            .chain(self.tail.iter().map(|tail| tail.position));
+        self.find_open_group() == Some(AppendGroup(self.first_sequence))
+            && positions.all(|position| position.get_offset().is_none())
+    }
+
     fn end_append_group(&mut self, group: AppendGroup) {
         if self.find_open_group() != Some(group) {
             return;
@@ -54,6 +71,24 @@ impl FileState {
 }
 
 impl File {
+    /// Waits for the commits that can change the bytes below `end_offset`. An open group cannot change
+    /// committed bytes, and its next part may be waiting for the page that this read fills.
+    pub(crate) async fn wait_for_commits_below(&self, end_offset: u64) -> Result<()> {
+        let mut commits = pin!(self.inode.wait_for_commits());
+        loop {
+            if self
+                .inode
+                .buffer
+                .access_file(|file| file.has_only_open_group())
+                && end_offset <= self.get_cached_attributes().size_bytes
+            {
+                return Ok(());
+            } else if let Ok(result) = timeout(POLL_INTERVAL, &mut commits).await {
+                return result;
+            }
+        }
+    }
+
     /// The following appends commit together, and only after [`Self::end_append_group`].
     pub fn begin_append_group(&self) -> AppendGroup {
         self.end_append_group(None);
@@ -62,10 +97,24 @@ impl File {
 
     /// Without `group`, it ends the one that is open.
     pub fn end_append_group(&self, group: Option<AppendGroup>) {
-        let buffer = &self.inode.buffer;
-        if let Some(group) = group.or_else(|| buffer.access_file(|file| file.find_open_group())) {
-            buffer.access_file(|file| file.end_append_group(group));
-            buffer.0.shard.changed.notify_one();
+        self.inode.buffer.end_append_group(group);
+    }
+}
+
+impl Client {
+    /// Ends the open group of `inode`, if it has one.
+    pub fn end_append_group(&self, inode: InodeId) {
+        if let Some(inode) = self.find_open_inode(inode) {
+            inode.buffer.end_append_group(None);
+        }
+    }
+}
+
+impl FileBuffer {
+    fn end_append_group(&self, group: Option<AppendGroup>) {
+        if let Some(group) = group.or_else(|| self.access_file(|file| file.find_open_group())) {
+            self.access_file(|file| file.end_append_group(group));
+            self.0.shard.changed.notify_one();
         }
     }
 }

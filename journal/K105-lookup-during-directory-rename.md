@@ -24,6 +24,8 @@ The first version failed in 1 of 1,800 rounds. By the code, it could restore an 
 
 `getcwd` fails between the invalidation and that repetition, because it tests `d_unlinked` and sends no request. `fuse_dentry_revalidate` spares the dentry for only three replies. `EINTR` and `ENOMEM` reach the poller as false errors. The old node would show the old name after other mounts have seen the rename, which breaks P2.
 
+That last reply was built, only for the lookups that arrive while the mount's own rename is in progress. In 2 of 300 renames, a `stat` then found the old name after another mount had shown the new one, against none without it. So it was not kept.
+
 ## Cost
 
 One loopback call after such a lookup.

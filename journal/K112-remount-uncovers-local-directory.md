@@ -18,7 +18,18 @@ The new mount starts in a temporary directory, and is moved beneath the dead one
 
 ## Why it stays open
 
-Without root, only `fusermount3` can mount. Its `check_perm` needs `lstat` and `chdir` of the mount point to succeed, which a dead mount refuses, and it has no operation that moves a mount. So the dead mount must go first. The directory below must be writable for that user, who also runs the job, so its mode cannot protect it. This follows from the source of libfuse, and was not tried: the tests may mount only as root. For that reason the case has no test.
+Without root, only `fusermount3` can mount. Its `check_perm` needs `lstat` and `chdir` of the mount point to succeed, which a dead mount refuses, and it has no operation that moves a mount. So the dead mount must go first. The directory below must be writable for that user, who also runs the job, so its mode cannot protect it.
+
+A placeholder was tried, with minimal FUSE servers that root mounted through `fusermount3`: a second mount beneath the real one, which answers only for its root.
+
+| Case | Result |
+|---|---|
+| No placeholder | `fusermount3` refused to mount over the dead mount, with `ENOTCONN` |
+| The placeholder's process survives | A create between the two mounts failed, as it should |
+| Both are killed, as when their control group ends | The dead placeholder had to be detached too, and a create went to the local disk |
+| `fusermount3 -u` | The placeholder stayed mounted |
+
+So it only narrows the fault, and was not kept. The tests may mount only as root, so nothing was run as another user, and the case has no test.
 
 ## Cost
 

@@ -10,12 +10,20 @@ On one mount, up to 5% of the links failed while other processes removed their o
 
 ## Cause
 
-The kernel applied a reply that already had the lower link count. `fuse_entry_unlinked` then decremented it again, to 0, and `vfs_link` refuses such an inode.
+The kernel applied a reply that already had the lower link count. `fuse_entry_unlinked` then decremented it again, to 0, and `vfs_link` refuses such an inode. The count was also too low if the kernel had ignored the replies with another mount's links.
 
-## Why it stays open
+## Fix
 
-A fix was tried and undone. From the removal of a link until 5 s after its reply, the mount made the kernel ignore the attributes in each reply. That ended the errors on one mount. But the kernel then missed other mounts' links, and reached 0 more often (K221, which the fault test found). A second version admitted higher counts after the reply. With links and unlinks on two mounts, it gave 54 to 176 false errors in 15 s, against 10 without a fix. Admitting higher counts also before the reply has not been tested.
+Before a removal or replacement of one of several links, the mount reads the kernel's count back, and refreshes it until it is at least 2. Until the caller has released the inode's lock, the kernel is made to ignore only the replies with a count of 1. `stat` still returns those.
+
+## Failed attempts
+
+The first version made the kernel ignore all attributes until 5 s after a removal. It then missed other mounts' links, and reached 0 more often (K221, which the fault test found). A second version admitted higher counts after the reply, and gave 54 to 176 false errors in 15 s on two mounts, against 10 without a fix.
+
+## Cost
+
+Two loopback calls and up to four reads of the attributes for each such removal. At a load average above 200, the scenarios completed 30 to 50% fewer links. The fix has no effect on a lazily unmounted mount.
 
 ## Tests
 
-`K149_link_fails_with_enoent.py` shows the bug, and `K149_remote_link_after_unlink.py` the fault of the first version.
+The `K149` scenarios, and `permissions::deletion_is_notified_after_removal_of_hard_links`.

@@ -20,11 +20,18 @@ The mount also checks a `SETATTR` itself if the inode's permissions differ from 
 
 ## Failed attempts
 
-Without `default_permissions` the mount would need every caller's groups, which it cannot read from its own pid namespace; that was not built. Reading a directory back during its first lookup waited for that same lookup, so only a revalidation and `GETATTR` do it.
+Without `default_permissions` the mount would need every caller's groups, which it cannot read from its own pid namespace. Reading a directory back during its first lookup waited for that same lookup, so only a revalidation and `GETATTR` do it.
 
 ## Why it stays open
 
-One false refusal remains. `fuse_do_setattr` calls `setattr_prepare` before any request, so a new owner's `fchmod` is checked against the cached owner. Only a mount without `default_permissions` skips that check, and it would have to refuse or permit every unknown caller's supplementary groups by guess. A `chown` could instead wait until each host with a descriptor has updated its kernel. But `O_PATH` descriptors and FIFOs are opened without a request, and a host that is cut off would block it without limit.
+One false refusal remains. `fuse_do_setattr` calls `setattr_prepare` before any request, so a new owner's `fchmod` is checked against the cached owner. Two fixes were built, and each passed the scenario:
+
+| Attempt | Result on Linux 7.3 |
+|---|---|
+| Mount without `default_permissions`, which skips that check | Another user opened root's FIFO of mode 600. Such an open sends no request that the mount could refuse |
+| Each mount refreshes all its nodes every 50 ms, and `chown` waits 1 s before it returns | A host that was cut off still returned `EPERM` 40 s later |
+
+That host cannot learn the new owner, and its kernel asks nothing that could wait. So only a `chown` that waits without limit for every host would be right.
 
 ## Cost
 

@@ -47,6 +47,19 @@ pub struct DirectoryNodes {
     alias_count: u64,
 }
 
+/// Converts the `attributes` of a directory for a node that the kernel has seen removed. That node has no
+/// entries and its own locks for good, so it must not pass for the directory if that exists again.
+pub fn convert_for_removed_node(attributes: Attributes) -> Attributes {
+    match attributes.link_count {
+        0 => attributes,
+        _ => Attributes {
+            inode: InodeId(attributes.inode.0 | ALIAS_BIT),
+            link_count: 0,
+            ..attributes
+        },
+    }
+}
+
 impl DirectoryNodes {
     pub fn new(root: MountRoot) -> Self {
         Self {
@@ -177,6 +190,10 @@ impl DirectoryNodes {
                 .filter(|node| !node.is_removed)?
                 .location,
         )
+    }
+
+    pub fn is_removed(&self, id: INodeNo) -> bool {
+        self.nodes.get(&id).is_some_and(|node| node.is_removed)
     }
 
     /// Returns `None` for a file, unless `id` is an alias.

@@ -16,6 +16,7 @@ use crate::credentials::Requester;
 use crate::directory_nodes::Location;
 use crate::expiring_map::ExpiringMap;
 use crate::kernel_size::InodeLock;
+use crate::link_counts::LinkCounts;
 use crate::moved_directories::MovedDirectories;
 use crate::node_calls::{CALL_TIMEOUT, LOCK_TIMEOUT, LONG_LOCK_TIMEOUT};
 use crate::nodes::{LocationHash, Nodes};
@@ -41,6 +42,7 @@ pub enum NewContent {
 pub struct Entries {
     pub client: Client,
     pub rename_detector: RenameDetector,
+    pub link_counts: LinkCounts,
     nodes: Arc<Nodes>,
     permissions: Arc<PermissionChecker>,
     moved_directories: MovedDirectories,
@@ -62,6 +64,7 @@ impl Entries {
         Self {
             client: client.clone(),
             rename_detector: RenameDetector(calls.clone()),
+            link_counts: LinkCounts::new(client.clone(), calls.clone()),
             nodes: nodes.clone(),
             moved_directories: MovedDirectories::new(client.clone(), calls.clone()),
             recent_lookups: RecentLookups::default(),
@@ -133,6 +136,7 @@ impl Entries {
             true => self.nodes.add_alias(&location, &attributes),
             false => self.nodes.add_lookup(&location, &attributes),
         };
+        (self.link_counts).record_name(self.nodes.hash_location(&location), &attributes);
         if is_anonymous {
             self.rename_detector.record_anonymous_lookup(node, location);
         }
@@ -151,6 +155,7 @@ impl Entries {
                 .update_kernel(node, attributes.kind, timeout)
                 .await;
         }
+        self.link_counts.hide_low_count(&attributes);
         Ok((scopeguard::ScopeGuard::into_inner(lookup_guard), attributes))
     }
 
@@ -197,6 +202,7 @@ impl Entries {
             })
         };
         let node = self.nodes.directories.read().find_node(&location);
+        let _removal = self.link_counts.begin_removal(&location).await;
         self.permissions
             .change_entries(requester, std::slice::from_ref(&location), send_removal)
             .await?;

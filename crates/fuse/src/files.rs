@@ -25,6 +25,7 @@ use crate::entries::Entries;
 use crate::nodes::Nodes;
 use crate::open_file::OpenFile;
 use crate::page_cache::PageCache;
+use crate::permissions::{find_protection_level, read_protection_level};
 use crate::privileges::UnprivilegedCaller;
 
 /// The `GETATTR` of a call with a path follows its `LOOKUP` within this time.
@@ -204,11 +205,13 @@ impl FileHandles {
             let credentials = request.requester.read_credentials();
             let is_permitted =
                 credentials.may_access(existing.permissions(), get_required_access(flags));
+            let is_protected = self.is_protected(location.0, &existing, request.requester);
             if existing.kind == FileKind::Directory {
                 return Err(Errno::EISDIR.into());
-            } else if !is_permitted && credentials.is_complete {
+            } else if !is_permitted && credentials.is_complete || is_protected == Some(true) {
                 return Err(Errno::EACCES.into());
-            } else if !is_permitted || existing.kind != FileKind::Regular {
+            } else if !is_permitted || is_protected.is_none() || existing.kind != FileKind::Regular
+            {
                 self.entries.expect_retry_at(location);
                 return Err(Errno::ESTALE.into());
             }
@@ -220,8 +223,24 @@ impl FileHandles {
             self.nodes
                 .prepare_unconditional_report(&mut attributes, request.time)
                 .await?;
+            self.entries.link_counts.raise_low_count(&mut attributes);
             return Ok((file, attributes));
         }
+    }
+
+    /// Whether `fs.protected_regular` forbids `requester` to open `file` in `parent` with `O_CREAT`.
+    /// Returns `None` if that depends on a setting that the mount cannot read.
+    fn is_protected(
+        &self, parent: INodeNo, file: &Attributes, requester: Requester,
+    ) -> Option<bool> {
+        let min_level = (self.nodes.access_permissions(parent, |state| state.latest))
+            .filter(|_| file.kind == FileKind::Regular)
+            .and_then(|directory| {
+                find_protection_level(directory, file.permissions(), requester.uid)
+            });
+        min_level.map_or(Some(false), |min_level| {
+            Some(read_protection_level()? >= min_level)
+        })
     }
 
     async fn open_and_truncate(&self, inode: InodeId, request: OpenRequest) -> Result<File, Error> {

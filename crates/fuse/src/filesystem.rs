@@ -32,6 +32,7 @@ use crate::convert::{
 };
 use crate::credentials::Requester;
 use crate::descriptors::send_handle;
+use crate::directory_nodes::convert_for_removed_node;
 use crate::dispatch::RequestKind::{Commit, Mutation, Repeatable, Write};
 use crate::dispatch::poll_or_spawn;
 use crate::entries::NewContent;
@@ -246,6 +247,7 @@ impl Filesystem for FuseFilesystem {
                             .attributes
                             .get_attributes(node, InodeLock::MayBeHeld)
                             .await?;
+                        services.entries.link_counts.hide_low_count(&attributes);
                         let is_held = services.nodes.count_lookup(node);
                         is_held.then_some((node, attributes)).ok_or(Errno::ENOENT)?
                     },
@@ -284,6 +286,7 @@ impl Filesystem for FuseFilesystem {
                 _ => return call.answer_getattr(node, reply),
             }
         }
+        let is_removed = nodes.directories.read().is_removed(node);
         // A request with a handle precedes no permission check.
         let thread_id = (call.is_none() && handle.is_none()).then(|| request.pid());
         dispatch!(
@@ -305,7 +308,17 @@ impl Filesystem for FuseFilesystem {
                         .prepare_node_use(thread_id, node, &attributes)
                         .await;
                 }
-                attributes
+                match handle {
+                    Some(_) => services
+                        .entries
+                        .link_counts
+                        .raise_low_count(&mut attributes),
+                    None => services.entries.link_counts.hide_low_count(&attributes),
+                }
+                match is_removed {
+                    true => convert_for_removed_node(attributes),
+                    false => attributes,
+                }
             },
             send_attributes
         );

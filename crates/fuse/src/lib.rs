@@ -26,6 +26,7 @@ mod files;
 mod filesystem;
 mod kernel;
 mod kernel_size;
+mod link_counts;
 mod lock_holders;
 mod locks;
 mod loopback;

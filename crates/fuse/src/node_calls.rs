@@ -23,6 +23,7 @@ use crate::kernel::{Kernel, run_kernel_call};
 use crate::loopback::DIRECTORY_NODE;
 use crate::nodes::Nodes;
 use crate::replies::{send_attributes, send_entry};
+use crate::request_barrier::MARKER_NAME;
 
 /// Bounds the wait of a request for a call that needs no lock of that request's caller.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -111,6 +112,22 @@ impl NodeCalls {
         self.call_on_directory(node, None, CALL_TIMEOUT, refresh)
             .await?
             .ok()
+    }
+
+    /// Makes the kernel request the attributes of the file `node`. Returns the link count that it then has.
+    pub async fn refresh_link_count(&self, node: INodeNo) -> RequestResult<u32> {
+        let read_link_count = |path: &Path| {
+            let flags = AtFlags::STATX_DONT_SYNC | AtFlags::SYMLINK_NOFOLLOW;
+            Ok(rustix::fs::statx(CWD, path, flags, StatxFlags::NLINK)?.stx_nlink)
+        };
+        self.call_on_file(node, read_link_count).await
+    }
+
+    /// Waits until the call that holds the lock of the file `node` has released it.
+    pub async fn wait_for_inode_lock(&self, node: INodeNo) {
+        let remove_marker = |path: &Path| Ok(rustix::fs::lremovexattr(path, MARKER_NAME)?);
+        // It always fails, after it has taken the lock.
+        let _ = self.call_on_file(node, remove_marker).await;
     }
 
     /// Sends a `SETATTR` without a change. The kernel applies its reply unconditionally.

@@ -37,6 +37,8 @@ pub struct Node {
     pub anonymous_lookups: Vec<(Location, Instant)>,
     /// No call has held the lock of this directory since before this time.
     pub unlocked_time: Instant,
+    /// The start of a removal of one of its links whose caller may not have decremented the kernel's count.
+    pub removal_time: Option<Instant>,
     /// It exists for a regular file.
     pub cache: Option<Arc<PageCache>>,
     /// A task that keeps the file alive on its shard.
@@ -174,6 +176,7 @@ impl Nodes {
             unlocked_time: Instant::now(),
             cache: (attributes.kind == FileKind::Regular).then(create_cache),
             hold: None,
+            removal_time: None,
         });
         node.lookup_count += 1;
         node.location = location;

@@ -24,6 +24,22 @@ use crate::nodes::Nodes;
 const STICKY_BIT: u16 = 0o1000;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(1);
 
+/// Returns the lowest `fs.protected_regular` at which `uid` may not open `file` in `directory` with
+/// `O_CREAT`, or `None` if it may at any level.
+pub fn find_protection_level(directory: Permissions, file: Permissions, uid: u32) -> Option<u32> {
+    match directory.mode {
+        mode if mode & STICKY_BIT == 0 || [directory.uid, uid].contains(&file.uid) => None,
+        mode if mode & 0o002 != 0 => Some(1),
+        mode => (mode & 0o020 != 0).then_some(2),
+    }
+}
+
+/// Returns the host's `fs.protected_regular`, which older kernels show only to root.
+pub fn read_protection_level() -> Option<u32> {
+    let text = std::fs::read_to_string("/proc/sys/fs/protected_regular").ok()?;
+    text.trim().parse().ok()
+}
+
 /// What the kernel knows of one node's permissions.
 #[derive(Clone, Copy)]
 pub struct KernelPermissions {
@@ -211,6 +227,26 @@ mod tests {
     fn create_permissions(mode: u16) -> Permissions {
         let (uid, gid) = (0, 0);
         Permissions { mode, uid, gid }
+    }
+
+    #[test]
+    fn only_file_of_third_user_in_shared_sticky_directory_is_protected() {
+        let cases = [
+            (0o1777, 3),
+            (0o1770, 3),
+            (0o1755, 3),
+            (0o777, 3),
+            (0o1777, 0),
+            (0o1777, 2),
+        ];
+        let actual = cases.map(|(mode, uid)| {
+            let file = Permissions {
+                uid,
+                ..create_permissions(0o666)
+            };
+            find_protection_level(create_permissions(mode), file, 2)
+        });
+        assert_eq!(actual, [Some(1), Some(2), None, None, None, None]);
     }
 
     #[test]

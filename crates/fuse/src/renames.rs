@@ -40,6 +40,10 @@ impl Publisher {
         self.nodes
             .prepare_unconditional_report(&mut attributes, request_time)
             .await?;
+        // A removal of the source's name may be waiting for the inode's lock.
+        if let Some(source) = self.nodes.access_node(inode, |node| node.location) {
+            self.entries.link_counts.record_name(source, &attributes);
+        }
         Ok((self.nodes.add_lookup(&location, &attributes), attributes))
     }
 
@@ -73,6 +77,10 @@ impl Publisher {
             })
         };
         let changed_locations = &locations[..1 + usize::from(mode != RenameMode::NoReplace)];
+        let _removal = match mode {
+            RenameMode::Replace => self.entries.link_counts.begin_removal(target).await,
+            _ => None,
+        };
         self.permissions
             .change_entries(requester, changed_locations, send_rename)
             .await?;

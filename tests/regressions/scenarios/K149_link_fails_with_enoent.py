@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """On one mount, `link` of a file that always exists fails with ENOENT while other processes remove
 their own links to it in other directories, and one calls `stat`.
 

@@ -1,6 +1,7 @@
 # Expected: failure in some runs
-"""Three callers outside the mount's pid namespace append records that end at a page boundary, through
-O_RDWR descriptors with O_APPEND added by `fcntl`. Beside another mount's appends, SEEK_END takes 3 s.
+"""Three callers outside the mount's pid namespace append records that end at a page boundary,
+through O_RDWR descriptors with O_APPEND added by `fcntl`. Beside another mount's appends, SEEK_END
+takes 3 s.
 
 With --control, the mount shares the callers' pid namespace.
 """

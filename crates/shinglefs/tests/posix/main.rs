@@ -134,7 +134,9 @@ fn main() -> ExitCode {
             descriptor_calls_follow_change_of_owner,
             capabilities_apply_after_change_of_owner,
             deletion_is_notified_after_change_of_mode,
+            deletion_is_notified_after_removal_of_hard_links,
             supplementary_group_opens_file_of_concurrent_create,
+            concurrent_create_in_sticky_directory_follows_protected_regular,
             unprivileged_changes_clear_bits_that_other_mount_set,
         ],
         moves: [

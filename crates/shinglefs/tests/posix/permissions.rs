@@ -3,6 +3,7 @@
 use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, chown};
+use std::sync::Barrier;
 use std::time::UNIX_EPOCH;
 
 use anyhow::Result;
@@ -172,6 +173,50 @@ pub fn supplementary_group_opens_file_of_concurrent_create(workspace: &Workspace
         || Ok(open_and_remove(2)?),
         || repeat_during(|| Ok(open_and_remove(1 - mount)?), run_user),
     )
+}
+
+/// The host's setting decides which result is checked. `tests/kernel/posix_init` turns it on.
+pub fn concurrent_create_in_sticky_directory_follows_protected_regular(
+    workspace: &Workspace,
+) -> Result<()> {
+    let is_protected = fs::read_to_string("/proc/sys/fs/protected_regular")?.trim() != "0";
+    fs::set_permissions(workspace.get_path(2, "a"), Permissions::from_mode(0o1777))?;
+    for index in 0..100 {
+        let barrier = Barrier::new(2);
+        let open_file = |mount| {
+            let path = workspace.get_path(mount, format!("a/{index}"));
+            barrier.wait();
+            File::options().append(true).create(true).open(path)
+        };
+        run_threads(2, |thread| {
+            if thread == 0 {
+                return run_as_user(&|| open_file(2).map(drop)).map(drop);
+            }
+            match open_file(0) {
+                Ok(file) => assert!(!is_protected || file.metadata()?.uid() != USER_ID),
+                Err(error) => {
+                    assert!(is_protected && error.kind() == io::ErrorKind::PermissionDenied)
+                }
+            }
+            Ok(())
+        })?;
+    }
+    Ok(())
+}
+
+pub fn deletion_is_notified_after_removal_of_hard_links(workspace: &Workspace) -> Result<()> {
+    let paths = ["a/file", "a/link", "b/link"].map(|name| workspace.get_path(0, name));
+    for _ in 0..30 {
+        let watcher = inotify::init(inotify::CreateFlags::NONBLOCK)?;
+        File::create(&paths[0])?;
+        inotify::add_watch(&watcher, &paths[0], inotify::WatchFlags::DELETE_SELF)?;
+        (paths[1..].iter()).try_for_each(|path| fs::hard_link(&paths[0], path))?;
+        paths.iter().try_for_each(fs::remove_file)?;
+        wait_until("the watcher has an event", || {
+            Ok(rustix::io::read(&watcher, &mut [0_u8; 256]).is_ok())
+        })?;
+    }
+    Ok(())
 }
 
 pub fn deletion_is_notified_after_change_of_mode(workspace: &Workspace) -> Result<()> {

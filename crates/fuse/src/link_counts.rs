@@ -1,0 +1,107 @@
+//! Keeps the kernel's link count of a file above 0 while the file has a name, because `link` refuses it at 0.
+//!
+//! The kernel decrements its count when the caller of a removal next runs. It may by then have applied a
+//! reply that already has the lower count, or have ignored those with another mount's links.
+//!
+//! Invariant: from before the removal of one of several links until its caller has released the inode's
+//! lock, the kernel's count is at least [`MIN_LINK_COUNT`].
+
+use std::time::{Duration, Instant};
+
+use fuser::INodeNo;
+use shinglefs_client::Client;
+use shinglefs_protocol::InodeId;
+use shinglefs_protocol::file::{Attributes, FileKind};
+
+use crate::directory_nodes::Location;
+use crate::expiring_map::ExpiringMap;
+use crate::node_calls::{CALL_TIMEOUT, LONG_LOCK_TIMEOUT, NodeCalls};
+use crate::nodes::LocationHash;
+
+const MIN_LINK_COUNT: u32 = 2;
+const RETRY_DELAY: Duration = Duration::from_millis(1);
+
+pub struct LinkCounts {
+    client: Client,
+    calls: NodeCalls,
+    /// The recently used names of files with several links. A removal follows a lookup of its name.
+    linked_files: ExpiringMap<LocationHash, InodeId>,
+}
+
+/// Call it before each loopback call, which would delay the others while it waits for the shard.
+async fn count_links(client: &Client, inode: InodeId) -> u32 {
+    (client.get_attributes(inode).await).map_or(0, |attributes| attributes.link_count)
+}
+
+impl LinkCounts {
+    pub fn new(client: Client, calls: NodeCalls) -> Self {
+        Self {
+            client,
+            calls,
+            linked_files: ExpiringMap::new(CALL_TIMEOUT),
+        }
+    }
+
+    /// Records that the file with `attributes` has been found at `location`.
+    pub fn record_name(&self, location: LocationHash, attributes: &Attributes) {
+        if attributes.kind != FileKind::Directory && attributes.link_count >= MIN_LINK_COUNT {
+            self.linked_files.insert(location, attributes.inode);
+        }
+    }
+
+    /// Call it before the reply to a `LOOKUP` or `GETATTR`. The caller of `stat` still gets `attributes`.
+    pub fn hide_low_count(&self, attributes: &Attributes) {
+        if self.is_count_too_low(attributes) {
+            // It fails only if the kernel has no attributes that the reply could replace.
+            let _ = self
+                .calls
+                .kernel
+                .invalidate_attributes(INodeNo(attributes.inode.0));
+        }
+    }
+
+    /// Replaces [`Self::hide_low_count`] for a reply whose size the kernel needs, and that no `stat` returns.
+    pub fn raise_low_count(&self, attributes: &mut Attributes) {
+        if self.is_count_too_low(attributes) {
+            attributes.link_count = MIN_LINK_COUNT;
+        }
+    }
+
+    fn is_count_too_low(&self, attributes: &Attributes) -> bool {
+        let nodes = &self.calls.nodes;
+        (1..MIN_LINK_COUNT).contains(&attributes.link_count)
+            && nodes.access_node(attributes.inode, |node| node.removal_time.is_some()) == Some(true)
+    }
+
+    /// Call it before the entry at `location` is removed or replaced, and drop the result after that.
+    pub async fn begin_removal(&self, location: &Location) -> Option<impl Drop + use<>> {
+        let (nodes, time) = (&self.calls.nodes, Instant::now());
+        let inode = self.linked_files.get(&nodes.hash_location(location))?;
+        nodes.access_node(inode, |node| node.removal_time = Some(time))?;
+        let (client, calls) = (self.client.clone(), self.calls.clone());
+        let guard = scopeguard::guard((), move |()| {
+            tokio::spawn(async move {
+                if count_links(&client, inode).await > 0 {
+                    calls.wait_for_inode_lock(INodeNo(inode.0)).await;
+                }
+                (calls.nodes).access_node(inode, |node| {
+                    node.removal_time.take_if(|other| *other == time)
+                });
+            });
+        });
+        // If the kernel has evicted the mount's own directory, this waits for a lock that the caller may hold.
+        let _ = tokio::time::timeout(LONG_LOCK_TIMEOUT, Box::pin(self.update_kernel(inode))).await;
+        Some(guard)
+    }
+
+    async fn update_kernel(&self, inode: InodeId) {
+        let node = INodeNo(inode.0);
+        // The kernel then ignores the replies to all earlier requests.
+        let _ = self.calls.kernel.invalidate_attributes(node);
+        while count_links(&self.client, inode).await >= MIN_LINK_COUNT
+            && (self.calls.refresh_link_count(node).await).is_ok_and(|count| count < MIN_LINK_COUNT)
+        {
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+    }
+}

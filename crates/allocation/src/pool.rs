@@ -369,9 +369,8 @@ impl Pool {
             .filter(|shard| shard.allocation.longest_wait > wait_duration + MIN_SPACE_TIMEOUT)
             .count() as u64;
         let writable_count = placer.usage.writable_segment_count;
-        if matches!(self.stream, Stream::Bulk(_) | Stream::Packed(_))
-            && earlier_count >= writable_count.max(1)
-        {
+        // A staging segment fits three nodes, so it would take each zone before a wider one fits.
+        if self.is_foreground() && earlier_count >= writable_count.max(1) {
             return Err(format!(
                 "{writable_count} segments are writable, and {earlier_count} shards have waited longer"
             ));

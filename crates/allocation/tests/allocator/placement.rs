@@ -369,6 +369,36 @@ fn small_commits_and_deletions_do_not_defer_no_space() {
 }
 
 #[test]
+fn slow_cleaner_beside_a_down_node_causes_no_space_only_after_105_seconds() {
+    let mut model = create_model_with_garbage();
+    model.change_map(|map| map.nodes.get_mut(&NodeId(0)).unwrap().liveness = NodeLiveness::Down);
+    (model.reports.iter_mut()).for_each(|report| report.empty_zone_count = 1);
+    model.shard.allocation.waiting_request_count = 1;
+    for elapsed_seconds in (10..=110).step_by(10) {
+        model.shard.user_bytes_written += 4096;
+        let usage = model.advance_time(10 * SECOND);
+        assert_eq!(
+            usage.is_exhausted,
+            elapsed_seconds > 105,
+            "{elapsed_seconds} s"
+        );
+    }
+}
+
+#[test]
+fn staging_takes_no_zones_that_an_earlier_writer_waits_for() {
+    let mut model = create_model_with_garbage();
+    set_available_zones(&mut model, 0..10, 0);
+    set_available_zones(&mut model, 0..3, 1);
+    for (longest_wait, is_wait_expected) in [(10 * SECOND, true), (SECOND, false)] {
+        model.shard.allocation.longest_wait = longest_wait;
+        model.advance_time(TICK);
+        let result = model.allocate_segment(Stream::Staging);
+        assert_eq!(is_waiting(result), is_wait_expected);
+    }
+}
+
+#[test]
 fn no_space_is_reported_while_the_cleaner_is_stalled_and_a_deletion_ends_that() {
     let mut model = Model::new(10, 1, 1000, 5);
     model.shard.live_bytes = model.advance_time(TICK).capacity_bytes / 10 * 9;

@@ -98,7 +98,9 @@ impl ExhaustionTimer {
         if now >= self.reclaimable_time + timeout {
             return Some(Duration::ZERO);
         }
-        if now >= self.starvation.0 + RETURNING_SPACE_TIMEOUT {
+        // Beside a faulty node the cleaner is slow, so a little progress is no worse than none.
+        let stall_timeout = CLEANER_STALL_TIMEOUT * u32::from(has_faulty_node);
+        if now >= self.starvation.0 + stall_timeout + RETURNING_SPACE_TIMEOUT {
             return Some(EXHAUSTION_TIMEOUT);
         }
         (!has_faulty_node && available_fraction < NEARLY_FULL_AVAILABLE_FRACTION)

@@ -189,6 +189,7 @@ impl Copy<'_> {
             self.generation,
             total_bytes,
             victim,
+            self.class,
         );
         let reservation = run_with_timeout(STEP_TIMEOUT, "a reservation", reservation).await?;
         let mut written = Vec::new();

@@ -21,13 +21,16 @@ Because damaged trash now exists, a restore names each file with bytes that cann
 
 Repair at first skipped undecodable trash altogether, so it blocked the drain of its other drives. Their columns are now copied, parity included, so the segment still returns with the absent drives.
 
+Without a spare node, such trash still blocked a drain after the operator had removed three of its drives, although it could never be decoded again.
+The drain now waits only for a data column that holds bytes of a deleted file that is still whole. While the absent drives are in the map they may return, so it waits for every column.
+
 Putting the column on a node that already has one was rejected: it survives no further node failure, and the tables assume one column per drive.
 
 ## Cost
 
-Without a spare node, a drain costs the trash one parity column. A second such drain, or one beside undecodable trash, waits until the trash is restored, purged or expired. A restore makes one more request for each 1,024 entries.
+Without a spare node, a drain costs the trash one parity column. A second such drain, or one that would take the only copy of a deleted file, waits until the trash is restored, purged or expired. A restore makes one more request for each 1,024 entries.
 
 ## Tests
 
-The last four tests of `simulator::trash`, `repair_of_trash_continues_after_failures`, `deficit_is_unreliable_while_no_node_lacks_zones`, and the scenarios `K12`.
-The simulator's wait for repair now skips a retained segment's lost column if no node can take it.
+The last six tests of `simulator::trash`, `repair_of_trash_continues_after_failures`, `deficit_is_unreliable_while_no_node_lacks_zones`, and the scenarios `K12`.
+The simulator's wait for repair now skips a retained segment's column that is lost or recorded as damaged, if no node can take it. Seeds 10100039 and 10100750 damage such a column on a draining node of ten.

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use shinglefs_protocol::cluster::ClusterMap;
 use shinglefs_protocol::maintenance::DriveDependency;
-use shinglefs_protocol::segment::Segment;
+use shinglefs_protocol::segment::{Extent, Segment};
 use shinglefs_protocol::{DriveId, NodeId, PARITY_COLUMN_COUNT};
 
 use crate::space::list_counted_drives;
@@ -25,6 +25,28 @@ impl<'a> DrainRule<'a> {
             map,
             destination_nodes: drives.map(|(_, info)| info.node).collect(),
         }
+    }
+
+    /// Whether `segment` can never be decoded, because more than two of its drives were removed.
+    fn is_destroyed(&self, segment: &Segment) -> bool {
+        let drives = segment.layout.list_drives();
+        drives
+            .filter(|drive| !self.map.drives.contains_key(drive))
+            .count()
+            > PARITY_COLUMN_COUNT
+    }
+
+    /// Whether `segment` holds only trash and is destroyed. Its parity then serves no restore, and a
+    /// data column only that of a file without [`Self::is_extent_destroyed`] extents.
+    pub fn is_destroyed_trash(&self, segment: &Segment) -> bool {
+        segment.is_retained() && self.is_destroyed(segment)
+    }
+
+    /// Whether `extent`, which lies in `segment`, has bytes that no drive can return.
+    pub fn is_extent_destroyed(&self, segment: &Segment, extent: Extent) -> bool {
+        self.is_destroyed(segment)
+            && (segment.layout.list_extent_drives(extent))
+                .any(|drive| !self.map.drives.contains_key(&drive))
     }
 
     /// `segment` has a column on `drive`.

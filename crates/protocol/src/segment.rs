@@ -62,6 +62,13 @@ impl SegmentLayout {
         self.columns.iter().map(|column| column.drive)
     }
 
+    /// Returns the drives of the data columns that hold the bytes of `extent`.
+    pub fn list_extent_drives(&self, extent: Extent) -> impl Iterator<Item = DriveId> {
+        let (offset, cell_bytes) = (extent.stripe_offset, extent.stripe.cell_payload_bytes());
+        let end_column = (offset + extent.length_bytes).div_ceil(cell_bytes);
+        (self.list_drives().take(end_column as usize)).skip((offset / cell_bytes) as usize)
+    }
+
     pub fn data_column_count(&self) -> u8 {
         (self.columns.len() - PARITY_COLUMN_COUNT) as u8
     }

@@ -168,9 +168,12 @@ impl Auditor {
         *first_block = block_count;
     }
 
-    /// Whether `segment` holds only trash, and no node can take its lost column at `location`.
+    /// Whether `segment` holds only trash, and no node can take the column at `location`, which the
+    /// cluster knows to be lost or damaged.
     fn is_unrepairable_trash(&self, segment: &Segment, location: ColumnLocation) -> bool {
         let map = self.cluster.get_map();
+        let is_damaged = (segment.list_columns())
+            .any(|other| other.location == location && segment.is_column_damaged(other.column));
         let siblings = segment
             .layout
             .list_drives()
@@ -178,7 +181,7 @@ impl Auditor {
         let sibling_nodes =
             Vec::from_iter(siblings.filter_map(|drive| Some(map.drives.get(&drive)?.node)));
         segment.is_retained()
-            && !map.get_drive_health(location.drive).is_readable()
+            && (is_damaged || !map.get_drive_health(location.drive).is_readable())
             && (map.list_drives()).all(|(_, info, health)| {
                 health != DriveHealth::Healthy || sibling_nodes.contains(&info.node)
             })

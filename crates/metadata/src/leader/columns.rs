@@ -1,5 +1,6 @@
 //! Moves the columns of sealed segments, and decides which zones are orphans (I8).
 
+use std::cell::LazyCell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,6 +19,7 @@ use shinglefs_protocol::{
 use shinglefs_replication::is_term_superseded;
 use tokio::time::Instant;
 
+use super::trash::list_restorable_segments;
 use super::zones::BACKGROUND_DRIVE_TIMEOUT;
 use super::{SHARD_CALL_TIMEOUT, ShardLeader, SoftState};
 use crate::state::{Action, ShardState};
@@ -176,7 +178,16 @@ impl ShardLeader {
         let (map, state) = (self.cluster.get_map(), self.group.read(ShardState::clone));
         let rule = DrainRule::new(&map);
         let mut segments = state.list_drive_segments(request.drive);
-        Ok(segments.find_map(|segment| rule.find_dependency(segment, request.drive)))
+        let restorable_segments =
+            LazyCell::new(|| list_restorable_segments(&state, &rule, request.drive));
+        Ok(segments.find_map(|segment| {
+            rule.find_dependency(segment, request.drive)
+                .filter(|dependency| {
+                    !matches!(dependency, DriveDependency::LastColumn(_))
+                        || !rule.is_destroyed_trash(segment)
+                        || restorable_segments.contains(&segment.layout.id)
+                })
+        }))
     }
 
     pub(crate) async fn list_absent_zones(

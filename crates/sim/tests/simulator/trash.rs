@@ -272,3 +272,40 @@ fn drain_moves_data_and_parity_of_undecodable_trash() {
     cluster.run_for(Duration::from_secs(1));
     assert_restorable(&mut cluster);
 }
+
+#[test]
+fn drain_without_a_spare_node_leaves_trash_that_removed_nodes_have_destroyed() {
+    let (mut cluster, columns) = start_cluster_with_trash(10);
+    (0..3).for_each(|column| remove_node(&mut cluster, columns[column]));
+    for location in [columns[5], columns[9]] {
+        drain_node(&mut cluster, location);
+        wait_until_drained(&mut cluster, location);
+    }
+}
+
+#[test]
+fn drain_without_a_spare_node_waits_for_a_whole_file_in_undecodable_trash() {
+    const SMALL_FILE_BYTES: usize = 100;
+    let options = ClusterOptions {
+        node_count: 10,
+        lost_timeout: Duration::from_secs(5),
+        ..create_options()
+    };
+    let mut cluster = Cluster::start(6, options);
+    write_files(&mut cluster, &[SMALL_FILE_BYTES]);
+    cluster.run_for(Duration::from_secs(40));
+    let columns = list_live_segments(&mut cluster).remove(0).layout.columns;
+    remove_file(&mut cluster, SMALL_FILE_BYTES);
+    (1..4).for_each(|column| remove_node(&mut cluster, columns[column]));
+    drain_node(&mut cluster, columns[4]);
+    wait_until_drained(&mut cluster, columns[4]);
+    drain_node(&mut cluster, columns[0]);
+    cluster.run_for(Duration::from_secs(5));
+    let dependency = find_dependency(&mut cluster, columns[0]);
+    assert!(
+        matches!(dependency, Some(DriveDependency::LastColumn(_))),
+        "{dependency:?}"
+    );
+    restore_name(&mut cluster, None).unwrap();
+    verify_files(&mut cluster, &[SMALL_FILE_BYTES]);
+}

@@ -19,8 +19,9 @@ racks, and the limit rose when a rack was down. Nothing looked at a segment agai
 `RackRule` gives the limit from the map, and placement, moves, the commit of a move, repair, `status` and `fsck` all use it.
 An outage narrows new segments. The count of writable segments respects racks, so the cleaner keeps space in each. Repair moves excess columns after all other rebuilds.
 
-A hard limit was rejected: it would cut the capacity of racks of 5, 4, 4, 4 and 3 nodes by a quarter, and make a cluster full at its upgrade.
-So the limit yields once live data fills 90% of the smaller racks, and applies again below 85%. With one threshold, each checkpoint started and undid moves.
+A limit of two bounds the capacity, so writes to unequal racks get `ENOSPC` and never exceed it. It yields only if lost or draining drives make the racks unequal, or if segments
+exceed it already, as after an upgrade or the addition of a small rack. Otherwise those events would make the cluster full.
+It then yields once live data fills 90% of the smaller racks, and applies again below 85%. With one threshold, each checkpoint started and undid moves.
 While a segment is above a limit of two, `status` is `degraded` and `fsck` fails.
 
 ## Failed attempts
@@ -30,13 +31,15 @@ Counting the trash too was too late. On unequal racks, a limit that tolerates no
 
 ## Cost
 
+Unequal racks lose capacity: a quarter for 5, 4, 4, 4 and 3 nodes, and as much when one node of five racks of four is removed.
 A burst on unequal racks leaves some drives unused. Segments written without one of five racks are 6+2, take 7% more space, and are copied once more to widen them.
 A writer can wait up to 3 s for space in a rack. An upgraded cluster is `degraded` until its excess columns have moved. So is one whose smaller racks are full, and `wait-healthy` does not end there.
 
 ## Why it stays open
 
-No placement within the limit exists once the smaller racks are full. Five racks of four nodes at 85% reach that state when one node is lost, because only 75% then fit within the limit.
-Writes must continue after that failure, so the limit and that promise cannot both hold. `K32_full_unequal_racks_exceed_rack_limit` shows the excess.
+Five racks of four nodes at 85% lose one node. Only 75% then fit within the limit at full width, so the lost columns either exceed it or stay lost. They exceed it, and so do new writes,
+which must continue after that failure. Copying half of all segments into 7+2 would fit within the limit, but the cleaner has one width per cluster; that was not built.
+`K32_lost_node_exceeds_rack_limit` shows the excess.
 
 ## Tests
 

@@ -6,11 +6,11 @@ A model-run test of the admin commands.
 
 ## Symptom
 
-On a host with mounts of two clusters, `quota set` and `trash restore` took the root of one for the root of the other, and changed the wrong filesystem.
+On a host with mounts of two clusters, `quota set` and `trash restore` took a directory of one for its copy in the other, and changed the wrong filesystem.
 
 ## Cause
 
-A path was identified by its inode number and access time, which are equal in all roots.
+A path was identified by its inode number and access time, which can both be equal in copies that keep their times. Those of two roots differ.
 
 ## Fix
 

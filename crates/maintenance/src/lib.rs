@@ -21,7 +21,7 @@ mod service;
 mod trash;
 mod worker;
 
-pub use fsck::{CopyFile, FsckReport, check_filesystem, repair_namespace};
+pub use fsck::{CopyFile, FsckReport, ReportChange, check_filesystem, repair_namespace};
 pub use health::has_unreported_degradation;
 pub use query::list_segments;
 pub use quotas::{change_quota, fetch_quota_report};

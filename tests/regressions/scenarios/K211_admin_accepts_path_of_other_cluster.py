@@ -1,7 +1,8 @@
-"""A host mounts two clusters. `quota set` and `trash restore` take the root of the second for the
-root of the cluster in admin.toml. They exit with 0, and change the wrong filesystem.
+"""A host mounts two clusters, and `cp -a` copies the same tree to both. `quota set` and
+`trash restore` take the second copy for the first, because their inode numbers and access times are
+equal. They exit with 0, and change the wrong filesystem.
 
---control changes the access time of the second root. Both commands then refuse the path.
+--control changes the access time of the second copy.
 """
 
 import os
@@ -15,9 +16,11 @@ from harness.scenario import DEFAULT_FLAGS, IS_CONTROL, create_cluster, run_scen
 FLAGS = {"nodes": 5, "mounts": 1, "shards": 1}
 
 
-def check_commands(cluster, other_root):
-    root, violations = cluster.mounts[0], []
+def check_commands(cluster, other_mount):
+    root, other_root, violations = f"{cluster.mounts[0]}/project", f"{other_mount}/project", []
     for directory in (root, other_root):
+        os.mkdir(directory)
+        os.utime(directory, (1_700_000_000, 1_700_000_000))
         write_file(f"{directory}/notes", b"text")
         os.unlink(f"{directory}/notes")
     if IS_CONTROL:

@@ -2,6 +2,7 @@
 //!
 //! Invariants:
 //! - A zone with a header is reset only after its shard has declared it an orphan (I8).
+//! - A complete column from before the restore of its shard is reset only if its zone in the table is valid.
 //! - A zone without a valid header is reset only if, after that was observed, every shard has
 //!   listed its columns and then its absent zones on the drive, and none is that zone.
 //! - A drive's verification starts only once the map records it. Repair removes the evidence of old
@@ -15,8 +16,8 @@ use futures::{StreamExt, stream};
 use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::drive::{ColumnLocation, FinishZone, IoClass, ResetZone};
 use shinglefs_protocol::loss::ListAbsentZones;
-use shinglefs_protocol::maintenance::{AdoptColumn, FindOrphanZones, ListedColumn};
-use shinglefs_protocol::worker::ColumnReference;
+use shinglefs_protocol::maintenance::{AdoptColumn, FindOrphanZones, GetLossTime, ListedColumn};
+use shinglefs_protocol::worker::{ColumnReference, InspectColumns};
 use shinglefs_protocol::{Error, GroupId, NodeId, Result, ShardId, ZoneId};
 use shinglefs_storage::{DriveService, ZoneState, ZoneSummary};
 use tokio::time::{Instant, sleep};
@@ -33,6 +34,7 @@ const MIN_PASS_INTERVAL: Duration = Duration::from_secs(10);
 const PASS_INTERVAL_PER_ZONE: Duration = Duration::from_millis(50);
 /// A pass asks every shard, so this bounds the requests per drive and second.
 const PASS_INTERVAL_PER_SHARD: Duration = Duration::from_secs(2);
+const INSPECTION_TIMEOUT: Duration = Duration::from_secs(30);
 const SHARD_CONCURRENCY: usize = 8;
 const MAX_ORPHAN_BATCH_LENGTH: usize = 1024;
 
@@ -263,12 +265,21 @@ impl Reconciler {
         Ok(())
     }
 
+    /// Returns a term such that `shard` has lost no record of the zones from this term on.
+    async fn find_restore_term(&self, shard: ShardId) -> Result<u64> {
+        // The map records a restore only after the election, and the repair ends after that.
+        Ok(
+            match query_shard(&self.cluster, GetLossTime { shard }).await? {
+                Some(_) => u64::MAX,
+                None => self.cluster.get_map().get_min_term(GroupId::Shard(shard)),
+            },
+        )
+    }
+
     /// A restored shard does not know where columns have moved, if their drives were absent during the
     /// recovery. Returns whether the shard has adopted the zone.
     async fn offer_orphan(&self, location: ColumnLocation) -> Result<bool> {
-        let group = GroupId::Shard(location.allocation.shard());
-        if location.allocation.term() < self.cluster.get_map().get_min_term(group)
-            && let Some(header) = self.drive.load_header(location.zone).await?
+        if let Some(header) = self.drive.load_header(location.zone).await?
             && let Some(row) = find_segment(&self.cluster, header.segment).await?
             && row.committed_block_count > 0
             && let Some(current) = row.list_columns().nth(header.column.into())
@@ -282,10 +293,35 @@ impl Reconciler {
                     reference,
                     placeholders,
                 };
-                return query_shard(&self.cluster, request).await;
+                if query_shard(&self.cluster, request.clone()).await? {
+                    return Ok(true);
+                }
+                // The drive of `current` may not have noticed yet that the column has left it.
+                if !self.inspect_remote_column(current).await? {
+                    report_damage(&self.cluster, current).await?;
+                    if query_shard(&self.cluster, request).await? {
+                        return Ok(true);
+                    }
+                    let reason = format!("{current:?} is invalid, but {location:?} is not adopted");
+                    return Err(Error::Unavailable { reason });
+                }
             }
         }
         Ok(false)
+    }
+
+    async fn inspect_remote_column(&self, reference: ColumnReference) -> Result<bool> {
+        let (map, drive) = (self.cluster.get_map(), reference.location.drive);
+        let node = (map.drives.get(&drive)).and_then(|info| map.nodes.get(&info.node));
+        let node = node.ok_or_else(|| Error::Unavailable {
+            reason: format!("version {} of the map has no {drive}", map.version),
+        })?;
+        let request = InspectColumns {
+            drive,
+            columns: vec![reference],
+        };
+        let call = (self.cluster.rpc()).call(&node.address, &request, INSPECTION_TIMEOUT);
+        Ok(call.await? == [true])
     }
 
     async fn reset_orphans(
@@ -336,8 +372,15 @@ impl Reconciler {
                     shard,
                     zones: batch.to_vec(),
                 };
-                for location in query_shard(&self.cluster, request).await? {
-                    if !self.offer_orphan(location).await? {
+                let orphans = query_shard(&self.cluster, request).await?;
+                if orphans.is_empty() {
+                    continue;
+                }
+                let restore_term = self.find_restore_term(shard).await?;
+                for location in orphans {
+                    if location.allocation.term() >= restore_term
+                        || !self.offer_orphan(location).await?
+                    {
                         self.drive.reset_zone(ResetZone { location }).await?;
                     }
                 }

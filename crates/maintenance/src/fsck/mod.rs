@@ -19,7 +19,7 @@ use shinglefs_protocol::cluster::{GetClusterStatus, GroupReport};
 use shinglefs_protocol::file::Timestamp;
 
 use namespace::Namespace;
-pub use namespace::repair::{CopyFile, repair_namespace};
+pub use namespace::repair::{CopyFile, ReportChange, repair_namespace};
 use segments::{Inspections, SegmentCheck};
 
 const MAX_PASS_COUNT: usize = 4;

@@ -54,6 +54,16 @@ fn is_move_optional(map: &ClusterMap, row: &Segment, column: u8) -> bool {
         && is_node_distinct(map, &row.layout, column, drive)
 }
 
+/// Names a drive that may not have offered its orphan zones to the restored shards.
+fn describe_unsearched_drive(map: &ClusterMap) -> Option<String> {
+    if map.get_min_term(GroupId::ClusterMap) > 0 {
+        return Some("a drive that the restored cluster map lacks".to_owned());
+    }
+    (map.list_drives())
+        .find(|(_, info, health)| !health.is_readable() || info.unverified_start_id.is_some())
+        .map(|(drive, ..)| drive.to_string())
+}
+
 impl ShardLeader {
     /// An allocation of an earlier term can no longer be committed, because commands carry their term.
     /// No leader has term 0, which marks the zones of metadata copies.
@@ -143,12 +153,10 @@ impl ShardLeader {
     }
 
     pub(crate) async fn mark_extents_lost(self: Arc<Self>, request: MarkExtentsLost) -> Result<()> {
-        let map = self.cluster.get_map();
         // The map records a restore only after the election.
         if (request.extents.iter()).any(|(_, extent)| {
             is_term_superseded(AllocationId(extent.stripe.segment.0).term(), self.term)
-        }) && let Some((drive, ..)) = (map.list_drives())
-            .find(|(_, info, health)| !health.is_readable() || info.unverified_start_id.is_some())
+        }) && let Some(drive) = describe_unsearched_drive(&self.cluster.get_map())
         {
             let reason = format!(
                 "{drive} may hold columns that moved before the restore of {}",

@@ -270,15 +270,17 @@ async fn recover_groups(arguments: RecoverArguments) -> Result<()> {
         Ok(report.map(|report| format!("the {} has no leader", report.group)))
     })
     .await?;
-    let mut repairs = Vec::new();
+    let print_change = |description: String| {
+        print_line(format!("repaired: {}", description.escape_debug())).map_err(|error| {
+            let reason = format!("cannot print a repair: {error:#}");
+            Error::Unavailable { reason }
+        })
+    };
     let client = &Client::new(cluster.clone(), ClientConfig::default());
-    let repair_result = repair_namespace(&cluster, &mut repairs, &|parent, name| {
+    let repair_result = repair_namespace(&cluster, &print_change, &|parent, name| {
         Box::pin(duplicate_file(client, parent, name))
     })
     .await;
-    for repair in repairs {
-        print_line(format!("repaired: {}", repair.escape_debug()))?;
-    }
     client.close().await?;
     // They record the new terms, so that a second recovery from the same source issues other ids.
     // A plan omits the groups that an earlier plan or an interrupted command has restored.

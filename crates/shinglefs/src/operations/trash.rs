@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
@@ -276,8 +276,18 @@ async fn run_restore(arguments: RestoreArguments) -> Result<()> {
         "{} exists, and nothing was removed from it; --as restores an earlier directory of that name",
         path.display()
     );
+    check_earlier_directories(&cluster, &path).await?;
+    // A symbolic link in `path` hides the ancestors of its target.
+    let resolved_path = directory
+        .canonicalize()?
+        .join(path.strip_prefix(directory)?);
+    check_earlier_directories(&cluster, &resolved_path.components().collect::<PathBuf>()).await
+}
+
+/// Fails if the trash has the contents of a directory that had `path` before.
+async fn check_earlier_directories(cluster: &ClusterClient, path: &Path) -> Result<()> {
     for ancestor in path.ancestors().skip(1) {
-        let Ok(parent) = resolve_directory(&cluster, ancestor).await else {
+        let Ok(parent) = resolve_directory(cluster, ancestor).await else {
             break;
         };
         let names = Vec::from_iter(
@@ -286,7 +296,7 @@ async fn run_restore(arguments: RestoreArguments) -> Result<()> {
                 .map(|name| name.as_bytes()),
         );
         ensure!(
-            !has_removed_directory(&cluster, parent, &names).await?,
+            !has_removed_directory(cluster, parent, &names).await?,
             "left out an earlier directory {}; restore {}/{} with --as",
             path.display(),
             ancestor.display(),

@@ -64,7 +64,7 @@ fn recover_groups(cluster: &mut Cluster, options: RecoveryOptions) -> Result<Vec
     cluster.run_on_admin(async move |auditor| {
         let plans = plan_recovery(&mut survey, &options).await?;
         restore_groups(&survey, &plans, auditor.cluster.environment()).await?;
-        repair_namespace(&auditor.cluster, &mut Vec::new(), &|_, _| {
+        repair_namespace(&auditor.cluster, &|_| Ok(()), &|_, _| {
             Box::pin(async { Err(FileError::NoSpace.into()) })
         })
         .await
@@ -513,6 +513,37 @@ fn columns_that_moved_after_an_export_are_found() {
         );
     }
     recover_root_shard_without_loss(&mut cluster, options);
+}
+
+#[test]
+fn moved_columns_of_drives_that_return_during_the_restore_are_found() {
+    let parent = tempfile::tempdir().unwrap();
+    let (mut cluster, options, drives) = start_exported_cluster(10, &parent);
+    for &drive in &drives[..3] {
+        change_cluster(&mut cluster, AdminAction::SetDriveDraining(drive, true));
+    }
+    cluster.run_for(Duration::from_secs(60));
+    let columns = list_live_segments(&mut cluster)[0].layout.columns.clone();
+    let absent_drives = Vec::from_iter(columns[..3].iter().flat_map(|&location| {
+        let node = cluster.get_auditor().get_node_index(location);
+        cluster.hosts[node].drives[1..].to_vec()
+    }));
+    let voters = list_voters(&mut cluster, ROOT_GROUP);
+    for drive in &absent_drives {
+        drive.inject_fault(Fault::DeadDrive);
+    }
+    destroy_metadata_drives(&mut cluster, &voters);
+    let mut survey = collect_survey(&mut cluster);
+    absent_drives.iter().for_each(|drive| drive.clear_faults());
+    cluster.run_for(Duration::from_secs(15));
+    cluster.run_on_admin(async move |auditor| {
+        let plans = plan_recovery(&mut survey, &options).await.unwrap();
+        assert!(!survey.list_absent_drives(&plans).is_empty());
+        let environment = auditor.cluster.environment();
+        restore_groups(&survey, &plans, environment).await.unwrap();
+    });
+    cluster.run_for(Duration::from_secs(60));
+    verify_files(&mut cluster, &[BULK_LENGTH]);
 }
 
 #[test]

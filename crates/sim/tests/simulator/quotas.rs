@@ -451,7 +451,7 @@ fn repair_takes_an_unnamed_directory_and_its_nested_tree_out_of_their_tree() {
             repairs,
         };
         auditor.cluster.call_shard(&request).await.unwrap();
-        repair_namespace(&auditor.cluster, &mut Vec::new(), &|_, _| {
+        repair_namespace(&auditor.cluster, &|_| Ok(()), &|_, _| {
             unreachable!("no file has two names")
         })
         .await

@@ -13,7 +13,7 @@ use shinglefs_protocol::file::{
     Attributes, CreateInode, DirectoryEntry, EntryTarget, FileKind, Timestamp,
 };
 use shinglefs_protocol::maintenance::{NamespaceRepair, RepairNamespace};
-use shinglefs_protocol::{Error, InodeId, Result, ShardId};
+use shinglefs_protocol::{Error, FileError, InodeId, Result, ShardId};
 use shinglefs_session::Sessions;
 
 use super::Namespace;
@@ -121,11 +121,15 @@ impl Namespace {
 pub type CopyFile<'a> =
     dyn Fn(InodeId, Bytes) -> BoxFuture<'a, Result<(Bytes, InodeId)>> + Sync + 'a;
 
+/// Gets the description of each name that is removed, added or replaced. The call precedes the change,
+/// so that an interruption hides none.
+pub type ReportChange<'a> = dyn Fn(String) -> Result<()> + Sync + 'a;
+
 struct Repairer<'a> {
     cluster: &'a ClusterClient,
     /// The directory for inodes without a path, and its name.
     adoptive_parent: Option<(InodeId, String)>,
-    descriptions: &'a mut Vec<String>,
+    report_change: &'a ReportChange<'a>,
     copy_file: &'a CopyFile<'a>,
     lost_changes: LostChanges,
     /// The files whose copy has failed.
@@ -138,10 +142,9 @@ impl Repairer<'_> {
             return Ok(parent.clone());
         }
         let time = Timestamp::from(self.cluster.environment().get_wall_time());
-        let name = format!("lost+found-{}", time.seconds);
-        let request = CreateInode {
+        let create_request = |name: &str| CreateInode {
             parent: InodeId::ROOT,
-            name: name.clone().into(),
+            name: name.to_owned().into(),
             kind: FileKind::Directory,
             // The lost parents may have denied access to these inodes.
             mode: 0o700,
@@ -153,7 +156,15 @@ impl Repairer<'_> {
             inode_shard: None,
         };
         let sessions = Sessions::for_worker(self.cluster.clone());
-        let result = sessions.mutate(request).await;
+        let mut seconds = time.seconds;
+        let (name, result) = loop {
+            let name = format!("lost+found-{seconds}");
+            match sessions.mutate(create_request(&name)).await {
+                // An interrupted repair has created it in the same second.
+                Err(Error::File(FileError::AlreadyExists)) => seconds += 1,
+                result => break (name, result),
+            }
+        };
         sessions.close().await;
         Ok(self
             .adoptive_parent
@@ -192,9 +203,11 @@ impl Repairer<'_> {
             Ok(copy) => copy,
             Err(error) => {
                 self.inseparable_files.insert(target.inode);
-                self.descriptions.extend(links.iter().map(|(_, _, path)| format!(
-                    "{path} and {kept_path} are now hard links, because a copy failed: {error}; after a rename, remove the old name before writing to it"
-                )));
+                for (_, _, path) in links {
+                    (self.report_change)(format!(
+                        "{path} and {kept_path} are now hard links, because a copy failed: {error}; after a rename, remove the old name before writing to it"
+                    ))?;
+                }
                 return Ok(());
             }
         };
@@ -216,11 +229,12 @@ impl Repairer<'_> {
                     target: copy,
                 }),
         );
-        self.send_repairs(parent.shard(), &repairs).await?;
-        self.descriptions.extend(links.iter().map(|(_, _, path)| {
-            format!("{path} is now a copy of {kept_path}, whose rename or link is lost")
-        }));
-        Ok(())
+        for (_, _, path) in links {
+            (self.report_change)(format!(
+                "{path} is now a copy of {kept_path}, whose rename or link is lost"
+            ))?;
+        }
+        self.send_repairs(parent.shard(), &repairs).await
     }
 
     async fn send_repairs(&self, shard: ShardId, repairs: &[NamespaceRepair]) -> Result<()> {
@@ -266,8 +280,9 @@ impl Repairer<'_> {
                     };
                     for (parent, name, target) in entries {
                         let path = format_path(parent, &name);
-                        self.descriptions
-                            .push(format!("removed the name {path}, whose {inode} {reason}"));
+                        (self.report_change)(format!(
+                            "removed the name {path}, whose {inode} {reason}"
+                        ))?;
                         add_repair(
                             parent,
                             NamespaceRepair::SetEntry {
@@ -285,9 +300,9 @@ impl Repairer<'_> {
                         inode.to_number().to_string(),
                         Some(EntryTarget { inode, kind }),
                     );
-                    self.descriptions.push(format!(
+                    (self.report_change)(format!(
                         "gave the name /{parent_name}/{name} to {inode}, which had none"
-                    ));
+                    ))?;
                     add_repair(
                         parent,
                         NamespaceRepair::SetEntry {
@@ -322,16 +337,16 @@ impl Repairer<'_> {
     }
 }
 
-/// `descriptions` gets each name that it removes, adds or replaces, also if it fails. Needs admin credentials.
+/// Needs admin credentials.
 pub async fn repair_namespace<'a>(
     cluster: &'a ClusterClient,
-    descriptions: &'a mut Vec<String>,
+    report_change: &'a ReportChange<'a>,
     copy_file: &'a CopyFile<'a>,
 ) -> Result<()> {
     let mut repairer = Repairer {
         cluster,
         adoptive_parent: None,
-        descriptions,
+        report_change,
         copy_file,
         lost_changes: LostChanges::load(cluster).await?,
         inseparable_files: BTreeSet::new(),

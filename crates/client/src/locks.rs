@@ -18,6 +18,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use rangemap::RangeInclusiveMap;
 use shinglefs_protocol::file::{
@@ -204,8 +205,31 @@ impl OpenInode {
             .inspect_err(|error| self.buffer.discard_writes(error.clone()))
     }
 
+    /// Commits what the holders of the exclusive locks of `key` have written to any file, such as a
+    /// database's journal. Each writer receives its own errors.
+    async fn commit_dependent_writes(&self, key: OwnerKey) {
+        let locks = Vec::from_iter(
+            (self
+                .locks
+                .held
+                .lock()
+                .exclusive_locks
+                .range((key, 0)..=(key, u64::MAX)))
+            .map(|(_, lock)| lock.clone()),
+        );
+        if !locks.is_empty() {
+            let inodes = self.client.list_writable_inodes();
+            join_all((inodes.iter()).map(|inode| inode.buffer.wait_for_dependent_commits(&locks)))
+                .await;
+        }
+    }
+
     /// The caller holds `request_order`.
     async fn send_lock(self: Arc<Self>, lock: FileLock, file_id: u64) -> Result<()> {
+        if lock.mode != LockMode::Exclusive {
+            self.commit_dependent_writes((lock.is_flock, lock.owner))
+                .await;
+        }
         let sessions = &self.client.state.sessions;
         let held_session = self.locks.held.lock().session;
         loop {

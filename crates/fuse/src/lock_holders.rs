@@ -331,8 +331,9 @@ impl LockHolders {
 
     /// Returns `None` if that needs a scan of descriptors.
     fn try_list_locks(&self, process: &Process) -> Option<Vec<Arc<ExclusiveLock>>> {
-        let inherited_files: Vec<_> = (self.list_scan_targets(process).iter())
-            .map(|id| self.processes.find_inherited_files(*id))
+        let ids = self.list_scan_targets(process);
+        let inherited_files: Vec<_> = (0..ids.len())
+            .map(|index| self.processes.find_inherited_files(&ids[index..]))
             .collect::<Option<_>>()?;
         Some(self.select_locks(process, &inherited_files))
     }

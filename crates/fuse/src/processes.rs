@@ -46,7 +46,8 @@ pub struct Processes {
     /// That of the mount.
     device: (u32, u32),
     process_ids: ExpiringMap<Caller, ProcessIds>,
-    inherited_files: ExpiringMap<i32, InheritedFiles>,
+    /// The result for a process depends on its ancestors.
+    inherited_files: ExpiringMap<ProcessIds, InheritedFiles>,
     mappable_files: ExpiringMap<i32, MappableFiles>,
 }
 
@@ -155,8 +156,8 @@ impl Processes {
     }
 
     /// Returns the cached result of [`Self::list_inherited_files`].
-    pub fn find_inherited_files(&self, process_id: i32) -> Option<InheritedFiles> {
-        self.inherited_files.get(&process_id)
+    pub fn find_inherited_files(&self, process_ids: &[i32]) -> Option<InheritedFiles> {
+        self.inherited_files.get(&process_ids.into())
     }
 
     /// Lists the files of which the first of `process_ids` has more handles than all of them have
@@ -164,7 +165,7 @@ impl Processes {
     pub async fn list_inherited_files(
         &self, process_ids: &[i32], files: &FileHandles,
     ) -> InheritedFiles {
-        if let Some(inodes) = self.find_inherited_files(process_ids[0]) {
+        if let Some(inodes) = self.find_inherited_files(process_ids) {
             return inodes;
         }
         let (process_id, device) = (process_ids[0], self.device);
@@ -185,7 +186,8 @@ impl Processes {
         }
         remaining_counts.retain(|_, count| *count > 0);
         let inodes = InheritedFiles::new(remaining_counts.into_keys().collect());
-        self.inherited_files.insert(process_ids[0], inodes.clone());
+        self.inherited_files
+            .insert(process_ids.into(), inodes.clone());
         inodes
     }
 }

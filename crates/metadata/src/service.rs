@@ -114,6 +114,7 @@ impl MetadataService {
         self.add_route(
             router,
             move |leader, request: SessionRequest<M>| async move {
+                leader.check_deadline(request.deadline).await?;
                 let execution = handle(leader.clone(), request.id, request.mutation);
                 leader.execute_mutation(request.id, execution).await
             },

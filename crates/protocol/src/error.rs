@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::session::TermTime;
 use crate::{
     Address, AllocationId, DriveId, GroupId, LeaseEpoch, NodeId, Role, SegmentId, SessionId, ZoneId,
 };
@@ -90,6 +91,9 @@ pub enum Error {
     /// Reading the replica, copy or export again fails in the same way.
     #[error("the metadata is damaged: {reason}")]
     DamagedMetadata { reason: String },
+    /// This attempt was not executed. `time` is that of the leader.
+    #[error("the deadline of the mutation has passed at {time:?}")]
+    DeadlinePassed { time: TermTime },
 }
 
 impl Error {

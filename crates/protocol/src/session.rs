@@ -50,6 +50,8 @@ pub struct RequestId {
 pub struct SessionRequest<M> {
     pub id: RequestId,
     pub mutation: M,
+    /// Only the leader of this term begins to execute it, and only up to this time.
+    pub deadline: Option<TermTime>,
 }
 
 impl<M: Mutation> Request for SessionRequest<M> {

@@ -15,6 +15,8 @@ mod window;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -25,13 +27,22 @@ use shinglefs_protocol::session::{
 };
 use shinglefs_protocol::{Error, FileError, InodeId, Result, SessionId, ShardId};
 use tokio::task::JoinSet;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 pub use change_clock::ChangeClock;
 pub use handles::OpenHandle;
 use handles::PendingHandle;
 pub use leases::{FoundEntry, Leases};
 use shard_link::{Session, ShardLink};
+
+/// While a [`DeadlineGuard`] exists, a shard refuses a mutation that arrives this long after it was sent.
+pub const MAX_MUTATION_DELAY: Duration = Duration::from_secs(5);
+const CONDITION_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// While it exists, each mutation has a deadline. Only a poll of its future can extend that.
+pub struct DeadlineGuard {
+    _reference: Arc<()>,
+}
 
 /// One process's sessions, opened on the first use of each shard and reopened after expiry or an idle hour.
 #[derive(Clone)]
@@ -43,6 +54,12 @@ struct Inner {
     leases: Leases,
     links: Mutex<BTreeMap<ShardId, Arc<ShardLink>>>,
     tasks: Mutex<JoinSet<()>>,
+    /// Each [`DeadlineGuard`] has a further reference.
+    deadline_references: Arc<()>,
+}
+
+fn allow_mutation() -> Poll<Result<()>> {
+    Poll::Ready(Ok(()))
 }
 
 impl Sessions {
@@ -66,6 +83,7 @@ impl Sessions {
             mount_id,
             links: Mutex::default(),
             tasks: Mutex::default(),
+            deadline_references: Arc::default(),
         }))
     }
 
@@ -95,9 +113,20 @@ impl Sessions {
 
     /// Whether `session` is certain not to have expired.
     pub fn is_current(&self, shard: ShardId, session: SessionId) -> bool {
+        self.is_current_for(shard, session, Duration::ZERO)
+    }
+
+    /// Whether `session` is certain not to expire within `margin`.
+    pub fn is_current_for(&self, shard: ShardId, session: SessionId, margin: Duration) -> bool {
         let environment = self.0.cluster.environment();
         (self.get_link(shard).get_renewal_time(session))
-            .is_some_and(|time| environment.is_lease_valid(time, SESSION_TIMEOUT))
+            .is_some_and(|time| environment.is_lease_valid(time, SESSION_TIMEOUT - margin))
+    }
+
+    pub fn require_deadlines(&self) -> DeadlineGuard {
+        DeadlineGuard {
+            _reference: self.0.deadline_references.clone(),
+        }
     }
 
     /// Whether this process has learned that `session` has ended.
@@ -107,15 +136,32 @@ impl Sessions {
 
     /// Executes `mutation` at most once. `Error::SessionExpired` means that the outcome is unknown.
     pub async fn mutate<M: Mutation>(&self, mutation: M) -> Result<M::Response> {
-        let _guard = self.leases().begin_mutation(mutation.list_changed_keys());
-        self.send_in_any_session(mutation).await
+        self.mutate_if(mutation, allow_mutation).await
     }
 
-    async fn send_in_any_session<M: Mutation>(&self, mut mutation: M) -> Result<M::Response> {
+    /// Like [`Self::mutate`], but sets a deadline only once `poll_condition` is ready, and returns its error.
+    /// The outcome is then unknown.
+    pub async fn mutate_if<M: Mutation>(
+        &self,
+        mutation: M,
+        poll_condition: impl Fn() -> Poll<Result<()>>,
+    ) -> Result<M::Response> {
+        let _guard = self.leases().begin_mutation(mutation.list_changed_keys());
+        self.send_in_any_session(mutation, poll_condition).await
+    }
+
+    async fn send_in_any_session<M: Mutation>(
+        &self,
+        mut mutation: M,
+        poll_condition: impl Fn() -> Poll<Result<()>>,
+    ) -> Result<M::Response> {
         let link = self.get_link(mutation.shard());
         loop {
             let session = link.wait_for_session().await;
-            match self.send_mutation(&link, &session, mutation).await {
+            match self
+                .send_mutation(&link, &session, mutation, &poll_condition)
+                .await
+            {
                 Ok(result) => return result,
                 Err(unexecuted_mutation) => mutation = unexecuted_mutation,
             }
@@ -133,7 +179,7 @@ impl Sessions {
         let expired = Err(Error::SessionExpired { session });
         match link.find_session(session) {
             Some(session) => self
-                .send_mutation(&link, &session, mutation)
+                .send_mutation(&link, &session, mutation, allow_mutation)
                 .await
                 .unwrap_or(expired),
             None => expired,
@@ -205,7 +251,8 @@ impl Sessions {
             .reserve_handle();
         request.handle_sequence = Some(pending.sequence());
         let location = (request.parent, request.name.clone());
-        let send_request = |holder| self.send_in_any_session(CreateLeasedFile { holder, request });
+        let send_request =
+            |holder| self.send_in_any_session(CreateLeasedFile { holder, request }, allow_mutation);
         let entry = self.leases().create_file(location, send_request).await?;
         Ok((pending, entry))
     }
@@ -250,13 +297,15 @@ impl Sessions {
         link: &ShardLink,
         session: &Session,
         mutation: M,
+        poll_condition: impl Fn() -> Poll<Result<()>>,
     ) -> Result<Result<M::Response>, M> {
         let slot = session.window.acquire_slot().await;
         let request = SessionRequest {
             id: slot.create_request_id(session.id),
             mutation,
+            deadline: None,
         };
-        let on_cancellation = scopeguard::guard((), |()| {
+        let mut request = scopeguard::guard(request, |request| {
             let guard = self
                 .leases()
                 .begin_mutation(request.mutation.list_changed_keys());
@@ -265,8 +314,29 @@ impl Sessions {
                 .lock()
                 .insert(request.id.sequence, guard);
         });
-        let (result, is_repeated) = self.0.cluster.call_shard_tracked(&request).await;
-        scopeguard::ScopeGuard::into_inner(on_cancellation);
+        let mut is_repeated = false;
+        let result = loop {
+            let expiry_time = Instant::now() + MAX_MUTATION_DELAY;
+            match poll_condition() {
+                Poll::Ready(Ok(())) => {}
+                Poll::Ready(Err(error)) => return Ok(Err(error)),
+                Poll::Pending => {
+                    sleep(CONDITION_POLL_INTERVAL).await;
+                    continue;
+                }
+            }
+            request.deadline = (Arc::strong_count(&self.0.deadline_references) > 1)
+                .then(|| link.term_clocks.lock().get_lower_bound(expiry_time));
+            let (result, has_retried) = self.0.cluster.call_shard_tracked(&*request).await;
+            is_repeated |= has_retried;
+            match result {
+                Err(Error::DeadlinePassed { time }) => {
+                    link.term_clocks.lock().record_reading(time, Instant::now());
+                }
+                result => break result,
+            }
+        };
+        let request = scopeguard::ScopeGuard::into_inner(request);
         if result.is_ok() {
             (session.abandoned_guards.lock())
                 .retain(|sequence, _| *sequence >= request.id.completed_below);

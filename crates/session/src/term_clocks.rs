@@ -1,7 +1,7 @@
 //! Converts the times of a shard's recent leaders to this process's monotonic clock. It does no I/O.
 
 use std::collections::BTreeMap;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use shinglefs_protocol::file::Timestamp;
 use shinglefs_protocol::session::TermTime;
@@ -33,6 +33,21 @@ impl TermClocks {
         Some((reading.term, start_time.into()))
     }
 
+    /// Returns a time of the latest known leader that is not after `instant`. Without one, it has term 0.
+    pub(crate) fn get_lower_bound(&self, instant: Instant) -> TermTime {
+        let Some((reading, arrival_time)) = self.0.values().next_back() else {
+            return TermTime {
+                term: 0,
+                elapsed: Duration::ZERO,
+            };
+        };
+        let interval = instant.saturating_duration_since(*arrival_time);
+        TermTime {
+            term: reading.term,
+            elapsed: reading.elapsed + interval - interval / DRIFT_DIVISOR,
+        }
+    }
+
     /// Returns an instant that is not before `time`.
     pub(crate) fn find_upper_bound(&self, time: TermTime) -> Option<Instant> {
         let (_, &(reading, arrival_time)) = self.0.range(time.term..).next()?;
@@ -46,8 +61,6 @@ impl TermClocks {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     #[test]
@@ -63,5 +76,7 @@ mod tests {
             Some((clocks.find_upper_bound(create_time(term, seconds))? - start_time).as_millis())
         });
         assert_eq!(actual, [Some(10_000), Some(9_001), Some(12_002), None]);
+        let actual = clocks.get_lower_bound(start_time + Duration::from_secs(12));
+        assert_eq!((actual.term, actual.elapsed.as_millis()), (2, 11_998));
     }
 }

@@ -3,9 +3,14 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Poll;
+use std::time::Duration;
 
 use shinglefs_protocol::{Error, Result, SessionId, ShardId};
-use shinglefs_session::Sessions;
+use shinglefs_session::{DeadlineGuard, MAX_MUTATION_DELAY, Sessions};
+
+/// A change that is sent under a valid lock reaches any shard before the lock can end, and has as long
+/// again for its execution.
+const VALIDITY_MARGIN: Duration = MAX_MUTATION_DELAY.saturating_mul(2);
 
 /// The exclusive ranges that one owner has set through one handle.
 pub struct ExclusiveLock {
@@ -13,11 +18,13 @@ pub struct ExclusiveLock {
     shard: ShardId,
     session: SessionId,
     is_released: AtomicBool,
+    _deadline_guard: DeadlineGuard,
 }
 
 impl ExclusiveLock {
     pub(super) fn new(sessions: Sessions, shard: ShardId, session: SessionId) -> Arc<Self> {
         Arc::new(Self {
+            _deadline_guard: sessions.require_deadlines(),
             sessions,
             shard,
             session,
@@ -34,10 +41,14 @@ impl ExclusiveLock {
         self.is_released.load(Ordering::Relaxed)
     }
 
-    /// Is pending while the lock's session may have expired, and fails once it has.
+    /// Is pending while the lock's session may expire within [`VALIDITY_MARGIN`], and fails once it has ended.
     pub fn poll_validity(&self) -> Poll<Result<()>> {
         let (shard, session) = (self.shard, self.session);
-        if self.is_released() || self.sessions.is_current(shard, session) {
+        if self.is_released()
+            || self
+                .sessions
+                .is_current_for(shard, session, VALIDITY_MARGIN)
+        {
             Poll::Ready(Ok(()))
         } else if self.sessions.has_ended(shard, session) {
             Poll::Ready(Err(Error::SessionExpired { session }))

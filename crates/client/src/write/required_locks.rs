@@ -1,9 +1,12 @@
 //! Ties a file's buffered writes to the exclusive locks, on any file, that their writers have held.
 //!
-//! Invariant: no commit begins while such a lock is in doubt. Its loss drops the buffered writes.
+//! Invariant: no commit is sent while such a lock is in doubt. Its loss drops the buffered writes, and
+//! its release follows their commit.
 
 use std::sync::Arc;
 use std::task::Poll;
+
+use shinglefs_protocol::Result;
 
 use super::FileBuffer;
 use super::file_state::FileState;
@@ -28,6 +31,24 @@ impl FileBuffer {
             entry.or_insert_with(create_requirement).clone()
         })
     }
+
+    /// Waits until the writes that depend on any of `locks` are committed, refused or dropped.
+    pub(crate) async fn wait_for_dependent_commits(&self, locks: &[Arc<ExclusiveLock>]) {
+        let is_dependent = |file: &mut FileState| {
+            (locks.iter()).any(|lock| file.required_locks.contains_key(&Arc::as_ptr(lock).addr()))
+        };
+        if self.access_file(is_dependent) {
+            self.wait_for_commits().await;
+        }
+    }
+}
+
+/// Returns the state of the first lock that is not valid.
+pub(super) fn poll_requirements<'a>(
+    requirements: impl IntoIterator<Item = &'a LockRequirement>,
+) -> Poll<Result<()>> {
+    let mut states = (requirements.into_iter()).map(|required| required.lock.poll_validity());
+    (states.find(|state| *state != Poll::Ready(Ok(())))).unwrap_or(Poll::Ready(Ok(())))
 }
 
 impl FileState {
@@ -42,12 +63,10 @@ impl FileState {
 
     /// Returns whether a commit may begin.
     pub(super) fn confirm_required_locks(&mut self) -> bool {
-        let mut states =
-            (self.required_locks.values()).map(|required| required.lock.poll_validity());
-        match states.find(|state| *state != Poll::Ready(Ok(()))) {
-            None => return true,
-            Some(Poll::Ready(Err(error))) => self.fail_writes(error),
-            Some(_) => {}
+        match poll_requirements(self.required_locks.values()) {
+            Poll::Ready(Ok(())) => return true,
+            Poll::Ready(Err(error)) => self.fail_writes(error),
+            Poll::Pending => {}
         }
         false
     }

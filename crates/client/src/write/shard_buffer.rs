@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep_until};
 use super::dispatch::{self, Batch, BatchCounts, BatchDelay, MAX_QUEUE_TIME, count_bulk_bytes};
 use super::file_state::FileState;
 use super::file_state::late_writes::ChangeReport;
+use super::required_locks::poll_requirements;
 use super::{Context, Registration};
 
 /// Commits of different files that may be in flight at once.
@@ -313,7 +314,16 @@ impl ShardBuffer {
         let updated_inodes: Vec<_> = request.updates.iter().map(|update| update.inode).collect();
         let wait =
             (self.context.writer.waits()).begin_wait(self.shard, WaitCause::Shard(self.shard));
-        let result = self.context.sessions.mutate(request).await;
+        let poll_locks = || {
+            let mut state = self.state.lock();
+            let requirements = Vec::from_iter(
+                (inodes.iter())
+                    .flat_map(|inode| state.get_file(*inode).required_locks.clone().into_values()),
+            );
+            drop(state);
+            poll_requirements(&requirements)
+        };
+        let result = self.context.sessions.mutate_if(request, poll_locks).await;
         drop(wait);
         let retries = self.apply_commit_result(inodes, updated_inodes, result);
         join_all(

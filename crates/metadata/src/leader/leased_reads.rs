@@ -133,8 +133,13 @@ impl ShardLeader {
     /// The lease answers the attribute query that the kernel sends after every create.
     pub(crate) async fn create_leased_file(
         self: Arc<Self>,
-        SessionRequest { id, mutation }: SessionRequest<CreateLeasedFile>,
+        SessionRequest {
+            id,
+            mutation,
+            deadline,
+        }: SessionRequest<CreateLeasedFile>,
     ) -> Result<Leased<CreatedEntry>> {
+        self.check_deadline(deadline).await?;
         let CreateLeasedFile { holder, request } = mutation;
         let (parent, name) = (request.parent, request.name.clone());
         let execution = (self.clone()).change_namespace(id, Operation::Create(request), Vec::new());

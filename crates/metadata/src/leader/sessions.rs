@@ -30,6 +30,21 @@ impl ShardLeader {
         }
     }
 
+    /// The sender of a delayed mutation may have lost a lock on another shard.
+    pub(crate) async fn check_deadline(&self, deadline: Option<TermTime>) -> Result<()> {
+        let now = self.get_term_time();
+        if deadline
+            .is_none_or(|deadline| deadline.term == now.term && now.elapsed <= deadline.elapsed)
+        {
+            return Ok(());
+        }
+        // A deposed leader must send the caller to its successor.
+        Box::pin(self.confirm_leadership()).await?;
+        Err(Error::DeadlinePassed {
+            time: self.get_term_time(),
+        })
+    }
+
     pub(crate) async fn open_session(self: Arc<Self>, request: OpenSession) -> Result<SessionId> {
         if self.is_evicted(request.mount_id) {
             let reason = format!("mount {:016x} has been evicted", request.mount_id);

@@ -136,14 +136,29 @@ impl File {
 
     /// Buffers `data`. Stalls while the write budget is used up.
     pub async fn write(&self, position: WritePosition, data: &[u8]) -> Result<()> {
-        self.prepare_write(position, data.len() as u64).await?;
-        self.buffer.write(position, data).await
+        self.run_write(position, data.len(), || self.buffer.write(position, data))
+            .await
     }
 
     /// Does what [`File::write`] does, without copying `data`.
     pub async fn write_owned(&self, position: WritePosition, data: Bytes) -> Result<()> {
-        self.prepare_write(position, data.len() as u64).await?;
-        self.buffer.write_owned(position, data).await
+        self.run_write(position, data.len(), || {
+            self.buffer.write_owned(position, data)
+        })
+        .await
+    }
+
+    async fn run_write<F: Future<Output = Result<()>>>(
+        &self,
+        position: WritePosition,
+        length_bytes: usize,
+        write: impl FnOnce() -> F,
+    ) -> Result<()> {
+        self.prepare_write(position, length_bytes as u64).await?;
+        match self.classify_write(position, length_bytes) {
+            Some(range) => Box::pin(self.write_through(range, write())).await,
+            None => write().await,
+        }
     }
 
     /// Does what [`File::write`] does, or returns `None` and does nothing if that would wait.
@@ -155,6 +170,7 @@ impl File {
         if !self.inode.client.has_space(data.len() as u64)
             || self.inode.find_unconfirmed_session().is_some()
             || self.buffer.check_refused_writes().is_err()
+            || self.classify_write(position, data.len()).is_some()
             || !self.inode.take_quota_credit(data.len() as u64)
         {
             return None;

@@ -18,6 +18,7 @@ mod quota;
 mod read;
 mod space;
 pub mod write;
+mod write_through;
 
 use std::sync::Arc;
 

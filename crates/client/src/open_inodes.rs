@@ -39,6 +39,8 @@ pub(crate) struct OpenInode {
     pub quota_credit_bytes: AtomicU64,
     /// When the shard last reported that credit.
     pub quota_credit_time: Mutex<Instant>,
+    /// Whether a `write` has replaced committed bytes.
+    pub has_overwrites: AtomicBool,
     is_writable: AtomicBool,
     /// Keeps the inode alive on its shard after its last link is removed.
     pub handle: OpenHandle,
@@ -86,6 +88,7 @@ impl Client {
                 has_small_read_cache: AtomicBool::new(false),
                 quota_credit_bytes: AtomicU64::new(u64::MAX),
                 quota_credit_time: Mutex::new(Instant::now()),
+                has_overwrites: AtomicBool::new(false),
                 is_writable: AtomicBool::new(false),
                 handle,
             }),

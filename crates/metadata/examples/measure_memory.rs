@@ -151,6 +151,8 @@ impl Loader {
             change_time: None,
             is_time_implicit: false,
             write_times: Vec::new(),
+            min_size_bytes: 0,
+            stored_ranges: Vec::new(),
             modification_time: Default::default(),
         }];
         let request = CommitWrites {

@@ -53,6 +53,10 @@ pub enum DataChangeKind {
     Hole,
     /// The shard no longer knows the changes up to this version.
     Unknown,
+    /// A [`crate::file::StoredRange`] inside the `MappedPages` of the same version.
+    Stores {
+        max_gap_bytes: u64,
+    },
 }
 
 define_queries! {

@@ -381,6 +381,19 @@ pub struct FileUpdate {
     /// The ranges of the writes and their wall times, in issue order. The leader does not log them.
     #[serde(default)]
     pub write_times: Vec<(std::ops::Range<u64>, Timestamp)>,
+    /// The size that the writes reach, if a later hole has replaced their last bytes. Otherwise 0.
+    #[serde(default)]
+    pub min_size_bytes: u64,
+    /// Where the mapped pages of `extents` differ from their bases.
+    #[serde(default)]
+    pub stored_ranges: Vec<StoredRange>,
+}
+
+/// Bytes of mapped pages, of which at most `max_gap_bytes` in a row have no store.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredRange {
+    pub range: std::ops::Range<u64>,
+    pub max_gap_bytes: u64,
 }
 
 /// Whether a file's `modification_time` stems from a change after the write at `write_time`. A time in

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """A buffered write to a part of a page replaces another mount's later, synced stores to its bytes.
 
 With --control the write is fsynced first.

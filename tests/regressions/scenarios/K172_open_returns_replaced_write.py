@@ -1,4 +1,3 @@
-# Expected: failure
 """A mount has a buffered write. Another mount then rewrites, fsyncs and closes the file. A later
 `open` on the first mount reads the buffered bytes instead of those of that `close`, although their
 commit discards them: the file then has the other mount's bytes, without any further write.

@@ -1,4 +1,3 @@
-# Expected: failure
 """A quota refuses the commit of an extending write, which the mount keeps. Punching a hole over
 the end of that write then shrinks the file, despite FALLOC_FL_KEEP_SIZE. The next `fsync` succeeds,
 and the file is shorter on every mount.

@@ -1,4 +1,3 @@
-# Expected: failure
 """A hole that another mount punches at the end of a buffered write shortens the file.
 
 A hole never changes the size, so both orders of the two calls give the same size. The next append

@@ -490,7 +490,7 @@ impl FileBuffer {
     }
 
     /// Returns the uncommitted bytes in `range`, in issue order. Returns `None` if only a commit
-    /// determines them: appends have no offsets yet, and mapped pages may precede `data_version`.
+    /// determines them: appends have no offsets yet, and other bytes may precede `data_version`.
     pub(crate) fn sample_range(
         &self,
         range: &Range<u64>,
@@ -498,7 +498,9 @@ impl FileBuffer {
     ) -> Option<BufferSample> {
         self.access_file(|file| {
             let writes = file.read_pending(range.clone())?;
-            (!file.has_stale_pages(range, data_version)).then(|| BufferSample {
+            let is_stale = file.has_stale_pages(range, data_version)
+                || file.has_unordered_writes(range, data_version);
+            (!is_stale).then(|| BufferSample {
                 writes,
                 end_offset: file.get_pending().map_or(0, |pending| pending.end_offset),
                 refused_parts: file.refused_stores.list_parts(range),
@@ -534,7 +536,7 @@ impl FileBuffer {
     /// the bytes of `removed_range`.
     pub fn record_version(&self, version: u64, removed_range: Range<u64>) {
         self.0.shard.change_file(self.0.inode, |file| {
-            file.remove_refused_range(&removed_range);
+            file.remove_refused_range(&removed_range, removed_range.end < u64::MAX);
             file.local_versions.add_version(version);
             file.removal_version = file.removal_version.max(version);
             file.refused_stores.remove_range(&removed_range);
@@ -558,6 +560,11 @@ impl FileBuffer {
     /// because another mount may hold the lock by then.
     pub fn require_session(&self, session: Option<SessionId>) {
         self.access_file(|file| file.required_session = session);
+    }
+
+    /// Removes the refused bytes of a `write` that returns the error.
+    pub(crate) fn discard_refused_range(&self, range: &Range<u64>) {
+        (self.0.shard).change_file(self.0.inode, |file| file.remove_refused_range(range, false));
     }
 
     pub(crate) fn drop_refused_writes(&self) {

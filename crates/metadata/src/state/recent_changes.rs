@@ -10,7 +10,9 @@ use std::time::Duration;
 use imbl::{OrdMap, Vector};
 use rangemap::RangeSet;
 use shinglefs_protocol::data_changes::{APPEND_RANGE, DataChange, DataChangeKind, ListDataChanges};
-use shinglefs_protocol::file::{CommitWrites, FileUpdate, MAX_FILE_SIZE_BYTES, Precondition};
+use shinglefs_protocol::file::{
+    CommitWrites, FileUpdate, MAX_FILE_SIZE_BYTES, Precondition, StoredRange,
+};
 use shinglefs_protocol::session::TermTime;
 use shinglefs_protocol::{InodeId, SessionId};
 use tokio::time::Instant;
@@ -29,8 +31,26 @@ struct RecentChange {
     mount_id: u64,
     kind: DataChangeKind,
     ranges: Box<[Range<u64>]>,
+    stored_ranges: Box<[StoredRange]>,
     time: Instant,
     proposal_time: Option<TermTime>,
+}
+
+impl RecentChange {
+    fn count_items(&self) -> usize {
+        1 + self.ranges.len() + self.stored_ranges.len()
+    }
+
+    fn list_ranges(&self) -> impl Iterator<Item = (Range<u64>, DataChangeKind)> {
+        let stores = self.stored_ranges.iter().map(|stored| {
+            let max_gap_bytes = stored.max_gap_bytes;
+            (
+                stored.range.clone(),
+                DataChangeKind::Stores { max_gap_bytes },
+            )
+        });
+        (self.ranges.iter().map(|range| (range.clone(), self.kind))).chain(stores)
+    }
 }
 
 #[derive(Clone)]
@@ -83,7 +103,7 @@ impl RecentChanges {
                 {
                     break;
                 }
-                self.item_count -= 1 + oldest.ranges.len();
+                self.item_count -= oldest.count_items();
                 self.start_time = self.start_time.max(oldest.time);
                 self.start_term_time = oldest.proposal_time;
                 if oldest.kind == DataChangeKind::Truncation {
@@ -125,6 +145,16 @@ impl ShardState {
         kind: DataChangeKind,
         ranges: impl IntoIterator<Item = Range<u64>>,
     ) {
+        self.record_change_with_stores(inode, kind, ranges, &[]);
+    }
+
+    fn record_change_with_stores(
+        &mut self,
+        inode: InodeId,
+        kind: DataChangeKind,
+        ranges: impl IntoIterator<Item = Range<u64>>,
+        stored_ranges: &[StoredRange],
+    ) {
         let Ok(file) = self.get_inode(inode) else {
             return;
         };
@@ -133,10 +163,15 @@ impl ShardState {
             mount_id: recent.mount_id,
             kind,
             ranges: ranges.into_iter().collect(),
+            stored_ranges: (stored_ranges
+                .iter()
+                .filter(|stored| !stored.range.is_empty()))
+            .cloned()
+            .collect(),
             time: Instant::now(),
             proposal_time: recent.proposal_time,
         };
-        recent.item_count += 1 + change.ranges.len();
+        recent.item_count += change.count_items();
         recent.changes.insert(key, Arc::new(change));
         recent.keys.push_back(key);
         recent.remove_oldest_changes();
@@ -150,7 +185,8 @@ impl ShardState {
             }
             _ => DataChangeKind::MappedPages,
         };
-        self.record_data_change(update.inode, kind, collect_ranges(update, base_offset));
+        let ranges = collect_ranges(update, base_offset);
+        self.record_change_with_stores(update.inode, kind, ranges, &update.stored_ranges);
     }
 
     pub fn list_data_changes(&self, request: &ListDataChanges) -> Vec<DataChange> {
@@ -164,11 +200,11 @@ impl ShardState {
         for (&(_, data_version), change) in recent.changes.range(keys).rev() {
             missing_version -= u64::from(data_version == missing_version);
             if change.mount_id != request.mount_id {
-                changes.extend(change.ranges.iter().map(|range| DataChange {
+                changes.extend(change.list_ranges().map(|(range, kind)| DataChange {
                     mount_id: change.mount_id,
                     data_version,
-                    range: range.clone(),
-                    kind: change.kind,
+                    range,
+                    kind,
                     age: now - change.time,
                     proposal_time: change.proposal_time,
                 }));

@@ -90,6 +90,8 @@ async fn commit_stripe(mount: &Mount, request: &GrantStripe, stripe: &GrantedStr
         change_time: None,
         is_time_implicit: false,
         write_times: Vec::new(),
+        min_size_bytes: 0,
+        stored_ranges: Vec::new(),
         modification_time: Default::default(),
     };
     let lease = SegmentLease {

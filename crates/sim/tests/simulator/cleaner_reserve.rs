@@ -124,6 +124,8 @@ async fn consume_reserve(client: Client) {
             change_time: None,
             is_time_implicit: false,
             write_times: Vec::new(),
+            min_size_bytes: 0,
+            stored_ranges: Vec::new(),
             modification_time: Default::default(),
         };
         let commit = CommitWrites {

@@ -46,6 +46,8 @@ pub(crate) struct WriteOrder {
     earlier_writes: Vec<(usize, Instant, Timestamp)>,
     /// Later changes have replaced these bytes. The offsets of an append start at 0.
     replaced_ranges: RangeSet<u64>,
+    /// Those of them that a truncation has removed. Unlike a hole, it also undoes their effect on the size.
+    truncated_ranges: RangeSet<u64>,
 }
 
 impl WriteOrder {
@@ -58,6 +60,7 @@ impl WriteOrder {
             last_wall_time: wall_time,
             earlier_writes: Vec::new(),
             replaced_ranges: RangeSet::new(),
+            truncated_ranges: RangeSet::new(),
         }
     }
 
@@ -104,6 +107,10 @@ impl WriteOrder {
 fn is_overlapping(change: &DataChange, range: &Range<u64>) -> bool {
     let unit_bytes = match change.kind {
         DataChangeKind::MappedPages => PAGE_BYTES as u64,
+        DataChangeKind::Stores { max_gap_bytes } => {
+            let start = range.start.max(change.range.start);
+            return range.end.min(change.range.end).saturating_sub(start) > max_gap_bytes;
+        }
         _ => 1,
     };
     let start = match range.start > change.range.start {
@@ -232,8 +239,37 @@ impl Chunk {
             let start = replaced.start.max(range.start);
             return (start + PAGE_BYTES as u64).next_multiple_of(PAGE_BYTES as u64) > replaced.end;
         }
+        match change.kind {
+            // A store can also have repeated the bytes beside its range.
+            DataChangeKind::Stores { .. } => {
+                return !is_overlapping(change, &(range.start..replaced.end));
+            }
+            DataChangeKind::Truncation | DataChangeKind::Extension => {
+                order.truncated_ranges.insert(replaced.clone())
+            }
+            _ => {}
+        }
         order.replaced_ranges.insert(replaced);
         true
+    }
+
+    /// Returns the size that the chunk gives its file although its commit omits the last byte, or 0.
+    pub(super) fn get_min_size(&self) -> u64 {
+        let (order, end_offset) = (&self.order, self.get_range().end);
+        let is_omitted = |offset| {
+            order.replaced_ranges.contains(&offset) && !order.truncated_ranges.contains(&offset)
+        };
+        match end_offset.checked_sub(1).is_some_and(is_omitted) {
+            true => end_offset,
+            false => 0,
+        }
+    }
+
+    /// Leaves only the chunk's effect on the size.
+    pub(super) fn convert_to_hole(mut self) -> Self {
+        self.order.replaced_ranges.insert(self.get_range());
+        self.data = vec![0; self.data.len()].into();
+        self
     }
 
     fn is_late(&self, environment: &Environment) -> bool {
@@ -286,6 +322,21 @@ impl FileState {
             }
         }
         write_times
+    }
+
+    /// Whether another mount's change up to `data_version` may replace a buffered write in `range`.
+    pub(crate) fn has_unordered_writes(&self, range: &Range<u64>, data_version: u64) -> bool {
+        let orders = (self.chunks.iter().map(|chunk| &chunk.order))
+            .chain(self.tail.iter().map(|tail| &tail.order));
+        self.list_ranges()
+            .zip(orders)
+            .any(|((other, stores), order)| {
+                stores.is_none()
+                    && other.start < range.end
+                    && range.start < other.end
+                    && (self.local_versions.advance_version(order.data_version) < data_version
+                        || order.replaced_ranges.overlaps(range))
+            })
     }
 
     /// Whether the oldest chunk is older than [`MAX_COMMIT_DELAY`].

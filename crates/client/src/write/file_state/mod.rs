@@ -140,6 +140,7 @@ impl FileState {
                 tail.permit.merge(permit);
                 if let Some((earlier, later)) = tail.stores.as_mut().zip(stores) {
                     earlier.parts.extend(later.parts);
+                    earlier.stored_ranges.extend(later.stored_ranges);
                 }
             }
             _ => {
@@ -417,13 +418,18 @@ impl FileState {
                     change_time: Some(self.change_time),
                     is_time_implicit: true,
                     write_times: Vec::new(),
+                    min_size_bytes: 0,
+                    stored_ranges: Vec::new(),
                 });
             }
             let update = updates.last_mut().expect("an update was pushed");
             update.modification_time = chunk.time;
+            update.min_size_bytes = update.min_size_bytes.max(chunk.get_min_size());
             update.is_time_implicit = chunk.time == chunk.order.last_wall_time;
             if let Some(stores) = &chunk.stores {
                 update.preconditions.extend(self.list_preconditions(stores));
+                let added_count = stores.add_stored_ranges(&mut update.stored_ranges);
+                *extent_allowance = extent_allowance.saturating_sub(added_count.saturating_sub(1));
             }
             let append_offset = update.extents.last().map_or(0, Extent::end_offset);
             let offset = chunk.position.get_offset();

@@ -150,10 +150,15 @@ impl FileState {
     }
 
     /// Records that this mount has truncated `range`, or has punched a hole there.
-    pub(crate) fn remove_refused_range(&mut self, range: &Range<u64>) {
+    pub(crate) fn remove_refused_range(&mut self, range: &Range<u64>, is_size_kept: bool) {
         if self.is_awaiting_retry() && !range.is_empty() {
             let chunks = self.chunks.drain(..).flat_map(|mut chunk| {
-                [0..range.start, range.end..u64::MAX].map(|rest| chunk.take_part(rest))
+                let [head, tail] =
+                    [0..range.start, range.end..u64::MAX].map(|rest| chunk.take_part(rest));
+                let last_offset = chunk.get_range().end - 1;
+                let hole = (is_size_kept && range.contains(&last_offset))
+                    .then(|| chunk.take_part(last_offset..range.end));
+                [head, tail, hole.flatten().map(Chunk::convert_to_hole)]
             });
             let chunks = chunks.flatten().collect();
             self.set_refused_chunks(chunks);

@@ -10,12 +10,12 @@ use std::ops::Range;
 use bytes::Bytes;
 use rangemap::RangeSet;
 use shinglefs_protocol::Error;
-use shinglefs_protocol::file::Precondition;
+use shinglefs_protocol::file::{Precondition, StoredRange};
 use shinglefs_protocol::segment::Extent;
 use tokio::time::Instant;
 
 use super::{Chunk, FileState};
-use crate::mapped_pages::{PAGE_BYTES, PageCopy};
+use crate::mapped_pages::{PAGE_BYTES, PageCopy, list_stored_ranges};
 use crate::write::refused_stores::is_refusal;
 
 /// Bounds the bytes that one conflict makes a mount read.
@@ -60,15 +60,30 @@ pub(crate) struct Stores {
     pub data_version: u64,
     /// Set by a merge.
     pub preconditions: Option<Vec<Precondition>>,
+    /// Those of the `parts` before any merge.
+    pub stored_ranges: Vec<StoredRange>,
 }
 
 impl Stores {
     pub fn new(parts: Vec<PagePart>, data_version: u64) -> Self {
         Self {
+            stored_ranges: list_stored_ranges(&parts),
             parts,
             data_version,
             preconditions: None,
         }
+    }
+
+    /// Appends the stored ranges within `parts` to `output`. Returns the number of new elements.
+    pub(super) fn add_stored_ranges(&self, output: &mut Vec<StoredRange>) -> usize {
+        let (old_count, part_ranges) = (output.len(), RangeSet::from_iter(self.list_ranges()));
+        for stored in &self.stored_ranges {
+            for part in part_ranges.overlapping(&stored.range) {
+                let range = part.start.max(stored.range.start)..part.end.min(stored.range.end);
+                output.push(StoredRange { range, ..*stored });
+            }
+        }
+        output.len() - old_count
     }
 
     pub fn list_ranges(&self) -> impl Iterator<Item = Range<u64>> + use<> {

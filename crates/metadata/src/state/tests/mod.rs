@@ -274,6 +274,8 @@ impl TestShard {
             change_time: None,
             is_time_implicit: false,
             write_times: Vec::new(),
+            min_size_bytes: 0,
+            stored_ranges: Vec::new(),
             modification_time: self.time,
         };
         let request = CommitWrites {

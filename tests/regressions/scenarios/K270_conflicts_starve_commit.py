@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """On a healthy cluster, `fsync` fails with ESTALE after 5 s and drops all of the file's writes.
 
 Other mounts keep overwriting small parts of the written range. One of their commits falls between

@@ -367,7 +367,7 @@ impl ShardLeader {
     ) -> Result<Result<Applied, Refusal>> {
         let (keys, sender_id) = self.group.read(|state| list_changed_keys(&action, state));
         let _lease_block = self.leases.recall_keys(keys, sender_id).await;
-        let pending_change =
+        let mut pending_change =
             (self.group).read(|state| self.pending_changes.add_action(&action, state));
         pending_change.wait_for_conflicts().await;
         if let Action::Mutate(id, _) = &action {
@@ -375,10 +375,8 @@ impl ShardLeader {
         }
         if let Action::Mutate(id, Change::CommitWrites(request)) = &mut action {
             self.write_times.lock().take_times(request);
-            self.read_settled(|_, state| {
-                state.check_changed_ranges(id.session, request);
-                Ok(())
-            })?;
+            pending_change.refused_inodes =
+                self.read_settled(|_, state| Ok(state.check_changed_ranges(id.session, request)))?;
         }
         // A guard, because a recovery task is aborted as soon as its intent is gone.
         let _notification = match &action {

@@ -265,7 +265,9 @@ impl ShardState {
             let start = get_range_end(base_offset, extent.file_offset)?;
             size_bytes = size_bytes.max(get_range_end(start, extent.length_bytes.into())?);
         }
-        size_bytes = size_bytes.max(get_range_end(0, update.min_size_bytes)?);
+        if self.rules_version >= RulesVersion::V5 {
+            size_bytes = size_bytes.max(get_range_end(0, update.min_size_bytes)?);
+        }
         let is_exceeded = self.may_exceed_quota(std::slice::from_ref(update));
         check_condition(!is_exceeded, FileError::QuotaExceeded)?;
         if file.link_count == 0 && self.rules_version >= RulesVersion::V2 {

@@ -26,6 +26,8 @@ const MIN_RETENTION: Duration = Duration::from_secs(5);
 const MAX_BURST_ITEM_COUNT: usize = 8 * MAX_ITEM_COUNT;
 /// This many older truncations are kept too. They are rare, and each rewrite of a file begins with one.
 const MAX_OLD_TRUNCATION_COUNT: usize = 16 * 1024;
+/// Each truncation overlaps this range, also one above the committed size.
+const SIZE_RANGE: Range<u64> = MAX_FILE_SIZE_BYTES - 1..MAX_FILE_SIZE_BYTES;
 
 struct RecentChange {
     mount_id: u64,
@@ -124,7 +126,11 @@ impl RecentChanges {
 pub(crate) fn collect_checked_ranges(update: &FileUpdate) -> RangeSet<u64> {
     match update.preconditions[..] {
         [Precondition::RangesUnchanged(_)] if update.is_append => RangeSet::from([APPEND_RANGE]),
-        [Precondition::RangesUnchanged(_)] => collect_ranges(update, 0),
+        [Precondition::RangesUnchanged(_)] => {
+            let mut ranges = collect_ranges(update, 0);
+            ranges.extend((update.min_size_bytes > 0).then_some(SIZE_RANGE));
+            ranges
+        }
         _ => RangeSet::new(),
     }
 }
@@ -224,7 +230,13 @@ impl ShardState {
     }
 
     /// Replaces each [`Precondition::RangesUnchanged`] that may not hold by one that fails on every replica.
-    pub fn check_changed_ranges(&self, session: SessionId, request: &mut CommitWrites) {
+    /// Returns the inodes of those updates.
+    pub fn check_changed_ranges(
+        &self,
+        session: SessionId,
+        request: &mut CommitWrites,
+    ) -> Vec<InodeId> {
+        let mut refused_inodes = Vec::new();
         let mount_id = self.get_mount_id(session).unwrap_or_default();
         for update in &mut request.updates {
             let [Precondition::RangesUnchanged(data_version)] = update.preconditions[..] else {
@@ -241,7 +253,9 @@ impl ShardState {
             let ranges = collect_checked_ranges(update);
             if changes.iter().any(|change| ranges.overlaps(&change.range)) {
                 update.preconditions = vec![Precondition::DataVersion(data_version)];
+                refused_inodes.push(update.inode);
             }
         }
+        refused_inodes
     }
 }

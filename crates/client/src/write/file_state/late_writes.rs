@@ -392,6 +392,7 @@ impl FileState {
         } else if self.begin_merge() {
             self.progressed.notify_waiters();
         } else {
+            self.reservation_sequence = self.first_sequence + self.committing_count as u64;
             self.committing_count = 0;
         }
     }

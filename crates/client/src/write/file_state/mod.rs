@@ -89,6 +89,8 @@ pub(super) struct FileState {
     pub(super) is_commit_in_flight: bool,
     /// The chunks below this sequence number precede a `RefreshUsage`, so their `QuotaExceeded` is final.
     usage_refresh_sequence: u64,
+    /// The chunks below this sequence number have had a conflict, so the shard has reserved their ranges.
+    reservation_sequence: u64,
     end_offset: u64,
     appended_bytes: u64,
     /// The sequence numbers of the chunks that commit together. An open group ends at `u64::MAX`.
@@ -392,8 +394,10 @@ impl FileState {
         }
         let mut chunk_count = 0;
         let mut max_count = self.count_compatible_chunks();
-        if self.usage_refresh_sequence > self.first_sequence {
-            max_count = max_count.min((self.usage_refresh_sequence - self.first_sequence) as usize);
+        for end_sequence in [self.usage_refresh_sequence, self.reservation_sequence] {
+            if end_sequence > self.first_sequence {
+                max_count = max_count.min((end_sequence - self.first_sequence) as usize);
+            }
         }
         let max_count = self.count_whole_chunks(max_count);
         for (chunk, written) in self.list_durable_chunks().take(max_count) {

@@ -383,6 +383,7 @@ impl FileWriter {
             }
             if let Some(cached_write) = cached_write {
                 cached_write.record_bases(&data);
+                change.record_data(data.clone());
                 if !is_first_part {
                     open.file.end_append_group(None);
                 }

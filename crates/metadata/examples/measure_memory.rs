@@ -153,6 +153,8 @@ impl Loader {
             write_times: Vec::new(),
             min_size_bytes: 0,
             stored_ranges: Vec::new(),
+            write_age: None,
+            is_time_superseded: false,
             modification_time: Default::default(),
         }];
         let request = CommitWrites {

@@ -387,6 +387,12 @@ pub struct FileUpdate {
     /// Where the mapped pages of `extents` differ from their bases.
     #[serde(default)]
     pub stored_ranges: Vec<StoredRange>,
+    /// How long before the request its last write was accepted. The leader does not log it.
+    #[serde(default)]
+    pub write_age: Option<Duration>,
+    /// Set by the leader if the file's modification time has been set explicitly after that write.
+    #[serde(default)]
+    pub is_time_superseded: bool,
 }
 
 /// Bytes of mapped pages, of which at most `max_gap_bytes` in a row have no store.

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """One mount alone writes and stores to a file while a quota is full for a moment. Once the quota
 has room again, the mount drops stores as if another mount had overwritten them, and each `fsync`
 fails with ESTALE.

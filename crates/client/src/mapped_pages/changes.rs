@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 use tokio::sync::Notify;
@@ -29,6 +30,8 @@ struct Change {
     is_visible: bool,
     /// The pages that have been filled since then.
     filled_ranges: RangeSet<u64>,
+    /// The bytes of a cached write, once they are buffered.
+    data: Option<Bytes>,
 }
 
 #[derive(Default)]
@@ -67,6 +70,7 @@ impl ChangeTable {
             range,
             is_visible: false,
             filled_ranges: RangeSet::new(),
+            data: None,
         };
         let mut state = self.state.lock();
         let (table, id) = (self.clone(), state.next_id);
@@ -149,6 +153,29 @@ impl RangeChange {
         let mut state = self.table.state.lock();
         (state.changes.entry(self.id)).and_modify(|change| change.is_visible = true);
         self.table.progressed.notify_waiters();
+    }
+
+    /// Records the buffered `data` of a cached write. Call it before [`Self::mark_visible`].
+    pub fn record_data(&self, data: Bytes) {
+        let mut state = self.table.state.lock();
+        (state.changes.entry(self.id)).and_modify(|change| change.data = Some(data));
+    }
+
+    /// Returns the offsets and bytes of the earlier cached writes, except in pages that were filled with them.
+    pub(super) fn list_unfilled_data(&self) -> Vec<(u64, Bytes)> {
+        let (state, mut writes) = (self.table.state.lock(), Vec::new());
+        for (_, change) in state.changes.range(..self.id) {
+            let Some(data) = &change.data else { continue };
+            let get_index = |offset| (offset - change.range.start) as usize;
+            let get_part = |gap: Range<u64>| {
+                (
+                    gap.start,
+                    data.slice(get_index(gap.start)..get_index(gap.end)),
+                )
+            };
+            writes.extend(change.filled_ranges.gaps(&change.range).map(get_part));
+        }
+        writes
     }
 
     /// Returns the ranges of the earlier changes of `kind`, except in pages that were filled with their bytes.

@@ -84,6 +84,42 @@ fn split_into_pages(
     })
 }
 
+/// Returns the base of the written-back `page` at `offset`, given the `writes` that `base` may lack.
+///
+/// If a fill has raced with a cached write, only the page's bytes show whether the kernel's copy is in it.
+fn add_cached_writes(
+    base: PageCopy,
+    offset: u64,
+    page: &[u8],
+    writes: &[(u64, Bytes)],
+) -> PageCopy {
+    let Some(old_page) = (!writes.is_empty()).then(|| base.read_page()).flatten() else {
+        return base;
+    };
+    let mut new_page = old_page;
+    for (write_offset, data) in writes {
+        let start = offset.max(*write_offset);
+        let end = (offset + page.len() as u64).min(write_offset + data.len() as u64);
+        if start < end {
+            new_page[(start - offset) as usize..(end - offset) as usize].copy_from_slice(
+                &data[(start - write_offset) as usize..(end - write_offset) as usize],
+            );
+        }
+    }
+    let count_equal_bytes = |other: &Page| {
+        page.iter()
+            .zip(other)
+            .filter(|(left, right)| left == right)
+            .count()
+    };
+    if new_page == old_page || count_equal_bytes(&new_page) < count_equal_bytes(&old_page) {
+        return base;
+    }
+    let mut new_base = PageCopy::from_page(new_page);
+    new_base.inherit_creation_time(&base);
+    new_base
+}
+
 impl Client {
     /// Lets the copies of mapped pages exceed their memory limit, in an unnamed file in `directory`.
     pub fn set_spill_directory(&self, directory: PathBuf) {
@@ -287,12 +323,14 @@ impl File {
     ) -> (Vec<PagePart>, u64) {
         let mut omitted_ranges = write_back.list_unfilled_ranges(ChangeKind::Direct);
         let copied_ranges = write_back.list_unfilled_ranges(ChangeKind::Cached);
+        let cached_writes = write_back.list_unfilled_data();
         let state = self.inode.mapped_pages.state.lock();
         let (mut parts, mut data_version) = (Vec::new(), u64::MAX);
         for ((offset, _, indexes), content) in split_into_pages(offset, pages.len()).zip(copies) {
             let (base, base_version) = state.bases.get_base(offset).unzip();
             data_version = data_version.min(base_version.unwrap_or(0));
             let (range, page) = (offset..offset + indexes.len() as u64, &pages[indexes]);
+            let base = base.map(|base| add_cached_writes(base, offset, page, &cached_writes));
             let create_part = |range| PagePart {
                 range,
                 base: base.clone(),

@@ -365,6 +365,7 @@ impl ShardLeader {
         mut action: Action,
         is_usage_unconfirmed: bool,
     ) -> Result<Result<Applied, Refusal>> {
+        let arrival_time = self.get_term_time();
         let (keys, sender_id) = self.group.read(|state| list_changed_keys(&action, state));
         let _lease_block = self.leases.recall_keys(keys, sender_id).await;
         let mut pending_change =
@@ -375,8 +376,10 @@ impl ShardLeader {
         }
         if let Action::Mutate(id, Change::CommitWrites(request)) = &mut action {
             self.write_times.lock().take_times(request);
-            pending_change.refused_inodes =
-                self.read_settled(|_, state| Ok(state.check_changed_ranges(id.session, request)))?;
+            pending_change.refused_inodes = self.read_settled(|_, state| {
+                state.mark_superseded_times(request, arrival_time);
+                Ok(state.check_changed_ranges(id.session, request))
+            })?;
         }
         // A guard, because a recovery task is aborted as soon as its intent is gone.
         let _notification = match &action {

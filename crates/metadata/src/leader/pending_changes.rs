@@ -39,6 +39,10 @@ struct FileChange {
     changed_ranges: RangeSet<u64>,
     /// The change is refused if another mount has changed these.
     checked_ranges: RangeSet<u64>,
+    /// Whether it sets an explicit modification time.
+    is_time_set: bool,
+    /// Whether its modification time yields to such a one.
+    is_time_checked: bool,
 }
 
 impl FileChange {
@@ -49,6 +53,8 @@ impl FileChange {
 
     fn add_update(&mut self, update: &FileUpdate) {
         self.checked_ranges.extend(collect_checked_ranges(update));
+        self.is_time_set |= !update.is_time_implicit;
+        self.is_time_checked |= update.is_time_implicit;
         match update.is_append {
             true => self.add_range(0..MAX_FILE_SIZE_BYTES),
             false => self.changed_ranges.extend(collect_ranges(update, 0)),
@@ -57,7 +63,8 @@ impl FileChange {
 
     fn depends_on(&self, other: &Self) -> bool {
         self.mount_id != other.mount_id
-            && (self.checked_ranges.iter()).any(|range| other.changed_ranges.overlaps(range))
+            && (self.is_time_checked && other.is_time_set
+                || (self.checked_ranges.iter()).any(|range| other.changed_ranges.overlaps(range)))
     }
 }
 
@@ -128,6 +135,9 @@ fn list_file_changes(action: &Action, state: &ShardState) -> BTreeMap<InodeId, F
             }
         }
         Change::SetAttributes { request, .. } => {
+            if request.modification_time.is_some() {
+                changes.entry(request.inode).or_default().is_time_set = true;
+            }
             if let Some(size_bytes) = request.size_bytes {
                 (changes.entry(request.inode).or_default()).add_range(size_bytes..u64::MAX);
             }
@@ -211,6 +221,7 @@ impl Drop for PendingChange<'_> {
             {
                 change.phase = Phase::Reserved;
                 change.changed_ranges.clear();
+                (change.is_time_set, change.is_time_checked) = (false, false);
                 state.changes.insert(key, change);
                 (state.reservations).push_back((Instant::now() + RESERVATION_TIMEOUT, key));
             }

@@ -15,7 +15,7 @@ use shinglefs_protocol::quota::Amount;
 use shinglefs_protocol::segment::{count_unmapped_bytes, hash_extents};
 use shinglefs_protocol::{Error, FileError, InodeId, Result, SessionId};
 
-use super::inode::WRITTEN_UNLINKED_BIT;
+use super::inode::{WRITTEN_UNLINKED_BIT, convert_to_timestamp};
 use super::lifetime::parse_lifetime;
 use super::{Context, Refusal, RulesVersion, ShardState, check_condition};
 
@@ -35,10 +35,14 @@ fn compute_modification_time(
     old_time: Timestamp,
     update: &FileUpdate,
     now: Timestamp,
+    rules_version: RulesVersion,
 ) -> Timestamp {
     let time = update.modification_time;
     match update.is_time_implicit {
         true if update.extents.is_empty() => old_time,
+        true if update.is_time_superseded && rules_version >= RulesVersion::V5 => {
+            convert_to_timestamp(old_time.to_nanoseconds().saturating_add(1))
+        }
         true if is_modified_later(old_time, time, now) => compute_change_time(old_time, time),
         _ => time,
     }
@@ -115,6 +119,9 @@ impl ShardState {
             inode.modification_time_ns = time.to_nanoseconds();
         }
         let attributes = inode.to_attributes(request.inode);
+        if request.modification_time.is_some() {
+            self.explicit_times.record_change(request.inode);
+        }
         if let Some(size_bytes) = request.size_bytes {
             let (kind, end) = match size_bytes <= old_size_bytes {
                 true => (DataChangeKind::Truncation, u64::MAX),
@@ -279,8 +286,12 @@ impl ShardState {
             self.counters.user_bytes_written += u64::from(extent.length_bytes);
         }
         let old_attributes = self.get_attributes(update.inode)?;
-        let modification_time =
-            compute_modification_time(old_attributes.modification_time, update, context.time);
+        let modification_time = compute_modification_time(
+            old_attributes.modification_time,
+            update,
+            context.time,
+            self.rules_version,
+        );
         let old_time = old_attributes.change_time;
         let time =
             (update.change_time).map_or(context.time, |time| compute_change_time(old_time, time));
@@ -293,6 +304,9 @@ impl ShardState {
         file.modification_time_ns = modification_time.to_nanoseconds();
         let attributes = file.to_attributes(update.inode);
         self.record_update(update, base_offset);
+        if !update.is_time_implicit {
+            self.explicit_times.record_change(update.inode);
+        }
         Ok(attributes)
     }
 

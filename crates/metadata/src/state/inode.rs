@@ -27,7 +27,7 @@ pub const WRITTEN_UNLINKED_BIT: u16 = 1 << 13;
 /// Marks a file whose links are all known to be in its quota tree.
 pub const SINGLE_TREE_BIT: u16 = 1 << 12;
 
-fn convert_to_timestamp(nanoseconds: i64) -> Timestamp {
+pub(super) fn convert_to_timestamp(nanoseconds: i64) -> Timestamp {
     Timestamp {
         seconds: nanoseconds.div_euclid(NANOSECONDS_PER_SECOND),
         nanoseconds: nanoseconds.rem_euclid(NANOSECONDS_PER_SECOND) as u32,

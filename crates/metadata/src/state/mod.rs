@@ -11,6 +11,7 @@ mod discarded_ranges;
 mod drive_index;
 mod entries;
 mod exclusive_leases;
+mod explicit_times;
 mod extents;
 mod files;
 mod inode;
@@ -184,6 +185,7 @@ pub struct ShardState {
     /// Derived: the encoded length of the responses in `results`.
     response_bytes: u64,
     recent_changes: recent_changes::RecentChanges,
+    explicit_times: explicit_times::ExplicitTimes,
     /// The segments to free, if they qualify, at the end of the current command.
     emptied_segments: Vec<SegmentId>,
     /// What remains of the current command's `max_removed_extent_count`.
@@ -223,6 +225,7 @@ impl ShardState {
     ) -> Result<Applied, Refusal> {
         self.rules_version = rules_version;
         self.recent_changes.begin_command(command.term_time);
+        self.explicit_times.proposal_time = command.term_time;
         let memory_bytes = self.estimate_memory_bytes();
         let cap_bytes = command.memory_cap_bytes;
         let context = Context {

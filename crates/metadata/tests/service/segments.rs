@@ -92,6 +92,8 @@ async fn commit_stripe(mount: &Mount, request: &GrantStripe, stripe: &GrantedStr
         write_times: Vec::new(),
         min_size_bytes: 0,
         stored_ranges: Vec::new(),
+        write_age: None,
+        is_time_superseded: false,
         modification_time: Default::default(),
     };
     let lease = SegmentLease {

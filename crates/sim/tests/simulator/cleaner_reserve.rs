@@ -126,6 +126,8 @@ async fn consume_reserve(client: Client) {
             write_times: Vec::new(),
             min_size_bytes: 0,
             stored_ranges: Vec::new(),
+            write_age: None,
+            is_time_superseded: false,
             modification_time: Default::default(),
         };
         let commit = CommitWrites {

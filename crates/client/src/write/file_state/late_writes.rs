@@ -40,7 +40,7 @@ pub(crate) struct WriteOrder {
     /// The chunk is ordered with respect to each change up to this version.
     pub(super) data_version: u64,
     first_write_time: Instant,
-    last_write_time: Instant,
+    pub(super) last_write_time: Instant,
     pub(super) last_wall_time: Timestamp,
     /// For each write but the last: the chunk's length after it, its time and its wall time.
     earlier_writes: Vec<(usize, Instant, Timestamp)>,

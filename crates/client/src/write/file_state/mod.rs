@@ -424,12 +424,15 @@ impl FileState {
                     write_times: Vec::new(),
                     min_size_bytes: 0,
                     stored_ranges: Vec::new(),
+                    write_age: None,
+                    is_time_superseded: false,
                 });
             }
             let update = updates.last_mut().expect("an update was pushed");
             update.modification_time = chunk.time;
             update.min_size_bytes = update.min_size_bytes.max(chunk.get_min_size());
             update.is_time_implicit = chunk.time == chunk.order.last_wall_time;
+            update.write_age = Some(chunk.order.last_write_time.elapsed());
             if let Some(stores) = &chunk.stores {
                 update.preconditions.extend(self.list_preconditions(stores));
                 let added_count = stores.add_stored_ranges(&mut update.stored_ranges);

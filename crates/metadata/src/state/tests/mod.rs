@@ -276,6 +276,8 @@ impl TestShard {
             write_times: Vec::new(),
             min_size_bytes: 0,
             stored_ranges: Vec::new(),
+            write_age: None,
+            is_time_superseded: false,
             modification_time: self.time,
         };
         let request = CommitWrites {

@@ -1,0 +1,56 @@
+//! When the modification times of inodes were last set explicitly, as by `utimensat`.
+//!
+//! Such a time can have any value, so it does not show whether it follows a buffered write.
+//!
+//! Invariant: no command's effect depends on this record. The leader logs the decision that it takes from it.
+
+use imbl::{OrdMap, Vector};
+use shinglefs_protocol::InodeId;
+use shinglefs_protocol::file::CommitWrites;
+use shinglefs_protocol::session::TermTime;
+
+use super::ShardState;
+
+/// They take about 5 MiB.
+const MAX_CHANGE_COUNT: usize = 64 * 1024;
+
+#[derive(Clone, Default)]
+pub(super) struct ExplicitTimes {
+    /// That of the command that is being applied.
+    pub(super) proposal_time: Option<TermTime>,
+    /// The proposal time of each inode's latest change.
+    latest_times: OrdMap<InodeId, TermTime>,
+    /// Oldest first.
+    changes: Vector<(InodeId, TermTime)>,
+}
+
+impl ExplicitTimes {
+    pub(super) fn record_change(&mut self, inode: InodeId) {
+        let Some(time) = self.proposal_time else {
+            return;
+        };
+        self.latest_times.insert(inode, time);
+        self.changes.push_back((inode, time));
+        if self.changes.len() > MAX_CHANGE_COUNT
+            && let Some((inode, time)) = self.changes.pop_front()
+            && self.latest_times.get(&inode) == Some(&time)
+        {
+            self.latest_times.remove(&inode);
+        }
+    }
+}
+
+impl ShardState {
+    /// Replaces each `write_age` of `request`, which has reached the leader by `arrival_time`, with
+    /// `is_time_superseded`. A delay of the request makes its writes appear later, and never earlier.
+    pub fn mark_superseded_times(&self, request: &mut CommitWrites, arrival_time: TermTime) {
+        for update in &mut request.updates {
+            let change_time = self.explicit_times.latest_times.get(&update.inode);
+            update.is_time_superseded =
+                (update.write_age.take().zip(change_time)).is_some_and(|(age, time)| {
+                    time.term == arrival_time.term
+                        && time.elapsed >= arrival_time.elapsed.saturating_sub(age)
+                });
+        }
+    }
+}

@@ -40,6 +40,7 @@ use crate::files::{OpenRequest, get_required_access};
 use crate::kernel_size::InodeLock;
 use crate::lock_holders::Sender;
 use crate::locks::{create_flock, create_range_lock, send_conflict, set_lock};
+use crate::loopback::DIRECTORY_NODE;
 use crate::node_calls::NodeCall;
 use crate::privileges::UnprivilegedCaller;
 use crate::replies::{
@@ -728,6 +729,9 @@ impl Filesystem for FuseFilesystem {
     }
 
     fn syncfs(&self, request: &Request, node: INodeNo, reply: ReplyEmpty) {
+        if self.is_loopback_request(request) {
+            return reply.ok();
+        }
         dispatch!(
             (self, request, Repeatable, node, reply),
             Call::start(request, Operation::Fsync),
@@ -737,6 +741,9 @@ impl Filesystem for FuseFilesystem {
     }
 
     fn opendir(&self, request: &Request, node: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+        if node == DIRECTORY_NODE {
+            return reply.opened(FileHandle(0), FopenFlags::empty());
+        }
         let respond = |reply: ReplyOpen, handle| reply.opened(handle, FopenFlags::empty());
         dispatch!(
             (self, request, Repeatable, node, reply),
@@ -770,9 +777,9 @@ impl Filesystem for FuseFilesystem {
     fn releasedir(
         &self, _: &Request, node: INodeNo, handle: FileHandle, _: OpenFlags, reply: ReplyEmpty,
     ) {
-        self.get_services()
-            .directories
-            .release_directory(node, handle);
+        if node != DIRECTORY_NODE {
+            (self.get_services().directories).release_directory(node, handle);
+        }
         reply.ok();
     }
 

@@ -39,6 +39,7 @@ mod nodes;
 mod open_file;
 mod page_cache;
 mod pending_requests;
+mod periodic_write_back;
 mod permissions;
 mod privileges;
 mod processes;
@@ -197,6 +198,8 @@ pub fn mount(
     let services = filesystem
         .services
         .get_or_init(|| Arc::new(Services::new(client, kernel.clone(), &options, runtime)));
+    let write_back = periodic_write_back::write_back_periodically(Arc::downgrade(services));
+    services.dispatcher.runtime.spawn(write_back);
     let mount = Mount {
         mount_point: absolute_path,
         device,

@@ -121,6 +121,17 @@ impl Loopback {
         )
     }
 
+    /// Starts the write-back of all dirty pages. It opens no file, and so breaks no lease.
+    ///
+    /// Blocks the calling thread. Fails if the filesystem has no mount point.
+    pub fn start_write_back(&self) -> io::Result<()> {
+        self.run_call(
+            Some(LoopbackCall::default()),
+            &self.directory_name,
+            |path| Ok(rustix::fs::syncfs(std::fs::File::open(path)?)?),
+        )
+    }
+
     /// Does what [`Self::run_isolated_call`] does, for a `function` on a path of the filesystem.
     pub fn run_call<T: Send>(
         &self, call: Option<LoopbackCall>, relative_path: &Path,
@@ -177,7 +188,7 @@ impl LoopbackCall {
 
     fn get_attributes(&self, is_file: bool) -> (Duration, FileAttr) {
         let Some(cache) = self.cache.as_ref().filter(|_| is_file) else {
-            let attributes = create_placeholder(DIRECTORY_NODE, FileType::Directory, 0o111, 0);
+            let attributes = create_placeholder(DIRECTORY_NODE, FileType::Directory, 0o555, 0);
             return (DIRECTORY_TTL, attributes);
         };
         let (node, state) = (INodeNo(cache.inode.0), cache.state.lock());

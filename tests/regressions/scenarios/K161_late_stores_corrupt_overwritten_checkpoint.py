@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """A rank stores to a mapped checkpoint, and hangs. Its successor on another mount overwrites,
 fsyncs and renames that file. When the first rank is killed, its old stores replace each
 page of the published checkpoint that consists of zeros.

@@ -16,6 +16,8 @@ Only writes and shrinking truncations could replace a buffered write, and writes
 
 A hole and a growing truncation replace the write, and writes are compared by the times at which their mounts accepted them. After stores, the page stays and the writer gets `ESTALE`. Omitting its bytes silently would lose data there, because a page repeats old bytes around its stores.
 
+For a write to a part of a page, a commit of mapped pages also logs the ranges in which they differ from their bases. A write that overlaps one of those gets `ESTALE` too.
+
 ## Failed attempts
 
 `ESTALE` after a growing truncation failed a correct program on a healthy cluster: `K63_truncations_stall_mapped_file`.
@@ -24,12 +26,14 @@ A hole and a growing truncation replace the write, and writes are compared by th
 
 ## Cost
 
-`ESTALE` for an unlocked write to a page that another mount then stores to.
+`ESTALE` for an unlocked write to a page that another mount then stores to. Each write-back is compared with its base, and logs up to 16 ranges for 64 KiB.
 
-## What remains
+## Why it stays open
 
-A buffered write that covers only a part of a page still replaces another mount's later stores to those bytes. The shard does not know which bytes of a written-back page were stored. An error for each such overlap was the first fix of K39, and it failed writers of disjoint slices (`K39_disjoint_store_drops_late_write`). Logging the stored bytes of each page has not been tried. `K138_partial_page_write_replaces_later_store` shows it.
+A store that repeats a byte's value leaves the same page as a store beside that byte, and the kernel reports only the page. So no mount can tell whether a write to a part of that page must yield. An error for each such overlap was the first fix of K39, and it failed writers of disjoint slices (`K39_disjoint_store_drops_late_write`).
+
+Above 16 ranges, the nearest ones are joined, and a write that fits into one of their gaps still commits.
 
 ## Tests
 
-`K138_buffered_write_replaces_later_change`.
+`K138_buffered_write_replaces_later_change` and `K138_partial_page_write_replaces_later_store`. `K138_write_replaces_store_of_old_value` is expected to fail.

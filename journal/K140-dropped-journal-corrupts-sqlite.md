@@ -16,10 +16,18 @@ The accepted journal was dropped. The database's overwrites committed, its exten
 
 The mount keeps refused writes; see K139. That alone left 3 of 6 runs corrupt: the database's own extension was accepted on an old credit, and its overwrites committed first. So a file without buffered writes also renews a credit that is over 1 s old, which costs one request.
 
-## What remains
+Another writer could still use up the quota between a `write` and its commit. So near a limit, a file that has been overwritten in place commits each write that may be refused before that call returns. SQLite then gets the error in time, and rolls back.
 
-If the quota or the cluster fills between a `write` and its commit, and stays full until the last `close`, earlier writes are committed without it. Only `fsync`, an unlock and `close` report that, and SQLite with `synchronous=OFF` checks none of them. Reserving quota and space for each accepted write has not been tried. `K140_accepted_extension_is_refused` shows it.
+## Cost
+
+With under 1 GiB of quota or 1% of the cluster left, such a write takes up to two commits. That also slows an archiver that patches committed headers.
+
+## Why it stays open
+
+If more than that margin vanishes between a `write` and its commit, and the space stays full until the last `close`, earlier writes are committed without it. Only `fsync`, an unlock and `close` report that, and SQLite with `synchronous=OFF` checks none of them.
+
+Without the margin, each write to a database or a zip file would take a commit. Reserving quota and space for each accepted write has not been tried.
 
 ## Tests
 
-`K140_dropped_journal_corrupts_sqlite`.
+`K140_dropped_journal_corrupts_sqlite` and `K140_accepted_extension_is_refused`. `K140_lowered_quota_refuses_extension` is expected to fail.

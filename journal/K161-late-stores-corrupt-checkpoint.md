@@ -16,19 +16,21 @@ The merge compared only values, so a change that repeated the base's bytes was i
 
 A store is dated by the fill or previous write-back of its page. The merge asks the shard for the recent changes, and drops a page with `ESTALE` if a truncation of a stored byte may follow that time, or if a write or hole follows its write-back by over 1 s. A shard keeps 16,384 truncations beyond its other changes, and a forgotten change fails stores that commit over 5 s after their write-back.
 
+The kernel kept a hung rank's stores for 30 s, during which they seemed to follow any write. So while a file may be mapped, the mount calls `syncfs` on itself every 2 s. Unlike a call on each file, that breaks no lease.
+
 ## Cost
 
-One query for each merge, and 16 bytes for each copy of a page.
+One query for each merge, and 16 bytes for each copy of a page. A page with continual stores is written every 2 s, instead of every 30 s.
 
-## What remains
+## Why it stays open
 
 The kernel reports no store, so a store before and one after another mount's change give a mount the same requests. Telling them apart needs a recall of cached pages before that change, which has not been tried. Each choice leaves one case wrong:
 
 - A store after a truncation, to a page that was cached before it, now fails with `ESTALE`, unless an `open` or a lock lies between them (`K161_store_after_remote_truncation_is_dropped`).
-- Old stores still enter a file that was overwritten in place with the bytes of their base (`K161_late_stores_corrupt_overwritten_checkpoint`). The first fix covered that, but dropped stores after a barrier (`K161_store_after_remote_zeroing_is_dropped`), and was undone.
+- Stores still enter a file that is overwritten in place with the bytes of their base within 3 s (`K161_stores_replace_prompt_overwrite`), or within 30 s if their mount is cut off. The first fix covered that, but dropped stores after a barrier (`K161_store_after_remote_zeroing_is_dropped`), and was undone.
 
-Stores that commit promptly are still merged by value with a change that the shard has forgotten, as after a snapshot and a restart while the page was dirty. An error for those would fail every long-lived mapping that several mounts share on a busy shard. The shard would have to store each file's last truncation.
+Stores that commit promptly are still merged by value with a change that the shard has forgotten, as after a snapshot and a restart while the page was dirty. An error for those would fail every long-lived mapping that several mounts share on a busy shard. The shard knows the version of a file's last truncation (K260), but neither its range nor its mount.
 
 ## Tests
 
-`K161_late_stores_corrupt_checkpoint`, and `K161_write_redates_old_stores` for a `write` that reset the time of its page.
+`K161_late_stores_corrupt_checkpoint`, `K161_late_stores_corrupt_overwritten_checkpoint`, and `K161_write_redates_old_stores` for a `write` that reset the time of its page.

@@ -8,10 +8,14 @@ A model-run test of the mount.
 
 A quota refuses the commit of an extending write, which the mount keeps. Punching a hole over the end of that write then shrinks the file, despite FALLOC_FL_KEEP_SIZE. The next `fsync` succeeds, and the file is shorter on every mount.
 
+## Cause
+
+The hole removed its range from the kept write, and with the last byte also the size that the write gives the file.
+
 ## Fix
 
-None. The bug is open.
+The last byte stays as a chunk that commits only its size; see K271.
 
 ## Tests
 
-The `K173` scenario, an expected failure.
+`K173_hole_shrinks_refused_write`.

@@ -8,10 +8,14 @@ A model-run test of the mount.
 
 A hole that another mount punches at the end of a buffered write shortens the file.
 
+## Cause
+
+The commit omitted the bytes that the later hole had replaced, and the shard took the size from the remaining extents.
+
 ## Fix
 
-None. The bug is open.
+An update has a `min_size_bytes`, which is the end of its writes unless a truncation has removed that. The leader refuses such an update after any further truncation, also if it has no extent. Only commands of rules version `V5` have the field.
 
 ## Tests
 
-The `K271` scenario, an expected failure.
+`K271_hole_shortens_buffered_write`.

@@ -52,7 +52,10 @@ pub enum DataChangeKind {
     MappedPages,
     Hole,
     /// The shard no longer knows the changes up to this version.
-    Unknown,
+    Unknown {
+        /// If `false`, each of them was a write or a write-back.
+        may_be_removal: bool,
+    },
     /// A [`crate::file::StoredRange`] inside the `MappedPages` of the same version.
     Stores {
         max_gap_bytes: u64,

@@ -125,7 +125,8 @@ impl DroppedWrites {
     ) {
         self.remove_changed_ranges(&reply.changes, drop_age);
         let attributes = &reply.attributes;
-        if (reply.changes.iter()).any(|change| change.kind == DataChangeKind::Unknown)
+        if (reply.changes.iter())
+            .any(|change| matches!(change.kind, DataChangeKind::Unknown { .. }))
             && attributes.allocated_bytes == attributes.size_bytes
             && attributes.modification_time > (wall_time - drop_age).into()
         {

@@ -46,6 +46,7 @@ pub struct Inode {
     pub uid: u32,
     pub gid: u32,
     pub link_count: u32,
+    /// A regular file has none, and keeps the version of [`Inode::record_removal`] here.
     pub device_number: u32,
     pub extent_count: u32,
     pub size_bytes: u64,
@@ -84,6 +85,19 @@ impl Inode {
         }
     }
 
+    /// Records that a truncation or a hole has led to the present data version of this regular file.
+    pub(super) fn record_removal(&mut self, rules_version: RulesVersion) {
+        if rules_version >= RulesVersion::V5 {
+            self.device_number = u32::try_from(self.data_version).unwrap_or(u32::MAX);
+        }
+    }
+
+    /// Whether a truncation or a hole may follow `data_version`. Earlier releases have recorded none,
+    /// but no mount keeps a buffered write across an upgrade.
+    pub(super) fn may_have_removal_after(&self, data_version: u64) -> bool {
+        self.device_number == u32::MAX || u64::from(self.device_number) > data_version
+    }
+
     pub fn to_attributes(&self, inode: InodeId) -> Attributes {
         Attributes {
             inode,
@@ -92,7 +106,10 @@ impl Inode {
             uid: self.uid,
             gid: self.gid,
             link_count: self.link_count,
-            device_number: self.device_number,
+            device_number: match self.kind {
+                FileKind::Regular => 0,
+                _ => self.device_number,
+            },
             size_bytes: self.size_bytes,
             allocated_bytes: self.allocated_bytes,
             access_time: convert_to_timestamp(self.access_time_ns),

@@ -216,16 +216,19 @@ impl ShardState {
                 }));
             }
         }
-        changes.extend(
-            (missing_version > request.data_version).then(|| DataChange {
+        changes.extend((missing_version > request.data_version).then(|| {
+            DataChange {
                 mount_id: 0,
                 data_version: missing_version,
                 range: 0..MAX_FILE_SIZE_BYTES,
-                kind: DataChangeKind::Unknown,
+                kind: DataChangeKind::Unknown {
+                    may_be_removal: (self.get_inode(inode))
+                        .is_ok_and(|file| file.may_have_removal_after(request.data_version)),
+                },
                 age: now - recent.start_time,
                 proposal_time: recent.start_term_time,
-            }),
-        );
+            }
+        }));
         changes
     }
 
@@ -251,7 +254,19 @@ impl ShardState {
                 continue;
             }
             let ranges = collect_checked_ranges(update);
-            if changes.iter().any(|change| ranges.overlaps(&change.range)) {
+            let has_data = |range: &Range<u64>| {
+                self.list_extents(update.inode, range.clone())
+                    .next()
+                    .is_some()
+            };
+            let is_conflicting = |change: &DataChange| match change.kind {
+                // A forgotten write has left its extents.
+                DataChangeKind::Unknown {
+                    may_be_removal: false,
+                } => ranges.iter().any(has_data),
+                _ => ranges.overlaps(&change.range),
+            };
+            if changes.iter().any(is_conflicting) {
                 update.preconditions = vec![Precondition::DataVersion(data_version)];
                 refused_inodes.push(update.inode);
             }

@@ -177,8 +177,8 @@ impl ChangeReport {
         let shard = self.reply.attributes.inode.shard();
         let resume_time = sessions.cluster().environment().get_resume_time();
         let changes = self.reply.changes.iter().map(|change| {
-            let is_exact =
-                change.age < self.reply.leader_age && change.kind != DataChangeKind::Unknown;
+            let is_exact = change.age < self.reply.leader_age
+                && !matches!(change.kind, DataChangeKind::Unknown { .. });
             let mut max_time = self.reply_time.checked_sub(change.age);
             if !is_exact
                 && let Some(time) = change.proposal_time
@@ -207,7 +207,10 @@ impl Chunk {
         let range = offset.map_or(APPEND_RANGE, |start| start..start + self.data.len() as u64);
         let may_be_truncation = matches!(
             change.kind,
-            DataChangeKind::Truncation | DataChangeKind::Unknown
+            DataChangeKind::Truncation
+                | DataChangeKind::Unknown {
+                    may_be_removal: true
+                }
         );
         if !is_overlapping(change, &range)
             || change.data_version <= order.data_version

@@ -44,5 +44,13 @@ async fn truncation_is_remembered_for_longer_than_other_changes() {
     assert_eq!(list_kinds(&shard), [Extension, Truncation]);
     tokio::time::advance(Duration::from_secs(6)).await;
     set_size(&mut shard, other, 40_000);
-    assert_eq!(list_kinds(&shard), [Truncation, Unknown]);
+    let expected = [
+        Truncation,
+        Unknown {
+            may_be_removal: true,
+        },
+    ];
+    assert_eq!(list_kinds(&shard), expected);
+    shard.restore_from_snapshot();
+    assert_eq!(list_kinds(&shard), expected[1..]);
 }

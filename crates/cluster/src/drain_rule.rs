@@ -5,7 +5,8 @@
 
 use std::collections::BTreeSet;
 
-use shinglefs_protocol::cluster::ClusterMap;
+use shinglefs_protocol::cluster::{ClusterMap, ClusterUsage};
+use shinglefs_protocol::drive::AllocationClass;
 use shinglefs_protocol::maintenance::DriveDependency;
 use shinglefs_protocol::segment::{Extent, Segment};
 use shinglefs_protocol::{DriveId, NodeId, PARITY_COLUMN_COUNT};
@@ -16,14 +17,24 @@ pub struct DrainRule<'a> {
     map: &'a ClusterMap,
     /// The nodes that can receive a column now, or after their outage or maintenance.
     destination_nodes: BTreeSet<NodeId>,
+    /// Those of them that have a zone outside their reserve. Only they receive the trash.
+    trash_destination_nodes: BTreeSet<NodeId>,
 }
 
 impl<'a> DrainRule<'a> {
-    pub fn new(map: &'a ClusterMap) -> Self {
+    pub fn new(map: &'a ClusterMap, usage: &ClusterUsage) -> Self {
         let drives = list_counted_drives(map).filter(|(drive, _)| !map.is_drive_draining(*drive));
+        let destination_nodes = BTreeSet::from_iter(drives.map(|(_, info)| info.node));
+        let has_space =
+            |node: &NodeId| usage.count_available_zones(*node, AllocationClass::Foreground) > 0;
         Self {
             map,
-            destination_nodes: drives.map(|(_, info)| info.node).collect(),
+            trash_destination_nodes: destination_nodes
+                .iter()
+                .copied()
+                .filter(has_space)
+                .collect(),
+            destination_nodes,
         }
     }
 
@@ -62,7 +73,11 @@ impl<'a> DrainRule<'a> {
         }
         let siblings = segment.layout.list_drives().filter(|other| *other != drive);
         let sibling_nodes = siblings.filter_map(|other| Some(map.drives.get(&other)?.node));
-        if !self.destination_nodes.is_subset(&sibling_nodes.collect()) {
+        let destination_nodes = match segment.is_retained() {
+            true => &self.trash_destination_nodes,
+            false => &self.destination_nodes,
+        };
+        if !destination_nodes.is_subset(&sibling_nodes.collect()) {
             return Some(DriveDependency::PendingMove(id));
         }
         let is_leaving = |other: &DriveId| is_unreadable(*other) || map.is_drive_draining(*other);

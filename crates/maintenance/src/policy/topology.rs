@@ -42,6 +42,8 @@ pub struct Topology {
     depleted_nodes: BTreeSet<NodeId>,
     /// The writable nodes that have no empty zone outside the cleaner's reserve.
     full_nodes: BTreeSet<NodeId>,
+    /// The writable nodes whose empty zones are all reserved, for the cleaner or for repair.
+    reserved_nodes: BTreeSet<NodeId>,
 }
 
 impl Topology {
@@ -85,6 +87,7 @@ impl Topology {
             spare_drives: Vec::new(),
             depleted_nodes: BTreeSet::new(),
             full_nodes: BTreeSet::new(),
+            reserved_nodes: BTreeSet::new(),
         }
     }
 
@@ -102,6 +105,9 @@ impl Topology {
             .collect();
         self.full_nodes = (self.writable_nodes.iter().copied())
             .filter(|&node| usage.count_available_zones(node, AllocationClass::Repair) == 0)
+            .collect();
+        self.reserved_nodes = (self.writable_nodes.iter().copied())
+            .filter(|&node| usage.count_available_zones(node, AllocationClass::Foreground) == 0)
             .collect();
         self.depleted_nodes = (usage.nodes.iter())
             .filter_map(|(&node, space)| (space.empty_zone_count == 0).then_some(node))
@@ -171,9 +177,12 @@ impl Topology {
             })
     }
 
-    /// Whether any node can receive `column`, whatever its space.
+    /// Whether any node can receive `column`. Live data waits for space there, but the trash does not:
+    /// nothing frees a zone on one full node, and its reserve is for live data.
     pub fn has_destination(&self, segment: &Segment, column: u8) -> bool {
-        (self.writable_nodes.iter()).any(|&node| self.can_receive_column(node, segment, column))
+        (self.writable_nodes.iter())
+            .filter(|node| !segment.is_retained() || !self.reserved_nodes.contains(node))
+            .any(|&node| self.can_receive_column(node, segment, column))
     }
 
     /// Returns the width of a new segment, or `None` if too few nodes are writable for any.

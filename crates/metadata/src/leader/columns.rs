@@ -1,16 +1,14 @@
 //! Moves the columns of sealed segments, and decides which zones are orphans (I8).
 
-use std::cell::LazyCell;
 use std::sync::Arc;
 use std::time::Duration;
 
-use shinglefs_cluster::{DrainRule, RackRule};
+use shinglefs_cluster::RackRule;
 use shinglefs_protocol::cluster::{ClusterMap, DriveHealth, PlaceColumn};
 use shinglefs_protocol::drive::{AllocationClass, BindZone, ColumnLocation, ResetZone};
 use shinglefs_protocol::loss::{ListAbsentZones, MarkExtentsLost, RecordLostBlocks, count_blocks};
 use shinglefs_protocol::maintenance::{
-    AdoptColumn, AllocateColumn, DriveDependency, FindDependentSegment, FindOrphanZones,
-    ReplaceColumn, ReportDamagedColumn,
+    AdoptColumn, AllocateColumn, FindOrphanZones, ReplaceColumn, ReportDamagedColumn,
 };
 use shinglefs_protocol::segment::{Segment, SegmentLayout, SegmentState};
 use shinglefs_protocol::{
@@ -19,7 +17,6 @@ use shinglefs_protocol::{
 use shinglefs_replication::is_term_superseded;
 use tokio::time::Instant;
 
-use super::trash::list_restorable_segments;
 use super::zones::BACKGROUND_DRIVE_TIMEOUT;
 use super::{SHARD_CALL_TIMEOUT, ShardLeader, SoftState};
 use crate::state::{Action, ShardState};
@@ -176,26 +173,6 @@ impl ShardLeader {
             Some(_) => self.commit_action(Action::RecordLostBlocks(request)).await,
             None => Ok(()),
         }
-    }
-
-    pub(crate) async fn find_dependent_segment(
-        self: Arc<Self>,
-        request: FindDependentSegment,
-    ) -> Result<Option<DriveDependency>> {
-        self.confirm_leadership().await?;
-        let (map, state) = (self.cluster.get_map(), self.group.read(ShardState::clone));
-        let rule = DrainRule::new(&map);
-        let mut segments = state.list_drive_segments(request.drive);
-        let restorable_segments =
-            LazyCell::new(|| list_restorable_segments(&state, &rule, request.drive));
-        Ok(segments.find_map(|segment| {
-            rule.find_dependency(segment, request.drive)
-                .filter(|dependency| {
-                    !matches!(dependency, DriveDependency::LastColumn(_))
-                        || !rule.is_destroyed_trash(segment)
-                        || restorable_segments.contains(&segment.layout.id)
-                })
-        }))
     }
 
     pub(crate) async fn list_absent_zones(

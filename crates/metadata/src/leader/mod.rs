@@ -12,6 +12,7 @@ mod background;
 mod capacity;
 mod columns;
 mod coordinator;
+mod drain;
 mod expiry_clock;
 mod handles;
 mod inode_placement;

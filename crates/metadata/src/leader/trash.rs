@@ -1,17 +1,15 @@
 //! Decides what the trash must purge, and serves the requests about it.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use shinglefs_cluster::DrainRule;
 use shinglefs_protocol::file::Attributes;
 use shinglefs_protocol::segment::Extent;
 use shinglefs_protocol::trash::{
     DescribeTrash, ListDamagedTrash, ListTrash, PurgeTrash, TrashEntry,
 };
-use shinglefs_protocol::{DriveId, InodeId, PARITY_COLUMN_COUNT, Result, SegmentId};
+use shinglefs_protocol::{InodeId, PARITY_COLUMN_COUNT, Result, SegmentId};
 use tokio::time::Instant;
 
 use super::ShardLeader;
@@ -161,28 +159,4 @@ impl ShardLeader {
         }
         Ok(())
     }
-}
-
-/// Returns the segments in which `drive` holds bytes of a deleted file that has no destroyed extent.
-pub(super) fn list_restorable_segments(
-    state: &ShardState,
-    rule: &DrainRule,
-    drive: DriveId,
-) -> BTreeSet<SegmentId> {
-    let mut segments = BTreeSet::new();
-    for (_, inode) in state.trash().list_items() {
-        let extents = state.trash().list_extents(inode).map(|extent| {
-            let segment = state.get_segment(extent.stripe.segment).ok()?;
-            (!rule.is_extent_destroyed(segment, extent)).then_some((&segment.layout, extent))
-        });
-        for (layout, extent) in extents.collect::<Option<Vec<_>>>().unwrap_or_default() {
-            if layout
-                .list_extent_drives(extent)
-                .any(|other| other == drive)
-            {
-                segments.insert(layout.id);
-            }
-        }
-    }
-    segments
 }

@@ -347,3 +347,25 @@ fn bytes_return_with_three_columns_that_were_corrupt_throughout() {
         assert_whole(&mut cluster);
     }
 }
+
+#[test]
+fn drain_waits_until_a_returned_node_has_restored_its_blocks() {
+    for node_count in [10, 12] {
+        let (mut cluster, columns) = start_cluster(node_count);
+        let node = cluster.get_auditor().get_node_index(columns[2]);
+        cluster.cut_power(node);
+        for &location in &columns[..2] {
+            damage_block(&cluster, location, None);
+        }
+        cluster.run_for(Duration::from_secs(80));
+        drain_node(&mut cluster, columns[2]);
+        cluster.start_node(node);
+        wait_for_status(&mut cluster, |status| {
+            status.map.get_drive_health(columns[2].drive).is_readable()
+        });
+        cluster.run_for(Duration::from_millis(500));
+        wait_until_drained(&mut cluster, columns[2]);
+        remove_node(&mut cluster, columns[2]);
+        verify_files(&mut cluster, &[FILE_BYTES]);
+    }
+}

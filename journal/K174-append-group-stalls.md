@@ -22,7 +22,7 @@ A request whose caller holds the inode's lock ends the group. A read of committe
 
 ## Why it stays open
 
-`SEEK_END` can still wait 3 s, as can a rename of the file; no record is split then. `SEEK_END` holds the inode's lock, but its `GETATTR` is the same request as that of a read at the end of the file, which can arrive between the parts of a record.
+`SEEK_END` can still wait 3 s, as by the source can a rename of the file; no record is split then. `SEEK_END` holds the inode's lock, but its `GETATTR` is the same request as that of a read at the end of the file, which can arrive between the parts of a record.
 The mount's own wait for the lock is queued behind it.
 
 ## Cost

@@ -7,10 +7,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Instant;
 
-use fuser::INodeNo;
+use fuser::{Errno, INodeNo};
 use shinglefs_client::Client;
-use shinglefs_protocol::InodeId;
 use shinglefs_protocol::file::{Conditional, CreateLink, RenameEntry, RenameMode};
+use shinglefs_protocol::{Error, FileError, InodeId};
 
 use crate::convert::{RequestResult, to_entry_error};
 use crate::credentials::Requester;
@@ -36,7 +36,14 @@ impl Publisher {
             inode,
         };
         self.collect_stores([inode]).await?;
-        let mut attributes = self.client.create_link(link).await?;
+        let parent = link.parent;
+        let mut attributes = match self.client.create_link(link).await {
+            // For a deleted source, `ESTALE` makes the kernel find the file that has replaced it.
+            Err(Error::File(FileError::StaleInode)) if self.is_removed(parent).await => {
+                return Err(Errno::ENOENT.into());
+            }
+            result => result?,
+        };
         self.nodes
             .prepare_unconditional_report(&mut attributes, request_time)
             .await?;
@@ -45,6 +52,13 @@ impl Publisher {
             self.entries.link_counts.record_name(source, &attributes);
         }
         Ok((self.nodes.add_lookup(&location, &attributes), attributes))
+    }
+
+    async fn is_removed(&self, directory: InodeId) -> bool {
+        match self.client.get_attributes(directory).await {
+            Ok(attributes) => attributes.link_count == 0,
+            Err(error) => error == Error::File(FileError::StaleInode),
+        }
     }
 
     pub async fn rename_entry(

@@ -16,15 +16,14 @@ The poll asked only the voters in the old logs. The other two answered that they
 
 The poll includes the voters in the cluster map, so it finds the later membership, whose log the replica must then reach before it votes. The map's own replicas ask the seeds, and the voters in their peers' maps.
 
-## Why it stays open
-
-One case remains, for the map's group alone: the same faults together with a restart of all nodes, if no seed and no former voter has a later replica.
-The three replicas then have the same state and answers as the majority of a group with two blank drives, which must start.
+After a restart of all nodes no peer has a map, and the seeds may all be former voters. So a node stores a tombstone before it deletes a removed replica of the map.
+It holds the leader's membership, and counts in a poll like that leader's log. A former voter now answers like a blank drive only if its drive is blank, which is a failure of its own.
+Earlier releases stored no tombstones, so after their removals `seeds` must list a current voter.
 
 ## Cost
 
-After a power cut the shards elect their leaders after the map, not beside it. A group with a blank voter also waits for silent witnesses.
+After a power cut the shards elect their leaders after the map, not beside it. A group with a blank voter also waits for silent witnesses. The log has a new record.
 
 ## Tests
 
-`removed_replicas_form_no_second_group`.
+`removed_replicas_form_no_second_group`, `tombstones_survive_reclamation_and_crashes` and `tests/regressions/run -k K113_`.

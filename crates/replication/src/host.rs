@@ -34,7 +34,7 @@ use crate::replacement::Candidate;
 use crate::replica::Replica;
 use crate::scrub::Scrubber;
 use crate::state_machine::{ErasedState, StateMachine};
-use crate::store::{SnapshotFile, Store, StoreError};
+use crate::store::{SnapshotFile, Store, StoreError, Tombstones};
 use crate::supervisor::run_replica;
 use crate::types::{NULL_REPLICA, ReplicaId, SnapshotMeta};
 
@@ -526,6 +526,10 @@ impl ReplicaHost {
                     address: context.address.clone(),
                     voter_addresses: context.directory.lock().list_voter_addresses(group),
                     report,
+                    tombstones: match group {
+                        GroupId::ClusterMap => context.store.get_tombstones(),
+                        GroupId::Shard(_) => Tombstones::new(),
+                    },
                 })
             }
         });

@@ -11,6 +11,7 @@ use shinglefs_protocol::{Address, GroupId, NodeId, define_requests};
 
 use crate::comparison::Verification;
 use crate::lost_state::Freshness;
+use crate::store::Tombstones;
 use crate::types::{LogId, Member, RaftTypes, ReplicaId, SnapshotMeta, StoredMembership, Vote};
 
 /// A message to one replica. The response is `None` if the node does not have that replica.
@@ -155,6 +156,8 @@ pub(crate) struct PollReply {
     pub voter_addresses: Vec<Address>,
     /// `None` if the node has no replica of the group.
     pub report: Option<ReplicaReport>,
+    /// Empty unless the group is the cluster map.
+    pub tombstones: Tombstones,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

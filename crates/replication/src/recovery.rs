@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::lost_state::{Floor, Freshness, PollResult, compute_floor};
 use crate::messages::{PollReplica, PollReply, ReplicaReport};
 use crate::replica::Replica;
-use crate::store::StoreError;
+use crate::store::{StoreError, Tombstone};
 use crate::types::{
     LogId, Member, Membership, NULL_REPLICA, Raft, ReplicaId, StoredMembership, Vote,
 };
@@ -110,6 +110,10 @@ impl BestMembership {
             self.voter_addresses.extend(reply.voter_addresses.clone());
             if let Some(report) = &reply.report {
                 self.merge_membership(report.last_log_id, &report.membership);
+            }
+            // The tombstones of other replicas may be from before a restore of the group.
+            for tombstone in (peers.iter()).filter_map(|peer| reply.tombstones.get(&peer.replica)) {
+                self.merge_membership(tombstone.last_log_id, &tombstone.membership);
             }
         }
         for (index, peer) in peers.iter().enumerate() {
@@ -378,11 +382,20 @@ pub(crate) async fn wait_for_removal(replica: &Replica) -> Result<(), StoreError
             .map(|(_, reply)| reply)
             .chain(round.witnesses);
         let has_other_owner = replica.find_other_owner().is_some();
-        if replies
-            .filter_map(|reply| reply?.report)
-            .any(|report| report.is_sender_removed || has_other_owner && report.is_confirmed_leader)
-            && is_isolated()
+        if let Some(report) = replies.filter_map(|reply| reply?.report).find(|report| {
+            report.is_sender_removed || has_other_owner && report.is_confirmed_leader
+        }) && is_isolated()
         {
+            // The former voters of a shard find its later membership in the cluster map.
+            if report.is_sender_removed && replica.group == GroupId::ClusterMap {
+                let tombstone = Tombstone {
+                    last_log_id: report.last_log_id,
+                    membership: report.membership,
+                };
+                (context.store)
+                    .save_tombstone(replica.member.replica, tombstone)
+                    .await?;
+            }
             return Ok(());
         }
     }

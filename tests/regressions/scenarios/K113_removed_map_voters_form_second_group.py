@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """All voters of the cluster map are replaced, two of them while they are down. After a power cut, a
 third has an old drive, and the five know only each other. They elect a leader of the old map.
 

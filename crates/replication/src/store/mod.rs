@@ -21,6 +21,7 @@ mod snapshot;
 mod space;
 #[cfg(test)]
 mod tests;
+mod tombstones;
 mod writer;
 mod zones;
 
@@ -44,6 +45,7 @@ pub use record::ReplicaLog;
 use record::{Record, ReplicaHeader, ReplicaLogs, apply_record, encode_record};
 use snapshot::SnapshotLayout;
 pub use snapshot::{SnapshotFile, SnapshotWriter};
+pub use tombstones::{Tombstone, Tombstones};
 use writer::LogWriter;
 use zones::ZonePool;
 
@@ -126,6 +128,7 @@ struct StoreState {
     mark: LogMark,
     revoked_serials: BTreeSet<u64>,
     displayed_plan: Option<PlanSummary>,
+    tombstones: Tombstones,
     snapshots: BTreeMap<ReplicaId, Arc<SnapshotFile>>,
     /// Number of the batch that `queue` will become.
     batch: u64,

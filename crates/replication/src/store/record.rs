@@ -10,10 +10,9 @@ use openraft::{EntryPayload, LogIdOptionExt};
 use serde::{Deserialize, Serialize};
 use shinglefs_protocol::{GroupId, codec};
 
-use super::PlanSummary;
-use super::StoreError;
 use super::entry_table::{EntryTable, StoredEntry};
 use super::snapshot::SnapshotLayout;
+use super::{PlanSummary, StoreError, Tombstones};
 use crate::types::{Entry, LogId, ReplicaId, SnapshotMeta, StoredMembership, Vote};
 
 /// Everything that is stored about a replica, except its entries.
@@ -38,6 +37,8 @@ pub enum Record {
     RevokedSerials(BTreeSet<u64>),
     /// Replaces the plan of a recovery that an operator has read. Its replica id is the same.
     DisplayedPlan(Option<PlanSummary>),
+    /// Adds to the removed replicas of the cluster map. Its replica id is the same.
+    Tombstones(Tombstones),
 }
 
 /// Appends `record` to `batch`, prefixed with its length.
@@ -146,9 +147,10 @@ pub fn apply_record(logs: &mut ReplicaLogs, replica: ReplicaId, record: Record, 
             }
         }
         Record::Truncate(index) => log.remove_entries(index..u64::MAX),
-        Record::Delete | Record::RevokedSerials(_) | Record::DisplayedPlan(_) => {
-            drop(logs.remove(&replica))
-        }
+        Record::Delete
+        | Record::RevokedSerials(_)
+        | Record::DisplayedPlan(_)
+        | Record::Tombstones(_) => drop(logs.remove(&replica)),
     }
 }
 

@@ -13,7 +13,7 @@ use super::frame::{FrameHeader, FrameKind, FrameReader, Position};
 use super::record::{Record, ReplicaLogs, apply_record, decode_record};
 use super::snapshot::SnapshotFile;
 use super::writer::{LogWriter, LogZone};
-use super::{PlanSummary, Store, StoreError};
+use super::{PlanSummary, Store, StoreError, Tombstones};
 
 #[derive(Default)]
 struct Replay {
@@ -21,6 +21,7 @@ struct Replay {
     /// Of every valid batch, also in a corrupt log, because no revocation is ever undone.
     revoked_serials: BTreeSet<u64>,
     displayed_plan: Option<PlanSummary>,
+    tombstones: Tombstones,
     zones: VecDeque<LogZone>,
     /// Sequence of the first frame of the current run.
     first_sequence: u64,
@@ -74,6 +75,7 @@ impl Replay {
                 match &record {
                     Record::RevokedSerials(serials) => self.revoked_serials.extend(serials),
                     Record::DisplayedPlan(plan) => self.displayed_plan = plan.clone(),
+                    Record::Tombstones(tombstones) => self.tombstones.extend(tombstones.clone()),
                     _ => {}
                 }
                 apply_record(&mut self.logs, replica, record, self.batch);
@@ -141,6 +143,7 @@ pub async fn replay_log(store: &Store) -> Result<LogWriter, StoreError> {
     }
     store.add_revoked_serials(&replay.revoked_serials);
     store.set_displayed_plan(replay.displayed_plan.take());
+    store.restore_tombstones(std::mem::take(&mut replay.tombstones));
     let mut next_sequence = replay.max_sequence + 1;
     if let Some(last) = replay.last_header
         && (replay.first_sequence > last.tag || last.sequence != replay.max_sequence)

@@ -202,6 +202,26 @@ async fn revoked_serials_survive_reclamation_and_crashes() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn tombstones_survive_reclamation_and_crashes() {
+    let drive = create_drive(0);
+    let mut opened = open_store(&drive).await;
+    create_replicas(&opened.0).await;
+    for replica in 1..=3 {
+        let tombstone = Tombstone {
+            last_log_id: None,
+            membership: Default::default(),
+        };
+        opened.0.save_tombstone(replica, tombstone).await.unwrap();
+        // The entries exceed the drive's size.
+        append_entries(&opened.0, 200 * replica, &mut 0)
+            .await
+            .unwrap();
+        opened = crash_and_reopen(&drive, opened).await;
+        assert!(opened.0.get_tombstones().into_keys().eq(1..=replica));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn replay_keeps_everything_or_drops_all_replicas_after_damage_to_any_block() {
     let drive = create_drive(0);
     let (store, _writer) = open_store(&drive).await;

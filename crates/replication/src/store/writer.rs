@@ -92,6 +92,7 @@ impl LogWriter {
         (
             older_bytes,
             live_bytes
+                + HEADER_ALLOWANCE_BYTES * state.tombstones.len() as u64
                 + ENCODED_SERIAL_BYTES * state.revoked_serials.len() as u64
                 + ENCODED_GROUP_PLAN_BYTES * state.displayed_plan.iter().flatten().count() as u64,
         )
@@ -216,7 +217,7 @@ impl LogWriter {
 }
 
 /// Queues copies of some of the entries in batches up to `last_batch`. When none remains, it also
-/// queues every replica header and the revocations, and returns true.
+/// queues every replica header and the node's own records, and returns true.
 fn relocate_records(state: &mut StoreState, last_batch: u64) -> bool {
     let mut remaining_bytes = RELOCATION_STEP_BYTES + 2 * state.queue.len() as u64;
     let replicas: Vec<_> = state.logs.keys().copied().collect();
@@ -257,6 +258,7 @@ fn relocate_records(state: &mut StoreState, last_batch: u64) -> bool {
             state.queue_record(replica, Record::Replica(header));
         }
         state.queue_revoked_serials();
+        state.queue_tombstones();
         if state.displayed_plan.is_some() {
             state.queue_displayed_plan();
         }

@@ -6,7 +6,8 @@
 //! - Heartbeats start after all drives, because a drive that is not reported counts as failed.
 //! - No file data is served and no fault is injected before the first cluster map, which lists the
 //!   revoked certificates. Those that the node knew before its restart are refused on every route.
-//! - No Raft or recovery request is served before that map, or the revocations of two other nodes.
+//! - Before that map, Raft requests are served only with the revocations of two other nodes, and
+//!   recovery requests only with those of as many nodes as half of the seeds.
 //! - Dropping a [`Node`] is a crash: nothing is flushed, and a restart recovers from the drives.
 
 pub mod admin;
@@ -162,7 +163,7 @@ impl Node {
                 false => Err(Error::NodeStarting { node }),
             }
         });
-        host.register_routes(&mut router);
+        host.register_creation_routes(&mut router);
         recovery.register_routes(&mut router);
         metadata.register_routes(&mut router);
         maintenance.register_routes(&mut router);
@@ -178,6 +179,9 @@ impl Node {
                 }
             }
         });
+        fetcher.restrict_admin_routes(&mut router);
+        host.register_peer_routes(&mut router);
+        fetcher.restrict_peer_routes(&mut router);
         fetcher.register_routes(&mut router);
         // A node whose seeds are all down learns of the map leader through these.
         cluster.register_routes(&mut router);

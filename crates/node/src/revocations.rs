@@ -1,27 +1,33 @@
 //! Fetches the revocations that a node missed while it was down, without a cluster map.
+//!
+//! Invariant: `credentials revoke` succeeds only once most nodes have stored the serial, so any half of
+//! the nodes includes one of them.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use shinglefs_cluster::ClusterConfig;
-use shinglefs_protocol::{Address, Error, NodeId, Result, define_requests};
+use shinglefs_protocol::{Address, Error, NodeId, define_requests};
 use shinglefs_replication::{ReplicaHost, VOTER_COUNT};
 use shinglefs_rpc::{Router, RpcClient};
-use tokio::time::{Instant, sleep};
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout};
 
-/// With the node itself, these exceed the tolerated failures, so one of them has each revocation.
-const MIN_PEER_COUNT: usize = VOTER_COUNT / 2;
+/// Exceeds the tolerated failures. A higher count would stop a group whose majority runs.
+const MIN_NODE_COUNT: usize = VOTER_COUNT / 2 + 1;
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
-struct ListRevocations;
+struct ListRevocations {
+    sender_address: Address,
+}
 
 #[derive(Serialize, Deserialize)]
 struct RevocationList {
@@ -37,20 +43,10 @@ define_requests! {
 pub(crate) struct RevocationFetcher {
     config: ClusterConfig,
     host: Arc<ReplicaHost>,
-    is_complete: AtomicBool,
-}
-
-/// Retries until the node at `address` answers.
-async fn fetch_list(rpc: &RpcClient, address: Address) -> RevocationList {
-    let start_time = Instant::now();
-    loop {
-        match rpc.call(&address, &ListRevocations, CALL_TIMEOUT).await {
-            Ok(list) => return list,
-            Err(_) => {
-                sleep((start_time.elapsed() / 32).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY)).await
-            }
-        }
-    }
+    /// The nodes whose revocations this one has, itself included. A cluster map counts as all.
+    node_count: AtomicUsize,
+    /// The nodes that have asked this one. With fewer than three seeds, nothing else names them.
+    sender_addresses: watch::Sender<BTreeSet<Address>>,
 }
 
 impl RevocationFetcher {
@@ -58,16 +54,42 @@ impl RevocationFetcher {
         Arc::new(Self {
             config,
             host,
-            is_complete: AtomicBool::new(false),
+            node_count: AtomicUsize::new(1),
+            sender_addresses: watch::Sender::default(),
         })
     }
 
-    /// The routes that are registered so far then fail until the node has the revocations.
+    fn get_admin_node_count(&self) -> usize {
+        MIN_NODE_COUNT.max(BTreeSet::from_iter(&self.config.seeds).len().div_ceil(2))
+    }
+
+    /// The routes that are registered so far then fail until as many nodes as half of the seeds have answered.
+    pub fn restrict_admin_routes(self: &Arc<Self>, router: &mut Router) {
+        self.add_precondition(router, self.get_admin_node_count());
+    }
+
+    /// The routes that are registered so far then fail until two other nodes have answered.
+    pub fn restrict_peer_routes(self: &Arc<Self>, router: &mut Router) {
+        self.add_precondition(router, MIN_NODE_COUNT);
+    }
+
+    fn add_precondition(self: &Arc<Self>, router: &mut Router, min_node_count: usize) {
+        let (fetcher, node) = (self.clone(), self.config.node);
+        router.add_precondition(move || match fetcher.has_node_count(min_node_count) {
+            true => Ok(()),
+            false => Err(Error::NodeStarting { node }),
+        });
+    }
+
+    fn has_node_count(&self, min_node_count: usize) -> bool {
+        self.node_count.load(Ordering::Acquire) >= min_node_count
+    }
+
     pub fn register_routes(self: &Arc<Self>, router: &mut Router) {
         let fetcher = self.clone();
-        router.add_precondition(move || fetcher.check_completion());
-        let fetcher = self.clone();
-        router.add(move |ListRevocations| {
+        router.add(move |ListRevocations { sender_address }| {
+            (fetcher.sender_addresses)
+                .send_if_modified(|addresses| addresses.insert(sender_address));
             std::future::ready(Ok(RevocationList {
                 node: fetcher.config.node,
                 serials: fetcher.host.get_revoked_serials(),
@@ -77,16 +99,7 @@ impl RevocationFetcher {
     }
 
     pub fn mark_as_complete(&self) {
-        self.is_complete.store(true, Ordering::Release);
-    }
-
-    fn check_completion(&self) -> Result<()> {
-        match self.is_complete.load(Ordering::Acquire) {
-            true => Ok(()),
-            false => Err(Error::NodeStarting {
-                node: self.config.node,
-            }),
-        }
+        self.node_count.store(usize::MAX, Ordering::Release);
     }
 
     fn list_peer_addresses(&self) -> BTreeSet<Address> {
@@ -94,31 +107,58 @@ impl RevocationFetcher {
             .flat_map(|summary| summary.voter_sets.concat());
         (voters.map(|voter| voter.address))
             .chain(self.config.seeds.clone())
+            .chain(self.sender_addresses.borrow().clone())
             .collect()
     }
 
+    /// Waits until the next call to `address` is due. That node's first request shows that it has started.
+    async fn wait_for_retry(&self, address: &Address, start_time: Instant) {
+        let delay = (start_time.elapsed() / 32).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+        let mut senders = self.sender_addresses.subscribe();
+        let is_known = senders.borrow().contains(address);
+        let first_request = senders.wait_for(|senders| !is_known && senders.contains(address));
+        let _ = timeout(delay, first_request).await;
+    }
+
     /// Asks every node that this one or an answer names. Calls `apply_revocations` after each answer.
+    /// Never returns.
     pub async fn fetch_from_peers(&self, rpc: &RpcClient, apply_revocations: impl Fn()) {
+        let start_time = Instant::now();
+        let request = &ListRevocations {
+            sender_address: self.config.address.clone(),
+        };
+        let fetch_list = |address: Address, mut is_retry: bool| async move {
+            loop {
+                if std::mem::replace(&mut is_retry, true) {
+                    self.wait_for_retry(&address, start_time).await;
+                }
+                if let Ok(list) = rpc.call(&address, request, CALL_TIMEOUT).await {
+                    return (address, list);
+                }
+            }
+        };
         let mut asked_addresses = BTreeSet::from([self.config.address.clone()]);
         let mut answering_nodes = BTreeSet::from([self.config.node]);
+        let mut senders = self.sender_addresses.subscribe();
         let (mut addresses, mut calls) = (self.list_peer_addresses(), FuturesUnordered::new());
         loop {
             addresses.retain(|address| asked_addresses.insert(address.clone()));
-            calls.extend(
-                addresses
-                    .into_iter()
-                    .map(|address| fetch_list(rpc, address)),
-            );
-            let Some(list) = calls.next().await else {
-                return;
+            calls.extend((addresses.into_iter()).map(|address| fetch_list(address, false)));
+            addresses = tokio::select! {
+                biased;
+                Some((address, list)) = calls.next() => {
+                    self.host.add_revoked_serials(&list.serials);
+                    apply_revocations();
+                    answering_nodes.insert(list.node);
+                    self.node_count.fetch_max(answering_nodes.len(), Ordering::Release);
+                    // A later answer may name further nodes.
+                    if !self.has_node_count(self.get_admin_node_count()) {
+                        calls.push(fetch_list(address, true));
+                    }
+                    list.peer_addresses
+                }
+                _ = senders.changed() => senders.borrow_and_update().clone(),
             };
-            self.host.add_revoked_serials(&list.serials);
-            apply_revocations();
-            answering_nodes.insert(list.node);
-            if answering_nodes.len() > MIN_PEER_COUNT {
-                self.mark_as_complete();
-            }
-            addresses = list.peer_addresses;
         }
     }
 }

@@ -1,17 +1,21 @@
 //! What the nodes hold of each group. It needs no leader and no cluster map.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use futures::future::join_all;
 use shinglefs_protocol::cluster::ClusterMap;
 use shinglefs_protocol::{Address, ClusterId, DriveId, Error, GroupId, NodeId, Result};
 use shinglefs_replication::{LogPosition, Member, ReplicaSummary, is_term_superseded};
 use shinglefs_rpc::RpcClient;
+use tokio::time::{Instant, sleep};
 
 use crate::messages::{
     CALL_TIMEOUT, DRIVE_SCAN_TIMEOUT, DriveScan, InspectReplicas, ReplicaInspection, ScanDataDrives,
 };
 use crate::{ArchiveHeader, GroupPlan, create_refusal};
+
+const NODE_START_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Survey {
     pub(crate) rpc: RpcClient,
@@ -72,14 +76,29 @@ impl Survey {
         }
     }
 
+    /// Waits for a node that is fetching the revocations from its peers.
+    async fn inspect_replicas(&self, address: &Address) -> Result<ReplicaInspection> {
+        let deadline = Instant::now() + NODE_START_TIMEOUT;
+        loop {
+            match self.rpc.call(address, &InspectReplicas, CALL_TIMEOUT).await {
+                Err(error @ Error::NodeStarting { .. }) if Instant::now() >= deadline => {
+                    let reason = format!(
+                        "{error}, and reaches fewer than three nodes or half of its `cluster.seeds`; \
+                         start more nodes, or restart it without the destroyed ones among its seeds"
+                    );
+                    return Err(Error::Unavailable { reason });
+                }
+                Err(Error::NodeStarting { .. }) => sleep(NODE_START_TIMEOUT / 32).await,
+                result => return result,
+            }
+        }
+    }
+
     async fn inspect_node(
         &self,
         address: &Address,
     ) -> Result<(ReplicaInspection, Result<DriveScan>)> {
-        let inspection = self
-            .rpc
-            .call(address, &InspectReplicas, CALL_TIMEOUT)
-            .await?;
+        let inspection = self.inspect_replicas(address).await?;
         if inspection.cluster != self.cluster {
             return Err(create_refusal(format!(
                 "{address} belongs to {}, expected {}",

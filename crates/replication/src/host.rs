@@ -473,6 +473,20 @@ impl ReplicaHost {
     }
 
     pub fn register_routes(self: &Arc<Self>, router: &mut Router) {
+        self.register_creation_routes(router);
+        self.register_peer_routes(router);
+    }
+
+    /// Registers the routes by which an admin or a leader starts a replica.
+    pub fn register_creation_routes(self: &Arc<Self>, router: &mut Router) {
+        let host = self.clone();
+        router.add(move |request: CreateReplica| host.clone().create_replica(request));
+        let host = self.clone();
+        router.add(move |request: InitializeGroup| host.clone().initialize_replica(request));
+    }
+
+    /// Registers the routes that the existing replicas of a group need.
+    pub fn register_peer_routes(self: &Arc<Self>, router: &mut Router) {
         self.add_replica_route(router, |replica, body| async move {
             replica.handle_append(body).await
         });
@@ -508,10 +522,6 @@ impl ReplicaHost {
                 ))
             }
         });
-        let host = self.clone();
-        router.add(move |request: CreateReplica| host.clone().create_replica(request));
-        let host = self.clone();
-        router.add(move |request: InitializeGroup| host.clone().initialize_replica(request));
         let host = self.clone();
         router.add(move |PollReplica { group, sender }| {
             let replica = host.check_running().map(|()| host.find_replica(group));

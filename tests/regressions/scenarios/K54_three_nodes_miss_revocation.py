@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Three nodes that were down during a forced revocation reach only each other, and serve the
 revoked admin.
 """

@@ -193,8 +193,17 @@ async fn revoke_certificate(
     let calls = nodes
         .iter()
         .map(|&node| call_node(&cluster, node, &request));
+    let mut confirmed_count = nodes.len();
     for error in join_all(calls).await.into_iter().filter_map(Result::err) {
         eprintln!("warning: no confirmation from {error:#}");
+        confirmed_count -= 1;
     }
+    // Half of the nodes serve a recovery without a cluster map.
+    let node_count = cluster.get_map().nodes.len();
+    ensure!(
+        2 * confirmed_count > node_count,
+        "only {confirmed_count} of {node_count} nodes have stored the revocation of {serial}, and the others \
+         accept it if they start without them; repeat the command once most nodes run"
+    );
     print_line(format!("Revoked certificate {serial}."))
 }

@@ -27,7 +27,7 @@ use crate::messages::{BeginComparison, DigestReply, FinishComparison, GetDigest}
 use crate::network::PeerConnection;
 use crate::replica::{Replica, convert_raft_error};
 use crate::state_machine::RaftAdapter;
-use crate::types::{LogId, Member, VOTER_COUNT};
+use crate::types::{LogId, Member, ReplicaId, VOTER_COUNT};
 
 const APPLY_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -200,6 +200,34 @@ impl Replica {
         }
     }
 
+    /// Returns once a voter is unverified that the current comparison will not verify. A participant
+    /// that cannot follow the log would otherwise keep it waiting.
+    async fn wait_for_new_participant(
+        &self,
+        participants: &[Participant],
+        ended_replicas: &[ReplicaId],
+    ) {
+        let is_pending = |voter: &Member| {
+            !ended_replicas.contains(&voter.replica)
+                && (participants.iter())
+                    .any(|other| other.connection.target.replica == voter.replica)
+        };
+        let is_waiting = |voter: &Member| {
+            !is_pending(voter) && self.find_verification(voter) == Some(Verification::Unverified)
+        };
+        loop {
+            sleep(self.context.config.get_term_timeout()).await;
+            if self
+                .list_voters()
+                .unwrap_or_default()
+                .iter()
+                .any(is_waiting)
+            {
+                return;
+            }
+        }
+    }
+
     /// A voter whose request fails keeps its previous result.
     async fn compare_states(self: &Arc<Self>, voters: &[Member]) {
         let id = self.context.environment.generate_u64();
@@ -213,8 +241,18 @@ impl Replica {
             (participant.wait_for_digest(position)).map(move |digest| (participant, digest))
         }));
         let (mut results, mut unfinished) = (Vec::new(), Vec::new());
-        let mut expected_digest = None;
-        while let Some((participant, digest)) = digests.next().await {
+        let (mut expected_digest, mut ended_replicas) = (None, Vec::new());
+        loop {
+            let (participant, digest) = tokio::select! {
+                biased;
+                result = digests.next() => match result {
+                    Some(result) => result,
+                    None => return,
+                },
+                () = self.wait_for_new_participant(&participants, &ended_replicas),
+                    if expected_digest.is_some() => return,
+            };
+            ended_replicas.push(participant.connection.target.replica);
             if let Some(digest) = digest {
                 results.push((digest, participant.verification));
                 unfinished.push((participant, digest));

@@ -255,6 +255,20 @@ async fn start_with_minimal_leader_drive(seed: u64) -> Cluster {
 }
 
 #[tokio::test(start_paused = true)]
+async fn restarted_voter_is_verified_while_another_cannot_follow_the_log() {
+    let mut cluster = start_with_minimal_leader_drive(12).await;
+    cluster.write_keys(GROUP, 0..8000).await;
+    let (_, leader) = cluster.wait_for_leader(GROUP).await;
+    let mut followers = cluster.list_followers().await.into_iter();
+    for node in [3, followers.find(|&node| node != 3).unwrap()] {
+        cluster.kill_node(node).await;
+        cluster.start_node(node).await;
+        sleep(Duration::from_secs(15)).await;
+    }
+    assert_eq!(leader.get_status().healthy_voter_count, 4);
+}
+
+#[tokio::test(start_paused = true)]
 async fn leader_with_full_drive_waits_for_silent_voters_with_free_space() {
     let mut cluster = start_with_minimal_leader_drive(11).await;
     let (_, leader) = cluster.wait_for_leader(GROUP).await;

@@ -17,6 +17,9 @@ After that timeout, any majority of answers sufficed.
 A replica that is not known to be current proceeds only if the silent, blank and possibly old voters are no majority. Otherwise it waits, and `metadata recover` counts it as absent.
 So the operator's way out is the existing recovery, which also fences the late voters and skips their ids. It now needs only three nodes.
 
+A node that returned to a former host, with that host's old drive, found a matching log mark and took itself for current. But its start on the other host had no mark, and
+every such start needs three other running voters. So those now store a generation of the replica first, and any two later answers include one of them.
+
 ## Why it stays open
 
 Two whole nodes that are set back, two that were down at the commit, and a silent fifth leave the same drives as a power cut that destroys one node. No rule can tell them apart,
@@ -24,15 +27,15 @@ so that case still proceeds after the timeout, unless the [log marks](K20-restar
 
 Those are three faults. Waiting instead would stop a cluster for good after a power cut and one fault.
 
-A node that returns to a former host, with that host's old drive and old mark, has the same state as one that was only restarted. The same holds for a restored image of a whole machine.
-So only the silent voters can tell, and waiting for them is K20.
-
 Not tried: commits on four voters, with a mark on the data drives before any commit on three. It would keep a power cut with two destroyed voters automatic, but every commit would wait for the second slowest voter.
 
 ## Cost
 
 A group stops until an operator acts if two voters are gone for good and a third has rebooted without catching up. The recovery ends all sessions.
 
+A rebooted replica writes one more header, as does each peer, and must reach three peers itself. The header has a new field.
+
 ## Tests
 
-`tests/regressions/run -k K3_`, `no_timeout_drops_writes_that_only_late_nodes_hold`, `power_cut_that_destroys_two_voters_waits_for_a_recovery` and `rule_is_safe_with_old_drive_and_two_late_peers`.
+`tests/regressions/run -k K3_`, `no_timeout_drops_writes_that_only_late_nodes_hold`, `log_mark_of_a_former_host_does_not_vouch_for_its_old_drive`,
+`power_cut_that_destroys_two_voters_waits_for_a_recovery` and `rule_is_safe_with_old_drive_and_two_late_peers`.

@@ -523,12 +523,13 @@ impl ReplicaHost {
             }
         });
         let host = self.clone();
-        router.add(move |PollReplica { group, sender }| {
+        router.add(move |request: PollReplica| {
+            let group = request.group;
             let replica = host.check_running().map(|()| host.find_replica(group));
             let context = host.get_context();
             async move {
                 let report = match replica? {
-                    Some(replica) => Some(replica.handle_poll(sender).await?),
+                    Some(replica) => Some(replica.handle_poll(&request).await?),
                     None => None,
                 };
                 Ok(PollReply {

@@ -12,6 +12,7 @@ mod delay;
 mod directory;
 mod drive_supervisor;
 mod election;
+mod generation_check;
 mod group;
 mod host;
 mod lost_state;

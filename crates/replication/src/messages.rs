@@ -11,7 +11,7 @@ use shinglefs_protocol::{Address, GroupId, NodeId, define_requests};
 
 use crate::comparison::Verification;
 use crate::lost_state::Freshness;
-use crate::store::Tombstones;
+use crate::store::{Generation, Tombstones};
 use crate::types::{LogId, Member, RaftTypes, ReplicaId, SnapshotMeta, StoredMembership, Vote};
 
 /// A message to one replica. The response is `None` if the node does not have that replica.
@@ -145,6 +145,8 @@ pub(crate) struct FinishComparison {
 pub(crate) struct PollReplica {
     pub group: GroupId,
     pub sender: ReplicaId,
+    /// A generation of `sender` that the replica is to store.
+    pub new_generation: Option<Generation>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -176,6 +178,9 @@ pub(crate) struct ReplicaReport {
     pub is_leader_silent: bool,
     /// Set by a confirmed leader if the sender is in neither its committed nor its newest membership.
     pub is_sender_removed: bool,
+    /// The highest generation of the sender that this replica knows.
+    pub sender_generation: Generation,
+    pub is_generation_durable: bool,
 }
 
 /// Returns the node's replica of `group`, after creating it if there is none.

@@ -10,10 +10,11 @@ use shinglefs_protocol::{Address, GroupId, Result};
 use shinglefs_rpc::RpcClient;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::generation_check::GenerationCheck;
 use crate::lost_state::{Floor, Freshness, PollResult, compute_floor};
 use crate::messages::{PollReplica, PollReply, ReplicaReport};
 use crate::replica::Replica;
-use crate::store::{StoreError, Tombstone};
+use crate::store::{Generation, StoreError, Tombstone};
 use crate::types::{
     LogId, Member, Membership, NULL_REPLICA, Raft, ReplicaId, StoredMembership, Vote,
 };
@@ -25,7 +26,11 @@ pub(crate) async fn poll_replica(
     sender: ReplicaId,
     timeout: Duration,
 ) -> Result<Option<ReplicaReport>> {
-    let request = PollReplica { group, sender };
+    let request = PollReplica {
+        group,
+        sender,
+        new_generation: None,
+    };
     Ok(rpc.call(address, &request, timeout).await?.report)
 }
 
@@ -80,6 +85,7 @@ impl BestMembership {
         &mut self,
         replica: &Replica,
         extra_witness: Option<Address>,
+        new_generation: Option<Generation>,
     ) -> Result<Round, StoreError> {
         let context = &replica.context;
         let peers = self.list_peers(replica)?;
@@ -99,6 +105,7 @@ impl BestMembership {
         let request = &PollReplica {
             group: replica.group,
             sender: replica.member.replica,
+            new_generation,
         };
         let polls = addresses.iter().map(|address| async move {
             let reply = context.rpc.call(address, request, timeout).await;
@@ -157,6 +164,7 @@ impl BestMembership {
 pub(crate) struct Recovery<'a> {
     replica: &'a Replica,
     best: BestMembership,
+    generations: GenerationCheck,
     start_time: Instant,
     /// When each peer last answered. A round replaces only the entries of the peers that answer in it.
     response_times: BTreeMap<ReplicaId, Instant>,
@@ -169,6 +177,7 @@ impl<'a> Recovery<'a> {
         Self {
             replica,
             best: BestMembership::default(),
+            generations: GenerationCheck::default(),
             start_time: Instant::now(),
             response_times: BTreeMap::new(),
             incarnations: BTreeMap::new(),
@@ -236,13 +245,17 @@ impl<'a> Recovery<'a> {
     async fn poll_peers(&mut self) -> Result<Option<Floor>, StoreError> {
         let replica = self.replica;
         let config = &replica.context.config;
+        let new_generation = self.generations.prepare_round(replica).await?;
         let round_time = Instant::now();
         let is_map_pending = replica
             .context
             .directory
             .lock()
             .is_map_pending(replica.group);
-        let round = self.best.poll_nodes(replica, None).await?;
+        let round = self.best.poll_nodes(replica, None, new_generation).await?;
+        let voter_sets = self.best.membership.get_joint_config();
+        let (freshness, is_generation_stored) =
+            (self.generations).evaluate_round(replica, voter_sets, &round.peers)?;
         let (mut poll_results, mut silent_peers) = (BTreeMap::new(), Vec::new());
         for (peer, reply) in round.peers {
             silent_peers.extend(reply.is_none().then_some(peer.node));
@@ -272,7 +285,6 @@ impl<'a> Recovery<'a> {
             return Ok(None);
         }
         let id = replica.member.replica;
-        let freshness = replica.context.store.get_freshness(id);
         let voter_sets = self.best.membership.get_joint_config();
         let has_term_timeout_elapsed = round_time >= self.start_time + config.get_term_timeout();
         let floor = compute_floor(
@@ -307,7 +319,7 @@ impl<'a> Recovery<'a> {
                     }
                 )
             });
-        Ok(floor.filter(|_| is_membership_verified))
+        Ok(floor.filter(|_| is_membership_verified && is_generation_stored))
     }
 
     fn convert_silence(&self, duration: Duration) -> PollResult {
@@ -374,7 +386,7 @@ pub(crate) async fn wait_for_removal(replica: &Replica) -> Result<(), StoreError
         }
         // Every peer that the replica knows may have been replaced too.
         let round = best
-            .poll_nodes(replica, context.choose_candidate_address())
+            .poll_nodes(replica, context.choose_candidate_address(), None)
             .await?;
         let replies = round
             .peers

@@ -16,7 +16,7 @@ use crate::contacts::Contacts;
 use crate::election::ElectionTimer;
 use crate::host::HostContext;
 use crate::lost_state::Floor;
-use crate::messages::{Append, AppendReply, ReplicaReport, RequestVote};
+use crate::messages::{Append, AppendReply, PollReplica, ReplicaReport, RequestVote};
 use crate::snapshots::IncomingSnapshot;
 use crate::state_machine::RaftAdapter;
 use crate::store::{RaftLog, StoreError};
@@ -32,7 +32,7 @@ pub(crate) struct Replica {
     pub log: RaftLog,
     /// Whether the replica was read from the drive, and so may have lost state.
     pub is_restarted: bool,
-    incarnation: u64,
+    pub incarnation: u64,
     /// `Some` while Raft runs. Raft references this replica, so the supervisor clears it on exit.
     pub running: RwLock<Option<(Raft, RaftAdapter)>>,
     /// `Some` until a restarted replica has caught up.
@@ -297,7 +297,14 @@ impl Replica {
     }
 
     /// Answers from the log store, so it works before Raft runs and before a snapshot is loaded.
-    pub async fn handle_poll(&self, sender: ReplicaId) -> Result<ReplicaReport> {
+    pub async fn handle_poll(&self, request: &PollReplica) -> Result<ReplicaReport> {
+        let (store, sender) = (&self.context.store, request.sender);
+        // A copy of this drive on another node has the same replica id.
+        if let Some(generation) = request.new_generation
+            && sender != self.member.replica
+        {
+            store.raise_generation(self.member.replica, sender, generation)?;
+        }
         let mut confirmed_term = None;
         let mut is_sender_member = true;
         if let Ok(raft) = self.get_raft()
@@ -327,6 +334,8 @@ impl Replica {
         })?;
         let term = vote.map_or(0, |vote| vote.leader_id.term);
         let is_confirmed_leader = confirmed_term == Some(term);
+        let (sender_generation, is_generation_durable) =
+            store.get_generation(self.member.replica, sender)?;
         Ok(ReplicaReport {
             replica: self.member.replica,
             incarnation: self.incarnation,
@@ -339,6 +348,8 @@ impl Replica {
                 && !is_sender_member
                 && membership.get_node(&sender).is_none(),
             membership,
+            sender_generation,
+            is_generation_durable,
         })
     }
 }

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """A node that falls back to its former host takes that host's old metadata drive for current.
 
 The former host has not rebooted, so its log mark still matches its drive. Beside two voters that

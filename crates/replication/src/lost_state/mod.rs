@@ -19,7 +19,7 @@ pub(crate) enum Freshness {
     /// The log mark proves it, or the replica has caught up.
     Current,
     Unknown,
-    /// Its log ended before the log mark.
+    /// Its log ended before the log mark, or a peer knows a later generation of it.
     Old,
 }
 

@@ -133,12 +133,21 @@ impl Store {
         if self.get_freshness(replica) != Freshness::Current {
             self.commit_update(|state| state.update_header(replica, |_| ()))
                 .await?;
-            let mut state = self.state.lock();
-            state.mark.replicas.insert(replica, Freshness::Current);
-            let next_sequence = state.mark.next_sequence;
-            self.save_mark(&mut state, next_sequence);
+            self.set_freshness(replica, Freshness::Current);
         }
         Ok(())
+    }
+
+    /// Records that the mark which matches the log of `replica` is outdated.
+    pub fn mark_as_old(&self, replica: ReplicaId) {
+        self.set_freshness(replica, Freshness::Old);
+    }
+
+    fn set_freshness(&self, replica: ReplicaId, freshness: Freshness) {
+        let mut state = self.state.lock();
+        state.mark.replicas.insert(replica, freshness);
+        let next_sequence = state.mark.next_sequence;
+        self.save_mark(&mut state, next_sequence);
     }
 }
 

@@ -11,6 +11,7 @@ mod entry_table;
 mod frame;
 #[cfg(test)]
 mod fuzz_tests;
+mod generations;
 mod mark;
 mod raft_log;
 mod record;
@@ -38,6 +39,7 @@ use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 pub use displayed_plan::PlanSummary;
+pub use generations::Generation;
 use mark::LogMark;
 pub use mark::{MarkBuffer, MarkFile, MarkStorage};
 pub use raft_log::RaftLog;
@@ -132,6 +134,10 @@ struct StoreState {
     snapshots: BTreeMap<ReplicaId, Arc<SnapshotFile>>,
     /// Number of the batch that `queue` will become.
     batch: u64,
+    /// The batches below this number are durable.
+    durable_batch_count: u64,
+    /// The batches below this number hold the generations of all peers.
+    generation_batch_count: u64,
     queue: Vec<u8>,
     completions: Vec<Completion>,
     failure: Option<StoreError>,
@@ -369,6 +375,7 @@ impl Store {
             vote: None,
             last_purged: None,
             snapshot: None,
+            generations: BTreeMap::new(),
         };
         self.commit_update(|state| {
             state.queue_record(replica, Record::Replica(Box::new(header)));
@@ -399,6 +406,7 @@ impl Store {
             vote: (meta.last_log_id).map(|log_id| Vote::new(log_id.leader_id.term, NULL_REPLICA)),
             last_purged: meta.last_log_id,
             snapshot: Some((meta, file.get_layout())),
+            generations: BTreeMap::new(),
         };
         self.commit_update(|state| {
             if let Some(previous) = previous {

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use shinglefs_protocol::{GroupId, codec};
 
 use super::entry_table::{EntryTable, StoredEntry};
+use super::generations::Generations;
 use super::snapshot::SnapshotLayout;
 use super::{PlanSummary, StoreError, Tombstones};
 use crate::types::{Entry, LogId, ReplicaId, SnapshotMeta, StoredMembership, Vote};
@@ -22,6 +23,8 @@ pub struct ReplicaHeader {
     pub vote: Option<Vote>,
     pub last_purged: Option<LogId>,
     pub snapshot: Option<(SnapshotMeta, SnapshotLayout)>,
+    #[serde(default)]
+    pub generations: Generations,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -145,6 +145,7 @@ impl LogWriter {
             completion(result.clone());
         }
         result?;
+        store.state.lock().durable_batch_count = number + 1;
         if is_oldest_zone_dead {
             let oldest = self.zones.pop_front().expect("the log has two zones");
             store.pool.reset_zone(oldest.zone).await?;

@@ -78,7 +78,7 @@ pub struct Cluster {
     pub geometry: DeviceGeometry,
     /// With seeds, the shards of the nodes that start later wait for a cluster map.
     pub seeds: Option<Vec<Address>>,
-    log_marks: BTreeMap<usize, Arc<MarkBuffer>>,
+    pub log_marks: BTreeMap<usize, Arc<MarkBuffer>>,
 }
 
 pub fn get_name(node: usize) -> String {

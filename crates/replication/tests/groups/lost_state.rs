@@ -87,6 +87,35 @@ async fn no_timeout_drops_writes_that_only_late_nodes_hold() {
     }
 }
 
+/// Node 0 runs on another host while `absent_node` is down, and then returns to its old drive and mark.
+#[tokio::test(start_paused = true)]
+async fn log_mark_of_a_former_host_does_not_vouch_for_its_old_drive() {
+    for absent_node in [3, 4] {
+        let mut cluster = Cluster::start(9, 5).await;
+        cluster.verify_voters(GROUP, &[0, 1, 2, 3, 4]).await;
+        cluster.kill_node(absent_node).await;
+        cluster.kill_node(0).await;
+        let old_image = cluster.drives[0].copy_image();
+        let old_mark = cluster.log_marks.remove(&0).unwrap();
+        cluster.start_node(0).await;
+        sleep(Duration::from_secs(15)).await;
+        cluster.kill_node(7 - absent_node).await;
+        cluster.write_keys(GROUP, 0..20).await;
+        for node in 0..3 {
+            cluster.kill_node(node).await;
+        }
+        cluster.drives[0].restore_image(&old_image);
+        cluster.log_marks.insert(0, old_mark);
+        for node in [0, 3, 4] {
+            cluster.start_node(node).await;
+        }
+        sleep(Duration::from_secs(60)).await;
+        assert!(cluster.find_leader(GROUP).is_none());
+        restart_cluster(&mut cluster, 1..3).await;
+        cluster.verify_voters(GROUP, &[0, 1, 2, 3, 4]).await;
+    }
+}
+
 /// Nodes 0 and 1 were replaced while they were down, node 2 gets an old drive, and 3 and 4 have no replica.
 #[tokio::test(start_paused = true)]
 async fn removed_replicas_form_no_second_group() {

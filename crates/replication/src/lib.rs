@@ -42,5 +42,5 @@ pub use restore::{
     is_term_superseded,
 };
 pub use state_machine::StateMachine;
-pub use store::{MarkBuffer, MarkFile, MarkStorage, PlanSummary};
+pub use store::{MarkBuffer, MarkFile, MarkStorage, PlanSummary, merge_revoked_serials};
 pub use types::{Member, ReplicaId, VOTER_COUNT};

@@ -3,22 +3,28 @@
 //! Invariant: every selected drive is checked before any is changed, and none that holds data is
 //! changed without `--force`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, OpenOptions};
 use std::io::{ErrorKind, Write};
 use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use shinglefs_environment::Environment;
+use shinglefs_replication::merge_revoked_serials;
 use shinglefs_zone::{
     DeviceGeometry, DriveKind, Emulator, LabelError, SIGNATURE_AREA_BYTES, ZoneError, ZonedDevice,
     erase_conventional_zones, erase_drive, list_unlabelled_zones, load_or_create_label,
     open_device, read_hardware, read_label,
 };
+use tokio::time::timeout;
 
 use crate::config::{ConfigFile, NodeConfig, Size, create_directory};
 use crate::process::print_line;
+
+/// Bounds the replay of a failing metadata drive.
+const REPLAY_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 pub struct FormatArguments {
@@ -74,6 +80,10 @@ pub async fn run_format(arguments: FormatArguments) -> Result<()> {
             continue;
         }
         let format_drive = async {
+            let revoked_serials = match preparation {
+                Preparation::Nothing => None,
+                _ => read_revoked_serials(&config, path, &environment).await,
+            };
             match preparation {
                 Preparation::Nothing => {}
                 Preparation::EraseZones => erase_conventional_zones(path)?,
@@ -88,6 +98,9 @@ pub async fn run_format(arguments: FormatArguments) -> Result<()> {
             }
             let label =
                 load_or_create_label(&*device, config.cluster.id.0, kind, &environment).await?;
+            if let Some(serials) = revoked_serials.filter(|_| kind == DriveKind::Metadata) {
+                merge_revoked_serials(device.clone(), &serials).await?;
+            }
             anyhow::Ok((label.drive, device.geometry()))
         };
         let (drive, geometry) = format_drive
@@ -100,6 +113,26 @@ pub async fn run_format(arguments: FormatArguments) -> Result<()> {
         ))?;
     }
     Ok(())
+}
+
+/// Returns `None` unless `path` is a readable metadata drive of this cluster with revocations.
+/// They outlive the filesystem, because the next one has the same authority.
+async fn read_revoked_serials(
+    config: &NodeConfig,
+    path: &Path,
+    environment: &Environment,
+) -> Option<BTreeSet<u64>> {
+    let device = open_device(path, None, environment.clone()).ok()?.device;
+    let label = read_label(&*device).await.ok()??;
+    if (label.cluster, label.kind) != (config.cluster.id.0, DriveKind::Metadata) {
+        return None;
+    }
+    let result = timeout(
+        REPLAY_TIMEOUT,
+        merge_revoked_serials(device, &BTreeSet::new()),
+    )
+    .await;
+    result.ok()?.ok().filter(|serials| !serials.is_empty())
 }
 
 /// Resolves the longest prefix of `path` that exists.

@@ -16,7 +16,7 @@ mod status;
 use std::sync::Arc;
 use std::time::Duration;
 
-use shinglefs_protocol::cluster::LeaderHint;
+use shinglefs_protocol::cluster::{AdminAction, LeaderHint};
 use shinglefs_protocol::{Error, GroupId, Result};
 use shinglefs_replication::Group;
 use tokio::task::JoinSet;
@@ -162,10 +162,15 @@ pub(crate) async fn initialize_map(context: Arc<Context>, request: InitializeMap
     let map = group.read(|state| state.map.clone());
     if map.version == 0 {
         let time = context.client.environment().get_wall_time().into();
-        let changes = vec![
+        let mut changes = vec![
             MapChange::Initialize(request),
             MapChange::SetCreationTime(time),
         ];
+        // Those of an earlier filesystem with the same authority.
+        let serials = context.host.get_revoked_serials().into_iter();
+        changes.extend(
+            serials.map(|serial| MapChange::Administer(AdminAction::RevokeCertificate(serial))),
+        );
         group.propose(changes).await?;
     } else if map.parameters != request.parameters {
         return Err(create_refusal(format!(

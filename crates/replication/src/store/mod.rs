@@ -45,6 +45,7 @@ pub use mark::{MarkBuffer, MarkFile, MarkStorage};
 pub use raft_log::RaftLog;
 pub use record::ReplicaLog;
 use record::{Record, ReplicaHeader, ReplicaLogs, apply_record, encode_record};
+pub use revocations::merge_revoked_serials;
 use snapshot::SnapshotLayout;
 pub use snapshot::{SnapshotFile, SnapshotWriter};
 pub use tombstones::{Tombstone, Tombstones};

@@ -3,10 +3,29 @@
 //! Invariant: the set only grows. It grows in memory even while the drive has failed.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use shinglefs_zone::ZonedDevice;
 
 use super::record::Record;
 use super::{Store, StoreError, StoreState};
 use crate::types::NULL_REPLICA;
+
+/// Adds `serials` to the revocations on a labelled metadata drive that no node uses, and returns all.
+/// A drive that fails yields those that were read before.
+pub async fn merge_revoked_serials(
+    device: Arc<dyn ZonedDevice>,
+    serials: &BTreeSet<u64>,
+) -> shinglefs_protocol::Result<BTreeSet<u64>> {
+    let (store, writer) = Store::open(device, None).await?;
+    for &serial in serials {
+        store.save_revoked_serial(serial).await?;
+    }
+    store.stop(StoreError::Stopped);
+    // The caller may open the drive again.
+    drop(writer.await);
+    Ok(store.get_revoked_serials())
+}
 
 impl StoreState {
     pub(super) fn queue_revoked_serials(&mut self) {

@@ -13,18 +13,22 @@ Revocations were only in memory and came with the first map. The recovery and Ra
 Each node keeps a growing set of serials in its Raft log, and applies it before it listens or connects. `credentials revoke` waits until the
 running nodes have stored it. A restored map gets the union of all nodes' sets, and the recovery itself refuses revoked nodes as sources and voters.
 
-A node that was down during a revocation asks its seeds, its groups' voters and the nodes that those name. Until two have answered or it has a map, it serves only the cluster service.
-That costs no recovery, which needs three nodes too.
+A node that was down during a revocation asks its seeds, its groups' voters, the nodes that those name, and those that ask it. Without a map, it serves Raft once two have answered.
+It serves a recovery, or starts a new replica, only once the answers cover half of its seeds. `credentials revoke` fails unless most nodes have stored the serial, so those two sets overlap.
 
 ## Failed attempts
-None. A copy on the data drives would outlive a metadata drive, but finding it would cost a seek per zone at every start.
+With two answers for all routes, three nodes that had missed a revocation served it when they started alone. And nodes with one seed found no second peer, so `create` failed.
+
+A copy on the data drives would outlive a metadata drive, but finding it would cost a seek per zone at every start.
 
 ## Why it stays open
-Three nodes that all missed a revocation, and reach only each other, have the same state and input as without it. Refusing them would end recovery, which runs without a quorum.
-So `credentials revoke` refuses while a node does not answer, unless it is forced. A node whose seeds are all down must also accept a map leader's announcement, which a revoked node could send.
+Half of the nodes can miss a revocation, whose command then fails, although the map has it. If they later start alone, they have the same state and input as without it, after the loss of the
+other half. Refusing them would end recovery, which runs without a quorum.
+
+For the same reason a node that missed the revocation of a *node's* certificate accepts its holder as a peer or as the map leader, until it reaches a node that knows of it.
 
 ## Cost
-A new log record, `RevokedSerials`. `metadata list` needs three running nodes.
+A new log record, `RevokedSerials`. Without a map leader, the `metadata` commands need three running nodes and half of the seeds, so after a larger loss the operator must shorten `seeds`.
 
 ## Tests
 `revoked_serials_survive_reclamation_and_crashes`; the regression scenario `K54`.

@@ -1,4 +1,4 @@
-"""Revoked credentials are valid again once all drives are formatted and the filesystem is created anew."""
+"""Revoked credentials are valid again after `format --force` of all drives and a new `create`."""
 
 import re
 

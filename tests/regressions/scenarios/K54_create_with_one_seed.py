@@ -1,4 +1,4 @@
-"""Blank nodes whose only seed is node 0 find too few peers to learn the revocations, and `create` fails."""
+"""Blank nodes with one seed find too few peers to ask for revocations, and `create` fails."""
 
 from harness.scenario import run_scenario
 

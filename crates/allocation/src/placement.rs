@@ -409,14 +409,11 @@ impl Placer {
             accepted_count += usize::from(excess_count == 0);
             columns.push((excess_count, node));
         }
-        // A node above the rack limit is a last resort, like an avoided drive. Without an outage, the
-        // capacity fits within a limit that tolerates the loss of a rack.
-        let may_exceed_rack_limit = are_avoided_drives_allowed
-            && (self.nodes.absent_node_count > 0 || !self.nodes.is_rack_tolerant());
+        // A node above the rack limit is a last resort, like an avoided drive.
         let width = match self.usage.are_racks_full {
             true => width,
             false if accepted_count >= min_width => accepted_count,
-            false if may_exceed_rack_limit => min_width,
+            false if are_avoided_drives_allowed => min_width,
             false => {
                 return Err(format!(
                     "{accepted_count} nodes can take a column for {stream:?} within the rack limit of {rack_limit}, but {min_width} are required"

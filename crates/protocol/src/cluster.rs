@@ -300,8 +300,8 @@ pub struct ClusterUsage {
     pub can_borrow_reserve: bool,
     /// Whether writers get `FileError::NoSpace` because the cleaner frees no segment for them.
     pub is_exhausted: bool,
-    /// Whether the live bytes fill the smaller of unequal racks, and the remaining capacity is used
-    /// above the rack limit.
+    /// Whether the live bytes fill the smaller of unequal racks, so that the remaining capacity is
+    /// usable only above the rack limit.
     pub are_racks_full: bool,
     /// Whether over half of the drives' open-zone slots are in use.
     pub are_open_zones_scarce: bool,

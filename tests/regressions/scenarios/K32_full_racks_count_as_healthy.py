@@ -1,5 +1,5 @@
-"""After the drain of a node, data fills the rest of its rack, so the loss of another rack would
-lose data. `status` and `fsck` must say so, and pass again after a deletion.
+"""Data fills the smaller of unequal racks, so the loss of the largest would lose data. `status` and
+`fsck` must say so, and pass again after a deletion.
 
 --control fills only a third of the capacity.
 """
@@ -11,7 +11,7 @@ import time
 from harness.files import MIB
 from harness.scenario import IS_CONTROL, run_scenario
 
-RACKS = [0, 1, 2, 3, 4] * 3
+RACKS = [0, 1, 2, 3, 4] * 2 + [0] * 4
 
 
 def count_violations(cluster):
@@ -22,8 +22,7 @@ def count_violations(cluster):
 
 
 def check_cluster(cluster):
-    cluster.check_admin("drain --node 14 --wait", timeout=90)
-    names = [f"file-{index}" for index in range(20 if IS_CONTROL else 70)]
+    names = [f"file-{index}" for index in range(20 if IS_CONTROL else 64)]
     for name in names:
         cluster.dataset.write_files({name: 8 * MIB})
     if violation_count := count_violations(cluster):

@@ -1,3 +1,4 @@
+# Expected: failure in some runs
 """Once data fills the smaller of unequal racks, segments have over two columns in the largest one.
 
 --control fills only a third of the capacity.

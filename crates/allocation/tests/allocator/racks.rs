@@ -1,7 +1,6 @@
 //! The rack limit in bursts, in outages, and when the smaller racks fill.
 
 use shinglefs_protocol::cluster::{NodeLiveness, PlaceColumn};
-use shinglefs_protocol::grant::GrantStripe;
 use shinglefs_protocol::{DriveId, NodeId};
 
 use super::*;
@@ -76,43 +75,10 @@ fn rack_full_of_garbage_starts_cleaner_and_delays_writers() {
 }
 
 #[test]
-fn unequal_racks_are_full_before_a_segment_exceeds_rack_limit() {
+fn rack_full_of_live_data_leaves_other_racks_writable() {
     let mut model = create_model(&[3, 4, 4, 4, 5]);
-    let segment_bytes = model.map.parameters.max_segment_payload_bytes();
-    model.shard.live_bytes = 290 * segment_bytes;
-    set_available_zones(&mut model, 0..3, 0);
-    let usage = model.advance_time(TICK);
-    assert_eq!(usage.capacity_bytes, 300 * segment_bytes);
-    assert!(usage.is_full() && !usage.are_racks_full);
-}
-
-#[test]
-fn overdue_writer_exceeds_rack_limit_only_during_an_outage() {
-    let mut model = create_model(&[3, 3, 4, 4, 5]);
-    set_available_zones(&mut model, 0..6, 0);
-    for has_outage in [false, true] {
-        let request = GrantStripe {
-            wait_duration: 4 * SECOND,
-            ..model.build_request(BULK, 0)
-        };
-        assert_eq!(is_waiting(model.place_request(request)), !has_outage);
-        model
-            .change_map(|map| map.nodes.get_mut(&NodeId(0)).unwrap().liveness = NodeLiveness::Down);
-    }
-}
-
-/// Returns five racks of four nodes of which one is lost, with the rest of its rack full of live data.
-fn create_model_with_lost_node() -> Model {
-    let mut model = create_model(&[4; 5]);
-    model.change_map(|map| map.nodes.get_mut(&NodeId(0)).unwrap().liveness = NodeLiveness::Lost);
     model.shard.live_bytes = 290 * model.map.parameters.max_segment_payload_bytes();
-    set_available_zones(&mut model, 0..4, 0);
-    model
-}
-
-#[test]
-fn rack_full_of_live_data_leaves_other_racks_writable_after_a_failure() {
-    let mut model = create_model_with_lost_node();
+    set_available_zones(&mut model, 0..3, 0);
     assert!(model.advance_time(TICK).are_racks_full);
     let drives = model.allocate_segment(BULK).unwrap();
     assert_eq!(
@@ -122,20 +88,8 @@ fn rack_full_of_live_data_leaves_other_racks_writable_after_a_failure() {
 }
 
 #[test]
-fn data_above_rack_limit_keeps_the_capacity_of_all_racks() {
-    for (segment_count, violation_count) in [(301, 0), (290, 1)] {
-        let mut model = create_model(&[3, 4, 4, 4, 5]);
-        let segment_bytes = model.map.parameters.max_segment_payload_bytes();
-        model.shard.live_bytes = segment_count * segment_bytes;
-        model.shard.maintenance.rack_violation_segment_count = violation_count;
-        assert_eq!(model.advance_time(TICK).capacity_bytes, 400 * segment_bytes);
-    }
-}
-
-#[test]
 fn racks_stay_full_while_live_bytes_vary_around_the_threshold() {
     let mut model = create_model(&[3, 3, 2, 2, 2]);
-    model.shard.maintenance.rack_violation_segment_count = 1;
     for (segment_count, expected) in [(179, false), (181, true), (175, true), (169, false)] {
         model.shard.live_bytes = segment_count * model.map.parameters.max_segment_payload_bytes();
         assert_eq!(model.advance_time(TICK).are_racks_full, expected);

@@ -97,9 +97,7 @@ impl Monitor {
     ) -> Result<ChangeEffect> {
         let status = self.get_status(now)?;
         let (map, next_map) = (&*status.map, &*next_state.map);
-        let usable_bytes = (self.space.compute_capacity(next_map))
-            .apply_rack_limit(status.usage.are_racks_full)
-            .usable_bytes();
+        let usable_bytes = self.space.compute_capacity(next_map).usable_bytes();
         let mut effect = ChangeEffect {
             available_bytes: usable_bytes.saturating_sub(status.usage.live_bytes),
             ..ChangeEffect::default()

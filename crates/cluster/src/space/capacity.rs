@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use shinglefs_protocol::cluster::{ClusterMap, ClusterUsage, DriveHealth, DriveInfo};
+use shinglefs_protocol::cluster::{ClusterMap, DriveHealth, DriveInfo};
 use shinglefs_protocol::{
     DriveId, MAX_COLUMN_COUNT, MIN_COLUMN_COUNT, NodeId, PARITY_COLUMN_COUNT,
 };
@@ -58,12 +58,8 @@ fn list_node_zone_counts(map: &ClusterMap) -> Vec<u64> {
 }
 
 fn count_node_zones(map: &ClusterMap) -> BTreeMap<NodeId, u64> {
-    sum_node_zones(list_counted_drives(map).map(|(_, drive)| drive))
-}
-
-fn sum_node_zones<'a>(drives: impl Iterator<Item = &'a DriveInfo>) -> BTreeMap<NodeId, u64> {
     let mut node_zone_counts = BTreeMap::<NodeId, u64>::new();
-    for drive in drives {
+    for (_, drive) in list_counted_drives(map) {
         *node_zone_counts.entry(drive.node).or_default() += u64::from(drive.zone_count);
     }
     node_zone_counts
@@ -88,8 +84,6 @@ pub(crate) struct Capacity {
     pub segment_count: u64,
     /// The segments that fit within the rack limit.
     rack_limited_segment_count: u64,
-    /// The same if the lost and draining drives counted too.
-    installed_segment_count: u64,
     /// Whether a segment within the rack limit survives the loss of a rack.
     tolerates_rack_loss: bool,
     /// File bytes in one full-width segment.
@@ -114,13 +108,13 @@ impl Capacity {
         let segment_bytes =
             (width - PARITY_COLUMN_COUNT) as u64 * map.parameters.column_payload_bytes();
         let rack_limit = RackRule::new(map).get_limit(width);
-        let count_within_limit = |node_zone_counts: BTreeMap<NodeId, u64>| {
-            count_segments_in_racks(&group_by_rack(map, node_zone_counts), width, rack_limit)
-        };
         Self {
             segment_count,
-            rack_limited_segment_count: count_within_limit(count_node_zones(map)),
-            installed_segment_count: count_within_limit(sum_node_zones(map.drives.values())),
+            rack_limited_segment_count: count_segments_in_racks(
+                &group_by_rack(map, count_node_zones(map)),
+                width,
+                rack_limit,
+            ),
             tolerates_rack_loss: rack_limit <= PARITY_COLUMN_COUNT,
             segment_bytes,
             reserved_bytes: ((segment_count * segment_bytes) as f64 * reserve_fraction) as u64,
@@ -135,39 +129,15 @@ impl Capacity {
         self.total_bytes() - self.reserved_bytes
     }
 
-    /// Omits the zones of unequal racks that only segments above the rack limit could use. Those that
-    /// replace lost or draining drives still count, because writes must continue after a failure.
-    pub fn apply_rack_limit(self, are_racks_full: bool) -> Self {
-        if are_racks_full
-            || !self.tolerates_rack_loss
-            || self.installed_segment_count >= self.segment_count
-        {
-            return self;
-        }
-        let fraction = self.installed_segment_count as f64 / self.segment_count as f64;
-        Self {
-            segment_count: self.installed_segment_count,
-            reserved_bytes: (self.reserved_bytes as f64 * fraction) as u64,
-            ..self
-        }
-    }
-
     /// See `ClusterUsage::are_racks_full`. A limit that protects no data never restricts the space.
-    ///
-    /// One that does yields only to a failure, or to data that exceeds it already.
-    pub fn are_racks_full(&self, usage: &ClusterUsage, were_racks_full: bool) -> bool {
+    pub fn are_racks_full(&self, live_bytes: u64, were_racks_full: bool) -> bool {
         let max_fill = match were_racks_full {
             true => MIN_FULL_RACK_FILL,
             false => MAX_RACK_FILL,
         };
         let limited_bytes = self.rack_limited_segment_count * self.segment_bytes;
-        let is_exceeded = were_racks_full
-            || usage.live_bytes > limited_bytes
-            || usage.sum_shards(|shard| shard.maintenance.rack_violation_segment_count) > 0;
-        let capacity = self.apply_rack_limit(is_exceeded);
-        limited_bytes + capacity.reserved_bytes / 2 < capacity.total_bytes()
-            && (!self.tolerates_rack_loss
-                || usage.live_bytes as f64 > max_fill * limited_bytes as f64)
+        limited_bytes + self.reserved_bytes / 2 < self.total_bytes()
+            && (!self.tolerates_rack_loss || live_bytes as f64 > max_fill * limited_bytes as f64)
     }
 
     /// Returns the writable segments to maintain. They take at most a fifth of the free space, because

@@ -120,6 +120,8 @@ impl SpaceTracker {
         let (slow_drives, slow_seconds_per_byte, median_seconds_per_byte) =
             slow_drives::list_slow_drives(&self.map, &readable_reports, &self.flapping_nodes);
         let mut usage = ClusterUsage {
+            capacity_bytes: capacity.total_bytes(),
+            reserved_bytes: capacity.reserved_bytes,
             live_bytes: shards.iter().map(|shard| shard.live_bytes).sum(),
             inode_count: shards.iter().map(|shard| shard.inode_count).sum(),
             are_open_zones_scarce: 2 * sum_drives(|report| report.open_zone_count)
@@ -136,10 +138,7 @@ impl SpaceTracker {
             median_seconds_per_byte,
             ..ClusterUsage::default()
         };
-        usage.are_racks_full = capacity.are_racks_full(&usage, self.usage.are_racks_full);
-        let capacity = capacity.apply_rack_limit(usage.are_racks_full);
-        (usage.capacity_bytes, usage.reserved_bytes) =
-            (capacity.total_bytes(), capacity.reserved_bytes);
+        usage.are_racks_full = capacity.are_racks_full(usage.live_bytes, self.usage.are_racks_full);
         usage.writable_segment_count =
             self.count_available_segments(&usage, AllocationClass::Foreground);
         usage.target_writable_segment_count =

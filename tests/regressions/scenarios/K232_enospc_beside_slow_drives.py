@@ -1,0 +1,59 @@
+# Expected: failure in some runs
+"""At 86% full, two of ten drives become 100 times slower while files are overwritten in place.
+After about 120 s, the writes fail with ENOSPC, although the live bytes have not grown: the appends
+of the cleaner time out, and its copies lose the destinations that they took from the reserve.
+
+--control leaves the drives at their normal speed.
+"""
+
+import random
+import threading
+import time
+
+from harness.calls import get_outcome, start_thread
+from harness.cluster import log
+from harness.files import MIB, generate_bytes, write_file
+from harness.scenario import IS_CONTROL, run_scenario
+
+FILE_BYTES, WRITER_COUNT, FAULT_SECONDS = 2 * MIB, 4, 150
+
+
+def check_cluster(cluster):
+    file_count = int(0.86 * cluster.get_status()["capacity_bytes"] / FILE_BYTES)
+    names = cluster.dataset.write_tree("d", file_count, FILE_BYTES, thread_count=16)
+    errors, success_times, has_failed = [], [], threading.Event()
+
+    def overwrite_files(index):
+        while True:
+            name = random.choice(names[index::WRITER_COUNT])
+            path, data = cluster.dataset.get_path(name), generate_bytes(name, FILE_BYTES)
+            if (outcome := get_outcome(write_file, path, data, 0)) == "ok":
+                success_times.append(time.monotonic())
+            else:
+                errors.append(outcome)
+                has_failed.set()
+            time.sleep(0.2)
+
+    for index in range(WRITER_COUNT):
+        start_thread(overwrite_files, index)
+    time.sleep(20)
+    assert not errors, errors
+    for node in () if IS_CONTROL else (0, 1):
+        cluster.inject_fault(node, 0, "slow:100")
+    start_time = time.monotonic()
+    has_failed.wait(FAULT_SECONDS)
+    log("overwrites at", [round(value - start_time) for value in success_times[-25:]])
+    if errors:
+        cluster.log_admin("status")
+        return f"{errors[0]} after {time.monotonic() - start_time:.0f} s at 86% full"
+
+
+run_scenario(
+    check_cluster,
+    nodes=10,
+    mounts=1,
+    drives_per_node=1,
+    drive_size="256MiB",
+    zone_size="4MiB",
+    drive_model="hdd",
+)

@@ -1,4 +1,4 @@
-# K190: a create that lost a race ignored `fs.protected_regular`
+# K190: an open that `fs.protected_regular` refused had truncated the file
 
 ## Found by
 
@@ -6,15 +6,15 @@ A model-run review of the mount.
 
 ## Symptom
 
-In a sticky directory, `O_CREAT` opened a file that another user had just created on another mount, although the host's setting forbids that.
+In a sticky directory, `O_CREAT` with `O_TRUNC` failed with `EACCES` for a file that another user had just linked there on another mount, but emptied that file.
 
 ## Cause
 
-The kernel skips `may_create_in_sticky` for a file that it takes for new, and the mount checked only the file's mode.
+The kernel calls `may_create_in_sticky` only after the reply to `CREATE`. A create that had lost a race checked only the file's mode before it truncated.
 
 ## Fix
 
-The mount applies that rule too. If it cannot read the setting, it returns `ESTALE`, so that the kernel resolves the path again and decides.
+The mount applies that rule first. If it cannot read the setting, it returns `ESTALE`, so that the kernel resolves the path again and decides.
 
 ## Cost
 

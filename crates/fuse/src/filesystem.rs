@@ -542,6 +542,7 @@ impl Filesystem for FuseFilesystem {
             owner,
         );
         let open = OpenRequest::new(request, owner, flags, false);
+        let sender = Sender::from_request(request);
         // The kernel decrements the link count of this reply.
         let respond = |reply, (attributes, handle)| {
             send_created_file(
@@ -558,7 +559,12 @@ impl Filesystem for FuseFilesystem {
         dispatch!(
             (self, request, Mutation, parent, reply),
             Call::start(request, Operation::Create),
-            |services| services.files.create_file(parent, new_inode, open).await?,
+            |services| {
+                let (attributes, handle) =
+                    services.files.create_file(parent, new_inode, open).await?;
+                services.record_opener(handle.0, sender);
+                (attributes, handle)
+            },
             respond
         );
     }

@@ -4,7 +4,7 @@ use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, chown};
 use std::sync::Barrier;
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
 use procfs::KernelVersion;
@@ -182,24 +182,28 @@ pub fn concurrent_create_in_sticky_directory_follows_protected_regular(
     let is_protected = fs::read_to_string("/proc/sys/fs/protected_regular")?.trim() != "0";
     fs::set_permissions(workspace.get_path(2, "a"), Permissions::from_mode(0o1777))?;
     for index in 0..100 {
-        let barrier = Barrier::new(2);
-        let open_file = |mount| {
-            let path = workspace.get_path(mount, format!("a/{index}"));
+        let (barrier, name) = (Barrier::new(2), format!("a/{index}"));
+        let source = workspace.get_path(2, format!("{name}.new"));
+        fs::write(&source, "content")?;
+        chown(&source, Some(USER_ID), None)?;
+        let outcomes = run_threads(2, |thread| {
             barrier.wait();
-            File::options().append(true).create(true).open(path)
-        };
-        run_threads(2, |thread| {
-            if thread == 0 {
-                return run_as_user(&|| open_file(2).map(drop)).map(drop);
-            }
-            match open_file(0) {
-                Ok(file) => assert!(!is_protected || file.metadata()?.uid() != USER_ID),
-                Err(error) => {
-                    assert!(is_protected && error.kind() == io::ErrorKind::PermissionDenied)
+            Ok(match thread {
+                0 => get_errno(File::create(workspace.get_path(0, &name))),
+                _ => {
+                    // The delays move the link across the other mount's lookup and create.
+                    std::thread::sleep(Duration::from_micros(index * index * 5));
+                    get_errno(fs::hard_link(&source, workspace.get_path(2, &name)))
                 }
-            }
-            Ok(())
+            })
         })?;
+        let expected = match outcomes[1] {
+            Some(_) => ([None, Some(Errno::EXIST)], "content"),
+            None if is_protected => ([Some(Errno::ACCESS), None], "content"),
+            None => ([None, None], ""),
+        };
+        assert_eq!(outcomes, expected.0);
+        assert_eq!(fs::read_to_string(source)?, expected.1);
     }
     Ok(())
 }

@@ -14,7 +14,11 @@ A store to a cached page needs no request. So the mount [attributed a write-back
 
 ## Fix
 
-Before an exclusive lock, the mount lists the `O_RDWR` descriptors and the shared mappings of the processes that have opened and requested it. The write-backs of those files depend on the lock. If that scan times out, those of all files do.
+Before an exclusive lock, the mount lists the `O_RDWR` descriptors and the shared mappings of the processes that have opened and requested it. The write-backs of those files depend on the lock, until the handles that other processes then had of them are released. If that scan times out, it counts as finding all files.
+
+## Failed attempts
+
+The first version kept the files for the life of the lock. A model-run review showed that it dropped another process's stores to a file that the holder had closed.
 
 ## Cost
 

@@ -208,14 +208,14 @@ impl FuseFilesystem {
             Call::start(request, Operation::Lock),
             |services| {
                 let holders = &services.lock_holders;
-                let mappable_files = holders.list_mappable_files(&open, holder, &lock).await;
+                let inherited_handles = holders.list_inherited_handles(&open, holder, &lock).await;
                 set_lock(
                     &open,
                     lock,
                     is_blocking.then(|| services.dispatcher.wait_for_interrupt(id)),
                 )
                 .await?;
-                holders.add_lock(&open, holder, &lock, mappable_files);
+                holders.add_lock(&open, holder, &lock, inherited_handles);
             },
             send_empty
         );

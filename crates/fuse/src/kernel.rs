@@ -70,6 +70,14 @@ impl Kernel {
         run_kernel_call(move || kernel.barrier.wait_for_requests()).await
     }
 
+    /// Waits until the call that holds the lock of `directory` has released it. Unlike a loopback call, it
+    /// does not keep the mount busy.
+    pub async fn wait_for_directory_lock(self: &Arc<Self>, directory: INodeNo) {
+        let kernel = self.clone();
+        // No entry has this name, so the notification only takes the lock.
+        let _ = run_kernel_call(move || kernel.notifier.inval_entry(directory, "/".as_ref())).await;
+    }
+
     /// It does not block.
     pub fn invalidate_attributes(&self, node: INodeNo) -> io::Result<()> {
         self.notifier.inval_inode(node, -1, 0)

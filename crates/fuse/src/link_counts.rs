@@ -3,9 +3,10 @@
 //! The kernel decrements its count when the caller of a removal next runs. It may by then have applied a
 //! reply that already has the lower count, or have ignored those with another mount's links.
 //!
-//! Invariant: from before the removal of one of several links until its caller has released the inode's
+//! Invariant: from before the removal of one of several links until its caller has released the directory's
 //! lock, the kernel's count is at least [`MIN_LINK_COUNT`].
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use fuser::INodeNo;
@@ -15,8 +16,10 @@ use shinglefs_protocol::file::{Attributes, FileKind};
 
 use crate::directory_nodes::Location;
 use crate::expiring_map::ExpiringMap;
+use crate::loopback::LoopbackFile;
 use crate::node_calls::{CALL_TIMEOUT, LONG_LOCK_TIMEOUT, NodeCalls};
 use crate::nodes::LocationHash;
+use crate::page_cache::PageCache;
 
 const MIN_LINK_COUNT: u32 = 2;
 const RETRY_DELAY: Duration = Duration::from_millis(1);
@@ -28,9 +31,13 @@ pub struct LinkCounts {
     linked_files: ExpiringMap<LocationHash, InodeId>,
 }
 
-/// Call it before each loopback call, which would delay the others while it waits for the shard.
-async fn count_links(client: &Client, inode: InodeId) -> u32 {
-    (client.get_attributes(inode).await).map_or(0, |attributes| attributes.link_count)
+/// Returns the count that the kernel has, and changes none of its attributes.
+async fn read_kernel_count(cache: Arc<PageCache>) -> Option<u32> {
+    let link_count = LoopbackFile::find(&cache).await?.get_link_count().await;
+    if cache.state.lock().take_loopback_name() {
+        tokio::spawn(LoopbackFile::remove_name(cache.clone()));
+    }
+    link_count.ok()
 }
 
 impl LinkCounts {
@@ -78,12 +85,10 @@ impl LinkCounts {
         let (nodes, time) = (&self.calls.nodes, Instant::now());
         let inode = self.linked_files.get(&nodes.hash_location(location))?;
         nodes.access_node(inode, |node| node.removal_time = Some(time))?;
-        let (client, calls) = (self.client.clone(), self.calls.clone());
+        let (calls, parent) = (self.calls.clone(), location.0);
         let guard = scopeguard::guard((), move |()| {
             tokio::spawn(async move {
-                if count_links(&client, inode).await > 0 {
-                    calls.wait_for_inode_lock(INodeNo(inode.0)).await;
-                }
+                calls.kernel.wait_for_directory_lock(parent).await;
                 (calls.nodes).access_node(inode, |node| {
                     node.removal_time.take_if(|other| *other == time)
                 });
@@ -98,7 +103,15 @@ impl LinkCounts {
         let node = INodeNo(inode.0);
         // The kernel then ignores the replies to all earlier requests.
         let _ = self.calls.kernel.invalidate_attributes(node);
-        while count_links(&self.client, inode).await >= MIN_LINK_COUNT
+        if let Some(cache) = self.calls.nodes.find_cache(inode)
+            && let Ok(count) = tokio::spawn(read_kernel_count(cache)).await
+            && count.is_none_or(|count| count >= MIN_LINK_COUNT)
+        {
+            return;
+        }
+        // A loopback call that waits for the shard would delay the others.
+        while (self.client.get_attributes(inode).await)
+            .is_ok_and(|found| found.link_count >= MIN_LINK_COUNT)
             && (self.calls.refresh_link_count(node).await).is_ok_and(|count| count < MIN_LINK_COUNT)
         {
             tokio::time::sleep(RETRY_DELAY).await;

@@ -22,9 +22,10 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::callers::Caller;
 use crate::convert::RequestResult;
+use crate::expiring_map::ExpiringMap;
 use crate::files::FileHandles;
 use crate::open_file::OpenFile;
-use crate::processes::{InheritedFiles, MappableFiles, ProcessIds, Processes, list_fork_parents};
+use crate::processes::{CACHE_TTL, InheritedFiles, ProcessIds, Processes, list_fork_parents};
 use crate::unconfirmed_pages::drop_unconfirmed_pages;
 
 /// A mount doubts a session well over this long before its shard can grant its locks again.
@@ -57,6 +58,9 @@ enum Process {
     Unknown(Option<u32>),
 }
 
+/// Mappable handles, each with its inode.
+type HandleSet = BTreeSet<(InodeId, u64)>;
+
 /// Those who hold an exclusive lock.
 struct Holder {
     lock: Arc<ExclusiveLock>,
@@ -69,8 +73,8 @@ struct Holder {
     uids: BTreeSet<Option<u32>>,
     /// The processes whose mappings one that has taken the lock may have inherited.
     fork_parent_ids: BTreeSet<i32>,
-    /// What each of `process_ids` had open or mapped when it took the lock, whoever has opened it.
-    mappable_files: BTreeMap<i32, MappableFiles>,
+    /// The handles that any of `process_ids` may have inherited.
+    inherited_handles: HandleSet,
 }
 
 #[derive(Default)]
@@ -87,6 +91,8 @@ struct State {
 pub struct LockHolders {
     client: Client,
     processes: Processes,
+    /// By process id.
+    inherited_handles: ExpiringMap<i32, HandleSet>,
     state: Mutex<State>,
 }
 
@@ -99,9 +105,9 @@ impl Holder {
         matches!(process, Process::Known(ids) if ids.first().is_some_and(|id| self.fork_parent_ids.contains(id)))
     }
 
-    fn may_map_file(&self, inode: InodeId) -> bool {
-        !self.lock.is_released()
-            && (self.mappable_files.values()).any(|files| files.may_contain(inode))
+    fn may_map_file(&self, inode: InodeId, state: &State) -> bool {
+        let mut handles = self.inherited_handles.range((inode, 0)..=(inode, u64::MAX));
+        !self.lock.is_released() && handles.any(|key| state.mappers.contains_key(key))
     }
 
     fn is_related_to(&self, process: &Process) -> bool {
@@ -117,30 +123,45 @@ impl LockHolders {
         Self {
             client,
             processes: Processes::new(device),
+            inherited_handles: ExpiringMap::new(CACHE_TTL),
             state: Mutex::default(),
         }
     }
 
     /// Call it before `sender` sets `request` through `open`, and pass the result to [`Self::add_lock`].
     /// A store to a cached page needs no request, so only a scan finds an inherited mapping.
-    pub async fn list_mappable_files(
+    pub async fn list_inherited_handles(
         &self, open: &OpenFile, sender: Sender, request: &FileLock,
-    ) -> BTreeMap<i32, MappableFiles> {
-        let mut files = BTreeMap::new();
-        if request.mode != LockMode::Exclusive {
-            return files;
-        }
-        let ids = self.list_process_ids(sender);
-        for id in [ids.first(), open.opener_process_id.get()]
-            .into_iter()
-            .flatten()
-        {
-            let is_own = |mappers: &Vec<Process>| matches!(mappers.first(), Some(Process::Known(ids)) if ids.contains(id));
-            if !self.state.lock().mappers.values().all(is_own) {
-                files.insert(*id, self.processes.list_mappable_files(*id).await);
+    ) -> HandleSet {
+        let mut handles = HandleSet::new();
+        if request.mode == LockMode::Exclusive {
+            let ids = self.list_process_ids(sender);
+            for id in [ids.first(), open.opener_process_id.get()]
+                .into_iter()
+                .flatten()
+            {
+                handles.extend(self.scan_inherited_handles(*id).await);
             }
         }
-        files
+        handles
+    }
+
+    /// Lists other processes' handles of the files that `process_id` has open or mapped.
+    async fn scan_inherited_handles(&self, process_id: i32) -> HandleSet {
+        if let Some(handles) = self.inherited_handles.get(&process_id) {
+            return handles;
+        }
+        let is_own = |mappers: &[Process]| matches!(mappers.first(), Some(Process::Known(ids)) if ids.contains(&process_id));
+        let mut handles = HandleSet::from_iter(
+            (self.state.lock().mappers.iter())
+                .filter_map(|(key, mappers)| (!is_own(mappers)).then_some(*key)),
+        );
+        if !handles.is_empty() {
+            let files = self.processes.list_mappable_files(process_id).await;
+            handles.retain(|(inode, _)| files.may_contain(*inode));
+            self.inherited_handles.insert(process_id, handles.clone());
+        }
+        handles
     }
 
     fn list_process_ids(&self, sender: Sender) -> ProcessIds {
@@ -152,7 +173,7 @@ impl LockHolders {
     /// Records that `sender` has set `request` through `open`.
     pub fn add_lock(
         &self, open: &Arc<OpenFile>, sender: Sender, request: &FileLock,
-        mappable_files: BTreeMap<i32, MappableFiles>,
+        inherited_handles: HandleSet,
     ) {
         if request.mode == LockMode::Unlocked {
             return;
@@ -179,13 +200,13 @@ impl LockHolders {
                 process_ids: BTreeSet::new(),
                 uids: BTreeSet::new(),
                 fork_parent_ids: BTreeSet::new(),
-                mappable_files: BTreeMap::new(),
+                inherited_handles: HandleSet::new(),
             });
             holders.len() - 1
         });
         (holders[index].process_ids).extend(process_ids.into_iter().flatten());
         holders[index].fork_parent_ids.extend(fork_parent_ids);
-        holders[index].mappable_files.extend(mappable_files);
+        holders[index].inherited_handles.extend(inherited_handles);
         if sender.caller.is_none() {
             holders[index].uids.insert(sender.uid);
         }
@@ -273,8 +294,9 @@ impl LockHolders {
             requirements.extend(locks.into_iter().map(|lock| open.file.require_lock(lock)));
         }
         if sender.is_none() {
-            let holders = &self.state.lock().holders;
-            let mappers = holders.iter().filter(|holder| holder.may_map_file(inode));
+            let state = self.state.lock();
+            let mappers =
+                (state.holders.iter()).filter(|holder| holder.may_map_file(inode, &state));
             requirements.extend(mappers.map(|holder| open.file.require_lock(holder.lock.clone())));
         }
         requirements

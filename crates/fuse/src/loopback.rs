@@ -64,6 +64,11 @@ fn read_cached_size(path: &Path) -> io::Result<u64> {
     Ok(rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE)?.stx_size)
 }
 
+pub fn read_cached_link_count(path: &Path) -> io::Result<u32> {
+    let flags = AtFlags::STATX_DONT_SYNC | AtFlags::SYMLINK_NOFOLLOW;
+    Ok(rustix::fs::statx(CWD, path, flags, StatxFlags::NLINK)?.stx_nlink)
+}
+
 fn check_result(result: libc::c_long) -> io::Result<()> {
     match result {
         0 => Ok(()),
@@ -247,6 +252,11 @@ impl LoopbackFile {
     /// Returns the size that the kernel has.
     pub async fn get_size(&self) -> RequestResult<u64> {
         self.run_call(false, read_cached_size).await
+    }
+
+    /// Returns the link count that the kernel has.
+    pub async fn get_link_count(&self) -> RequestResult<u32> {
+        self.run_call(false, read_cached_link_count).await
     }
 
     /// Sends the kernel the target of the lowering in progress, and returns its size after that. If the

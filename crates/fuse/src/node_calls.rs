@@ -20,10 +20,9 @@ use tokio_util::sync::CancellationToken;
 use crate::convert::RequestResult;
 use crate::directory_nodes::Location;
 use crate::kernel::{Kernel, run_kernel_call};
-use crate::loopback::DIRECTORY_NODE;
+use crate::loopback::{DIRECTORY_NODE, read_cached_link_count};
 use crate::nodes::Nodes;
 use crate::replies::{send_attributes, send_entry};
-use crate::request_barrier::MARKER_NAME;
 
 /// Bounds the wait of a request for a call that needs no lock of that request's caller.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -116,18 +115,7 @@ impl NodeCalls {
 
     /// Makes the kernel request the attributes of the file `node`. Returns the link count that it then has.
     pub async fn refresh_link_count(&self, node: INodeNo) -> RequestResult<u32> {
-        let read_link_count = |path: &Path| {
-            let flags = AtFlags::STATX_DONT_SYNC | AtFlags::SYMLINK_NOFOLLOW;
-            Ok(rustix::fs::statx(CWD, path, flags, StatxFlags::NLINK)?.stx_nlink)
-        };
-        self.call_on_file(node, read_link_count).await
-    }
-
-    /// Waits until the call that holds the lock of the file `node` has released it.
-    pub async fn wait_for_inode_lock(&self, node: INodeNo) {
-        let remove_marker = |path: &Path| Ok(rustix::fs::lremovexattr(path, MARKER_NAME)?);
-        // It always fails, after it has taken the lock.
-        let _ = self.call_on_file(node, remove_marker).await;
+        self.call_on_file(node, read_cached_link_count).await
     }
 
     /// Sends a `SETATTR` without a change. The kernel applies its reply unconditionally.

@@ -12,7 +12,7 @@ use crate::expiring_map::ExpiringMap;
 use crate::files::FileHandles;
 use crate::kernel::run_kernel_call;
 
-const CACHE_TTL: Duration = Duration::from_secs(10);
+pub const CACHE_TTL: Duration = Duration::from_secs(10);
 /// The scan can wait for an `execve`, which can wait for the request that needs the scan.
 const SCAN_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -22,10 +22,9 @@ pub type ProcessIds = Arc<[i32]>;
 pub type InheritedFiles = Arc<BTreeSet<u64>>;
 
 /// The files to which a process can store without a request.
-#[derive(Clone)]
 pub enum MappableFiles {
     /// By the kernel's inode number.
-    Known(Arc<BTreeSet<u64>>),
+    Known(BTreeSet<u64>),
     /// The scan has timed out.
     Unknown,
 }
@@ -48,7 +47,6 @@ pub struct Processes {
     process_ids: ExpiringMap<Caller, ProcessIds>,
     /// The result for a process depends on its ancestors.
     inherited_files: ExpiringMap<ProcessIds, InheritedFiles>,
-    mappable_files: ExpiringMap<i32, MappableFiles>,
 }
 
 /// Lists the ancestors in `process_ids` that no `execve` separates from its first process.
@@ -129,7 +127,6 @@ impl Processes {
             device,
             process_ids: ExpiringMap::new(CACHE_TTL),
             inherited_files: ExpiringMap::new(CACHE_TTL),
-            mappable_files: ExpiringMap::new(CACHE_TTL),
         }
     }
 
@@ -142,17 +139,12 @@ impl Processes {
     }
 
     pub async fn list_mappable_files(&self, process_id: i32) -> MappableFiles {
-        if let Some(files) = self.mappable_files.get(&process_id) {
-            return files;
-        }
         let device = self.device;
         let scan = run_kernel_call(move || Ok(scan_mappable_files(process_id, device)));
-        let files = match tokio::time::timeout(SCAN_TIMEOUT, scan).await {
-            Ok(Ok(numbers)) => MappableFiles::Known(numbers.into()),
+        match tokio::time::timeout(SCAN_TIMEOUT, scan).await {
+            Ok(Ok(numbers)) => MappableFiles::Known(numbers),
             _ => MappableFiles::Unknown,
-        };
-        self.mappable_files.insert(process_id, files.clone());
-        files
+        }
     }
 
     /// Returns the cached result of [`Self::list_inherited_files`].

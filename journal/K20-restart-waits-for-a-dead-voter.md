@@ -20,6 +20,11 @@ The log mark in host memory is written before each acknowledgement, and outlives
 
 Two system calls on tmpfs for each log frame, and a page of memory for each node until the next reboot. A power cut erases the marks, so the wait remains there: two old drives could otherwise lose a change to a node that merely boots late.
 
+## Why it stays open
+
+A shorter wait was tried, with a `peer_boot_timeout` of 10 s. `K20_power_cut_waits_for_dead_node` then passed. But with two old drives and a third voter that started 25 s late,
+a completed `mkdir` was undone, which it was not with 3 minutes. The four running nodes have the same state in both cases, so any wait that ends the one early loses the other.
+
 ## Tests
 
 `tests/regressions/run -k K20_` and `restart_of_all_processes_with_two_silent_nodes_needs_no_timeout`.

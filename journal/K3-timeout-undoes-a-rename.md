@@ -25,7 +25,8 @@ every such start needs three other running voters. So those now store a generati
 Two whole nodes that are set back, two that were down at the commit, and a silent fifth leave the same drives as a power cut that destroys one node. No rule can tell them apart,
 so that case still proceeds after the timeout, unless the [log marks](K20-restart-waits-for-a-dead-voter.md) show the old drives.
 
-Those are three faults. Waiting instead would stop a cluster for good after a power cut and one fault.
+Those are three faults. Waiting instead stops a cluster for good after a power cut and one fault. That was tried with a `peer_boot_timeout` of 24 h:
+`K3_two_old_drives_after_power_cut` then passed, but four intact nodes of five still served nothing when the run ended, after 60 s.
 
 Not tried: commits on four voters, with a mark on the data drives before any commit on three. It would keep a power cut with two destroyed voters automatic, but every commit would wait for the second slowest voter.
 

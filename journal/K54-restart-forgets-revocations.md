@@ -17,7 +17,8 @@ A node that was down during a revocation asks its seeds, its groups' voters, the
 It serves a recovery, or starts a new replica, only once the answers cover half of its seeds. `credentials revoke` fails unless most nodes have stored the serial, so those two sets overlap.
 
 ## Failed attempts
-With two answers for all routes, three nodes that had missed a revocation served it when they started alone. And nodes with one seed found no second peer, so `create` failed.
+With two answers for all routes, three nodes that had missed a revocation served it when they started alone. And a model-run review found that nodes with one seed found no second peer,
+so `create` failed, as did a recovery with two surviving seeds. Hence the nodes that ask count as peers, and a node whose map has no leader keeps asking its seeds.
 
 A copy on the data drives would outlive a metadata drive, but finding it would cost a seek per zone at every start.
 

@@ -23,7 +23,8 @@ None.
 ## Why it stays open
 
 The columns share a host from the moment the drive is attached, before any software can act. Refusing the drive leaves the segment with one column less, and the failure of that host
-and one other still erases three. Only a drain before the move avoids it. `K96_moved_drive_shares_node_until_repair` shows the interval until repair.
+and one other still erases three: in a run of the scenario in which the new node did not use the drive, all 20 files were unreadable too.
+Only a drain before the move avoids it. `K96_moved_drive_shares_node_until_repair` shows the interval until repair.
 
 ## Tests
 

@@ -90,6 +90,10 @@ impl Context {
         })
     }
 
+    fn is_view_current(&self) -> bool {
+        (self.last_reply_time.lock()).is_some_and(|time| time.elapsed() < STALE_VIEW_TIMEOUT)
+    }
+
     async fn watch_cluster(self: Arc<Self>, request: WatchCluster) -> Result<ClusterUpdate> {
         let view = self.client.view();
         let mut usage = view.usage.subscribe();
@@ -98,11 +102,9 @@ impl Context {
             _ = timeout(WATCH_HOLD_TIME, view.wait_for_map(request.known_map_version)) => {}
             _ = usage.changed() => {}
         }
-        let is_current =
-            (self.last_reply_time.lock()).is_some_and(|time| time.elapsed() < STALE_VIEW_TIMEOUT);
         Ok(ClusterUpdate {
             map: view.create_map_update(request.known_map_version),
-            usage: is_current.then(|| UsageUpdate {
+            usage: self.is_view_current().then(|| UsageUpdate {
                 summary: Arc::new(self.client.get_usage().omit_tables()),
                 tables: None,
             }),
@@ -196,6 +198,11 @@ impl ClusterService {
     /// Returns the node's client, whose map has version 0 until the first one has arrived.
     pub fn client(&self) -> &ClusterClient {
         &self.context.client
+    }
+
+    /// Whether the map leader has answered a recent heartbeat.
+    pub fn is_view_current(&self) -> bool {
+        self.context.is_view_current()
     }
 
     /// Waits for a cluster map, which may have no shards yet.

@@ -88,6 +88,7 @@ pub struct Node {
     metadata: Arc<MetadataService>,
     maintenance: Arc<MaintenanceService>,
     _attachment: AbortOnDropHandle<()>,
+    _seed_task: AbortOnDropHandle<()>,
     _drive_retries: JoinSet<()>,
 }
 
@@ -196,6 +197,10 @@ impl Node {
             let (fetcher, refresh_revocations) = (fetcher.clone(), refresh_revocations.clone());
             async move { fetcher.fetch_from_peers(&rpc, refresh_revocations).await }
         }));
+        let seed_task = AbortOnDropHandle::new(tokio::spawn({
+            let (fetcher, cluster) = (fetcher.clone(), cluster.clone());
+            async move { fetcher.contact_seeds(&cluster).await }
+        }));
         let handle_map = {
             let (host, storage) = (host.clone(), storage.clone());
             move |map: &ClusterMap| {
@@ -221,6 +226,7 @@ impl Node {
             metadata,
             maintenance,
             _attachment: AbortOnDropHandle::new(tokio::spawn(attachment)),
+            _seed_task: seed_task,
             _drive_retries: drive_retries,
         })
     }

@@ -11,12 +11,12 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
-use shinglefs_cluster::ClusterConfig;
+use shinglefs_cluster::{ClusterConfig, ClusterService};
 use shinglefs_protocol::{Address, Error, NodeId, define_requests};
 use shinglefs_replication::{ReplicaHost, VOTER_COUNT};
 use shinglefs_rpc::{Router, RpcClient};
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 /// Exceeds the tolerated failures. A higher count would stop a group whose majority runs.
 const MIN_NODE_COUNT: usize = VOTER_COUNT / 2 + 1;
@@ -109,6 +109,23 @@ impl RevocationFetcher {
             .chain(self.config.seeds.clone())
             .chain(self.sender_addresses.borrow().clone())
             .collect()
+    }
+
+    /// While the map has no leader, asks the seeds in turn. A seed that has restarted may know no other
+    /// running node.
+    pub async fn contact_seeds(&self, cluster: &ClusterService) {
+        let (config, rpc) = (&self.config, cluster.client().rpc());
+        let request = ListRevocations {
+            sender_address: config.address.clone(),
+        };
+        cluster.wait_for_map().await;
+        let first_index = config.node.0 as usize % config.seeds.len().max(1);
+        for seed in config.seeds.iter().cycle().skip(first_index) {
+            sleep(MAX_RETRY_DELAY).await;
+            if !cluster.is_view_current() && *seed != config.address {
+                let _ = rpc.call(seed, &request, CALL_TIMEOUT).await;
+            }
+        }
     }
 
     /// Waits until the next call to `address` is due. That node's first request shows that it has started.

@@ -18,7 +18,7 @@ An unreadable block 0 failed a drive that had no columns.
 The other zones also identify a drive whose zone 0 is overwritten. Most sampled zones of a data drive must have headers, so a drive with a new owner is still refused, as is one whose
 erase was interrupted. The probe tries both copies.
 
-Scrub reads every copy. It counts damage as a read error of a data drive, or as a fault of a metadata drive, so `status` names the drive. The label is not written again: a crash after the reset of zone 0 would look like an interrupted erase, and a drive without headers has no data to lose.
+Scrub reads every copy. It counts damage as a read error of a data drive, or as a fault of a metadata drive, so `status` names the drive. That fault must not keep new shards or leaders off the node, as it did at first. The label is not written again: a crash after the reset of zone 0 would look like an interrupted erase, and a drive without headers has no data to lose.
 
 ## Cost
 

@@ -70,6 +70,16 @@ pub(super) struct NodeRecord {
     pub duplicate_refusal: Option<(String, Instant)>,
 }
 
+impl NodeRecord {
+    /// A damaged label lasts until an operator formats the drive, and affects no replica.
+    pub fn has_working_metadata_drive(&self) -> bool {
+        matches!(
+            self.metadata_drive_fault,
+            None | Some(MetadataDriveFault::DamagedLabel)
+        )
+    }
+}
+
 pub(crate) struct Monitor {
     pub space: SpaceTracker,
     pub columns: ColumnPlacer,
@@ -390,7 +400,7 @@ impl Monitor {
                 && self
                     .nodes
                     .values()
-                    .all(|record| record.metadata_drive_fault.is_none())
+                    .all(NodeRecord::has_working_metadata_drive)
                 && groups
                     .iter()
                     .all(|group| group.healthy_voter_count == group.voters.len());
@@ -585,8 +595,7 @@ impl Monitor {
     pub fn create_voter_planner(&self) -> VoterPlanner {
         let nodes = self.map.nodes.iter().filter(|&(node, _)| {
             is_active(&self.map, *node)
-                && (self.nodes.get(node))
-                    .is_some_and(|record| record.metadata_drive_fault.is_none())
+                && (self.nodes.get(node)).is_some_and(NodeRecord::has_working_metadata_drive)
         });
         let mut planner = VoterPlanner::new(nodes.map(|(&node, info)| (node, info.rack.clone())));
         for group in list_groups(&self.map) {

@@ -428,7 +428,7 @@ impl HealthCheck<'_> {
                 (self.status.map.nodes.get(node))
                     .is_some_and(|info| info.liveness == NodeLiveness::Up)
                     && (self.nodes.get(node))
-                        .is_some_and(|record| record.metadata_drive_fault.is_none())
+                        .is_some_and(|record| record.has_working_metadata_drive())
             };
             let is_cause_unknown = report.voters.iter().all(is_working);
             let suspects =

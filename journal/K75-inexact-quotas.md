@@ -32,14 +32,18 @@ Model-run tests of tenants and of the operator's tools.
 4. Both check it.
 5. Each shard scans its directories again after a removal, a recovery and the upgrade. A file ranks its trees by the ones that remain.
 6. The unlink queues the file, and its shard searches all entries for the other links. A mode bit exempts a file whose links were all made in its tree.
-   A link that would fail with `EXDEV` waits for the search. An inode that returns from the trash takes the tree of its directory.
+   A link that would fail with `EXDEV` waits for the search, and so does an `EDQUOT`, for up to 2 s. An inode that returns from the trash takes the tree of its directory.
 7. The shard refuses only that file's update, at once. The mount requests the exchange outside of its four commits, and then repeats the same chunks.
 
-Until its search ends, a file counts for its old tree. A file that an earlier release left in a wrong tree stays there until `metadata recover --accept-loss` runs, which restores no group that has a quorum.
+## Why it stays open
+
+Until its search ends, a file counts for its old tree. Waiting before a refusal removed the false `EDQUOT` only where a search takes under 2 s, and one reads all entries of the cluster. It does not stop the file's new tree from accepting writes above its quota meanwhile (`K75_quota_is_exceeded_after_link_removal`): that tree is unknown until then, so every write under any quota would have to wait. An index from files to their directories has not been tried.
+
+A file that an earlier release left in a wrong tree stays there until `metadata recover --accept-loss` runs, which restores no group that has a quorum.
 
 ## Cost
 
-An `EDQUOT` takes a request to each shard, and waits while one has no leader. Like any call that waits for such a shard, a write keeps its part of the mount's buffer, and a creation or link its slot in the session's window of 4,096 mutations. A shard logs up to ten more entries per second. A rescan reads all entries in quota trees, and a search all entries of the cluster.
+An `EDQUOT` takes a request to each shard, and waits while one has no leader, and for up to 2 s during a search. Like any call that waits for such a shard, a write keeps its part of the mount's buffer, and a creation or link its slot in the session's window of 4,096 mutations. A shard logs up to ten more entries per second. A rescan reads all entries in quota trees, and a search all entries of the cluster.
 
 ## Tests
 

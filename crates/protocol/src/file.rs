@@ -378,7 +378,8 @@ pub struct FileUpdate {
     /// Whether `modification_time` is the time of a write, and so yields to that of a later change.
     #[serde(default)]
     pub is_time_implicit: bool,
-    /// The ranges of the writes and their wall times, in issue order. The leader does not log them.
+    /// The ranges of the writes, with offsets as in `extents`, and their wall times, in issue order. The
+    /// leader does not log them.
     #[serde(default)]
     pub write_times: Vec<(std::ops::Range<u64>, Timestamp)>,
     /// The size that the writes reach, if a later hole has replaced their last bytes. Otherwise 0.

@@ -354,7 +354,7 @@ impl ShardLeader {
             && (self.group).read(|state| !state.quota_table().quotas.is_empty())
         {
             match self.commit_command(action.clone(), true).await? {
-                Err(Refusal::UnconfirmedUsage) => _ = Box::pin(self.poll_shards()).await?,
+                Err(Refusal::UnconfirmedUsage) => Box::pin(self.confirm_usage()).await?,
                 outcome => return Ok(outcome),
             }
         }
@@ -375,8 +375,9 @@ impl ShardLeader {
         if let Action::Mutate(id, _) = &action {
             self.check_eviction(id.session)?;
         }
+        let mut appends = Vec::new();
         if let Action::Mutate(id, Change::CommitWrites(request)) = &mut action {
-            self.write_times.lock().take_times(request);
+            appends = self.write_times.lock().take_times(request);
             pending_change.refused_inodes = self.read_settled(|_, state| {
                 state.mark_superseded_times(request, arrival_time);
                 Ok(state.check_changed_ranges(id.session, request))
@@ -403,6 +404,16 @@ impl ShardLeader {
         let response = self.group.propose(command).await;
         if matches!(response, Err(Error::NotLeader { .. })) {
             self.soft_state.lock().indeterminate_proposal_count += 1;
+        }
+        // Before `pending_change` ends, which a conflicting commit waits for.
+        if !appends.is_empty()
+            && let Ok(Ok(Applied::Recorded(RequestResult {
+                response: Ok(encoded),
+                ..
+            }))) = &response
+            && let Ok(results) = codec::decode::<Vec<_>>(encoded)
+        {
+            self.write_times.lock().add_appends(appends, &results);
         }
         match response? {
             Err(Refusal::Failed(error)) => Err(error),

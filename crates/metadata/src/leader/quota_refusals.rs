@@ -3,22 +3,34 @@
 //! A shard's own state lags behind the usage on the others, and behind the scan of a new tree.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
 
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use shinglefs_protocol::quota::{QuotaKey, RefreshUsage};
 use shinglefs_protocol::{InodeId, Result, ShardId, TreeId, define_queries};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::ShardLeader;
 use super::quotas::EXCHANGE_INTERVAL;
 use crate::state::{Action, Operation, QuotaAction};
 
-/// Makes `shard` exchange its quotas and usage now. Returns its `started_scan_count` unless it is scanning.
+/// The longest that a refusal waits for link searches. One reads all entries, which can take minutes.
+const LINK_SEARCH_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Makes `shard` exchange its quotas and usage now.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReportUsage {
     shard: ShardId,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ScanReport {
+    /// `None` while the shard is scanning.
+    started_scan_count: Option<u64>,
+    /// Whether the reported usage may count a file for a tree in which it has no link.
+    has_link_searches: bool,
 }
 
 /// See [`QuotaAction::AdoptUnnamedFile`]. It first waits for a link search, which may change the tree of `inode`.
@@ -29,7 +41,7 @@ pub struct AdoptUnnamedFile {
 }
 
 define_queries! {
-    668: ReportUsage => Option<u64>, Node, |request| request.shard;
+    668: ReportUsage => ScanReport, Node, |request| request.shard;
     669: AdoptUnnamedFile => (), Node, |request| request.inode.shard();
 }
 
@@ -38,18 +50,24 @@ pub struct PollState {
     request_count: AtomicU64,
     /// The `request_count` at the start of the last poll, and its result.
     last_poll: tokio::sync::Mutex<Option<(u64, Result<Option<u64>>)>>,
+    /// Whether a shard had a link search in the last poll.
+    has_link_searches: AtomicBool,
     /// The id of the last tree whose scan this leader has seen complete.
     last_scanned_tree: AtomicU64,
 }
 
 impl ShardLeader {
-    pub(crate) async fn report_usage(self: Arc<Self>, _: ReportUsage) -> Result<Option<u64>> {
+    pub(crate) async fn report_usage(self: Arc<Self>, _: ReportUsage) -> Result<ScanReport> {
         self.synchronize_shard().await?;
+        let has_link_searches = (self.group).read(|state| !state.list_link_searches(1).is_empty());
         self.exchange_quotas().await?;
-        Ok((self.group).read(|state| (!state.is_scanning()).then(|| state.started_scan_count())))
+        Ok(self.group.read(|state| ScanReport {
+            started_scan_count: (!state.is_scanning()).then(|| state.started_scan_count()),
+            has_link_searches,
+        }))
     }
 
-    /// Commits the current usage of all shards, and returns the sum of their [`ReportUsage`] responses.
+    /// Commits the current usage of all shards, and returns the sum of their `started_scan_count`.
     ///
     /// Concurrent callers share a poll. It waits for intents, so the caller must hold none.
     pub(super) async fn poll_shards(&self) -> Result<Option<u64>> {
@@ -65,9 +83,11 @@ impl ShardLeader {
             loop {
                 let calls = (self.cluster.get_map().list_shards())
                     .map(|shard| async move { self.call_shard(&ReportUsage { shard }).await });
-                let scan_counts = try_join_all(calls).await?;
+                let reports = try_join_all(calls).await?;
                 if self.exchange_quotas().await? {
-                    return Ok(scan_counts.into_iter().sum());
+                    let has_searches = reports.iter().any(|report| report.has_link_searches);
+                    (self.poll_state.has_link_searches).store(has_searches, SeqCst);
+                    return Ok(reports.iter().map(|report| report.started_scan_count).sum());
                 }
                 sleep(EXCHANGE_INTERVAL).await;
             }
@@ -75,8 +95,20 @@ impl ShardLeader {
         last_poll.insert((request_count, poll.await)).1.clone()
     }
 
+    /// Polls the shards before a refusal, until no link search can still free quota.
+    pub(super) async fn confirm_usage(&self) -> Result<()> {
+        let deadline = Instant::now() + LINK_SEARCH_TIMEOUT;
+        loop {
+            self.poll_shards().await?;
+            if !self.poll_state.has_link_searches.load(SeqCst) || Instant::now() >= deadline {
+                return Ok(());
+            }
+            sleep(EXCHANGE_INTERVAL).await;
+        }
+    }
+
     pub(crate) async fn refresh_usage(self: Arc<Self>, _: RefreshUsage) -> Result<()> {
-        self.poll_shards().await.map(drop)
+        self.confirm_usage().await
     }
 
     pub(crate) async fn adopt_unnamed_file(

@@ -8,9 +8,9 @@ use std::ops::Range;
 use std::time::{Duration, SystemTime};
 
 use rangemap::RangeMap;
-use shinglefs_protocol::InodeId;
 use shinglefs_protocol::data_changes::{DataChange, DataChangeKind, ListDataChanges};
-use shinglefs_protocol::file::{CommitWrites, Timestamp};
+use shinglefs_protocol::file::{Attributes, CommitWrites, Timestamp};
+use shinglefs_protocol::{FileError, InodeId};
 use tokio::time::Instant;
 
 const RETENTION: Duration = Duration::from_secs(10);
@@ -23,6 +23,13 @@ const MIN_CLOCK_SKEW: Duration = Duration::from_millis(100);
 
 /// The inode and change time of an update.
 type UpdateKey = (InodeId, Timestamp);
+
+/// The writes of an update that appends. Their offsets start at 0.
+pub(super) struct AppendTimes {
+    update_index: usize,
+    key: UpdateKey,
+    times: Vec<(Range<u64>, Timestamp)>,
+}
 
 #[derive(Default)]
 pub(super) struct WriteTimes {
@@ -51,19 +58,56 @@ impl WriteTimes {
             .then(|| (SystemTime::UNIX_EPOCH + Duration::from_nanos(time_ns)).into())
     }
 
-    /// Moves the times out of `request`.
-    pub(super) fn take_times(&mut self, request: &mut CommitWrites) {
-        for update in &mut request.updates {
+    /// Moves the times out of `request`. Returns those of its appends, for [`Self::add_appends`].
+    pub(super) fn take_times(&mut self, request: &mut CommitWrites) -> Vec<AppendTimes> {
+        let mut appends = Vec::new();
+        for (update_index, update) in request.updates.iter_mut().enumerate() {
             let times = std::mem::take(&mut update.write_times);
             if let Some(change_time) = update.change_time
                 && times.iter().any(|(_, time)| *time != change_time)
             {
                 let key = (update.inode, change_time);
-                self.write_count += times.len();
-                self.updates.entry(key).or_default().extend(times);
-                self.arrivals.push_back((Instant::now(), key));
+                match update.is_append {
+                    true => appends.push(AppendTimes {
+                        update_index,
+                        key,
+                        times,
+                    }),
+                    false => self.add_times(key, times),
+                }
             }
         }
+        appends
+    }
+
+    /// Adds the `appends` of a commit whose `results` have determined their offsets.
+    pub(super) fn add_appends(
+        &mut self,
+        appends: Vec<AppendTimes>,
+        results: &[Result<Attributes, FileError>],
+    ) {
+        for AppendTimes {
+            update_index,
+            key,
+            mut times,
+        } in appends
+        {
+            let Some(Ok(attributes)) = results.get(update_index) else {
+                continue;
+            };
+            let length_bytes = times.last().map_or(0, |(range, _)| range.end);
+            let offset = attributes.size_bytes.saturating_sub(length_bytes);
+            for (range, _) in &mut times {
+                *range = range.start.saturating_add(offset)..range.end.saturating_add(offset);
+            }
+            self.add_times(key, times);
+        }
+    }
+
+    fn add_times(&mut self, key: UpdateKey, times: Vec<(Range<u64>, Timestamp)>) {
+        self.write_count += times.len();
+        self.updates.entry(key).or_default().extend(times);
+        self.arrivals.push_back((Instant::now(), key));
         while let Some(&(time, key)) = self.arrivals.front()
             && (time.elapsed() > RETENTION || self.write_count > MAX_WRITE_COUNT)
         {

@@ -13,6 +13,8 @@ use super::ShardState;
 
 /// They take about 5 MiB.
 const MAX_CHANGE_COUNT: usize = 64 * 1024;
+/// A mount's clock may exceed the rate of the leader's by this fraction.
+const DRIFT_DIVISOR: u32 = 500;
 
 #[derive(Clone, Default)]
 pub(super) struct ExplicitTimes {
@@ -49,7 +51,10 @@ impl ShardState {
             update.is_time_superseded =
                 (update.write_age.take().zip(change_time)).is_some_and(|(age, time)| {
                     time.term == arrival_time.term
-                        && time.elapsed >= arrival_time.elapsed.saturating_sub(age)
+                        && time.elapsed
+                            > arrival_time
+                                .elapsed
+                                .saturating_sub(age - age / DRIFT_DIVISOR)
                 });
         }
     }

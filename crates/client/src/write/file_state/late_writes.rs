@@ -305,13 +305,23 @@ impl FileState {
         let period = self.chunks[self.committing_count - 1].order.last_write_time - group_time;
         let resolution = period / TIME_RESOLUTION_DIVISOR;
         let mut write_times = Vec::<(Range<u64>, Timestamp)>::new();
+        let mut start = 0;
         for chunk in self.chunks.range(..self.committing_count) {
-            let Some(offset) = chunk.position.get_offset() else {
-                break;
+            // A truncation can have removed the first bytes of an append.
+            let (offset, removed_bytes) = match chunk.position.get_offset() {
+                Some(offset) => (offset, 0),
+                None => (
+                    start,
+                    chunk
+                        .order
+                        .replaced_ranges
+                        .get(&0)
+                        .map_or(0, |range| range.end),
+                ),
             };
-            let mut start = offset;
+            start = offset;
             for (length_bytes, time, wall_time) in chunk.order.list_writes(chunk.data.len()) {
-                let end = offset + length_bytes as u64;
+                let end = offset + (length_bytes as u64).saturating_sub(removed_bytes);
                 match write_times.last_mut() {
                     Some((range, _)) if range.end == start && time - group_time <= resolution => {
                         range.end = end

@@ -14,11 +14,11 @@ A node offered only zones below the shard's minimum term in the map, which recor
 
 ## Fix
 
-A node also asks the shard, and offers all orphans while the repair after its restore is not finished.
+A node also asks the shard, and offers all orphans while the repair after its restore is not finished. It does so before the drive counts as verified.
 
 ## Cost
 
-One more request for each batch of orphan zones.
+One more request for each batch of orphan zones, and for each shard when a drive starts.
 
 ## Tests
 

@@ -135,6 +135,7 @@ impl Context {
         NodeInspection {
             identity: self.get_identity(),
             is_cluster_member: self.client.get_map().version > 0
+                || self.host.get_min_map_term() > 0
                 || statuses
                     .iter()
                     .any(|status| status.group != GroupId::ClusterMap),
@@ -172,6 +173,12 @@ impl ClusterService {
             monitor: Mutex::default(),
             admin_lock: tokio::sync::Mutex::default(),
         });
+        // Otherwise the node would follow a leader from before the last restore.
+        if let term @ 1.. = context.host.get_min_map_term() {
+            (context.client.view().map).send_modify(|map| {
+                (Arc::make_mut(map).min_terms).insert(GroupId::ClusterMap, term);
+            });
+        }
         let mut tasks = JoinSet::new();
         tasks.spawn(leader::follow_leadership(context.clone()));
         tasks.spawn(context.clone().exclude_retired_seeds());

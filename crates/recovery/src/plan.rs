@@ -452,7 +452,10 @@ impl Planner<'_> {
             (self.list_sources(group).into_iter()).map(|source| source.get_position().term);
         let vote_terms = (self.survey.list_replicas(group).into_iter()).map(|replica| replica.term);
         let zone_terms = (self.survey.nodes.values()).map(|(_, scan)| scan.max_allocation_term);
+        let min_terms = (self.survey.nodes.values())
+            .map(|(inspection, _)| inspection.cached_map.get_min_term(group));
         source_terms
+            .chain(min_terms)
             .chain(vote_terms)
             .chain(zone_terms)
             .max()

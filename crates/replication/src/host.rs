@@ -180,6 +180,7 @@ impl ReplicaHost {
             *context.candidates.lock() = current.candidates.lock().clone();
             *context.directory.lock() = current.directory.lock().clone();
             (context.store).add_revoked_serials(&current.store.get_revoked_serials());
+            (context.store).raise_min_map_term(current.store.get_min_map_term());
             (context.store).set_displayed_plan(current.store.get_displayed_plan());
             *current = context;
         }
@@ -216,7 +217,14 @@ impl ReplicaHost {
 
     /// Sets the map from which replicas take the addresses and the current voters of their groups.
     pub fn set_cluster_map(&self, map: Arc<ClusterMap>) {
-        self.context.read().directory.lock().set_map(map);
+        let context = self.context.read();
+        (context.store).raise_min_map_term(map.get_min_term(GroupId::ClusterMap));
+        context.directory.lock().set_map(map);
+    }
+
+    /// Returns the highest minimum term of the cluster map's group in any map, also before a restart.
+    pub fn get_min_map_term(&self) -> u64 {
+        self.context.read().store.get_min_map_term()
     }
 
     /// Deletes the replica of `group`, now or when its drive works again, if a restore has superseded it.
@@ -537,6 +545,7 @@ impl ReplicaHost {
                     address: context.address.clone(),
                     voter_addresses: context.directory.lock().list_voter_addresses(group),
                     report,
+                    min_map_term: context.store.get_min_map_term(),
                     tombstones: match group {
                         GroupId::ClusterMap => context.store.get_tombstones(),
                         GroupId::Shard(_) => Tombstones::new(),

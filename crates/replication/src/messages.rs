@@ -160,6 +160,8 @@ pub(crate) struct PollReply {
     pub report: Option<ReplicaReport>,
     /// Empty unless the group is the cluster map.
     pub tombstones: Tombstones,
+    /// See [`crate::ReplicaHost::get_min_map_term`].
+    pub min_map_term: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

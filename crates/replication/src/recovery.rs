@@ -41,6 +41,8 @@ struct BestMembership {
     membership: Membership,
     /// The voters in the cluster maps of the nodes that answered the last round.
     voter_addresses: BTreeSet<Address>,
+    /// The highest in any answer, if the group is the cluster map.
+    min_term: u64,
 }
 
 /// The answers of one round. `None` stands for a node that did not answer.
@@ -115,6 +117,9 @@ impl BestMembership {
         let mut replies = join_all(polls).await;
         for reply in replies.iter().flatten() {
             self.voter_addresses.extend(reply.voter_addresses.clone());
+            if replica.group == GroupId::ClusterMap {
+                self.min_term = self.min_term.max(reply.min_map_term);
+            }
             if let Some(report) = &reply.report {
                 self.merge_membership(report.last_log_id, &report.membership);
             }
@@ -279,9 +284,8 @@ impl<'a> Recovery<'a> {
             }
         }
         // A replica from before a restore would pass the restored term on to its former peers.
-        let is_superseded = (self.best.last_log_id)
-            .is_some_and(|log_id| replica.is_superseded(log_id.leader_id.term));
-        if round.is_outdated || is_superseded {
+        let log_term = (self.best.last_log_id).map_or(0, |log_id| log_id.leader_id.term);
+        if round.is_outdated || replica.is_superseded(log_term.max(self.best.min_term)) {
             return Ok(None);
         }
         let id = replica.member.replica;

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::drive::{ColumnLocation, FinishZone, IoClass, ResetZone};
 use shinglefs_protocol::loss::ListAbsentZones;
@@ -147,7 +147,7 @@ impl Reconciler {
             .map(|summary| (summary.zone, summary))
             .collect();
         // A restored shard gives up its missing bytes once all drives are verified.
-        if !self.cluster.get_map().min_terms.is_empty() && listing.completeness.is_ok() {
+        if listing.completeness.is_ok() && self.has_restored_shard().await? {
             self.reset_orphans(&zones, &listing.columns).await?;
             return self.check_columns(&zones, &mut listing).await;
         }
@@ -157,6 +157,20 @@ impl Reconciler {
             self.reset_orphans(&zones, &listing.columns).await?;
         }
         result
+    }
+
+    /// Before the map records a restore, it is detected only if the drive awaits its verification.
+    async fn has_restored_shard(&self) -> Result<bool> {
+        let map = self.cluster.get_map();
+        if !map.min_terms.is_empty() || self.unverified_zones.is_empty() {
+            return Ok(!map.min_terms.is_empty());
+        }
+        let terms: Vec<_> = stream::iter(Vec::from_iter(map.list_shards()))
+            .map(|shard| self.find_restore_term(shard))
+            .buffer_unordered(SHARD_CONCURRENCY)
+            .try_collect()
+            .await?;
+        Ok(terms.into_iter().any(|term| term > 0))
     }
 
     async fn check_columns(

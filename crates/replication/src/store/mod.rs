@@ -13,6 +13,7 @@ mod frame;
 mod fuzz_tests;
 mod generations;
 mod mark;
+mod min_map_term;
 mod raft_log;
 mod record;
 mod replay;
@@ -132,6 +133,7 @@ struct StoreState {
     revoked_serials: BTreeSet<u64>,
     displayed_plan: Option<PlanSummary>,
     tombstones: Tombstones,
+    min_map_term: u64,
     snapshots: BTreeMap<ReplicaId, Arc<SnapshotFile>>,
     /// Number of the batch that `queue` will become.
     batch: u64,

@@ -42,6 +42,8 @@ pub enum Record {
     DisplayedPlan(Option<PlanSummary>),
     /// Adds to the removed replicas of the cluster map. Its replica id is the same.
     Tombstones(Tombstones),
+    /// Raises the term of the cluster map's last restore. Its replica id is the same.
+    MinMapTerm(u64),
 }
 
 /// Appends `record` to `batch`, prefixed with its length.
@@ -153,6 +155,7 @@ pub fn apply_record(logs: &mut ReplicaLogs, replica: ReplicaId, record: Record, 
         Record::Delete
         | Record::RevokedSerials(_)
         | Record::DisplayedPlan(_)
+        | Record::MinMapTerm(_)
         | Record::Tombstones(_) => drop(logs.remove(&replica)),
     }
 }

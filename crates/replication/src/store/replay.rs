@@ -22,6 +22,7 @@ struct Replay {
     revoked_serials: BTreeSet<u64>,
     displayed_plan: Option<PlanSummary>,
     tombstones: Tombstones,
+    min_map_term: u64,
     zones: VecDeque<LogZone>,
     /// Sequence of the first frame of the current run.
     first_sequence: u64,
@@ -75,6 +76,7 @@ impl Replay {
                 match &record {
                     Record::RevokedSerials(serials) => self.revoked_serials.extend(serials),
                     Record::DisplayedPlan(plan) => self.displayed_plan = plan.clone(),
+                    Record::MinMapTerm(term) => self.min_map_term = self.min_map_term.max(*term),
                     Record::Tombstones(tombstones) => self.tombstones.extend(tombstones.clone()),
                     _ => {}
                 }
@@ -143,6 +145,7 @@ pub async fn replay_log(store: &Store) -> Result<LogWriter, StoreError> {
     }
     store.add_revoked_serials(&replay.revoked_serials);
     store.set_displayed_plan(replay.displayed_plan.take());
+    store.raise_min_map_term(replay.min_map_term);
     store.restore_tombstones(std::mem::take(&mut replay.tombstones));
     let mut next_sequence = replay.max_sequence + 1;
     if let Some(last) = replay.last_header

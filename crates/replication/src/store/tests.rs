@@ -202,6 +202,21 @@ async fn revoked_serials_survive_reclamation_and_crashes() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn min_map_term_survives_reclamation_and_crashes() {
+    let drive = create_drive(0);
+    let mut opened = open_store(&drive).await;
+    create_replicas(&opened.0).await;
+    for term in 1..=3 {
+        opened.0.raise_min_map_term(term);
+        opened.0.raise_min_map_term(term - 1);
+        // The entries exceed the drive's size.
+        append_entries(&opened.0, 200 * term, &mut 0).await.unwrap();
+        opened = crash_and_reopen(&drive, opened).await;
+        assert_eq!(opened.0.get_min_map_term(), term);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn tombstones_survive_reclamation_and_crashes() {
     let drive = create_drive(0);
     let mut opened = open_store(&drive).await;

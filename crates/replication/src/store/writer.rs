@@ -260,6 +260,7 @@ fn relocate_records(state: &mut StoreState, last_batch: u64) -> bool {
         }
         state.queue_revoked_serials();
         state.queue_tombstones();
+        state.queue_min_map_term();
         if state.displayed_plan.is_some() {
             state.queue_displayed_plan();
         }

@@ -529,6 +529,7 @@ fn moved_columns_of_drives_that_return_during_the_restore_are_found() {
         cluster.hosts[node].drives[1..].to_vec()
     }));
     let voters = list_voters(&mut cluster, ROOT_GROUP);
+    let map_voters = list_voters(&mut cluster, GroupId::ClusterMap);
     for drive in &absent_drives {
         drive.inject_fault(Fault::DeadDrive);
     }
@@ -542,6 +543,13 @@ fn moved_columns_of_drives_that_return_during_the_restore_are_found() {
         let environment = auditor.cluster.environment();
         restore_groups(&survey, &plans, environment).await.unwrap();
     });
+    // The shard then has a leader before the map records the restore.
+    for is_paused in [true, false] {
+        for &node in map_voters.iter().filter(|node| !voters.contains(node)) {
+            cluster.set_paused(node, is_paused);
+        }
+        cluster.run_for(Duration::from_secs(20));
+    }
     cluster.run_for(Duration::from_secs(60));
     verify_files(&mut cluster, &[BULK_LENGTH]);
 }

@@ -26,6 +26,15 @@ Rebuilds and writes waited over 200 s for a zone. Every copy failed with "0 node
 | A staging segment fits three nodes and ignored the order of waits, so small flushes took each freed zone, and large writes waited up to 60 s (seed 10100174) | Staging waits for its turn too |
 | A narrow victim has a yield only at a greater width. If the further node lost its zone after the survey, the copy held its shard's only task for 15 s, and all shards could wait that way (seed 10100297) | Such a copy fails after 1 s, and the next survey omits the victim |
 
+## Seeds
+
+| Build | Result |
+|---|---|
+| 7cfbc5e | 10100174 and 10100297 failed by the last two causes. 10100039 and 10100750 failed by [a wrong expectation about the trash](K12-failure-destroys-trash.md) |
+| With all fixes | Those four pass, and so do the 162 seeds from 10200000 to 10204999 that have a ballast and a network latency of 10 or 30 ms. `fault-test run full-cluster` passed in its one run |
+
+Of the liveness seeds 0 to 49, [38](K19-writers-stall-beside-slow-nodes.md) still fails. Two very slow drives can still take the reserve ([K232](K232-enospc-beside-slow-drives.md)).
+
 ## Cost
 
 While a large write waits for the cleaner, small flushes that need a new segment wait behind it. Near `ENOSPC`, writers wait for the cleaner earlier, and a cluster that frees less than one segment a minute refuses writes. A copy of a degraded victim into the last zones gets a narrower destination.

@@ -45,4 +45,5 @@ Until the first new command, a replica holds the old log twice. The first start 
   A build of the release printed each entry that it applied, and ran the test's `apply_and_hash` on them.
 - `stored_cluster::full_shard_*` start clusters of both releases, with and without snapshots during the replay, and cut the power.
 - `divergent_replicas` restores a shard from two different snapshots.
+- `restarted_voter_is_verified_while_another_receives_a_snapshot` shows that a lagging voter delays no later comparison.
 - Those and every simulator seed compare the digests of all replicas.

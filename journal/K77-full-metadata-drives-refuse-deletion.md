@@ -28,7 +28,11 @@ A drive holds about 7% less metadata. Many replicas on a drive of a few GB write
 ## Why it stays open
 
 A snapshot takes whole zones, and a replica purges its log only after a snapshot. So a drive with about as many replicas as zones cannot run them all, whatever the
-thresholds are. A fix needs a stored format in which snapshots share a zone, which was not attempted.
+thresholds are. A fix needs a stored format in which snapshots share a zone.
+
+One was built and dropped: on such a drive, a small snapshot was stored in its replica's header in the log. With 24 replicas on 24 zones of 32 KiB, the expected failure then passed,
+as did 20 rounds of snapshots of 1/32 of a zone. From 1/16 on, the log used the last free zone and the store stopped all replicas, which is worse than refusing commands.
+Each reclaimed zone rewrites all headers in one batch, so such snapshots would need records and space accounting of their own.
 
 A cluster of 2004859 with 64 shards on five metadata drives of 64 MiB was upgraded. Overwrites of extended attributes then failed with `ENOSPC` at 0.7 MB of metadata.
 `status` named the full drives, and a deletion and a read on each shard still worked (one run).

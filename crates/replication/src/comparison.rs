@@ -201,7 +201,7 @@ impl Replica {
     }
 
     /// Returns once a voter is unverified that the current comparison will not verify. A participant
-    /// that cannot follow the log would otherwise keep it waiting.
+    /// that receives a large snapshot would otherwise keep it waiting.
     async fn wait_for_new_participant(
         &self,
         participants: &[Participant],

@@ -255,16 +255,24 @@ async fn start_with_minimal_leader_drive(seed: u64) -> Cluster {
 }
 
 #[tokio::test(start_paused = true)]
-async fn restarted_voter_is_verified_while_another_cannot_follow_the_log() {
-    let mut cluster = start_with_minimal_leader_drive(12).await;
-    cluster.write_keys(GROUP, 0..8000).await;
+async fn restarted_voter_is_verified_while_another_receives_a_snapshot() {
+    let geometry = DeviceGeometry {
+        zone_count: 1024,
+        ..SMALL_DRIVE
+    };
+    let mut cluster = Cluster::start_with_geometry(12, 5, geometry).await;
+    cluster.verify_voters(GROUP, &[0, 1, 2, 3, 4]).await;
+    let followers = cluster.list_followers().await;
+    cluster.kill_node(followers[0]).await;
+    cluster.write_keys(GROUP, 0..20_000).await;
+    let bytes_per_second = 100_000.try_into().unwrap();
+    (cluster.network).set_host_rate(&get_name(followers[0]), bytes_per_second);
+    cluster.start_node(followers[0]).await;
+    sleep(Duration::from_secs(5)).await;
+    cluster.kill_node(followers[1]).await;
+    cluster.start_node(followers[1]).await;
+    sleep(Duration::from_secs(10)).await;
     let (_, leader) = cluster.wait_for_leader(GROUP).await;
-    let mut followers = cluster.list_followers().await.into_iter();
-    for node in [3, followers.find(|&node| node != 3).unwrap()] {
-        cluster.kill_node(node).await;
-        cluster.start_node(node).await;
-        sleep(Duration::from_secs(15)).await;
-    }
     assert_eq!(leader.get_status().healthy_voter_count, 4);
 }
 

@@ -9,13 +9,15 @@ use parking_lot::Mutex;
 use shinglefs_cluster::ClusterClient;
 use shinglefs_erasure::{BlockAddress, reconstruct_column, verify_block};
 use shinglefs_maintenance::{FsckReport, check_filesystem, purge_trash};
-use shinglefs_protocol::cluster::{ClusterStatus, DriveHealth, GetClusterStatus, Health};
+use shinglefs_protocol::cluster::{
+    ClusterStatus, DriveHealth, GetClusterStatus, Health, MetadataDriveFault,
+};
 use shinglefs_protocol::drive::ColumnLocation;
 use shinglefs_protocol::loss::append_range;
 use shinglefs_protocol::maintenance::ListSegments;
 use shinglefs_protocol::segment::{Segment, SegmentState};
 use shinglefs_protocol::worker::{GetScrubStatus, StartScrub};
-use shinglefs_protocol::{BLOCK_SIZE_BYTES, SegmentId};
+use shinglefs_protocol::{BLOCK_SIZE_BYTES, NodeId, SegmentId};
 use shinglefs_zone::ZonedDevice;
 use tokio::time::{Instant, sleep};
 
@@ -229,6 +231,22 @@ impl Auditor {
         futures::future::join_all(map.nodes.values().map(|node| scrub_node(&node.address))).await;
     }
 
+    /// Whether `status` is healthy, apart from labels that a fault has damaged. Only an operator can
+    /// replace those.
+    fn is_repaired(&self, status: &ClusterStatus) -> bool {
+        let history = self.history.lock();
+        let permitted = Vec::from_iter(history.damaged_label_nodes.iter().map(|&index| {
+            let (node, fault) = (NodeId(index as u32), MetadataDriveFault::DamagedLabel);
+            format!("the metadata drive of {node} {fault}")
+        }));
+        let mut problems = (status.problems.iter())
+            .filter(|problem| problem.health != Health::Healthy)
+            .peekable();
+        status.health == Health::Healthy
+            || problems.peek().is_some()
+                && problems.all(|problem| permitted.contains(&problem.description))
+    }
+
     /// Waits until the cluster reports itself healthy and every committed block is intact on its
     /// drive. Damage that the cluster does not know of starts a scrub.
     pub async fn wait_until_repaired(self) {
@@ -239,7 +257,7 @@ impl Auditor {
             sleep(POLL_INTERVAL).await;
             let status = self.get_status().await;
             healthy_count += 1;
-            let problem = if status.health != Health::Healthy {
+            let problem = if !self.is_repaired(&status) {
                 Some(format!("{:?}", status.problems))
             } else if healthy_count == 1
                 && let Some(damage) = self.find_damaged_column().await

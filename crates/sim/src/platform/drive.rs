@@ -127,6 +127,17 @@ impl SimulatedDrive {
     }
 
     pub fn inject_fault(&self, fault: Fault) {
+        if let Fault::DeadZone { zone }
+        | Fault::UnreadableBlock { zone, block: 0 | 1 }
+        | Fault::BitFlip {
+            zone, block: 0 | 1, ..
+        }
+        | Fault::MisdirectedWrite { zone, block: 0 | 1 } = fault
+            && self.drive_index == 0
+            && zone.0 + 1 == self.emulator.geometry().zone_count
+        {
+            (self.history.lock().damaged_label_nodes).insert(self.node_index);
+        }
         self.emulator
             .inject_fault(fault)
             .expect("the fault names an existing zone");

@@ -2,7 +2,7 @@
 //!
 //! No injected fault changes it, so the audit can tell a defect from damage.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use shinglefs_protocol::drive::ColumnLocation;
@@ -26,6 +26,8 @@ pub struct WrittenColumn {
 #[derive(Default)]
 pub struct WriteHistory {
     pub columns: BTreeMap<ColumnLocation, WrittenColumn>,
+    /// The indexes of the nodes on whose metadata drive a fault has hit the second label.
+    pub damaged_label_nodes: BTreeSet<usize>,
 }
 
 impl WriteHistory {

@@ -37,3 +37,28 @@ Their likely cause is that the invalidation needs the page's lock, which a preem
 | Writers while open zones are exhausted | Inverted, since light writers no longer exhaust them. Restored in the simulator, with eight shards on eight slots |
 | A drive without an open-zone slot is a last resort | Nodes now refuse the bind; covered by the tests of open-zone pressure |
 | `segments.rs`, `step_crashes.rs`, `scrub.rs`, `scenarios.rs` | As strict or stricter |
+
+## Tests that fixes changed
+
+A model-run review of changed tests from 15e23cc to 9a9c77e, by a reviewer who wrote none of the changes. "Sound" means looser, because the old expectation was wrong or not promised.
+
+| Commits | Test | Verdict |
+|---|---|---|
+| 15e23cc to 5349e9c | The simulator's condition for `ENOSPC` | Looser without a reason. `statfs` shows no space whenever writers get `ENOSPC`, so a stalled cleaner (K80) excused itself at any fill. It now counts the live bytes. The 14 filling or 85% full seeds that were run pass |
+| | `name_race` | Too loose: one incomplete file excused every racing call. Now only a rename or link |
+| | `locked_file`, `close_client` | Sound: a file can be truncated after dropped writes, and `close` reports those. Both need a permitted cause |
+| | Two tests of `dropped_writes` | As strict. Their setup now forces the drop, and a new test covers the kept write |
+| | `K143` | Sound: a short count is valid, and exactly those bytes must be committed |
+| | `K156` | Sound: an import merges a directory and deletes nothing from it. Files are compared exactly |
+| | `K138_buffered_write_replaces_later_change` | Sound: a write and then a truncation leave the written bytes. It accepts `ESTALE` in all four cases, which a change of leader permits |
+| | `K23`, `K56`, `K68`, `PagedMap`, `write_history` | As strict or stricter |
+| 80f5a26 | `posix::namespace` | As strict; a function moved |
+| 5349e9c to bf38db4 | The ballast shrinks above 90% | Sound: the rest of the cluster is then at its limit for `ENOSPC`. A stall of K18 that only a deletion ends goes unnoticed above 90%, and one sample without space starts the 20 s |
+| | `simulator::trash`, `simulator::cleaner`, five allocator tests | As strict or stricter. The drain now has to wait one column earlier |
+| bf38db4 to c6d7d2b | `K33`, `K54_node_misses_revocation`, `K183`, `truncation_is_remembered_for_longer_than_other_changes` | Stricter. The three scenarios fail on bf38db4 |
+| | `K181` | Sound, and it fails on bf38db4. It does not notice that the descriptor's inode number changes with the restore |
+| | `is_unrepairable_trash` | Sound: only recorded damage of trash, and only if no node can take the column |
+| 0f54078 | `K32_full_racks_count_as_healthy`, two rack tests | As strict. 35b4d6b undid the change, and restored the earlier tests |
+| 2f3e631 | The POSIX test of `protected_regular` | Stricter: it compares both results and the content |
+| a80a2dc | `K161_late_stores_corrupt_checkpoint` | Unchanged, but the write-back every 2 s ended its conflict during its 6 s wait. It now also runs without that wait. `K161_write_redates_old_stores` waits 2 s, and may miss its conflict |
+| 51aa33e | The simulator's wait for repair | Outdated: faults hit a metadata drive's second label, which scrub now reports and only an operator replaces (seeds 10200032, 10200040, 10200060). The wait accepts that one problem, for a node whose label was hit |

@@ -29,13 +29,13 @@ def run_first_rank(path, written_event):
     signal.pause()
 
 
-def check_cluster(cluster):
-    path, other_path = (f"{mount}/checkpoint" for mount in cluster.mounts)
+def check_rewrite(cluster, delay_seconds):
+    path, other_path = (f"{mount}/checkpoint-{delay_seconds}" for mount in cluster.mounts)
     written_event = multiprocessing.Event()
     rank = multiprocessing.Process(target=run_first_rank, args=(f"{path}.tmp", written_event))
     rank.start()
     written_event.wait()
-    time.sleep(6)
+    time.sleep(delay_seconds)
     write_file(f"{other_path}.tmp", CHECKPOINT)
     os.rename(f"{other_path}.tmp", other_path)
     rank.kill()
@@ -43,6 +43,11 @@ def check_cluster(cluster):
     time.sleep(3)
     if (content := read_file(other_path)) != CHECKPOINT:
         return f"the renamed checkpoint has {content.count(b'A')} bytes of the killed rank"
+
+
+def check_cluster(cluster):
+    # The mount writes stores back every 2 s, so they follow the truncation only without a delay.
+    return check_rewrite(cluster, 0) or check_rewrite(cluster, 6)
 
 
 run_scenario(check_cluster, nodes=5)

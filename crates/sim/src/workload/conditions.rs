@@ -27,7 +27,7 @@ pub struct Conditions {
     /// The nodes that have failed together beyond the fault tolerance.
     pub outage_nodes: BTreeSet<usize>,
     pub outage_end_ms: u64,
-    /// Until when `statfs` showed less than a tenth of the capacity or the largest write.
+    /// Until when the live bytes left less than a tenth of the capacity or the largest write.
     full_end_ms: u64,
     /// Until when the cleaner needed zones, to which the trash yields.
     pub(super) scarcity_end_ms: u64,
@@ -80,7 +80,8 @@ impl Model {
         let end_ms = self.observer.get_time_ms() + USAGE_DELAY_MS;
         let mut conditions = self.conditions.lock();
         let min_bytes = (usage.capacity_bytes / 10).max(self.profile.get_max_write_bytes());
-        if usage.get_reported_available_bytes() < min_bytes {
+        // `statfs` shows no space whenever writers get `NoSpace`, so it would excuse a stalled cleaner.
+        if usage.available_bytes() < min_bytes {
             conditions.full_end_ms = end_ms;
         }
         if usage.writable_segment_count <= usage.target_writable_segment_count {
@@ -114,7 +115,7 @@ impl Application {
              available_bytes={}, capacity_bytes={})",
             self.host_index,
             self.get_time_ms(),
-            usage.get_reported_available_bytes(),
+            usage.available_bytes(),
             usage.capacity_bytes
         );
         model.observer.count_event(event);

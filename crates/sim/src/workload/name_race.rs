@@ -15,7 +15,8 @@ impl Application {
     pub(super) async fn run_name_race(&mut self) -> Result<()> {
         for _ in 0..4 {
             let has_dropped_writes = self.client.count_incomplete_files() > 0;
-            match self.change_shared_name().await {
+            let mut is_rename_or_link = false;
+            match self.change_shared_name(&mut is_rename_or_link).await {
                 Ok(()) => self.model.observer.count_event("racing name changed"),
                 Err(Error::File(
                     FileError::NotFound
@@ -28,7 +29,7 @@ impl Application {
                     | FileError::NotPermitted,
                 )) => {}
                 // A rename or link of an incomplete file repeats the error of its dropped writes.
-                Err(error) if has_dropped_writes => {
+                Err(error) if is_rename_or_link && has_dropped_writes => {
                     self.check_error("a racing change", 0, &error).await
                 }
                 Err(error) => return Err(error),
@@ -55,7 +56,8 @@ impl Application {
         }
     }
 
-    async fn change_shared_name(&mut self) -> Result<()> {
+    /// Sets `is_rename_or_link` before it makes such a call.
+    async fn change_shared_name(&mut self, is_rename_or_link: &mut bool) -> Result<()> {
         let (path, other) = (
             self.choose_shared_path().await?,
             self.choose_shared_path().await?,
@@ -68,6 +70,7 @@ impl Application {
                 let inode = find_inode(client, &other)
                     .await?
                     .ok_or(FileError::NotFound)?;
+                *is_rename_or_link = true;
                 client
                     .create_link(CreateLink {
                         parent: path.0,
@@ -92,6 +95,7 @@ impl Application {
                     target_name: other.1,
                     mode: choose_value(&mut self.generator, &modes),
                 };
+                *is_rename_or_link = true;
                 client.rename_entry(request).await
             }
         }

@@ -14,7 +14,7 @@ The mount tested for user id 0, not for `CAP_FSETID` or `CAP_SYS_ADMIN`.
 
 ## Fix
 
-It reads the capabilities from `/proc`. Before an unprivileged `fallocate` of a setuid or setgid file, the kernel sends an empty `SETATTR`, so that call is right for an unknown caller too.
+It reads the capabilities from `/proc`. Before an unprivileged `fallocate` of a setuid or setgid file, the kernel sends an empty `SETATTR`, so that call is right for an unknown caller too. The first version took every empty `SETATTR` for that, so an earlier `chown` without ids made root clear the bit.
 
 ## Why it stays open
 

@@ -93,8 +93,8 @@ pub struct CacheState {
     /// Whether this mount has begun a truncation to a size above 0, or an `fallocate`. During those, newer
     /// kernels limit the size in a `stat` to their own.
     pub has_been_extended: bool,
-    /// Whether the latest change was an empty `SETATTR`. The kernel sends one before a caller without
-    /// `CAP_FSETID` changes a setuid or setgid file, which identifies an unknown caller with user id 0.
+    /// Whether the latest change was an unknown caller's empty `SETATTR` of a setuid or setgid file. The
+    /// kernel sends one before a caller without `CAP_FSETID` changes such a file.
     pub is_privilege_removal_announced: bool,
     /// Of the unanswered writes.
     pub pending_end_offsets: Vec<u64>,

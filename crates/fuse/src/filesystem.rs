@@ -42,7 +42,7 @@ use crate::lock_holders::Sender;
 use crate::locks::{create_flock, create_range_lock, send_conflict, set_lock};
 use crate::loopback::DIRECTORY_NODE;
 use crate::node_calls::NodeCall;
-use crate::privileges::UnprivilegedCaller;
+use crate::privileges::{SETGID, SETUID, UnprivilegedCaller};
 use crate::replies::{
     MIN_DIRECTORY_ENTRY_BYTES, send_attributes, send_buffers, send_created_file, send_empty,
     send_entry, send_listing, send_statistics, send_xattr,
@@ -346,8 +346,14 @@ impl Filesystem for FuseFilesystem {
         if let Some(cache) = &cache {
             let has_ids = values.uid.or(values.gid).is_some();
             let has_times = values.atime.or(values.mtime).is_some();
-            cache.state.lock().is_privilege_removal_announced =
-                !has_ids && !has_times && values.mode.is_none() && size_bytes.is_none();
+            let has_privileges = (self.get_services().nodes)
+                .access_permissions(node, |state| state.latest.mode & (SETUID | SETGID) != 0);
+            cache.state.lock().is_privilege_removal_announced = thread.is_none()
+                && has_privileges == Some(true)
+                && !has_ids
+                && !has_times
+                && values.mode.is_none()
+                && size_bytes.is_none();
         }
         let is_announced = cache.is_some_and(|cache| cache.state.lock().take_truncation());
         let truncated_file = values

@@ -5,6 +5,7 @@ use shinglefs_client::Client;
 use shinglefs_protocol::file::{Attributes, SetAttributes, clear_privilege_bits};
 use shinglefs_protocol::{Error, FileError, InodeId, Result};
 
+pub const SETUID: u16 = 0o4000;
 pub const SETGID: u16 = 0o2000;
 
 /// A caller without `CAP_FSETID`. A request names only its primary group.

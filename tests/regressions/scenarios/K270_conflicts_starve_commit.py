@@ -15,7 +15,7 @@ from harness.cluster import log
 from harness.files import MIB, read_file, write_file
 from harness.scenario import IS_CONTROL, run_scenario
 
-SIZE_BYTES, ROUND_COUNT = 2 * MIB, 4
+SIZE_BYTES, ROUND_COUNT = 2 * MIB, 12
 
 
 def write_records(path, stop_event):
@@ -51,4 +51,4 @@ def check_cluster(cluster):
         return f"the overwrites ended with {outcomes}"
 
 
-run_scenario(check_cluster, timeout=90, nodes=5, mounts=5)
+run_scenario(check_cluster, timeout=90, nodes=5, mounts=13)

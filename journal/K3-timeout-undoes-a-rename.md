@@ -28,7 +28,10 @@ so that case still proceeds after the timeout, unless the [log marks](K20-restar
 Those are three faults. Waiting instead stops a cluster for good after a power cut and one fault. That was tried with a `peer_boot_timeout` of 24 h:
 `K3_two_old_drives_after_power_cut` then passed, but four intact nodes of five still served nothing when the run ended, after 60 s.
 
-Not tried: commits on four voters, with a mark on the data drives before any commit on three. It would keep a power cut with two destroyed voters automatic, but every commit would wait for the second slowest voter.
+A voter that joins later has no generations. So a former host's mark still counts if each answering peer is such a voter, or the one that missed the start on the other host.
+Requiring two answers from the replica's own membership closed that, but a model-run review showed that it stopped a group with three current voters, one of which had missed a replacement.
+
+Not tried: sending the generations to new voters, and commits on four voters, with a mark on the data drives before any commit on three. It would keep a power cut with two destroyed voters automatic, but every commit would wait for the second slowest voter.
 
 ## Cost
 

@@ -1,7 +1,7 @@
 //! Detects a log mark that matches an old drive, because the node has since run on another host.
 //!
 //! Invariant: a replica that starts without a matching mark takes part in Raft only once each majority
-//! of its voters includes a peer that has stored its new generation.
+//! of its voters includes a peer that has stored its new generation. Later voters do not know it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -46,7 +46,7 @@ impl GenerationCheck {
         Ok(self.new_generation)
     }
 
-    /// Returns the replica's freshness as far as the answers confirm it, and whether the invariant holds.
+    /// Returns the replica's freshness after these answers, and whether the invariant holds.
     pub fn evaluate_round(
         &mut self,
         replica: &Replica,
@@ -78,24 +78,12 @@ impl GenerationCheck {
         }
 
         let freshness = store.get_freshness(id);
-        if freshness != Freshness::Current {
-            let is_stored = voter_sets.iter().all(|voters| {
+        let is_stored = freshness == Freshness::Current
+            || voter_sets.iter().all(|voters| {
                 let mut uninformed = voters.difference(&self.informed_peers);
                 uninformed.clone().count() <= voters.len() / 2
                     || uninformed.all(|voter| *voter == id)
             });
-            return Ok((freshness, is_stored));
-        }
-        // Voters that have joined since may have missed a generation.
-        let stored = store.read_log(id, |log| log.get_membership())?;
-        let is_confirmed = stored.membership().get_joint_config().iter().all(|voters| {
-            let answers =
-                (voters.iter()).filter(|&voter| *voter == id || reports.contains_key(voter));
-            answers.count() > voters.len() / 2
-        });
-        match is_confirmed {
-            true => Ok((Freshness::Current, true)),
-            false => Ok((Freshness::Unknown, true)),
-        }
+        Ok((freshness, is_stored))
     }
 }

@@ -28,6 +28,9 @@ so that case still proceeds after the timeout, unless the [log marks](K20-restar
 Those are three faults. Waiting instead stops a cluster for good after a power cut and one fault. That was tried with a `peer_boot_timeout` of 24 h:
 `K3_two_old_drives_after_power_cut` then passed, but four intact nodes of five still served nothing when the run ended, after 60 s.
 
+A model-run review returned two nodes to their former hosts, beside a third that had been down. Those three have the state of a plain restart with two dead voters, which must proceed
+([K20](K20-restart-waits-for-a-dead-voter.md)), so the generations do not help: `K3_two_former_hosts_undo_rename`.
+
 A voter that joins later has no generations. So a former host's mark still counts if each answering peer is such a voter, or the one that missed the start on the other host.
 Requiring two answers from the replica's own membership closed that, but a model-run review showed that it stopped a group with three current voters, one of which had missed a replacement.
 

@@ -12,20 +12,8 @@ import time
 from harness.calls import call_with_timeout
 from harness.commands import check_command
 from harness.files import read_file, write_file
+from harness.hosts import start_node_on_other_host
 from harness.scenario import IS_CONTROL, run_scenario
-
-
-def start_node_on_other_host(cluster, node):
-    """Start `node` with a directory of log marks that only this process sees."""
-    script = (
-        f'mount -t tmpfs -o mode=700 tmpfs /dev/shm/shinglefs-log-marks-{os.geteuid()}; exec "$@"'
-    )
-    command = [cluster.binary, "node", "--config", cluster.get_config_path(node)]
-    pid = cluster.launcher.start_daemon(
-        ["unshare", "--mount", "sh", "-ec", script, "sh", *command],
-        f"{cluster.directory}/logs/node-{node}.log",
-    )
-    write_file(f"{cluster.directory}/pids/node-{node}.pid", b"%d\n" % pid)
 
 
 def check_rename(cluster):

@@ -18,6 +18,8 @@ With a spare node, a drain did not look at a replaced zone at all.
 
 Before it reports no dependency, the shard reads the lost blocks from each listed zone of the drive. One valid block, or a drive that does not answer, makes the drain wait.
 
+The first fix skipped the trash, whose lost blocks were never read again either. A model-run test lost a deleted file's bytes that way. Both now cover the trash.
+
 ## Cost
 
 Each check of such a drive reads up to 64 blocks per listed zone. Of more lost blocks, it reads an evenly spaced sample.

@@ -79,7 +79,8 @@ impl SurveyBuilder {
     pub fn add_segment(&mut self, segment: &Segment, input: &SurveyInput) {
         let faults = ColumnFaults::new(segment, input.topology);
         let history = (input.get_history)(segment.layout.id);
-        if faults != ColumnFaults::default() {
+        // Lost blocks of the trash are no fault, but a returned zone must restore them too.
+        if faults != ColumnFaults::default() || segment.loss.is_some() {
             self.survey
                 .add_faulty_segment(segment, faults, history, input);
         }

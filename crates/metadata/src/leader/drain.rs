@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use shinglefs_cluster::DrainRule;
 use shinglefs_erasure::{BlockAddress, verify_block};
+use shinglefs_protocol::cluster::ClusterMap;
 use shinglefs_protocol::drive::{ColumnLocation, IoClass, ReadBlocks};
 use shinglefs_protocol::maintenance::{DriveDependency, FindDependentSegment};
 use shinglefs_protocol::segment::Segment;
@@ -35,18 +36,18 @@ impl ShardLeader {
         }
         // The record of a loss does not say in which codewords a zone has failed, or whether it was only absent.
         for segment in self.get_segments().values() {
-            if segment
-                .loss
-                .as_ref()
-                .is_none_or(|loss| loss.live_bytes == 0)
-            {
+            let has_lost_bytes = (segment.loss.as_ref())
+                .is_some_and(|loss| loss.live_bytes > 0 || segment.is_retained());
+            if !has_lost_bytes {
                 continue;
             }
             let zones = segment
                 .list_absent_zones()
                 .filter(|(_, zone)| zone.drive == drive);
             for (column, zone) in BTreeSet::from_iter(zones) {
-                if self.can_restore_block(segment, column, zone).await {
+                if !is_redundant_trash_column(segment, column, zone, &map)
+                    && self.can_restore_block(segment, column, zone).await
+                {
                     return Ok(Some(match segment.layout.columns.contains(&zone) {
                         true => DriveDependency::LastColumn(segment.layout.id),
                         false => DriveDependency::PendingMove(segment.layout.id),
@@ -98,6 +99,21 @@ impl ShardLeader {
         }
         false
     }
+}
+
+/// Whether `zone` is a column of the trash whose other columns are all intact. No copy ends the loss
+/// that is recorded for it, and without a spare node no rebuild does.
+fn is_redundant_trash_column(
+    segment: &Segment,
+    column: u8,
+    zone: ColumnLocation,
+    map: &ClusterMap,
+) -> bool {
+    let erasure_count = segment.count_erasures(|drive| !map.get_drive_health(drive).is_readable());
+    segment.is_retained()
+        && segment.layout.columns.contains(&zone)
+        && segment.list_losses().all(|(other, _)| *other == column)
+        && erasure_count == usize::from(segment.is_column_damaged(column))
 }
 
 /// Returns a dependency that the tables show without a read of `drive`.

@@ -17,6 +17,7 @@ use shinglefs_zone::Fault;
 use crate::fixture::{
     find_drive, get_path, list_live_segments, verify_files, wait_for_status, write_files,
 };
+use crate::trash::{remove_file, restore_name};
 
 const FILE_BYTES: usize = 600 * BLOCK_PAYLOAD_BYTES;
 /// Counted from the zone header.
@@ -350,7 +351,7 @@ fn bytes_return_with_three_columns_that_were_corrupt_throughout() {
 
 #[test]
 fn drain_waits_until_a_returned_node_has_restored_its_blocks() {
-    for node_count in [10, 12] {
+    for (node_count, is_deleted) in [(10, false), (12, false), (10, true), (12, true)] {
         let (mut cluster, columns) = start_cluster(node_count);
         let node = cluster.get_auditor().get_node_index(columns[2]);
         cluster.cut_power(node);
@@ -358,6 +359,9 @@ fn drain_waits_until_a_returned_node_has_restored_its_blocks() {
             damage_block(&cluster, location, None);
         }
         cluster.run_for(Duration::from_secs(80));
+        if is_deleted {
+            remove_file(&mut cluster, FILE_BYTES);
+        }
         drain_node(&mut cluster, columns[2]);
         cluster.start_node(node);
         wait_for_status(&mut cluster, |status| {
@@ -366,6 +370,9 @@ fn drain_waits_until_a_returned_node_has_restored_its_blocks() {
         cluster.run_for(Duration::from_millis(500));
         wait_until_drained(&mut cluster, columns[2]);
         remove_node(&mut cluster, columns[2]);
+        if is_deleted {
+            restore_name(&mut cluster, None).unwrap();
+        }
         verify_files(&mut cluster, &[FILE_BYTES]);
     }
 }

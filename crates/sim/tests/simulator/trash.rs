@@ -32,7 +32,7 @@ pub fn restore_name(cluster: &mut Cluster, name: Option<String>) -> Result<Resto
 }
 
 /// Returns once the shard has learned that the file is closed.
-fn remove_file(cluster: &mut Cluster, length_bytes: usize) {
+pub fn remove_file(cluster: &mut Cluster, length_bytes: usize) {
     cluster.run_on_client(0, async move |client| {
         remove_path(&client, &get_path(length_bytes), false)
             .await

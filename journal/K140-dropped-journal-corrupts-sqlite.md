@@ -18,9 +18,11 @@ The mount keeps refused writes; see K139. That alone left 3 of 6 runs corrupt: t
 
 Another writer could still use up the quota between a `write` and its commit. So near a limit, a file that has been overwritten in place commits each write that may be refused before that call returns. SQLite then gets the error in time, and rolls back.
 
+After an error in a cache spill, SQLite does not roll back. It closes the journal, which dropped its refused writes, and leaves the rollback to the next reader. A later review found half of a transaction that way in 12 of 12 rounds. So near a limit, an overwrite first commits the other files that were written under the same exclusive locks, and fails if one is refused.
+
 ## Cost
 
-With under 1 GiB of quota or 1% of the cluster left, such a write takes up to two commits. That also slows an archiver that patches committed headers.
+With under 1 GiB of quota or 1% of the cluster left, such a write takes up to two commits. That also slows an archiver that patches committed headers. A lock holder's overwrite then also waits for the commits of its other files, and fails while one of them has refused writes.
 
 ## Why it stays open
 
@@ -30,4 +32,4 @@ Without the margin, each write to a database or a zip file would take a commit. 
 
 ## Tests
 
-`K140_dropped_journal_corrupts_sqlite` and `K140_accepted_extension_is_refused`. `K140_lowered_quota_refuses_extension` is expected to fail.
+`K140_dropped_journal_corrupts_sqlite`, `K140_refused_journal_is_dropped_after_spill_error` and `K140_accepted_extension_is_refused`. `K140_lowered_quota_refuses_extension` is expected to fail.

@@ -25,8 +25,10 @@ Up to 5 MiB for each replica of a shard.
 
 A delay of the commit makes its write appear later, and another leader's clock is not comparable. In doubt the write sets the time, because a write that leaves an old time hides itself from `make` and `rsync`. So the old behavior remains after an outage or a change of leader.
 
+The allowance for clock drift makes a write that was buffered for 2 s appear 4 ms later. A later review found that a `utime` within that time is undone on a healthy cluster, in 60 of 60 files against 2 of 60 without the allowance. No fix of that has been tried.
+
 Until the commit, the writer's mount also reports the time of its write. The attributes do not tell a `utime` from a `chmod` of a file with an old time. No fix of these two cases has been tried.
 
 ## Tests
 
-`K184_buffered_write_undoes_utime`. `K184_stat_hides_later_utime` is expected to fail.
+`K184_buffered_write_undoes_utime`. `K184_stat_hides_later_utime` and `K184_commit_undoes_immediate_utime` are expected to fail.

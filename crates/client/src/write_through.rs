@@ -1,12 +1,16 @@
 //! Commits a write before it returns if a later refusal could leave half of an in-place update.
 //!
-//! A database overwrites pages and then extends its file. It rolls back only if that `write` fails.
+//! A database overwrites pages and then extends its file. It rolls back only if that `write` fails, and
+//! only with the part of its journal that has not been refused.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use futures::future::try_join_all;
 use shinglefs_protocol::Result;
 
+use crate::open_inodes::OpenInode;
 use crate::{File, WritePosition};
 
 /// Other writers can use up a lower quota credit while a write is buffered.
@@ -30,10 +34,42 @@ impl File {
         }
         let range = offset..offset + length_bytes as u64;
         let may_need_quota = !is_overwrite || range.end > attributes.size_bytes;
-        let usage = inode.client.cluster().get_usage();
-        (may_need_quota && inode.quota_credit_bytes.load(Relaxed) < MIN_QUOTA_CREDIT_BYTES
-            || usage.available_bytes() < usage.capacity_bytes / MIN_SPACE_DIVISOR)
-            .then_some(range)
+        self.is_near_limit(may_need_quota).then_some(range)
+    }
+
+    fn is_near_limit(&self, may_need_quota: bool) -> bool {
+        let usage = self.inode.client.cluster().get_usage();
+        may_need_quota && self.inode.quota_credit_bytes.load(Relaxed) < MIN_QUOTA_CREDIT_BYTES
+            || usage.available_bytes() < usage.capacity_bytes / MIN_SPACE_DIVISOR
+    }
+
+    /// For an overwrite near a limit, returns the other files with buffered writes under this file's
+    /// required locks. Any of them may be its rollback journal.
+    pub(crate) fn list_buffered_journals(&self, position: WritePosition) -> Vec<Arc<OpenInode>> {
+        let is_overwrite = |offset| offset < self.get_cached_attributes().size_bytes;
+        if !(position.get_offset().is_some_and(is_overwrite) && self.is_near_limit(true)) {
+            return Vec::new();
+        }
+        let locks = self.inode.buffer.list_required_locks();
+        if locks.is_empty() {
+            return Vec::new();
+        }
+        let mut inodes = self.inode.client.list_writable_inodes();
+        inodes
+            .retain(|other| other.id != self.inode.id && other.buffer.has_dependent_writes(&locks));
+        inodes
+    }
+
+    /// Commits the files of [`Self::list_buffered_journals`]. Fails if the writes to one are refused.
+    pub(crate) async fn commit_journals(&self, position: WritePosition) -> Result<()> {
+        let commit_journal = |inode: Arc<OpenInode>| async move {
+            inode.buffer.wait_for_commits().await;
+            inode.commit_refused_writes().await
+        };
+        let journals = self.list_buffered_journals(position);
+        try_join_all(journals.into_iter().map(commit_journal))
+            .await
+            .map(drop)
     }
 
     /// Runs and commits the `write` of `range`. If that commit is refused, the mount does not keep its bytes.

@@ -40,7 +40,7 @@ use crate::files::{OpenRequest, get_required_access};
 use crate::kernel_size::InodeLock;
 use crate::lock_holders::Sender;
 use crate::locks::{create_flock, create_range_lock, send_conflict, set_lock};
-use crate::loopback::DIRECTORY_NODE;
+use crate::loopback::WRITE_BACK_NODE;
 use crate::node_calls::NodeCall;
 use crate::privileges::{SETGID, SETUID, UnprivilegedCaller};
 use crate::replies::{
@@ -753,7 +753,7 @@ impl Filesystem for FuseFilesystem {
     }
 
     fn opendir(&self, request: &Request, node: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        if node == DIRECTORY_NODE {
+        if node == WRITE_BACK_NODE {
             return reply.opened(FileHandle(0), FopenFlags::empty());
         }
         let respond = |reply: ReplyOpen, handle| reply.opened(handle, FopenFlags::empty());
@@ -789,7 +789,7 @@ impl Filesystem for FuseFilesystem {
     fn releasedir(
         &self, _: &Request, node: INodeNo, handle: FileHandle, _: OpenFlags, reply: ReplyEmpty,
     ) {
-        if node != DIRECTORY_NODE {
+        if node != WRITE_BACK_NODE {
             (self.get_services().directories).release_directory(node, handle);
         }
         reply.ok();

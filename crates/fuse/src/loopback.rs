@@ -30,6 +30,10 @@ use crate::request_barrier::MARKER_NAME;
 
 /// No inode and no alias has this id.
 pub const DIRECTORY_NODE: INodeNo = INodeNo(1 << 51);
+/// The subdirectory that the write-back opens. inotify reports an `open` to the watches of the parent, which
+/// therefore must not be the root. No inode and no alias has this id.
+pub const WRITE_BACK_NODE: INodeNo = INodeNo((1 << 52) - 1);
+const WRITE_BACK_NAME: &str = "write-back";
 const DIRECTORY_TTL: Duration = Duration::from_secs(u32::MAX as u64);
 /// If the kernel has evicted the directory, its lookup waits for the lock of the mount's root.
 const DIRECTORY_LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
@@ -43,7 +47,7 @@ pub struct Loopback {
 
 #[derive(Clone, Default)]
 pub struct LoopbackCall {
-    /// `None` for a call on the directory.
+    /// `None` for a call on the directory or on its subdirectory.
     cache: Option<Arc<PageCache>>,
     /// Whether the replies lower the kernel's size. Otherwise the kernel ignores their attributes.
     is_lowering: bool,
@@ -132,7 +136,7 @@ impl Loopback {
     pub fn start_write_back(&self) -> io::Result<()> {
         self.run_call(
             Some(LoopbackCall::default()),
-            &self.directory_name,
+            &self.directory_name.join(WRITE_BACK_NAME),
             |path| Ok(rustix::fs::syncfs(std::fs::File::open(path)?)?),
         )
     }
@@ -191,9 +195,12 @@ impl LoopbackCall {
         reply.opened(FileHandle(0), flags);
     }
 
-    fn get_attributes(&self, is_file: bool) -> (Duration, FileAttr) {
-        let Some(cache) = self.cache.as_ref().filter(|_| is_file) else {
-            let attributes = create_placeholder(DIRECTORY_NODE, FileType::Directory, 0o555, 0);
+    fn get_attributes(&self, is_child: bool) -> (Duration, FileAttr) {
+        let Some(cache) = self.cache.as_ref().filter(|_| is_child) else {
+            let attributes = match is_child {
+                true => create_placeholder(WRITE_BACK_NODE, FileType::Directory, 0o555, 0),
+                false => create_placeholder(DIRECTORY_NODE, FileType::Directory, 0o111, 0),
+            };
             return (DIRECTORY_TTL, attributes);
         };
         let (node, state) = (INodeNo(cache.inode.0), cache.state.lock());

@@ -90,6 +90,7 @@ impl File {
             }
         }
         self.wait_for_commits_below(range.end).await?;
+        (inode.buffer.order_refused_writes(&range, get_version())).await?;
         let sample = inode.buffer.sample_refusals(&range);
         self.check_range(&range)?;
         let buffers = read_committed(sample.end_offset).await?;

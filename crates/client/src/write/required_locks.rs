@@ -32,12 +32,25 @@ impl FileBuffer {
         })
     }
 
+    pub(crate) fn list_required_locks(&self) -> Vec<Arc<ExclusiveLock>> {
+        let get_lock = |requirement: &LockRequirement| requirement.lock.clone();
+        self.access_file(|file| file.required_locks.values().map(get_lock).collect())
+    }
+
+    /// Whether the file has buffered writes that depend on any of `locks`.
+    pub(crate) fn has_dependent_writes(&self, locks: &[Arc<ExclusiveLock>]) -> bool {
+        self.get_pending().is_some() && self.requires_any_lock(locks)
+    }
+
+    fn requires_any_lock(&self, locks: &[Arc<ExclusiveLock>]) -> bool {
+        self.access_file(|file| {
+            (locks.iter()).any(|lock| file.required_locks.contains_key(&Arc::as_ptr(lock).addr()))
+        })
+    }
+
     /// Waits until the writes that depend on any of `locks` are committed, refused or dropped.
     pub(crate) async fn wait_for_dependent_commits(&self, locks: &[Arc<ExclusiveLock>]) {
-        let is_dependent = |file: &mut FileState| {
-            (locks.iter()).any(|lock| file.required_locks.contains_key(&Arc::as_ptr(lock).addr()))
-        };
-        if self.access_file(is_dependent) {
+        if self.requires_any_lock(locks) {
             self.wait_for_commits().await;
         }
     }

@@ -63,8 +63,10 @@ impl WriteTimes {
         let mut appends = Vec::new();
         for (update_index, update) in request.updates.iter_mut().enumerate() {
             let times = std::mem::take(&mut update.write_times);
+            // A file's consecutive commits can share a key. The later one must then override the stored times.
             if let Some(change_time) = update.change_time
-                && times.iter().any(|(_, time)| *time != change_time)
+                && (times.iter().any(|(_, time)| *time != change_time)
+                    || self.updates.contains_key(&(update.inode, change_time)))
             {
                 let key = (update.inode, change_time);
                 match update.is_append {

@@ -90,6 +90,11 @@ impl WriteOrder {
         order
     }
 
+    /// Returns the parts of `range` that no later change has replaced.
+    pub(super) fn list_kept_ranges(&self, range: &Range<u64>) -> Vec<Range<u64>> {
+        self.replaced_ranges.gaps(range).collect()
+    }
+
     /// Returns the parts of the chunk's `extents` that no later change has replaced.
     pub(super) fn clip_extents(&self, extents: Vec<Extent>) -> Vec<Extent> {
         if self.replaced_ranges.is_empty() {
@@ -268,6 +273,13 @@ impl Chunk {
         }
     }
 
+    /// Returns the end of the bytes that no later truncation has removed, or 0.
+    pub(super) fn get_untruncated_end(&self) -> u64 {
+        let range = self.get_range();
+        let last_gap = self.order.truncated_ranges.gaps(&range).last();
+        last_gap.map_or(0, |gap| gap.end)
+    }
+
     /// Leaves only the chunk's effect on the size.
     pub(super) fn convert_to_hole(mut self) -> Self {
         self.order.replaced_ranges.insert(self.get_range());
@@ -352,6 +364,19 @@ impl FileState {
             })
     }
 
+    /// Returns the oldest version after which a refused write is unordered, if one in `range` is
+    /// unordered with respect to another mount's change up to `data_version`.
+    pub(crate) fn find_refusal_base(&self, range: &Range<u64>, data_version: u64) -> Option<u64> {
+        self.check_refused_writes().err()?;
+        let get_version =
+            |chunk: &Chunk| (self.local_versions).advance_version(chunk.order.data_version);
+        let is_unordered = self.chunks.iter().any(|chunk| {
+            let other = chunk.get_range();
+            other.start < range.end && range.start < other.end && get_version(chunk) < data_version
+        });
+        (self.chunks.iter().map(get_version).min()).filter(|_| is_unordered)
+    }
+
     /// Whether the oldest chunk is older than [`MAX_COMMIT_DELAY`].
     pub(crate) fn is_late(&self, environment: &Environment) -> bool {
         (self.chunks.front()).is_some_and(|chunk| chunk.is_late(environment))
@@ -369,15 +394,33 @@ impl FileState {
     }
 
     /// Prepares the next commit after a conflict. `report` lists the changes after `base_version`.
-    ///
-    /// It orders the queued chunks too. With the times of another report, a change could replace a later
-    /// write after an earlier one has replaced that change.
     pub(crate) fn order_writes(
         &mut self,
         report: &ChangeReport,
         base_version: u64,
         sessions: &Sessions,
     ) {
+        if !self.order_chunks(report, base_version, sessions) {
+            return;
+        }
+        if self.begin_merge() {
+            self.progressed.notify_waiters();
+        } else {
+            self.reservation_sequence = self.first_sequence + self.committing_count as u64;
+            self.committing_count = 0;
+        }
+    }
+
+    /// Applies `report` to the chunks. Returns `false` if it has dropped them for a conflict.
+    ///
+    /// It orders the queued chunks too. With the times of another report, a change could replace a later
+    /// write after an earlier one has replaced that change.
+    pub(super) fn order_chunks(
+        &mut self,
+        report: &ChangeReport,
+        base_version: u64,
+        sessions: &Sessions,
+    ) -> bool {
         let (reply, changes) = (&report.reply, report.date_changes(sessions));
         let mut is_conflicting = false;
         self.close_tail();
@@ -402,11 +445,7 @@ impl FileState {
             self.fail_writes(FileError::WriteConflict.into());
             self.dropped_writes
                 .remove_changed_ranges(&reply.changes, max_age);
-        } else if self.begin_merge() {
-            self.progressed.notify_waiters();
-        } else {
-            self.reservation_sequence = self.first_sequence + self.committing_count as u64;
-            self.committing_count = 0;
         }
+        !is_conflicting
     }
 }

@@ -296,9 +296,15 @@ impl FileState {
             (start < end).then(|| (start, (start - offset) as usize..(end - offset) as usize))
         };
         let chunks = self.chunks.iter().filter_map(|chunk| {
-            find_overlap(chunk.position, chunk.data.len())
-                .map(|(offset, overlap)| (offset, chunk.data.slice(overlap)))
+            let (offset, overlap) = find_overlap(chunk.position, chunk.data.len())?;
+            let data = chunk.data.slice(overlap);
+            let ranges = (chunk.order).list_kept_ranges(&(offset..offset + data.len() as u64));
+            Some(ranges.into_iter().map(move |kept| {
+                let indexes = (kept.start - offset) as usize..(kept.end - offset) as usize;
+                (kept.start, data.slice(indexes))
+            }))
         });
+        let chunks = chunks.flatten();
         let tail = self.tail.iter().filter_map(|tail| {
             find_overlap(tail.position, tail.data.len())
                 .map(|(offset, overlap)| (offset, Bytes::copy_from_slice(&tail.data[overlap])))

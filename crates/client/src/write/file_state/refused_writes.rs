@@ -12,7 +12,7 @@ use shinglefs_protocol::{Error, FileError, Result};
 use tokio::sync::Semaphore;
 
 use super::{Chunk, FileState};
-use crate::write::{ErrorReport, WritePosition};
+use crate::write::{ChangeReport, ErrorReport, FileBuffer, Registration, WritePosition};
 
 #[derive(Default)]
 pub(crate) struct RefusedWrites {
@@ -114,9 +114,13 @@ impl FileState {
     }
 
     fn set_refused_chunks(&mut self, chunks: Vec<Chunk>) {
-        self.end_offset = (chunks.iter().map(|chunk| chunk.get_range().end).max()).unwrap_or(0);
         self.refused_writes.end_sequence = self.first_sequence + chunks.len() as u64;
         self.chunks = chunks.into();
+        self.update_refused_end();
+    }
+
+    fn update_refused_end(&mut self) {
+        self.end_offset = (self.chunks.iter().map(Chunk::get_untruncated_end).max()).unwrap_or(0);
     }
 
     fn has_refused_writes(&self) -> bool {
@@ -176,5 +180,35 @@ impl FileState {
             self.dropped_writes
                 .record_report(self.refused_writes.report);
         }
+    }
+}
+
+impl FileBuffer {
+    /// Orders the refused writes as their commit would, if another mount's change up to `data_version` may
+    /// replace one in `range`.
+    pub(crate) async fn order_refused_writes(
+        &self,
+        range: &Range<u64>,
+        data_version: u64,
+    ) -> Result<()> {
+        let Registration { shard, inode, .. } = &*self.0;
+        let sessions = &shard.context.sessions;
+        let find_base = |file: &mut FileState| file.find_refusal_base(range, data_version);
+        while let Some(base_version) = self.access_file(find_base) {
+            let report = ChangeReport::fetch(sessions, *inode, base_version).await?;
+            let order = |file: &mut FileState| {
+                let is_awaiting_retry = file.is_awaiting_retry();
+                if is_awaiting_retry && file.order_chunks(&report, base_version, sessions) {
+                    file.update_refused_end();
+                }
+                is_awaiting_retry
+            };
+            if shard.change_file(*inode, order) == Some(true) {
+                break;
+            }
+            // A retry is in progress, and can be refused again.
+            self.wait_for_commits().await;
+        }
+        Ok(())
     }
 }

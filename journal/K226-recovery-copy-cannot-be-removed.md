@@ -16,6 +16,10 @@ The file belongs to `(uid_t) -1`, which exempts it from quotas. The kernel refus
 
 A mount shows that owner as root.
 
+## What stays open
+
+The mount's record of the kernel's permissions keeps the stored owner. After another mount's `chmod` of such a file, each `stat` therefore takes 10 s, and root's `chown` fails with `EPERM`. Removal works. No fix was tried.
+
 ## Tests
 
-The `K226` scenario.
+The `K226` scenarios, of which `recovery_copy_stalls_after_chmod` is expected to fail.

@@ -24,9 +24,6 @@ const TOPOLOGY_KEY: InodeId = InodeId(0);
 pub struct Intent {
     steps: Vec<Step>,
     vote: Vote,
-    /// It precedes the coordinator's commit. It is 0 before `RulesVersion::V5`.
-    #[serde(default)]
-    preparation_time: Timestamp,
 }
 
 impl Intent {
@@ -405,10 +402,6 @@ impl ShardState {
         let intent = Intent {
             steps: request.steps,
             vote: vote.clone(),
-            preparation_time: match self.rules_version >= RulesVersion::V5 {
-                true => context.time,
-                false => Timestamp::default(),
-            },
         };
         self.insert_intent(request.transaction, Arc::new(intent));
         Ok(vote)
@@ -424,11 +417,7 @@ impl ShardState {
         }
         if request.committed_sequence == Some(intent.vote.intent_sequence) {
             self.apply_steps(&intent.steps, intent.vote.intent_sequence, context.time);
-            self.record_removed_links(
-                request.transaction.coordinator,
-                &intent.steps,
-                intent.preparation_time,
-            );
+            self.record_removed_links(request.transaction.coordinator, &intent.steps, context.time);
         }
     }
 }

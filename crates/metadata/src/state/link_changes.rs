@@ -44,7 +44,6 @@ impl ShardState {
     }
 
     /// Records the names that the applied `steps` of an intent have removed from another shard.
-    /// `time` must not follow the change there, or a replica whose last change it is would seem to lack it.
     pub(super) fn record_removed_links(
         &mut self,
         coordinator: ShardId,

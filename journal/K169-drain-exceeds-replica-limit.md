@@ -14,7 +14,7 @@ Only `create` and `set-shards` checked the replica limits.
 
 ## Fix
 
-The drain of a running node compares the sum of the limits with the replica count. The check of those commands, by the smallest drive, refused drains that fit.
+The drain of a running node compares the sum of the limits with the replica count, without lost nodes. The check of those commands, by the smallest drive, refused drains that fit.
 
 ## Cost
 
@@ -22,4 +22,4 @@ None.
 
 ## Tests
 
-The regression scenario `K169`.
+The regression scenarios `K169`.

@@ -147,6 +147,7 @@ impl Monitor {
                     let group_count = status.groups.len();
                     let capacity: usize = (next_map.nodes.iter())
                         .filter(|(_, info)| info.mode != NodeMode::Draining)
+                        .filter(|(_, info)| info.liveness != NodeLiveness::Lost)
                         .map(|(node, _)| {
                             self.nodes
                                 .get(node)

@@ -1,4 +1,4 @@
-# K188: `umount` waits for an unreachable cluster
+# K188: `umount` waited for an unreachable cluster
 
 ## Found by
 
@@ -12,10 +12,12 @@ While the cluster is down, plain `umount` of an idle mount hangs. `umount --no-c
 
 The `umount` of util-linux 2.38.1 first calls `stat` on the mount point. That request for the root's attributes waits for the cluster, like any other.
 
-## Why it stays open
+## Fix
 
-No fix has been tried. Answering with the root's expired attributes would also let other callers see an old mode or owner.
+If that request has waited for 1 s, and its caller is named `umount` and has the effective user 0, it gets the root's last attributes. The kernel does not cache that reply, so no other caller sees an old mode or owner.
+
+A mount cannot identify a caller outside its pid namespace. There, `umount` still needs `--no-canonicalize`.
 
 ## Tests
 
-The `K188` scenario, an expected failure.
+The `K188` scenario.

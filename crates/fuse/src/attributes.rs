@@ -1,19 +1,23 @@
 //! `GETATTR` and `SETATTR`.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use fuser::{INodeNo, SetAttr, TimeOrNow};
 use shinglefs_client::Client;
 use shinglefs_protocol::file::{Attributes, SetAttributes};
 use shinglefs_protocol::{Error, FileError};
 
+use crate::callers::Caller;
 use crate::convert::RequestResult;
 use crate::credentials::Requester;
 use crate::kernel_size::InodeLock;
 use crate::nodes::Nodes;
 use crate::page_cache::WHOLE_FILE;
 use crate::privileges::{SETGID, UnprivilegedCaller};
+
+/// How long `umount` waits for the current attributes of the mount point.
+const UMOUNT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A `SETATTR` request.
 pub struct AttributeChange {
@@ -42,6 +46,22 @@ impl InodeAttributes {
             true => self.report_attributes(node, inode_lock).await,
             false => Ok(attributes),
         }
+    }
+
+    /// Returns the root's last attributes after [`UMOUNT_TIMEOUT`] if `thread` is `umount`, whose `stat` needs
+    /// only the file type. For any other `node` or `thread`, it stays pending.
+    pub async fn wait_for_umount_timeout(
+        &self, node: INodeNo, thread: Option<Caller>,
+    ) -> Attributes {
+        if node == INodeNo::ROOT {
+            tokio::time::sleep(UMOUNT_TIMEOUT).await;
+            if thread.is_some_and(Caller::is_umount)
+                && let Some(attributes) = self.nodes.find_attributes(node)
+            {
+                return attributes;
+            }
+        }
+        std::future::pending().await
     }
 
     async fn report_attributes(

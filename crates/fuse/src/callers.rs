@@ -97,6 +97,11 @@ impl Caller {
         Status::from_read(String::from_utf8_lossy(&bytes).as_bytes()).ok()
     }
 
+    /// Whether the thread runs the program `umount`, as root or with its setuid bit.
+    pub fn is_umount(self) -> bool {
+        (self.read_status()).is_some_and(|status| status.name == "umount" && status.euid == 0)
+    }
+
     /// Lists the id of the thread's process, and then those of its ancestors.
     pub fn list_process_ids(self) -> impl Iterator<Item = i32> {
         let read_parent = |status: &Status| Self::from_thread_id(status.ppid as u32)?.read_status();

@@ -296,11 +296,20 @@ impl Filesystem for FuseFilesystem {
             |services| {
                 // `SEEK_END` sends a handle, and `stat` does not.
                 let inode_lock = handle.map_or(InodeLock::NotHeld, |_| InodeLock::MayBeHeld);
-                let mut attributes = services.attributes.get_attributes(node, inode_lock).await?;
+                let thread = thread_id.and_then(Caller::from_thread_id);
+                let mut attributes = tokio::select! {
+                    biased;
+                    result = services.attributes.get_attributes(node, inode_lock) => result?,
+                    expired = services.attributes.wait_for_umount_timeout(node, thread) => {
+                        // The kernel then passes the reply to its caller, and does not cache it.
+                        services.kernel.invalidate_attributes(node)?;
+                        return Ok(expired);
+                    }
+                };
                 if let Some(open) = open {
                     open.file.confirm_locks().await?;
                     open.check_size(attributes.size_bytes)?;
-                } else if let Some(thread) = thread_id.map(Caller::from_thread_id) {
+                } else if thread_id.is_some() {
                     services.files.check_fstat(thread, &mut attributes).await?;
                 }
                 if let Some(thread_id) = thread_id {

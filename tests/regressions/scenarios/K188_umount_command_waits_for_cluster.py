@@ -1,4 +1,3 @@
-# Expected: failure
 """`umount` of an idle mount waits for an unreachable cluster, because it calls `stat` first.
 
 The control adds --no-canonicalize, which omits that call.

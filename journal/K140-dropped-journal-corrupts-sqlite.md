@@ -18,15 +18,15 @@ The mount keeps refused writes; see K139. That alone left 3 of 6 runs corrupt: t
 
 Another writer could still use up the quota between a `write` and its commit. So near a limit, a file that has been overwritten in place commits each write that may be refused before that call returns. SQLite then gets the error in time, and rolls back.
 
-After an error in a cache spill, SQLite does not roll back. It closes the journal, which dropped its refused writes, and leaves the rollback to the next reader. A later review found half of a transaction that way in 12 of 12 rounds. So near a limit, an overwrite first commits the other files that were written under the same exclusive locks, and fails if one is refused.
+After an error in a cache spill, SQLite does not roll back. It closes the journal, which dropped its refused writes, and leaves the rollback to the next reader. A later review found half of a transaction that way in 12 of 12 rounds. So near a limit, a write under the exclusive lock of another file also commits before it returns. An earlier fix failed the overwrite instead, and caused [K198](K198-refused-log-blocks-rollback.md).
 
 ## Cost
 
-With under 1 GiB of quota or 1% of the cluster left, such a write takes up to two commits. That also slows an archiver that patches committed headers. A lock holder's overwrite then also waits for the commits of its other files, and fails while one of them has refused writes.
+With under 1 GiB of quota or 1% of the cluster left, such a write takes up to two commits. That also slows an archiver that patches committed headers.
 
 ## Why it stays open
 
-If more than that margin vanishes between a `write` and its commit, and the space stays full until the last `close`, earlier writes are committed without it. Only `fsync`, an unlock and `close` report that, and SQLite with `synchronous=OFF` checks none of them.
+If more than that margin vanishes between a `write` and its commit, and the space stays full until the last `close`, earlier writes are committed without it. Only `fsync`, an unlock and `close` report that, and SQLite with `synchronous=OFF` checks none of them. In WAL mode, `synchronous=NORMAL` can lose a transaction.
 
 Without the margin, each write to a database or a zip file would take a commit. Reserving quota and space for each accepted write has not been tried.
 

@@ -206,8 +206,8 @@ impl OpenInode {
     }
 
     /// Commits what the holders of the exclusive locks of `key` have written to any file, such as a
-    /// database's journal. Each writer receives its own errors.
-    async fn commit_dependent_writes(&self, key: OwnerKey) {
+    /// database's journal. Fails if such a write is refused.
+    async fn commit_dependent_writes(&self, key: OwnerKey) -> Result<()> {
         let locks = Vec::from_iter(
             (self
                 .locks
@@ -217,17 +217,20 @@ impl OpenInode {
                 .range((key, 0)..=(key, u64::MAX)))
             .map(|(_, lock)| lock.clone()),
         );
-        if !locks.is_empty() {
-            let inodes = self.client.list_writable_inodes();
-            join_all((inodes.iter()).map(|inode| inode.buffer.wait_for_dependent_commits(&locks)))
-                .await;
+        if locks.is_empty() {
+            return Ok(());
         }
+        let inodes = self.client.list_writable_inodes();
+        let commits = (inodes.iter()).map(|inode| inode.buffer.wait_for_dependent_commits(&locks));
+        join_all(commits).await.into_iter().collect()
     }
 
     /// The caller holds `request_order`.
     async fn send_lock(self: Arc<Self>, lock: FileLock, file_id: u64) -> Result<()> {
         if lock.mode != LockMode::Exclusive {
-            self.commit_dependent_writes((lock.is_flock, lock.owner))
+            // Each writer also receives its own errors.
+            let _ = self
+                .commit_dependent_writes((lock.is_flock, lock.owner))
                 .await;
         }
         let sessions = &self.client.state.sessions;
@@ -251,7 +254,7 @@ impl OpenInode {
                     let mut held = self.locks.held.lock();
                     held.apply_lock(&lock, file_id, session);
                     held.update_exclusive_locks(&lock, file_id, || {
-                        ExclusiveLock::new(sessions.clone(), self.id.shard(), session)
+                        ExclusiveLock::new(sessions.clone(), self.id, session)
                     });
                     held.has_had_exclusive_lock |= lock.mode == LockMode::Exclusive;
                     // Refused writes must not commit under the next holder's lock.
@@ -351,7 +354,12 @@ impl File {
             (self.inode.buffer).access_refused_stores(|stores| stores.check_empty())?;
             self.inode.buffer.check_refused_writes()?;
         }
-        flush_result.and(self.send_unlock(&order, lock).await)
+        let dependent_result = (self.inode)
+            .commit_dependent_writes((lock.is_flock, lock.owner))
+            .await;
+        flush_result
+            .and(dependent_result)
+            .and(self.send_unlock(&order, lock).await)
     }
 
     /// Returns a lock of another owner that conflicts with `lock`, once the announced closes have ended.

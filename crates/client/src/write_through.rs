@@ -1,7 +1,8 @@
 //! Commits a write before it returns if a later refusal could leave half of an in-place update.
 //!
 //! A database overwrites pages and then extends its file. It rolls back only if that `write` fails, and
-//! only with the part of its journal that has not been refused.
+//! only with the part of its journal that has not been refused. Any file that is written under the lock of
+//! another may be such a journal.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -20,21 +21,33 @@ const MIN_SPACE_DIVISOR: u64 = 100;
 
 impl File {
     /// Records an overwrite. Returns the range of the write if it needs [`Self::write_through`].
+    /// That of an append is empty.
     pub(crate) fn classify_write(
         &self,
         position: WritePosition,
         length_bytes: usize,
     ) -> Option<Range<u64>> {
-        let (inode, offset) = (&self.inode, position.get_offset()?);
+        let inode = &self.inode;
+        let may_be_journal = || inode.buffer.requires_file_lock(|id| id != inode.id);
+        let Some(offset) = position.get_offset() else {
+            return (self.is_near_limit(true)
+                && may_be_journal()
+                && !inode.buffer.has_open_append_group())
+            .then_some(0..0);
+        };
         let attributes = self.get_cached_attributes();
         let is_overwrite =
             offset < attributes.size_bytes && attributes.allocated_bytes >= attributes.size_bytes;
-        if !(inode.has_overwrites.fetch_or(is_overwrite, Relaxed) || is_overwrite) {
-            return None;
-        }
+        // A database that sets its size first has holes.
+        let may_overwrite = is_overwrite
+            || offset < attributes.size_bytes
+                && attributes.allocated_bytes > 0
+                && inode.buffer.requires_file_lock(|id| id == inode.id);
+        let has_overwrites = inode.has_overwrites.fetch_or(may_overwrite, Relaxed) || may_overwrite;
         let range = offset..offset + length_bytes as u64;
         let may_need_quota = !is_overwrite || range.end > attributes.size_bytes;
-        self.is_near_limit(may_need_quota).then_some(range)
+        (self.is_near_limit(may_need_quota) && (has_overwrites || may_be_journal()))
+            .then_some(range)
     }
 
     fn is_near_limit(&self, may_need_quota: bool) -> bool {
@@ -43,8 +56,8 @@ impl File {
             || usage.available_bytes() < usage.capacity_bytes / MIN_SPACE_DIVISOR
     }
 
-    /// For an overwrite near a limit, returns the other files with buffered writes under this file's
-    /// required locks. Any of them may be its rollback journal.
+    /// For an overwrite near a limit, returns the other files that have one of this file's required locks,
+    /// and buffered writes under it. A journal that has the only lock is not written through.
     pub(crate) fn list_buffered_journals(&self, position: WritePosition) -> Vec<Arc<OpenInode>> {
         let is_overwrite = |offset| offset < self.get_cached_attributes().size_bytes;
         if !(position.get_offset().is_some_and(is_overwrite) && self.is_near_limit(true)) {
@@ -55,17 +68,17 @@ impl File {
             return Vec::new();
         }
         let mut inodes = self.inode.client.list_writable_inodes();
-        inodes
-            .retain(|other| other.id != self.inode.id && other.buffer.has_dependent_writes(&locks));
+        inodes.retain(|other| {
+            other.id != self.inode.id
+                && locks.iter().any(|lock| lock.inode() == other.id)
+                && other.buffer.has_dependent_writes(&locks)
+        });
         inodes
     }
 
     /// Commits the files of [`Self::list_buffered_journals`]. Fails if the writes to one are refused.
     pub(crate) async fn commit_journals(&self, position: WritePosition) -> Result<()> {
-        let commit_journal = |inode: Arc<OpenInode>| async move {
-            inode.buffer.wait_for_commits().await;
-            inode.commit_refused_writes().await
-        };
+        let commit_journal = |inode: Arc<OpenInode>| async move { inode.buffer.flush().await };
         let journals = self.list_buffered_journals(position);
         try_join_all(journals.into_iter().map(commit_journal))
             .await

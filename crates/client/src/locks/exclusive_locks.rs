@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Poll;
 use std::time::Duration;
 
-use shinglefs_protocol::{Error, Result, SessionId, ShardId};
+use shinglefs_protocol::{Error, InodeId, Result, SessionId};
 use shinglefs_session::{DeadlineGuard, MAX_MUTATION_DELAY, Sessions};
 
 /// A change that is sent under a valid lock reaches any shard before the lock can end, and has as long
@@ -15,21 +15,25 @@ const VALIDITY_MARGIN: Duration = MAX_MUTATION_DELAY.saturating_mul(2);
 /// The exclusive ranges that one owner has set through one handle.
 pub struct ExclusiveLock {
     sessions: Sessions,
-    shard: ShardId,
+    inode: InodeId,
     session: SessionId,
     is_released: AtomicBool,
     _deadline_guard: DeadlineGuard,
 }
 
 impl ExclusiveLock {
-    pub(super) fn new(sessions: Sessions, shard: ShardId, session: SessionId) -> Arc<Self> {
+    pub(super) fn new(sessions: Sessions, inode: InodeId, session: SessionId) -> Arc<Self> {
         Arc::new(Self {
             _deadline_guard: sessions.require_deadlines(),
             sessions,
-            shard,
+            inode,
             session,
             is_released: AtomicBool::new(false),
         })
+    }
+
+    pub(crate) fn inode(&self) -> InodeId {
+        self.inode
     }
 
     pub(super) fn record_release(&self) {
@@ -43,7 +47,7 @@ impl ExclusiveLock {
 
     /// Is pending while the lock's session may expire within [`VALIDITY_MARGIN`], and fails once it has ended.
     pub fn poll_validity(&self) -> Poll<Result<()>> {
-        let (shard, session) = (self.shard, self.session);
+        let (shard, session) = (self.inode.shard(), self.session);
         if self.is_released()
             || self
                 .sessions

@@ -111,6 +111,11 @@ impl Client {
 }
 
 impl FileBuffer {
+    /// Whether a flush would wait for the next part of a record.
+    pub(crate) fn has_open_append_group(&self) -> bool {
+        self.access_file(|file| file.find_open_group().is_some())
+    }
+
     fn end_append_group(&self, group: Option<AppendGroup>) {
         if let Some(group) = group.or_else(|| self.access_file(|file| file.find_open_group())) {
             self.access_file(|file| file.end_append_group(group));

@@ -16,14 +16,21 @@ A wait for space, which was suspected first, only made the stores late.
 ## Fix
 
 A regular file stores the data version of its latest truncation or hole, in the field that a device has for its number. If none follows the version of the buffered bytes, the forgotten changes were writes.
-Stores are then merged by value, and a write commits if its range has no extent, which such a change would have left.
+Stores are then merged by value, and a write commits unless its range has a later extent, which such a change would have left.
 
-Only commands of rules version `V5` set the field. A mount keeps no buffered bytes across an upgrade, so earlier truncations do not matter.
+Each extent stores the data version of its commit, and relocation keeps it. A commit lists the later versions that its own mount has produced, whose writes it may replace.
+
+Only commands of rules version `V5` set these fields. A mount keeps no buffered bytes across an upgrade, so earlier changes do not matter.
+
+## Cost
+
+By calculation, an extent takes 0 to 3 more bytes of memory and 3 to 5 more in a snapshot, while its file has had under 65,536 commits.
 
 ## Why it stays open
 
-A write over existing bytes still gets `ESTALE`, because the shard cannot tell whether their extents are older than the write. That needs the version of each extent, which has not been tried.
+A forgotten truncation or hole leaves no extent, so it still fails a write anywhere in the file. Storing its range has not been tried.
+If a relocation merges the extent under a write with another mount's later one, both have the later version.
 
 ## Tests
 
-`K260_forgotten_change_drops_disjoint_bytes`. `K260_forgotten_change_drops_disjoint_overwrite` is expected to fail.
+`K260_forgotten_change_drops_disjoint_bytes`, `K260_forgotten_change_drops_disjoint_overwrite` and the unit test `forgotten_write_conflicts_only_with_its_own_bytes`. `K260_forgotten_hole_drops_disjoint_write` is expected to fail.

@@ -8,8 +8,8 @@
 
 use bytes::Bytes;
 use shinglefs_protocol::file::{
-    Attributes, GetXattrs, MAX_FILE_SIZE_BYTES, MAX_XATTR_BYTES, SetAttributes, SetXattr,
-    clear_privilege_bits, compute_change_time, is_modified_later,
+    Attributes, FindSupersedingTime, GetXattrs, MAX_FILE_SIZE_BYTES, MAX_XATTR_BYTES,
+    SetAttributes, SetXattr, clear_privilege_bits, compute_change_time, is_modified_later,
 };
 use shinglefs_protocol::session::Mutation;
 use shinglefs_protocol::{FileError, InodeId, Result};
@@ -19,12 +19,60 @@ use crate::write::PendingWrites;
 
 impl Client {
     pub async fn get_attributes(&self, inode: InodeId) -> Result<Attributes> {
+        let (mut attributes, mut pending) = self.sample_attributes(inode).await?;
+        if let Some(file) = pending.and_then(|_| self.find_open_inode(inode))
+            && (file.buffer.order_refused_size(attributes.data_version)).await?
+        {
+            (attributes, pending) = self.sample_attributes(inode).await?;
+        }
+        Ok(
+            match self.find_superseding_time(&attributes, pending).await? {
+                Some(later) => Attributes {
+                    modification_time: later.modification_time,
+                    ..self.observe_attributes(later, pending)
+                },
+                None => self.observe_attributes(attributes, pending),
+            },
+        )
+    }
+
+    /// Returns the committed attributes, and the writes that they may lack.
+    async fn sample_attributes(
+        &self,
+        inode: InodeId,
+    ) -> Result<(Attributes, Option<PendingWrites>)> {
         let pending = self.sample_pending_writes(inode).await;
         let attributes = match self.leases().find_attributes(inode) {
             Some(record) => record,
             None => self.leases().fetch_attributes(inode).await?,
         };
-        Ok(self.observe_attributes(attributes, pending))
+        Ok((attributes, pending))
+    }
+
+    /// Returns the current attributes if their modification time was set explicitly after the `pending` writes.
+    /// The values of `attributes` do not show that, so the shard is asked whenever they have changed.
+    async fn find_superseding_time(
+        &self,
+        attributes: &Attributes,
+        pending: Option<PendingWrites>,
+    ) -> Result<Option<Attributes>> {
+        let inode = attributes.inode;
+        if let Some(write_time) = pending.and_then(|pending| pending.write_time)
+            && let Some(file) = self.find_open_inode(inode)
+            && *file.checked_change_time.lock() != attributes.change_time
+        {
+            let request = FindSupersedingTime {
+                inode,
+                write_age: write_time.elapsed(),
+                send_times: self.state.sessions.list_term_times(inode.shard()),
+            };
+            let later = Box::pin(self.cluster().call_shard(&request)).await?;
+            if later.is_none() {
+                *file.checked_change_time.lock() = attributes.change_time;
+            }
+            return Ok(later);
+        }
+        Ok(None)
     }
 
     /// Updates the cached times and link count of a directory, which no lease covers.

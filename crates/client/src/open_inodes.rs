@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use shinglefs_protocol::InodeId;
-use shinglefs_protocol::file::Attributes;
+use shinglefs_protocol::file::{Attributes, Timestamp};
 use shinglefs_protocol::segment::Lifetime;
 use shinglefs_session::{ChangeClock, OpenHandle};
 use tokio::time::Instant;
@@ -41,6 +41,8 @@ pub(crate) struct OpenInode {
     pub quota_credit_time: Mutex<Instant>,
     /// Whether a `write` has replaced committed bytes.
     pub has_overwrites: AtomicBool,
+    /// The change time of a committed state whose modification time supersedes no buffered write.
+    pub checked_change_time: Mutex<Timestamp>,
     is_writable: AtomicBool,
     /// Keeps the inode alive on its shard after its last link is removed.
     pub handle: OpenHandle,
@@ -89,6 +91,7 @@ impl Client {
                 quota_credit_bytes: AtomicU64::new(u64::MAX),
                 quota_credit_time: Mutex::new(Instant::now()),
                 has_overwrites: AtomicBool::new(false),
+                checked_change_time: Mutex::new(attributes.change_time),
                 is_writable: AtomicBool::new(false),
                 handle,
             }),

@@ -155,6 +155,8 @@ impl Loader {
             stored_ranges: Vec::new(),
             write_age: None,
             is_time_superseded: false,
+            local_versions: Vec::new(),
+            send_times: Vec::new(),
             modification_time: Default::default(),
         }];
         let request = CommitWrites {

@@ -150,6 +150,7 @@ impl MetadataService {
         self.add_route(router, ShardLeader::get_extents);
         self.add_route(router, ShardLeader::list_data_changes);
         self.add_route(router, ShardLeader::get_xattrs);
+        self.add_route(router, ShardLeader::find_superseding_time);
         self.add_route(router, ShardLeader::find_lock_conflict);
         self.add_route(router, ShardLeader::announce_close);
         self.add_operation::<CreateInode>(router, Operation::Create);

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::lease::{CacheKey, LeaseHolder, Leased};
 use crate::segment::{Extent, Lifetime, SegmentLayout, SegmentLease};
+use crate::session::TermTime;
 use crate::{FileError, InodeId, SessionId, ShardId, define_mutations, define_queries};
 
 pub const MAX_NAME_BYTES: usize = 255;
@@ -148,6 +149,16 @@ pub struct LookUpResponse {
 pub struct GetAttributes {
     pub holder: LeaseHolder,
     pub inode: InodeId,
+}
+
+/// Returns the attributes if their modification time was set explicitly after a buffered write.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindSupersedingTime {
+    pub inode: InodeId,
+    /// See [`FileUpdate::write_age`].
+    pub write_age: Duration,
+    /// See [`FileUpdate::send_times`].
+    pub send_times: Vec<TermTime>,
 }
 
 /// Returns the first page of [`ReadDirectory`], which is leased if it is also the last.
@@ -394,6 +405,13 @@ pub struct FileUpdate {
     /// Set by the leader if the file's modification time has been set explicitly after that write.
     #[serde(default)]
     pub is_time_superseded: bool,
+    /// The versions after that of [`Precondition::RangesUnchanged`] that the sender's own changes have
+    /// produced. The leader does not log them.
+    #[serde(default)]
+    pub local_versions: Vec<std::ops::Range<u64>>,
+    /// Upper bounds of the time of `write_age`, on the clocks of recent leaders. The leader does not log them.
+    #[serde(default)]
+    pub send_times: Vec<TermTime>,
 }
 
 /// Bytes of mapped pages, of which at most `max_gap_bytes` in a row have no store.
@@ -550,6 +568,7 @@ define_queries! {
     415: GetExtents => ExtentPage, Client, |request| request.inode.shard();
     416: GetXattrs => Vec<(Bytes, Bytes)>, Client, |request| request.inode.shard(), IS_POINT_READ;
     417: FindLockConflict => Option<FileLock>, Client, |request| request.inode.shard();
+    426: FindSupersedingTime => Option<Attributes>, Client, |request| request.inode.shard(), IS_POINT_READ;
     427: AnnounceClose => (), Client, |request| request.inode.shard();
     418: ListDirectory => Leased<DirectoryPage>, Client, |request| request.directory.shard();
 }

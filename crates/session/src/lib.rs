@@ -111,6 +111,13 @@ impl Sessions {
             .find_upper_bound(time)
     }
 
+    /// Returns a time that is not before now, on the clock of each recent leader of `shard`.
+    pub fn list_term_times(&self, shard: ShardId) -> Vec<TermTime> {
+        let resume_time = self.0.cluster.environment().get_resume_time();
+        (self.get_link(shard).requested_readings.lock())
+            .list_upper_bounds(Instant::now(), resume_time)
+    }
+
     /// Whether `session` is certain not to have expired.
     pub fn is_current(&self, shard: ShardId, session: SessionId) -> bool {
         self.is_current_for(shard, session, Duration::ZERO)

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::handles::HandleSet;
 use crate::leases::MutationGuard;
-use crate::term_clocks::TermClocks;
+use crate::term_clocks::{RequestedReadings, TermClocks};
 use crate::window::Window;
 
 /// The interval between keep-alives while handles change. It delays the freeing of unlinked files.
@@ -41,6 +41,7 @@ pub(crate) struct ShardLink {
     use_time: Mutex<Instant>,
     session_requested: Notify,
     pub(crate) term_clocks: Mutex<TermClocks>,
+    pub(crate) requested_readings: Mutex<RequestedReadings>,
 }
 
 impl ShardLink {
@@ -52,6 +53,7 @@ impl ShardLink {
             use_time: Mutex::new(Instant::now()),
             session_requested: Notify::new(),
             term_clocks: Mutex::default(),
+            requested_readings: Mutex::default(),
         }
     }
 
@@ -183,6 +185,9 @@ impl ShardLink {
             match cluster.call_shard(&request).await {
                 Ok(time @ TermTime { term, .. }) => {
                     self.term_clocks.lock().record_reading(time, Instant::now());
+                    self.requested_readings
+                        .lock()
+                        .record_reading(time, send_time);
                     *session.renewal_time.lock() = send_time;
                     if term != leader_term {
                         leader_term = term;

@@ -8,6 +8,10 @@ use shinglefs_protocol::session::TermTime;
 use tokio::time::Instant;
 
 const MAX_TERM_COUNT: usize = 16;
+/// Each commit has a bound for this many terms.
+const MAX_SENT_TERM_COUNT: usize = 4;
+/// Limits the effect of an undetected stop of this clock.
+const MAX_READING_AGE: Duration = Duration::from_secs(10);
 /// The rates of two monotonic clocks differ by at most one part in this many.
 const DRIFT_DIVISOR: u32 = 1000;
 
@@ -56,6 +60,47 @@ impl TermClocks {
         }
         let drift = time.elapsed.abs_diff(reading.elapsed) / DRIFT_DIVISOR;
         (arrival_time + time.elapsed + drift).checked_sub(reading.elapsed)
+    }
+}
+
+/// For each term, one reading of its leader's clock and the time at which its request was sent.
+#[derive(Default)]
+pub(crate) struct RequestedReadings(BTreeMap<u64, (Duration, Instant)>);
+
+/// Returns a time of the leader that is not before `now`.
+fn extrapolate_reading((elapsed, send_time): (Duration, Instant), now: Instant) -> Duration {
+    let interval = now - send_time;
+    elapsed + interval + interval / DRIFT_DIVISOR
+}
+
+impl RequestedReadings {
+    /// Keeps the reading that gives the tighter bound, but only for [`MAX_READING_AGE`].
+    pub(crate) fn record_reading(&mut self, time: TermTime, send_time: Instant) {
+        let is_tighter = |&old: &(Duration, Instant)| {
+            send_time - old.1 < MAX_READING_AGE
+                && extrapolate_reading(old, send_time) < time.elapsed
+        };
+        if !self.0.get(&time.term).is_some_and(is_tighter) {
+            self.0.insert(time.term, (time.elapsed, send_time));
+        }
+        if self.0.len() > MAX_SENT_TERM_COUNT {
+            self.0.pop_first();
+        }
+    }
+
+    /// Returns an upper bound of `now` for each term. This clock has stopped before `resume_time`.
+    pub(crate) fn list_upper_bounds(
+        &self,
+        now: Instant,
+        resume_time: Option<Instant>,
+    ) -> Vec<TermTime> {
+        (self.0.iter())
+            .filter(|(_, (_, send_time))| Some(*send_time) > resume_time)
+            .map(|(&term, &reading)| TermTime {
+                term,
+                elapsed: extrapolate_reading(reading, now),
+            })
+            .collect()
     }
 }
 

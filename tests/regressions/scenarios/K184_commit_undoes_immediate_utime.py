@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """One mount writes a file, and another sets its modification time at once. The write stays buffered
 for 2 s, and its commit replaces that time, on a healthy cluster.
 

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Until its write commits, a mount reports the time of that write, although another mount has set
 an older modification time since.
 

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """A paused mount has a buffered overwrite. A second mount writes other bytes of that file, and
 their shard forgets that. The first mount then drops its write with ESTALE.
 

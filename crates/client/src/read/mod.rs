@@ -77,6 +77,9 @@ impl File {
         };
         let get_version = || self.get_cached_attributes().data_version;
         let data_version = get_version();
+        if range.end > self.get_cached_attributes().size_bytes {
+            inode.buffer.order_refused_size(data_version).await?;
+        }
         if let Some(sample) = inode.buffer.sample_range(&range, data_version) {
             self.check_range(&range)?;
             let buffers = read_committed(sample.end_offset).await?;

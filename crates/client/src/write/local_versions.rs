@@ -1,5 +1,7 @@
 //! The data versions of a file that this mount's changes have produced. It does no I/O.
 
+use std::ops::Range;
+
 use rangemap::RangeSet;
 
 /// Above this count, the oldest versions count as another mount's.
@@ -15,6 +17,11 @@ impl LocalVersions {
             let oldest = self.0.first().cloned();
             self.0.remove(oldest.expect("the set is not empty"));
         }
+    }
+
+    /// Returns the ranges that contain a later version than `version`.
+    pub(super) fn list_versions_after(&self, version: u64) -> Vec<Range<u64>> {
+        Vec::from_iter(self.0.overlapping(version + 1..u64::MAX).cloned())
     }
 
     /// Returns the latest version to which only this mount's changes lead from `version`.

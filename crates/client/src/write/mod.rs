@@ -68,6 +68,8 @@ pub struct PendingWrites {
     pub appended_bytes: u64,
     pub modification_time: Timestamp,
     pub change_time: Timestamp,
+    /// When the last write was accepted. `None` if `modification_time` is explicit.
+    pub write_time: Option<tokio::time::Instant>,
 }
 
 /// The uncommitted bytes of one range.

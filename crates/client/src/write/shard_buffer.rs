@@ -299,6 +299,10 @@ impl ShardBuffer {
         }
         (!inodes.is_empty()).then(|| {
             state.commit_count += 1;
+            let send_times = self.context.sessions.list_term_times(self.shard);
+            for update in &mut updates {
+                update.send_times.clone_from(&send_times);
+            }
             (
                 inodes,
                 CommitWrites {

@@ -118,6 +118,12 @@ impl HandleTable {
         })
     }
 
+    /// Whether another session than `session` is known to have `inode` open.
+    pub fn has_other_holder(&self, inode: InodeId, session: SessionId) -> bool {
+        let own_count = (self.sessions.get(&session)).map_or(0, |own| own.count_references(&inode));
+        (self.holder_counts.get(&inode)).is_some_and(|&count| count > own_count)
+    }
+
     pub fn is_deleting(&self, inode: InodeId) -> bool {
         self.chosen_orphans.contains(&inode)
     }

@@ -14,6 +14,7 @@ mod columns;
 mod coordinator;
 mod drain;
 mod expiry_clock;
+mod explicit_times;
 mod handles;
 mod inode_placement;
 mod keyed_mutex;
@@ -367,6 +368,7 @@ impl ShardLeader {
         is_usage_unconfirmed: bool,
     ) -> Result<Result<Applied, Refusal>> {
         let arrival_time = self.get_term_time();
+        self.delay_explicit_times(&action).await;
         let (keys, sender_id) = self.group.read(|state| list_changed_keys(&action, state));
         let _lease_block = self.leases.recall_keys(keys, sender_id).await;
         let mut pending_change =

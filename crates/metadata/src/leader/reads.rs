@@ -55,7 +55,7 @@ impl ShardLeader {
         Ok(())
     }
 
-    async fn read_scope<T>(
+    pub(super) async fn read_scope<T>(
         &self,
         scope: ReadScope<'_>,
         read: impl FnOnce(&ShardState) -> Result<T, FileError>,

@@ -4,6 +4,8 @@
 //!
 //! Invariant: no command's effect depends on this record. The leader logs the decision that it takes from it.
 
+use std::time::Duration;
+
 use imbl::{OrdMap, Vector};
 use shinglefs_protocol::InodeId;
 use shinglefs_protocol::file::CommitWrites;
@@ -43,19 +45,30 @@ impl ExplicitTimes {
 }
 
 impl ShardState {
-    /// Replaces each `write_age` of `request`, which has reached the leader by `arrival_time`, with
-    /// `is_time_superseded`. A delay of the request makes its writes appear later, and never earlier.
+    /// Whether the time of `inode` was set after a write that had `write_age` when its request was sent.
+    /// `send_times` and `arrival_time` are upper bounds of that moment, so the write never appears earlier.
+    pub fn is_time_superseded(
+        &self,
+        inode: InodeId,
+        write_age: Duration,
+        send_times: &[TermTime],
+        arrival_time: TermTime,
+    ) -> bool {
+        let min_age = write_age - write_age / DRIFT_DIVISOR;
+        (self.explicit_times.latest_times.get(&inode)).is_some_and(|time| {
+            send_times.iter().chain([&arrival_time]).any(|bound| {
+                time.term == bound.term && time.elapsed > bound.elapsed.saturating_sub(min_age)
+            })
+        })
+    }
+
+    /// Replaces each `write_age` and `send_times` of `request` with `is_time_superseded`.
     pub fn mark_superseded_times(&self, request: &mut CommitWrites, arrival_time: TermTime) {
         for update in &mut request.updates {
-            let change_time = self.explicit_times.latest_times.get(&update.inode);
-            update.is_time_superseded =
-                (update.write_age.take().zip(change_time)).is_some_and(|(age, time)| {
-                    time.term == arrival_time.term
-                        && time.elapsed
-                            > arrival_time
-                                .elapsed
-                                .saturating_sub(age - age / DRIFT_DIVISOR)
-                });
+            let send_times = std::mem::take(&mut update.send_times);
+            update.is_time_superseded = (update.write_age.take()).is_some_and(|age| {
+                self.is_time_superseded(update.inode, age, &send_times, arrival_time)
+            });
         }
     }
 }

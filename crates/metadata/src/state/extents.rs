@@ -18,12 +18,34 @@ use super::{RulesVersion, ShardState};
 /// From this many consecutive extents on, they are removed page by page.
 const MIN_BULK_REMOVAL_COUNT: usize = 16;
 
+/// The commit that has mapped an extent's bytes. Relocation keeps it, and no command's result depends on it.
+///
+/// Rules before [`RulesVersion::V5`] store the default, which precedes every buffered write.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct ExtentOrigin {
+    /// No commit after this version of the file has mapped one of the bytes.
+    pub data_version: u64,
+    /// Whether all bytes are writes of that version's commit. Mapped pages can repeat older bytes.
+    pub is_exact: bool,
+}
+
+impl ExtentOrigin {
+    fn merge_origin(self, other: Self) -> Self {
+        Self {
+            data_version: self.data_version.max(other.data_version),
+            is_exact: self.is_exact && self == other,
+        }
+    }
+}
+
 /// An [`Extent`] without its file offset, which is in the map's key.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct ExtentLocation {
     pub length_bytes: u32,
     pub stripe: StripeAddress,
     pub stripe_offset: u32,
+    #[serde(default)]
+    pub origin: ExtentOrigin,
 }
 
 impl From<Extent> for ExtentLocation {
@@ -32,6 +54,7 @@ impl From<Extent> for ExtentLocation {
             length_bytes: extent.length_bytes,
             stripe: extent.stripe,
             stripe_offset: extent.stripe_offset,
+            origin: ExtentOrigin::default(),
         }
     }
 }
@@ -42,6 +65,7 @@ impl ExtentLocation {
             length_bytes,
             stripe,
             stripe_offset,
+            ..
         } = self;
         Extent {
             file_offset,
@@ -55,8 +79,8 @@ impl ExtentLocation {
 /// The index of `length_bytes` in the columns of an extent.
 const LENGTH_COLUMN: usize = 2;
 
-impl Row<7> for ((InodeId, u64), ExtentLocation) {
-    fn to_columns(&self) -> [u64; 7] {
+impl Row<9> for ((InodeId, u64), ExtentLocation) {
+    fn to_columns(&self) -> [u64; 9] {
         let ((inode, file_offset), location) = *self;
         let stripe = location.stripe;
         [
@@ -67,10 +91,12 @@ impl Row<7> for ((InodeId, u64), ExtentLocation) {
             stripe.first_block.into(),
             stripe.cell_block_count.into(),
             location.stripe_offset.into(),
+            location.origin.data_version,
+            location.origin.is_exact.into(),
         ]
     }
 
-    fn from_columns(columns: [u64; 7]) -> Self {
+    fn from_columns(columns: [u64; 9]) -> Self {
         let [
             inode,
             file_offset,
@@ -79,6 +105,8 @@ impl Row<7> for ((InodeId, u64), ExtentLocation) {
             first_block,
             cell_block_count,
             stripe_offset,
+            data_version,
+            is_exact,
         ] = columns;
         let location = ExtentLocation {
             length_bytes: length_bytes as u32,
@@ -88,6 +116,10 @@ impl Row<7> for ((InodeId, u64), ExtentLocation) {
                 cell_block_count: cell_block_count as u32,
             },
             stripe_offset: stripe_offset as u32,
+            origin: ExtentOrigin {
+                data_version,
+                is_exact: is_exact != 0,
+            },
         };
         ((InodeId(inode), file_offset), location)
     }
@@ -156,14 +188,30 @@ impl ShardState {
             .map(|((_, file_offset), location)| location.to_extent(file_offset))
     }
 
-    fn insert_extent(&mut self, inode: InodeId, extent: Extent, totals: &mut TotalsChange) {
+    /// `extent` must be a whole stored extent of `inode`.
+    pub(super) fn get_origin(&self, inode: InodeId, extent: &Extent) -> ExtentOrigin {
+        let row = self.extents.get_previous(&(inode, extent.file_offset));
+        row.expect("the extent is stored").1.origin
+    }
+
+    fn insert_extent(
+        &mut self,
+        inode: InodeId,
+        extent: Extent,
+        origin: ExtentOrigin,
+        totals: &mut TotalsChange,
+    ) {
         let Extent {
             file_offset,
             length_bytes,
             stripe,
             ..
         } = extent;
-        self.extents.insert((inode, file_offset), extent.into());
+        let mut location = ExtentLocation::from(extent);
+        if self.rules_version >= RulesVersion::V5 {
+            location.origin = origin;
+        }
+        self.extents.insert((inode, file_offset), location);
         self.segment_index
             .insert((stripe.segment, inode, file_offset), ());
         self.account_extent(extent, 1);
@@ -254,13 +302,14 @@ impl ShardState {
                 Some(_) => &mut TotalsChange::default(),
                 None => &mut totals,
             };
+            let origin = self.get_origin(inode, &extent);
             self.remove_extent(inode, extent, totals);
             let remainders = [
                 extent.clip_to_range(0..range.start),
                 extent.clip_to_range(range.end..u64::MAX),
             ];
             for remainder in remainders.into_iter().flatten() {
-                self.insert_extent(inode, remainder, totals);
+                self.insert_extent(inode, remainder, origin, totals);
             }
         }
         totals
@@ -332,18 +381,33 @@ impl ShardState {
                 let overlap = current.clip_to_range(source_range.clone())?;
                 let range = overlap.file_offset..overlap.end_offset();
                 let is_unchanged = source.clip_to_range(range.clone())? == overlap;
-                destination.clip_to_range(range).filter(|_| is_unchanged)
+                let copy = destination.clip_to_range(range).filter(|_| is_unchanged)?;
+                Some((copy, self.get_origin(inode, &current)))
             })
             .collect();
-        for copy in copies {
-            self.map_extent(inode, copy);
+        for (copy, origin) in copies {
+            self.map_extent_with_origin(inode, copy, origin);
             remapped_bytes += u64::from(copy.length_bytes);
         }
         remapped_bytes
     }
 
     /// Maps the range of a validated `extent`, replacing what it overlaps.
-    pub(super) fn map_extent(&mut self, inode: InodeId, mut extent: Extent) {
+    pub(super) fn map_extent(&mut self, inode: InodeId, extent: Extent) {
+        let origin = ExtentOrigin {
+            data_version: self.get_inode(inode).map_or(0, |file| file.data_version),
+            is_exact: false,
+        };
+        self.map_extent_with_origin(inode, extent, origin);
+    }
+
+    /// Does the same for bytes whose `origin` is known.
+    pub(super) fn map_extent_with_origin(
+        &mut self,
+        inode: InodeId,
+        mut extent: Extent,
+        mut origin: ExtentOrigin,
+    ) {
         let range = extent.file_offset..extent.end_offset();
         let mut totals = self.clip_extents(inode, range.clone());
         self.discarded_ranges.remove_range(inode, range);
@@ -354,10 +418,11 @@ impl ShardState {
                 .find_range(inode, previous.file_offset)
                 .is_none()
         {
+            origin = origin.merge_origin(self.get_origin(inode, &previous));
             self.remove_extent(inode, previous, &mut totals);
             extent = merged;
         }
-        self.insert_extent(inode, extent, &mut totals);
+        self.insert_extent(inode, extent, origin, &mut totals);
         self.update_totals(inode, totals);
     }
 }

@@ -15,6 +15,7 @@ use shinglefs_protocol::quota::Amount;
 use shinglefs_protocol::segment::{count_unmapped_bytes, hash_extents};
 use shinglefs_protocol::{Error, FileError, InodeId, Result, SessionId};
 
+use super::extents::ExtentOrigin;
 use super::inode::{WRITTEN_UNLINKED_BIT, convert_to_timestamp};
 use super::lifetime::parse_lifetime;
 use super::{Context, Refusal, RulesVersion, ShardState, check_condition};
@@ -272,6 +273,10 @@ impl ShardState {
     ) -> Result<Attributes, FileError> {
         let file = self.get_regular_file(update.inode)?;
         let mut size_bytes = file.size_bytes;
+        let origin = ExtentOrigin {
+            data_version: file.data_version + 1,
+            is_exact: matches!(update.preconditions[..], [Precondition::RangesUnchanged(_)]),
+        };
         check_condition(!context.is_memory_exhausted, FileError::NoSpace)?;
         let base_offset = if update.is_append { size_bytes } else { 0 };
         for extent in &update.extents {
@@ -288,7 +293,7 @@ impl ShardState {
         }
         for mut extent in update.extents.iter().copied() {
             extent.file_offset += base_offset;
-            self.map_extent(update.inode, extent);
+            self.map_extent_with_origin(update.inode, extent, origin);
             self.counters.user_bytes_written += u64::from(extent.length_bytes);
         }
         let old_attributes = self.get_attributes(update.inode)?;

@@ -136,7 +136,7 @@ pub struct ShardState {
     /// By parent and cookie.
     entries: PagedMap<(InodeId, u64), Entry>,
     /// By inode and file offset.
-    extents: PagedMap<(InodeId, u64), ExtentLocation, PackedItems<7>>,
+    extents: PagedMap<(InodeId, u64), ExtentLocation, PackedItems<9>>,
     discarded_ranges: DiscardedRanges,
     directories: OrdMap<InodeId, Arc<Directory>>,
     symlinks: OrdMap<InodeId, Bytes>,

@@ -242,6 +242,7 @@ impl ShardState {
         let mut refused_inodes = Vec::new();
         let mount_id = self.get_mount_id(session).unwrap_or_default();
         for update in &mut request.updates {
+            let local_versions = std::mem::take(&mut update.local_versions);
             let [Precondition::RangesUnchanged(data_version)] = update.preconditions[..] else {
                 continue;
             };
@@ -254,16 +255,20 @@ impl ShardState {
                 continue;
             }
             let ranges = collect_checked_ranges(update);
-            let has_data = |range: &Range<u64>| {
+            let is_local = |version| local_versions.iter().any(|range| range.contains(&version));
+            let has_later_data = |range: &Range<u64>| {
                 self.list_extents(update.inode, range.clone())
-                    .next()
-                    .is_some()
+                    .any(|extent| {
+                        let origin = self.get_origin(update.inode, &extent);
+                        origin.data_version > data_version
+                            && !(origin.is_exact && is_local(origin.data_version))
+                    })
             };
             let is_conflicting = |change: &DataChange| match change.kind {
                 // A forgotten write has left its extents.
                 DataChangeKind::Unknown {
                     may_be_removal: false,
-                } => ranges.iter().any(has_data),
+                } => ranges.iter().any(has_later_data),
                 _ => ranges.overlaps(&change.range),
             };
             if changes.iter().any(is_conflicting) {

@@ -84,7 +84,7 @@ pub struct TrashTables {
     /// The change time is the key in `queue`.
     inodes: PagedMap<InodeId, Inode>,
     /// They may refer to segments that have been freed.
-    extents: PagedMap<(InodeId, u64), ExtentLocation, PackedItems<7>>,
+    extents: PagedMap<(InodeId, u64), ExtentLocation, PackedItems<9>>,
     details: OrdMap<InodeId, InodeDetails>,
     /// The segments that `extents` refer to, until they are released.
     segments: OrdMap<SegmentId, SegmentTrash>,

@@ -94,6 +94,8 @@ async fn commit_stripe(mount: &Mount, request: &GrantStripe, stripe: &GrantedStr
         stored_ranges: Vec::new(),
         write_age: None,
         is_time_superseded: false,
+        local_versions: Vec::new(),
+        send_times: Vec::new(),
         modification_time: Default::default(),
     };
     let lease = SegmentLease {

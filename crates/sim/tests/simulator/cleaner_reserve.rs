@@ -128,6 +128,8 @@ async fn consume_reserve(client: Client) {
             stored_ranges: Vec::new(),
             write_age: None,
             is_time_superseded: false,
+            local_versions: Vec::new(),
+            send_times: Vec::new(),
             modification_time: Default::default(),
         };
         let commit = CommitWrites {

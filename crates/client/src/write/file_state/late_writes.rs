@@ -178,6 +178,21 @@ impl ChangeReport {
         }
     }
 
+    /// Whether a listed change may have set the size.
+    pub(super) fn has_size_change(&self) -> bool {
+        use DataChangeKind::{Extension, Truncation, Unknown};
+        (self.reply.changes.iter()).any(|change| {
+            matches!(
+                change.kind,
+                Truncation
+                    | Extension
+                    | Unknown {
+                        may_be_removal: true
+                    }
+            )
+        })
+    }
+
     pub fn date_changes(&self, sessions: &Sessions) -> Vec<DatedChange<'_>> {
         let shard = self.reply.attributes.inode.shard();
         let resume_time = sessions.cluster().environment().get_resume_time();

@@ -273,16 +273,18 @@ impl FileState {
     }
 
     pub(super) fn get_pending(&self) -> Option<PendingWrites> {
-        let modification_time = self
+        let (modification_time, order) = self
             .tail
             .as_ref()
-            .map(|tail| tail.time)
-            .or(self.chunks.back().map(|chunk| chunk.time))?;
+            .map(|tail| (tail.time, &tail.order))
+            .or(self.chunks.back().map(|chunk| (chunk.time, &chunk.order)))?;
         Some(PendingWrites {
             end_offset: self.end_offset,
             appended_bytes: self.appended_bytes,
             modification_time,
             change_time: self.change_time,
+            write_time: (modification_time == order.last_wall_time)
+                .then_some(order.last_write_time),
         })
     }
 
@@ -432,6 +434,8 @@ impl FileState {
                     stored_ranges: Vec::new(),
                     write_age: None,
                     is_time_superseded: false,
+                    local_versions: Vec::new(),
+                    send_times: Vec::new(),
                 });
             }
             let update = updates.last_mut().expect("an update was pushed");
@@ -469,7 +473,9 @@ impl FileState {
         self.committing_count = chunk_count;
         if chunk_count > 0 && self.chunks[0].stores.is_none() {
             let update = updates.last_mut().expect("an update was pushed");
-            update.preconditions = vec![Precondition::RangesUnchanged(self.get_base_version())];
+            let base_version = self.get_base_version();
+            update.preconditions = vec![Precondition::RangesUnchanged(base_version)];
+            update.local_versions = self.local_versions.list_versions_after(base_version);
             update.write_times = self.list_write_times();
             *extent_allowance = extent_allowance.saturating_sub(
                 update

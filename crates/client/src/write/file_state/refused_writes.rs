@@ -184,6 +184,27 @@ impl FileState {
 }
 
 impl FileBuffer {
+    /// Does what [`Self::order_refused_writes`] does if another mount has set the size, which the refused writes
+    /// would otherwise raise again. Returns whether it has.
+    pub(crate) async fn order_refused_size(&self, data_version: u64) -> Result<bool> {
+        let (Registration { shard, inode, .. }, range) = (&*self.0, 0..u64::MAX);
+        let Some(base_version) =
+            self.access_file(|file| file.find_refusal_base(&range, data_version))
+        else {
+            return Ok(false);
+        };
+        let report = Box::pin(ChangeReport::fetch(
+            &shard.context.sessions,
+            *inode,
+            base_version,
+        ))
+        .await?;
+        if report.has_size_change() {
+            Box::pin(self.order_refused_writes(&range, data_version)).await?;
+        }
+        Ok(report.has_size_change())
+    }
+
     /// Orders the refused writes as their commit would, if another mount's change up to `data_version` may
     /// replace one in `range`.
     pub(crate) async fn order_refused_writes(

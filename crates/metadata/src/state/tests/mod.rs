@@ -257,14 +257,8 @@ impl TestShard {
         }
     }
 
-    fn commit_extent(
-        &mut self,
-        lease: SegmentLease,
-        inode: InodeId,
-        extent: Extent,
-        is_append: bool,
-    ) -> Result<Attributes> {
-        let update = FileUpdate {
+    fn build_update(&self, inode: InodeId, extent: Extent, is_append: bool) -> FileUpdate {
+        FileUpdate {
             inode,
             extents: vec![extent],
             is_append,
@@ -278,8 +272,20 @@ impl TestShard {
             stored_ranges: Vec::new(),
             write_age: None,
             is_time_superseded: false,
+            local_versions: Vec::new(),
+            send_times: Vec::new(),
             modification_time: self.time,
-        };
+        }
+    }
+
+    fn commit_extent(
+        &mut self,
+        lease: SegmentLease,
+        inode: InodeId,
+        extent: Extent,
+        is_append: bool,
+    ) -> Result<Attributes> {
+        let update = self.build_update(inode, extent, is_append);
         let request = CommitWrites {
             shard: self.state.shard,
             leases: vec![lease],

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shinglefs_protocol::data_changes::{DataChangeKind, ListDataChanges};
-use shinglefs_protocol::file::SetAttributes;
+use shinglefs_protocol::file::{Precondition, SetAttributes};
 
 use super::*;
 
@@ -53,4 +53,50 @@ async fn truncation_is_remembered_for_longer_than_other_changes() {
     assert_eq!(list_kinds(&shard), expected);
     shard.restore_from_snapshot();
     assert_eq!(list_kinds(&shard), expected[1..]);
+}
+
+#[test]
+fn forgotten_write_conflicts_only_with_its_own_bytes() {
+    let mut shard = TestShard::new(ShardId::ROOT);
+    let (inode, lease) = (shard.create_file("file"), shard.create_segment());
+    let create_commit = |shard: &TestShard, extent, data_version| {
+        let mut update = shard.build_update(inode, extent, false);
+        update.preconditions = vec![Precondition::RangesUnchanged(data_version)];
+        CommitWrites {
+            shard: ShardId::ROOT,
+            leases: vec![lease],
+            updates: vec![update],
+        }
+    };
+    let [first, second] = [(0, 0, 6), (1, 2, 2)].map(|(block, offset, length_bytes)| {
+        build_extent(lease.segment, block, offset, length_bytes)
+    });
+    for (data_version, extent) in [(0, first), (1, second)] {
+        let change = Change::CommitWrites(create_commit(&shard, extent, data_version));
+        shard
+            .mutate::<Vec<Result<Attributes, FileError>>>(change)
+            .unwrap();
+    }
+    shard.restore_from_snapshot();
+    // Returns the offsets at which a write of version 1 is refused.
+    let list_conflicts = |shard: &TestShard, is_second_local: bool| {
+        Vec::from_iter((0..7).filter(|&offset| {
+            let mut request = create_commit(shard, build_extent(lease.segment, 9, offset, 1), 1);
+            request.updates[0]
+                .local_versions
+                .extend(is_second_local.then_some(2..3));
+            !(shard
+                .state
+                .check_changed_ranges(shard.session, &mut request))
+            .is_empty()
+        }))
+    };
+    assert_eq!(list_conflicts(&shard, false), [2, 3]);
+    assert!(list_conflicts(&shard, true).is_empty());
+    let destination = build_extent(lease.segment, 2, 0, 6);
+    (shard.state).remap_extent(inode, &second, &destination.clip_to_range(2..4).unwrap());
+    assert_eq!(list_conflicts(&shard, false), [2, 3]);
+    // This relocation merges the last two extents, whose version is then only a bound.
+    shard.state.remap_extent(inode, &first, &destination);
+    assert_eq!(list_conflicts(&shard, true), [2, 3, 4, 5]);
 }

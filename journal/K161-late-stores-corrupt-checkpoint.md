@@ -18,6 +18,18 @@ A store is dated by the fill or previous write-back of its page. The merge asks 
 
 The kernel kept a hung rank's stores for 30 s, during which they seemed to follow any write. So while a file may be mapped, the mount calls `syncfs` on itself every 2 s. Unlike a call on each file, that breaks no lease.
 
+## Failed attempt
+
+To keep a store after a truncation, a mount asked for the changes of each mapped file every 250 ms, and after a truncation dropped the outdated pages, as an `open` does. One run of each case gave:
+
+| After the truncation | Without the poll | With it |
+|---|---|---|
+| A store 1 s later | `ESTALE` | Correct |
+| A store at once | `ESTALE` | `ESTALE` |
+| A direct read of 1 s into the mapping | `ESTALE` | `msync` succeeds, and all of its 1 MiB is lost |
+
+That read had pinned the pages that the poll dropped. The attempt turned an error into a silent loss, so it was not kept.
+
 ## Cost
 
 One query for each merge, and 16 bytes for each copy of a page. A page with continual stores is written every 2 s, instead of every 30 s.

@@ -129,13 +129,16 @@ impl Survey {
         history: TaskHistory,
         input: &SurveyInput,
     ) {
-        if faults.is_unrepairable_trash(segment, input.topology) {
+        let is_unrepairable = faults.is_unrepairable_trash(segment, input.topology);
+        if is_unrepairable {
             self.report.unrepairable_trash_segment_count += 1;
         } else {
             self.count_faulty_segment(segment, faults, input);
         }
         let erasure_count = faults.count_erasures();
-        if segment.damaged_columns == 0 && segment.list_absent_zones().next().is_some() {
+        // A damaged column that no node can take must not delay the lost blocks of the others.
+        let awaits_rebuild = segment.damaged_columns != 0 && !is_unrepairable;
+        if !awaits_rebuild && segment.list_absent_zones().next().is_some() {
             self.loss_retries.push_back(segment.layout.id);
         }
         // A lost node degrades an eighth of all segments, so skip the selection once it is futile.

@@ -78,11 +78,14 @@ impl Worker {
     }
 }
 
-/// Reports the first column with a placeholder that can now be decoded, so that it is rebuilt.
+/// Reports the first undamaged column with a placeholder that can now be decoded, so that it is rebuilt.
 /// Fails if there is none.
 pub async fn retry_lost_blocks(cluster: ClusterClient, row: Segment) -> Result<()> {
     let segment = row.layout.id;
     for (&column, loss) in row.list_losses() {
+        if row.is_column_damaged(column) {
+            continue;
+        }
         for lost in &loss.blocks {
             for first_block in lost.clone().step_by(MAX_RETRY_BLOCK_COUNT as usize) {
                 let salvage = Salvage {

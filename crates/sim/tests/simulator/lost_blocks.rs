@@ -10,7 +10,7 @@ use shinglefs_protocol::loss::append_range;
 use shinglefs_protocol::maintenance::{DriveDependency, FindDependentSegment};
 use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, BLOCK_SIZE_BYTES, NodeId, ShardId};
 use shinglefs_sim::audit::Auditor;
-use shinglefs_sim::files::{find_inode, generate_content, open_path};
+use shinglefs_sim::files::{find_inode, generate_content, open_path, remove_path};
 use shinglefs_sim::{Cluster, ClusterOptions};
 use shinglefs_zone::Fault;
 
@@ -375,4 +375,94 @@ fn drain_waits_until_a_returned_node_has_restored_its_blocks() {
         }
         verify_files(&mut cluster, &[FILE_BYTES]);
     }
+}
+
+/// On ten nodes, damages a block of `bad_columns` while the node of `absent_column` is down, and deletes
+/// the file. Returns once that node is back.
+fn start_cluster_with_damaged_trash(
+    bad_columns: Range<usize>,
+    absent_column: usize,
+    drained_column: usize,
+) -> (Cluster, ColumnLocation) {
+    let (mut cluster, columns) = start_cluster(10);
+    let location = columns[absent_column];
+    let node = cluster.get_auditor().get_node_index(location);
+    cluster.cut_power(node);
+    for &location in &columns[bad_columns] {
+        damage_block(&cluster, location, None);
+    }
+    cluster.run_for(Duration::from_secs(80));
+    remove_file(&mut cluster, FILE_BYTES);
+    let is_absent_node_drained = drained_column == absent_column;
+    if is_absent_node_drained {
+        drain_node(&mut cluster, location);
+    }
+    cluster.start_node(node);
+    wait_for_status(&mut cluster, |status| {
+        status.map.get_drive_health(location.drive).is_readable()
+    });
+    if !is_absent_node_drained {
+        drain_node(&mut cluster, columns[drained_column]);
+    }
+    cluster.run_for(Duration::from_millis(500));
+    (cluster, columns[drained_column])
+}
+
+fn assert_trash_survives_drain(mut cluster: Cluster, location: ColumnLocation) {
+    wait_until_drained(&mut cluster, location);
+    remove_node(&mut cluster, location);
+    restore_name(&mut cluster, None).unwrap();
+    verify_files(&mut cluster, &[FILE_BYTES]);
+}
+
+#[test]
+fn drain_of_another_node_waits_until_lost_blocks_of_trash_are_restored() {
+    let (cluster, location) = start_cluster_with_damaged_trash(0..2, 2, 5);
+    assert_trash_survives_drain(cluster, location);
+}
+
+#[test]
+fn draining_column_does_not_delay_lost_blocks_of_later_columns() {
+    let (cluster, location) = start_cluster_with_damaged_trash(1..3, 0, 0);
+    assert_trash_survives_drain(cluster, location);
+}
+
+#[test]
+fn drain_does_not_wait_for_trash_that_no_zone_can_restore() {
+    for drained_column in [3, 5] {
+        let (mut cluster, location) = start_cluster_with_damaged_trash(0..3, 3, drained_column);
+        wait_until_drained(&mut cluster, location);
+    }
+}
+
+#[test]
+fn drain_waits_for_lost_blocks_of_trash_in_a_live_segment() {
+    let (mut cluster, columns) = start_cluster(12);
+    write_files(&mut cluster, &[FILE_BYTES + 1]);
+    let location = columns[2];
+    let node = cluster.get_auditor().get_node_index(location);
+    cluster.cut_power(node);
+    for &location in &columns[..2] {
+        damage_block(&cluster, location, None);
+    }
+    cluster.run_for(Duration::from_secs(80));
+    drain_node(&mut cluster, location);
+    cluster.start_node(node);
+    wait_for_status(&mut cluster, |status| {
+        status.map.get_drive_health(location.drive).is_readable()
+    });
+    cluster.run_for(Duration::from_millis(500));
+    cluster.run_on_client(0, async |client| {
+        remove_path(&client, &get_path(FILE_BYTES), false)
+            .await
+            .unwrap()
+    });
+    // The segment stays live only until the cleaner has copied the other file.
+    for _ in 0..2000 {
+        if find_dependency(&mut cluster, location).is_none() {
+            break;
+        }
+        cluster.run_for(Duration::from_millis(1));
+    }
+    assert_trash_survives_drain(cluster, location);
 }

@@ -1,0 +1,42 @@
+"""On ten nodes, a codeword of several files gets three corrupt blocks, and all files are deleted. A
+healthy node is drained and removed. After a restore, a file that was readable is damaged too.
+
+--control does not delete the files.
+"""
+
+import os
+import time
+
+from harness.calls import wait_until
+from harness.scenario import IS_CONTROL, run_scenario
+
+
+def check_cluster(cluster):
+    dataset = cluster.dataset
+    dataset.write_files({f"tree/{index}": 30_000 for index in range(32)}, thread_count=32)
+    assert wait_until(lambda: max(map(len, cluster.list_segments().values())) == 10, 60, 1)
+    time.sleep(5)
+    columns = max(cluster.list_segments().values(), key=len)
+    cluster.restart_cluster()
+    for column in columns[:3]:
+        for block in [2, 5, 11]:
+            fault = f"bit-flip:{column.zone}:{block}:{100 * column.node}"
+            cluster.inject_fault(column.node, 0, fault)
+    cluster.check_admin("scrub")
+    assert wait_until(lambda: cluster.get_status()["lost_bytes"], 60, 1)
+    time.sleep(5)
+    bad_names = set(dataset.find_bad_files(dataset.sizes))
+    if not IS_CONTROL:
+        for name in dataset.sizes:
+            os.unlink(dataset.get_path(name))
+    node = columns[6].node
+    if cluster.log_admin(f"drain --node {node} --wait", 15)[0] == 0:
+        cluster.stop_nodes([node])
+        assert wait_until(lambda: cluster.run_admin(f"remove --node {node}")[0] == 0, 30)
+    cluster.log_admin(f"trash restore {dataset.get_path('tree')} --all")
+    sizes = {name: size for name, size in dataset.sizes.items() if name not in bad_names}
+    if bad_files := dataset.find_bad_files(sizes):
+        return f"readable before the drain: {bad_files}"
+
+
+run_scenario(check_cluster, mounts=1, nodes=10, drives_per_node=1, shards=1)

@@ -112,6 +112,50 @@ impl Replica {
         }
     }
 
+    /// Runs `operation` with the current term. Fails when this replica does not lead or stops leading.
+    async fn run_as_leader<T, F: Future<Output = Result<T>>>(
+        &self,
+        operation: impl FnOnce(u64) -> F,
+    ) -> Result<T> {
+        self.context.delays.record_activity();
+        let leadership = *self.leadership.borrow();
+        let term = leadership.ok_or_else(|| self.create_not_leader_error())?;
+        let wait_for_term_end = async {
+            drop(
+                self.leadership
+                    .subscribe()
+                    .wait_for(|current| *current != Some(term))
+                    .await,
+            );
+        };
+        tokio::select! {
+            biased;
+            result = operation(term) => result,
+            () = wait_for_term_end => Err(self.create_not_leader_error()),
+        }
+    }
+
+    /// See [`Group::confirm_leadership`].
+    pub(crate) async fn confirm_leadership(&self, raft: &Raft) -> Result<u64> {
+        self.run_as_leader(|term| async move {
+            let context = &self.context;
+            // An acknowledgement from before a suspend is older than it appears.
+            let resume_age = (context.environment.get_resume_time())
+                .map_or(Duration::MAX, |time| time.elapsed());
+            let max_age = context.config.get_read_lease().min(resume_age);
+            let option = LinearizerOption::new(Some(max_age), true)
+                .with_wait_timeout(context.config.get_response_timeout());
+            if let Ok(linearizer) = raft.get_local_read_linearizer(option).await
+                && linearizer.read_log_id().committed_leader_id().term == term
+                && linearizer.await_ready(raft).await.is_ok()
+            {
+                return Ok(term);
+            }
+            Err(self.create_not_leader_error())
+        })
+        .await
+    }
+
     fn get_leader(&self) -> Option<Member> {
         let (term, metrics) = (
             self.get_stored_term(),
@@ -142,28 +186,6 @@ impl<S: StateMachine> Group<S> {
         self.replica.context.delays.is_unreachable()
     }
 
-    /// Runs `operation` with the current term. Fails when this replica does not lead or stops leading.
-    async fn run_as_leader<T, F: Future<Output = Result<T>>>(
-        &self,
-        operation: impl FnOnce(u64) -> F,
-    ) -> Result<T> {
-        self.replica.context.delays.record_activity();
-        let leadership = *self.replica.leadership.borrow();
-        let term = leadership.ok_or_else(|| self.replica.create_not_leader_error())?;
-        let wait_for_term_end = async {
-            drop(
-                self.watch_leadership()
-                    .wait_for(|current| *current != Some(term))
-                    .await,
-            );
-        };
-        tokio::select! {
-            biased;
-            result = operation(term) => result,
-            () = wait_for_term_end => Err(self.replica.create_not_leader_error()),
-        }
-    }
-
     /// Returns once `command` is durable on a majority and applied here.
     ///
     /// After `NotLeader` the command may still be applied, but before any command of a later term.
@@ -185,7 +207,7 @@ impl<S: StateMachine> Group<S> {
             });
         }
         let min_charge_bytes = context.store.in_flight_limit_bytes / MAX_PROPOSAL_COUNT;
-        let written = self.run_as_leader(|term| async move {
+        let written = self.replica.run_as_leader(|term| async move {
             let _permit = context
                 .proposal_bytes
                 .acquire_many(size_bytes.max(min_charge_bytes) as u32)
@@ -202,24 +224,8 @@ impl<S: StateMachine> Group<S> {
 
     /// Returns the term once [`Self::read`] reflects every command that completed before this call.
     /// Uses the leader's lease if that is valid, and otherwise a round of heartbeats.
-    pub async fn confirm_leadership(&self) -> Result<u64> {
-        self.run_as_leader(|term| async move {
-            let context = &self.replica.context;
-            // An acknowledgement from before a suspend is older than it appears.
-            let resume_age = (context.environment.get_resume_time())
-                .map_or(Duration::MAX, |time| time.elapsed());
-            let max_age = context.config.get_read_lease().min(resume_age);
-            let option = LinearizerOption::new(Some(max_age), true)
-                .with_wait_timeout(context.config.get_response_timeout());
-            if let Ok(linearizer) = self.raft.get_local_read_linearizer(option).await
-                && linearizer.read_log_id().committed_leader_id().term == term
-                && linearizer.await_ready(&self.raft).await.is_ok()
-            {
-                return Ok(term);
-            }
-            Err(self.replica.create_not_leader_error())
-        })
-        .await
+    pub fn confirm_leadership(&self) -> impl Future<Output = Result<u64>> {
+        self.replica.confirm_leadership(&self.raft)
     }
 
     /// Returns once every live voter holds the entries that are applied here. Call it before an
@@ -230,29 +236,30 @@ impl<S: StateMachine> Group<S> {
         let timeout = self.replica.context.config.get_term_timeout();
         let deadline = Instant::now() + timeout;
         let applied = self.adapter.applied.read().meta.last_log_id;
-        self.run_as_leader(|_| async move {
-            loop {
-                let voters = self.replica.list_voters()?;
-                let matched = self
-                    .raft
-                    .data_metrics()
-                    .borrow_watched()
-                    .replication
-                    .clone();
-                let matched = matched.ok_or_else(|| self.replica.create_not_leader_error())?;
-                let is_awaited = |&Member { replica, .. }: &Member| {
-                    (matched.get(&replica).copied().flatten()) < applied
-                        && (replica == self.replica.member.replica
-                            || (self.replica.contacts.lock().get_health(replica))
-                                .is_responsive(timeout))
-                };
-                if Instant::now() >= deadline || !voters.iter().any(is_awaited) {
-                    return Ok(());
+        self.replica
+            .run_as_leader(|_| async move {
+                loop {
+                    let voters = self.replica.list_voters()?;
+                    let matched = self
+                        .raft
+                        .data_metrics()
+                        .borrow_watched()
+                        .replication
+                        .clone();
+                    let matched = matched.ok_or_else(|| self.replica.create_not_leader_error())?;
+                    let is_awaited = |&Member { replica, .. }: &Member| {
+                        (matched.get(&replica).copied().flatten()) < applied
+                            && (replica == self.replica.member.replica
+                                || (self.replica.contacts.lock().get_health(replica))
+                                    .is_responsive(timeout))
+                    };
+                    if Instant::now() >= deadline || !voters.iter().any(is_awaited) {
+                        return Ok(());
+                    }
+                    sleep(REPLICATION_POLL_INTERVAL).await;
                 }
-                sleep(REPLICATION_POLL_INTERVAL).await;
-            }
-        })
-        .await
+            })
+            .await
     }
 
     /// Returns the lowest fill ratio of the metadata drives that a majority does not exceed. From 1

@@ -157,8 +157,8 @@ impl ReplicaHost {
         Vec::from_iter(logs.map(|(group, log_id)| (group, LogPosition::new(log_id))))
     }
 
-    /// Returns the snapshot chunks of a leader's applied state. With `includes_uncommitted`, returns
-    /// those of any replica's state after its whole log.
+    /// Returns the snapshot chunks of a leader's state, with every command that completed before this call.
+    /// With `includes_uncommitted`, returns those of any replica's state after its whole log.
     pub async fn export_state(
         &self,
         group: GroupId,
@@ -168,8 +168,9 @@ impl ReplicaHost {
             group,
             leader: None,
         })?;
-        if !includes_uncommitted && replica.leadership.borrow().is_none() {
-            return Err(replica.create_not_leader_error());
+        if !includes_uncommitted {
+            let raft = (replica.get_raft()).map_err(|_| replica.create_not_leader_error())?;
+            replica.confirm_leadership(&raft).await?;
         }
         let environment = self.get_context().environment.clone();
         let adapter = RaftAdapter::new(self.create_state(group)?, replica.log.clone(), environment);

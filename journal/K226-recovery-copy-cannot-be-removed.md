@@ -14,12 +14,10 @@ The file belongs to `(uid_t) -1`, which exempts it from quotas. The kernel refus
 
 ## Fix
 
-A mount shows that owner as root.
+That owner counts as root in `Attributes::permissions`. The kernel, the mount's record of the kernel's permissions and the shard's precondition all use that value.
 
-## What stays open
-
-The mount's record of the kernel's permissions keeps the stored owner. After another mount's `chmod` of such a file, each `stat` therefore takes 10 s, and root's `chown` fails with `EPERM`. Removal works. No fix was tried.
+A first fix changed only the reply to the kernel. After another mount's `chmod`, the mount then waited 10 s for the kernel to show the stored owner, and root's `chown` failed with `EPERM`.
 
 ## Tests
 
-The `K226` scenarios, of which `recovery_copy_stalls_after_chmod` is expected to fail.
+The `K226` scenarios.

@@ -10,7 +10,6 @@ use fuser::{Errno, FileAttr, FileType, INodeNo, LockType, Mode, OpenFlags, Owner
 use rustix::fs::OFlags;
 use shinglefs_client::NewInode;
 use shinglefs_protocol::file::{Attributes, FileKind, LockMode};
-use shinglefs_protocol::quota::QUOTA_EXEMPT_UID;
 use shinglefs_protocol::{Error, FileError, InodeId};
 
 /// The largest read or write request. Also `st_blksize` of an empty file, by which writers size their buffers.
@@ -117,11 +116,7 @@ pub fn to_file_attr(attributes: &Attributes) -> FileAttr {
         kind: to_file_type(attributes.kind),
         perm: attributes.mode,
         nlink: attributes.link_count,
-        // The kernel refuses every change of an inode with this owner, also its removal.
-        uid: match attributes.uid {
-            QUOTA_EXEMPT_UID => 0,
-            uid => uid,
-        },
+        uid: attributes.permissions().uid,
         gid: attributes.gid,
         rdev: attributes.device_number,
         blksize: if attributes.size_bytes == 0 {

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::lease::{CacheKey, LeaseHolder, Leased};
+use crate::quota::QUOTA_EXEMPT_UID;
 use crate::segment::{Extent, Lifetime, SegmentLayout, SegmentLease};
 use crate::session::TermTime;
 use crate::{FileError, InodeId, SessionId, ShardId, define_mutations, define_queries};
@@ -103,8 +104,10 @@ impl Attributes {
         self.kind == FileKind::Directory || self.link_count == 1
     }
 
+    /// Root stands in for the owner [`QUOTA_EXEMPT_UID`], whose inodes the kernel refuses to change or remove.
     pub fn permissions(&self) -> Permissions {
         let Self { mode, uid, gid, .. } = *self;
+        let uid = if uid == QUOTA_EXEMPT_UID { 0 } else { uid };
         Permissions { mode, uid, gid }
     }
 }

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """A recovery's incomplete copy returns from the trash, and another mount changes its mode. Each
 `stat` of it then takes 10 s, and root's chown fails with EPERM.
 

@@ -79,10 +79,11 @@ impl ShardState {
         request: &SetAttributes,
         is_lease_expired: bool,
     ) -> Result<Attributes, Refusal> {
-        let actual = self
-            .get_inode(request.inode)?
-            .to_attributes(request.inode)
-            .permissions();
+        let attributes = self.get_attributes(request.inode)?;
+        let mut actual = attributes.permissions();
+        if self.rules_version < RulesVersion::V5 {
+            actual.uid = attributes.uid;
+        }
         let is_permitted = request.required_owner.is_none_or(|uid| uid == actual.uid);
         check_condition(is_permitted, FileError::NotPermitted)?;
         let is_expected = (request.expected_permissions).is_none_or(|expected| expected == actual);

@@ -20,7 +20,7 @@ Two simpler signs were rejected by reasoning. A removal in the trash misses a re
 
 ## Cost
 
-Up to about 10 MB for each shard, outside its memory estimate, and two new snapshot records. The times come from the clocks of two leaders, so only the link count covers the changes within their offset of the source. A replica's time is its latest change time; the file of that last change can be separated without need.
+Up to about 10 MB for each shard, outside its memory estimate, and two new snapshot records. The times come from the clocks of two leaders, so only the link count covers the changes within their offset of the source. A replica's time is its latest change time.
 
 ## Tests
 

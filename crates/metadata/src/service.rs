@@ -190,6 +190,7 @@ impl MetadataService {
         self.add_route(router, ShardLeader::repair_namespace);
         self.add_route(router, ShardLeader::get_loss_time);
         self.add_route(router, ShardLeader::list_link_changes);
+        self.add_route(router, ShardLeader::list_applied_transactions);
         self.add_route(router, ShardLeader::find_orphan_zones);
         self.add_route(router, ShardLeader::adopt_column);
         self.add_route(router, ShardLeader::report_damaged_column);

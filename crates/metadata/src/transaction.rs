@@ -6,17 +6,10 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+pub use shinglefs_protocol::TransactionId;
 use shinglefs_protocol::file::{Attributes, EntryTarget, FileKind, Timestamp};
 use shinglefs_protocol::segment::Lifetime;
 use shinglefs_protocol::{InodeId, ShardId, TreeId, define_queries};
-
-/// Only a log entry of `term` on `coordinator` can commit the transaction.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct TransactionId {
-    pub coordinator: ShardId,
-    pub term: u64,
-    pub sequence: u64,
-}
 
 /// An inode to create, after inheritance from its parent.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -149,6 +149,14 @@ impl fmt::Display for GroupId {
 /// A node's RPC endpoint as `host:port`.
 pub type Address = Arc<str>;
 
+/// Only a log entry of `term` on `coordinator` can commit the transaction.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TransactionId {
+    pub coordinator: ShardId,
+    pub term: u64,
+    pub sequence: u64,
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -8,7 +8,9 @@ use crate::file::{Attributes, EntryTarget, Timestamp};
 use crate::loss::ColumnLoss;
 use crate::segment::{Extent, Segment, SegmentLease};
 use crate::worker::ColumnReference;
-use crate::{DriveId, InodeId, SegmentId, ShardId, define_mutations, define_queries};
+use crate::{
+    DriveId, InodeId, SegmentId, ShardId, TransactionId, define_mutations, define_queries,
+};
 
 /// Lists the extents that refer to a segment, by inode and file offset. An empty page is the end.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -199,6 +201,14 @@ pub struct LinkChange {
     pub time_ns: i64,
     pub inode: InodeId,
     pub peer: ShardId,
+    #[serde(default)]
+    pub transaction: TransactionId,
+}
+
+/// Lists the last transactions with other shards in which `shard` has removed or replaced an entry.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListAppliedTransactions {
+    pub shard: ShardId,
 }
 
 /// Lists the records in ascending order. An empty page is the end.
@@ -223,6 +233,7 @@ define_queries! {
     620: RepairNamespace => (), Admin, |request| request.shard;
     690: GetLossTime => Option<i64>, Admin, |request| request.shard;
     691: ListLinkChanges => Vec<LinkChange>, Admin, |request| request.shard;
+    692: ListAppliedTransactions => Vec<TransactionId>, Admin, |request| request.shard;
     605: FindOrphanZones => Vec<ColumnLocation>, Node, |request| request.shard;
     629: AdoptColumn => bool, Node, |request| request.reference.segment.shard();
     606: ReportDamagedColumn => (), Node, |request| request.segment.shard();

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """A file has names on two shards, and another is removed. Ten seconds later, one shard loses
 three voters, and is recovered from a replica that has every change. The recovery takes the unlink
 for a lost change, and replaces a hard link by a copy.

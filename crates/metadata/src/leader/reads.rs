@@ -13,11 +13,11 @@ use shinglefs_protocol::file::{
     ReadSymlink,
 };
 use shinglefs_protocol::maintenance::{
-    FindName, GetLossTime, LinkChange, ListColumns, ListInodes, ListLinkChanges, ListLiveExtents,
-    ListSegments, ListedColumn, LiveExtent,
+    FindName, GetLossTime, LinkChange, ListAppliedTransactions, ListColumns, ListInodes,
+    ListLinkChanges, ListLiveExtents, ListSegments, ListedColumn, LiveExtent,
 };
 use shinglefs_protocol::segment::{GetSegment, Segment};
-use shinglefs_protocol::{Error, FileError, Result};
+use shinglefs_protocol::{Error, FileError, Result, TransactionId};
 
 use super::ShardLeader;
 use crate::state::{ReadScope, ShardState};
@@ -173,6 +173,14 @@ impl ShardLeader {
         Ok(self
             .group
             .read(|state| state.list_link_changes(request.after)))
+    }
+
+    pub(crate) async fn list_applied_transactions(
+        self: Arc<Self>,
+        _: ListAppliedTransactions,
+    ) -> Result<Vec<TransactionId>> {
+        self.synchronize_shard().await?;
+        Ok(self.group.read(|state| state.list_applied_transactions()))
     }
 
     pub(crate) async fn find_name(

@@ -417,7 +417,8 @@ impl ShardState {
         }
         if request.committed_sequence == Some(intent.vote.intent_sequence) {
             self.apply_steps(&intent.steps, intent.vote.intent_sequence, context.time);
-            self.record_removed_links(request.transaction.coordinator, &intent.steps, context.time);
+            self.record_removed_links(request.transaction, &intent.steps, context.time);
+            self.record_applied_transaction(request.transaction, &intent.steps);
         }
     }
 }

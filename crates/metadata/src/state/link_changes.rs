@@ -9,13 +9,21 @@ use shinglefs_protocol::file::{FileKind, Timestamp};
 use shinglefs_protocol::maintenance::{LinkChange, MAX_LINK_CHANGE_COUNT};
 use shinglefs_protocol::{InodeId, ShardId};
 
-use super::{Operation, RulesVersion, ShardState};
-use crate::transaction::Step;
+use super::{NamespaceChange, Operation, RulesVersion, ShardState};
+use crate::transaction::{Step, TransactionId};
 
 const MAX_PAGE_CHANGE_COUNT: usize = 4096;
+/// Only the transactions that a peer records after this shard's last change are needed.
+const MAX_APPLIED_TRANSACTION_COUNT: usize = 1024;
 
 impl ShardState {
-    fn record_link_change(&mut self, inode: InodeId, peer: ShardId, time: Timestamp) {
+    fn record_link_change(
+        &mut self,
+        transaction: TransactionId,
+        inode: InodeId,
+        peer: ShardId,
+        time: Timestamp,
+    ) {
         if self.rules_version < RulesVersion::V5 || peer == self.shard {
             return;
         }
@@ -23,40 +31,46 @@ impl ShardState {
             time_ns: time.to_nanoseconds(),
             inode,
             peer,
+            transaction,
         });
         if self.link_changes.len() > MAX_LINK_CHANGE_COUNT {
             self.link_changes.remove_min();
         }
     }
 
-    /// Records a new link on this shard to a file of another one. `steps` are those of `operation`.
+    /// Records a new link on this shard to a file of another one. `steps` are those of `change`.
     pub(super) fn record_coordinated_links(
         &mut self,
-        operation: &Operation,
+        change: &NamespaceChange,
         steps: &[Step],
         time: Timestamp,
     ) {
-        if matches!(operation, Operation::Link(_) | Operation::Restore(_)) {
-            for inode in steps.iter().filter_map(find_linked_file) {
-                self.record_link_change(inode, inode.shard(), time);
-            }
+        for inode in steps.iter().filter_map(find_linked_file) {
+            let peer = match &change.operation {
+                Operation::Link(_) | Operation::Restore(_) => inode.shard(),
+                // An exchange moves the target's file to this shard.
+                Operation::Rename(request) => request.target_parent.shard(),
+                Operation::Create(_) | Operation::Remove(_) => return,
+            };
+            self.record_link_change(change.transaction, inode, peer, time);
         }
     }
 
     /// Records the names that the applied `steps` of an intent have removed from another shard.
     pub(super) fn record_removed_links(
         &mut self,
-        coordinator: ShardId,
+        transaction: TransactionId,
         steps: &[Step],
         time: Timestamp,
     ) {
+        let coordinator = transaction.coordinator;
         for step in steps {
             let (inode, peer) = match *step {
                 Step::DropLink { inode, parent } => (inode, parent.shard()),
                 Step::MoveInode { inode, .. } => (inode, coordinator),
                 _ => {
                     if let Some(inode) = find_linked_file(step) {
-                        self.record_link_change(inode, coordinator, time);
+                        self.record_link_change(transaction, inode, coordinator, time);
                     }
                     continue;
                 }
@@ -64,9 +78,30 @@ impl ShardState {
             if (self.get_inode(inode))
                 .is_ok_and(|file| file.kind == FileKind::Regular && file.link_count > 0)
             {
-                self.record_link_change(inode, peer, time);
+                self.record_link_change(transaction, inode, peer, time);
             }
         }
+    }
+
+    /// Records the proof that this state has not lost its `steps` of `transaction`. Times cannot prove
+    /// that, because the shards of a transaction apply it at different times.
+    pub(super) fn record_applied_transaction(
+        &mut self,
+        transaction: TransactionId,
+        steps: &[Step],
+    ) {
+        let is_removal =
+            |step: &Step| matches!(step, Step::SetEntry { expected, .. } if expected.is_some());
+        if self.rules_version >= RulesVersion::V5 && steps.iter().any(is_removal) {
+            self.applied_transactions.push_back(transaction);
+            if self.applied_transactions.len() > MAX_APPLIED_TRANSACTION_COUNT {
+                self.applied_transactions.pop_front();
+            }
+        }
+    }
+
+    pub fn list_applied_transactions(&self) -> Vec<TransactionId> {
+        self.applied_transactions.iter().copied().collect()
     }
 
     pub fn list_link_changes(&self, after: Option<LinkChange>) -> Vec<LinkChange> {

@@ -42,7 +42,7 @@ mod tree_corrections;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use imbl::{OrdMap, OrdSet};
+use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize};
 use shinglefs_protocol::drive::ColumnLocation;
 use shinglefs_protocol::file::Timestamp;
@@ -159,6 +159,8 @@ pub struct ShardState {
     /// The files that may have no link in their tree, with the generation of each search.
     link_searches: OrdMap<InodeId, u64>,
     link_changes: OrdSet<LinkChange>,
+    /// See `ListAppliedTransactions`. The oldest is first.
+    applied_transactions: Vector<TransactionId>,
     /// A restored state has lost its changes after this time. The repair of the namespace clears it.
     loss_time_ns: Option<i64>,
     trash: TrashTables,

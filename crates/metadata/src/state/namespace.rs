@@ -387,8 +387,9 @@ impl ShardState {
         }
         self.reset_restored_trees(&plan.local_steps);
         self.apply_steps(&plan.local_steps, self.counters.last_sequence, context.time);
-        self.record_coordinated_links(&change.operation, &plan.local_steps, context.time);
+        self.record_coordinated_links(change, &plan.local_steps, context.time);
         if !change.participants.is_empty() {
+            self.record_applied_transaction(change.transaction, &plan.local_steps);
             let votes = change
                 .participants
                 .iter()

@@ -67,6 +67,7 @@ enum Record {
     LinkChange(LinkChange),
     /// The first one counts.
     LossTime(i64),
+    AppliedTransaction(TransactionId),
 }
 
 /// One chunk of a snapshot, whose segments a recovery can correct without the whole state.
@@ -160,6 +161,7 @@ impl ShardState {
             .chain(self.lock_queues.into_iter().map(Record::LockQueue))
             .chain(self.link_searches.into_iter().map(Record::LinkSearch))
             .chain(self.link_changes.into_iter().map(Record::LinkChange))
+            .chain((self.applied_transactions.into_iter()).map(Record::AppliedTransaction))
             .chain(self.loss_time_ns.map(Record::LossTime))
     }
 
@@ -249,6 +251,7 @@ impl ShardState {
             Record::LockQueue((id, waiters)) => _ = self.lock_queues.insert(id, waiters),
             Record::LinkSearch((id, generation)) => _ = self.link_searches.insert(id, generation),
             Record::LinkChange(change) => _ = self.link_changes.insert(change),
+            Record::AppliedTransaction(id) => self.applied_transactions.push_back(id),
             Record::LossTime(time_ns) => _ = self.loss_time_ns.get_or_insert(time_ns),
             Record::Trash(record) => return self.trash.restore_record(record),
             Record::ProvisionalCommand(encoded) => match codec::decode::<Command>(&encoded) {

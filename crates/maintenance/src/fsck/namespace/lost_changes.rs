@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::maintenance::{
-    GetLossTime, LinkChange, ListLinkChanges, MAX_LINK_CHANGE_COUNT,
+    GetLossTime, LinkChange, ListAppliedTransactions, ListLinkChanges, MAX_LINK_CHANGE_COUNT,
 };
-use shinglefs_protocol::{InodeId, Result, ShardId};
+use shinglefs_protocol::{InodeId, Result, ShardId, TransactionId};
 
 use crate::query::{collect_pages, query_shard};
 
@@ -21,6 +21,8 @@ pub enum Generation {
 pub struct LostChanges {
     /// See [`GetLossTime`].
     loss_times_ns: BTreeMap<ShardId, i64>,
+    /// Transactions that a restored shard has not lost, whatever their times.
+    applied_transactions: BTreeSet<(ShardId, TransactionId)>,
     files: BTreeSet<InodeId>,
     /// Whether a shard has discarded records that `files` may need.
     is_incomplete: bool,
@@ -32,6 +34,9 @@ impl LostChanges {
         for shard in map.list_shards() {
             if let Some(time_ns) = query_shard(cluster, GetLossTime { shard }).await? {
                 lost_changes.loss_times_ns.insert(shard, time_ns);
+                let transactions = query_shard(cluster, ListAppliedTransactions { shard }).await?;
+                (lost_changes.applied_transactions)
+                    .extend(transactions.into_iter().map(|id| (shard, id)));
             }
         }
         for shard in map.list_shards() {
@@ -52,6 +57,7 @@ impl LostChanges {
                 .any(|(&peer, &time_ns)| peer != shard && time_ns < changes[0].time_ns);
         let lost_changes = changes.iter().filter(|change| {
             (self.loss_times_ns.get(&change.peer)).is_some_and(|&time_ns| time_ns < change.time_ns)
+                && !(self.applied_transactions).contains(&(change.peer, change.transaction))
         });
         self.files.extend(lost_changes.map(|change| change.inode));
     }
@@ -80,18 +86,29 @@ impl LostChanges {
 mod tests {
     use super::*;
 
+    fn create_transaction(sequence: u64) -> TransactionId {
+        TransactionId {
+            sequence,
+            ..TransactionId::default()
+        }
+    }
+
     fn find_affected_files(changes: impl Iterator<Item = (i64, u16)>) -> Vec<u64> {
         let mut lost_changes = LostChanges {
             loss_times_ns: [(ShardId(1), 100)].into(),
+            applied_transactions: [(1, 103), (2, 104)]
+                .map(|(shard, sequence)| (ShardId(shard), create_transaction(sequence)))
+                .into(),
             ..LostChanges::default()
         };
         let changes = Vec::from_iter(changes.map(|(time_ns, peer)| LinkChange {
             time_ns,
             inode: InodeId(time_ns as u64),
             peer: ShardId(peer),
+            transaction: create_transaction(time_ns as u64),
         }));
         lost_changes.add_changes(ShardId(0), &changes);
-        Vec::from_iter((99..103).filter(|&id| lost_changes.may_affect_file(InodeId(id))))
+        Vec::from_iter((99..105).filter(|&id| lost_changes.may_affect_file(InodeId(id))))
     }
 
     #[test]
@@ -101,8 +118,13 @@ mod tests {
     }
 
     #[test]
+    fn change_is_not_lost_if_its_peer_has_applied_the_transaction() {
+        assert_eq!(find_affected_files([(103, 1), (104, 1)].into_iter()), [104]);
+    }
+
+    #[test]
     fn every_file_is_affected_if_a_full_table_starts_after_the_loss_time() {
-        for (start_ns, expected_count) in [(100, 0), (101, 4)] {
+        for (start_ns, expected_count) in [(100, 0), (101, 6)] {
             let changes = (start_ns..).take(MAX_LINK_CHANGE_COUNT);
             let files = find_affected_files(changes.map(|time_ns| (time_ns, 2)));
             assert_eq!(files.len(), expected_count);

@@ -18,10 +18,20 @@ Every node stores the minimum term of the map's group on its metadata drive. It 
 
 The term deletes no replica, because a node may have it from an earlier filesystem with the same cluster id.
 
+Old voters that started before all other nodes still served the old state. So a leader of the map that has had no map since its start now waits until half of the nodes, or as many as half of its seeds, accept its term.
+Shards do not serve without a map. A refusal only fails to count, so a node of an earlier filesystem cannot stop the cluster.
+
+## What stays open
+
+Old voters still serve in two cases.
+
+- Their processes never restarted, as after a pause or a partition. Every shard would need a lease from half of the nodes, which was not tried.
+- Half of the nodes have missed the recovery. A recovery may run on any three nodes, and the others cannot distinguish it from an outage of those three. So no rule excludes it unless every such outage blocks a restart.
+
 ## Cost
 
-A new record on the metadata drives. Old voters that reach no such node when they start still cannot know of the recovery.
+A new record on the metadata drives. If the map's leader restarts while most nodes are down, the map and `status` wait for them, or until they are deleted from `seeds`.
 
 ## Tests
 
-The `K225` scenario, and `min_map_term_survives_reclamation_and_crashes`.
+The `K225` scenarios, of which `destroyed_nodes_resume_alone` is expected to fail, and `min_map_term_survives_reclamation_and_crashes`.

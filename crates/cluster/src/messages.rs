@@ -56,9 +56,15 @@ pub(crate) struct HeartbeatReply {
 }
 
 /// Sent by the map leader to the nodes that it does not hear, whose seeds may all be down.
-/// Returns the node's own leader if a recovery has superseded the sender.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct AnnounceLeader(pub LeaderHint);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum AnnouncementReply {
+    Accepted(NodeId),
+    /// A recovery has superseded the sender. Has the node's own leader.
+    Superseded(Option<LeaderHint>),
+}
 
 /// Asks the map leader for a map with every change that was committed before the request.
 #[derive(Serialize, Deserialize)]
@@ -88,7 +94,7 @@ pub(crate) struct InitializeMap {
 
 define_requests! {
     310: Heartbeat => HeartbeatReply, Node, Control, IS_POINT_READ;
-    311: AnnounceLeader => Option<LeaderHint>, Node, Control;
+    311: AnnounceLeader => AnnouncementReply, Node, Control;
     312: InspectNode => NodeInspection, Admin, Control;
     313: InitializeMap => bool, Admin, Control;
     318: GetCurrentMap => Arc<ClusterMap>, Admin, Control;

@@ -22,8 +22,8 @@ use tokio::time::{Instant, timeout};
 use crate::client::WATCH_HOLD_TIME;
 use crate::leader::{self, Monitor};
 use crate::messages::{
-    AnnounceLeader, GetCurrentMap, Heartbeat, InitializeMap, InspectNode, NodeIdentity,
-    NodeInspection, NodeReport,
+    AnnounceLeader, AnnouncementReply, GetCurrentMap, Heartbeat, InitializeMap, InspectNode,
+    NodeIdentity, NodeInspection, NodeReport,
 };
 use crate::state::MapState;
 use crate::{ClusterClient, ClusterConfig, heartbeat, reachability};
@@ -114,7 +114,12 @@ impl Context {
     async fn get_current_map(self: Arc<Self>) -> Result<Arc<ClusterMap>> {
         let group = self.groups.get(GroupId::ClusterMap)?;
         group.confirm_leadership().await?;
-        Ok(group.read(|state| state.map.clone()))
+        let map = group.read(|state| state.map.clone());
+        if map.version > 0 {
+            // A leader without a monitor may be from before a recovery.
+            self.with_monitor(|_, _| Ok(()))?;
+        }
+        Ok(map)
     }
 
     /// Keeps a restarted replica of the map from waiting for the seeds that its own log has removed.
@@ -232,10 +237,10 @@ impl ClusterService {
         self.add_route(router, |context, AnnounceLeader(hint)| {
             let (router, group) = (context.client.router(), GroupId::ClusterMap);
             if hint.term < context.client.get_map().get_min_term(group) {
-                return Ok(router.get_hint(group));
+                return Ok(AnnouncementReply::Superseded(router.get_hint(group)));
             }
             router.apply_hint(group, hint);
-            Ok(None)
+            Ok(AnnouncementReply::Accepted(context.config.node))
         });
         self.add_route(router, |context, request: Heartbeat| {
             context.with_monitor(|monitor, now| monitor.handle_heartbeat(request, now))

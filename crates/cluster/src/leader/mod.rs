@@ -13,11 +13,14 @@ mod rebuilds;
 mod shards;
 mod status;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use shinglefs_protocol::cluster::{AdminAction, LeaderHint};
-use shinglefs_protocol::{Error, GroupId, Result};
+use shinglefs_protocol::{Address, Error, GroupId, NodeId, Result};
 use shinglefs_replication::Group;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
@@ -27,11 +30,12 @@ pub(crate) use balance::count_replicas;
 pub use balance::{VoterPlanner, list_groups};
 pub(crate) use monitor::Monitor;
 
-use crate::messages::{AnnounceLeader, InitializeMap};
+use crate::messages::{AnnounceLeader, AnnouncementReply, InitializeMap};
 use crate::service::Context;
 use crate::state::{MapChange, MapState};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
+const WAIT_WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 pub(crate) fn create_refusal(reason: String) -> Error {
     Error::InvalidRequest { reason }
@@ -63,9 +67,12 @@ pub(crate) async fn follow_leadership(context: Arc<Context>) {
 }
 
 /// Runs until it is dropped at the end of `term`.
-async fn lead_map(context: &Context, group: &Group<MapState>, term: u64) {
+async fn lead_map(context: &Arc<Context>, group: &Group<MapState>, term: u64) {
     while group.read(|state| state.map.version == 0) {
         sleep(TICK_INTERVAL).await;
+    }
+    if context.client.get_map().version == 0 {
+        wait_for_accepting_nodes(context, group, term).await;
     }
     tracing::info!(term, "leading the cluster map");
     *context.monitor.lock() = Some(Monitor::new(
@@ -129,29 +136,61 @@ async fn commit_changes(
     })
 }
 
-async fn announce_leader(context: &Context, term: u64) {
+/// Returns the node at `address` if it accepts this leader.
+async fn send_announcement(context: Arc<Context>, address: Address, term: u64) -> Option<NodeId> {
+    let request = AnnounceLeader(LeaderHint {
+        term,
+        address: context.config.address.clone(),
+    });
+    let (client, timeout) = (&context.client, context.config.get_heartbeat_interval() * 4);
+    match client.rpc().call(&address, &request, timeout).await.ok()? {
+        AnnouncementReply::Accepted(node) => Some(node),
+        AnnouncementReply::Superseded(hint) => {
+            // The next heartbeat then brings the map that makes this replica delete itself.
+            client.router().apply_hint(GroupId::ClusterMap, hint?);
+            None
+        }
+    }
+}
+
+/// A recovery needs as many nodes as half of the seeds, and those refuse the replaced voters afterwards.
+/// So after a restart, a leader publishes no map until it has that many nodes, or half of its map's.
+async fn wait_for_accepting_nodes(context: &Arc<Context>, group: &Group<MapState>, term: u64) {
+    let map = group.read(|state| state.map.clone());
+    let mut addresses = BTreeSet::from_iter(context.config.seeds.clone());
+    let min_node_count = addresses.len().min(map.nodes.len()).div_ceil(2);
+    addresses.extend(map.nodes.values().map(|node| node.address.clone()));
+    let mut calls = FuturesUnordered::from_iter(addresses.into_iter().map(|address| async move {
+        loop {
+            if let Some(node) = send_announcement(context.clone(), address.clone(), term).await {
+                return node;
+            }
+            sleep(TICK_INTERVAL).await;
+        }
+    }));
+    let mut accepting_nodes = BTreeSet::from([context.config.node]);
+    while accepting_nodes.len() < min_node_count {
+        tokio::select! {
+            biased;
+            Some(node) = calls.next() => {
+                accepting_nodes.insert(node);
+            }
+            () = sleep(WAIT_WARNING_INTERVAL) => {
+                tracing::warn!(?accepting_nodes, min_node_count, "the cluster map waits for more nodes; start them, or delete destroyed nodes from `seeds`");
+            }
+        }
+    }
+}
+
+async fn announce_leader(context: &Arc<Context>, term: u64) {
     let mut calls = JoinSet::new();
-    let interval = context.config.get_heartbeat_interval();
     loop {
         let addresses = context.with_monitor(|monitor, _| Ok(monitor.list_silent_addresses()));
         for address in addresses.unwrap_or_default() {
-            let rpc = context.client.rpc().clone();
-            let request = AnnounceLeader(LeaderHint {
-                term,
-                address: context.config.address.clone(),
-            });
-            calls.spawn(async move { rpc.call(&address, &request, interval * 4).await });
+            calls.spawn(send_announcement(context.clone(), address, term));
         }
-        sleep(interval).await;
-        while let Some(result) = calls.try_join_next() {
-            // The next heartbeat then brings the map that makes this replica delete itself.
-            if let Ok(Ok(Some(hint))) = result {
-                context
-                    .client
-                    .router()
-                    .apply_hint(GroupId::ClusterMap, hint);
-            }
-        }
+        sleep(context.config.get_heartbeat_interval()).await;
+        while calls.try_join_next().is_some() {}
     }
 }
 

@@ -14,7 +14,7 @@ Only `create` and `set-shards` checked the replica limits.
 
 ## Fix
 
-The drain of a running node compares the sum of the limits with the replica count, without lost nodes. The check of those commands, by the smallest drive, refused drains that fit.
+The drain of a running node compares the sum of the limits with the replica count, without lost nodes and failed or hung metadata drives. The check of those commands, by the smallest drive, refused drains that fit.
 
 ## Cost
 

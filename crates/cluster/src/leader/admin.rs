@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use shinglefs_protocol::cluster::{
-    AdminAction, ChangeCluster, ChangeEffect, ClusterMap, ClusterStatus, NodeInfo, NodeLiveness,
-    NodeMode,
+    AdminAction, ChangeCluster, ChangeEffect, ClusterMap, ClusterStatus, MetadataDriveFault,
+    NodeInfo, NodeLiveness, NodeMode,
 };
 use shinglefs_protocol::maintenance::FindDependentSegment;
 use shinglefs_protocol::{
@@ -148,6 +148,17 @@ impl Monitor {
                     let capacity: usize = (next_map.nodes.iter())
                         .filter(|(_, info)| info.mode != NodeMode::Draining)
                         .filter(|(_, info)| info.liveness != NodeLiveness::Lost)
+                        .filter(|(node, _)| {
+                            (self.nodes.get(node)).is_none_or(|record| {
+                                !matches!(
+                                    record.metadata_drive_fault,
+                                    Some(
+                                        MetadataDriveFault::Failed { .. }
+                                            | MetadataDriveFault::Hung { .. }
+                                    )
+                                )
+                            })
+                        })
                         .map(|(node, _)| {
                             self.nodes
                                 .get(node)

@@ -199,7 +199,8 @@ impl Node {
         }));
         let seed_task = AbortOnDropHandle::new(tokio::spawn({
             let (fetcher, cluster) = (fetcher.clone(), cluster.clone());
-            async move { fetcher.contact_seeds(&cluster).await }
+            let refresh_revocations = refresh_revocations.clone();
+            async move { fetcher.contact_seeds(&cluster, refresh_revocations).await }
         }));
         let handle_map = {
             let (host, storage) = (host.clone(), storage.clone());

@@ -111,9 +111,9 @@ impl RevocationFetcher {
             .collect()
     }
 
-    /// While the map has no leader, asks the seeds in turn. A seed that has restarted may know no other
-    /// running node.
-    pub async fn contact_seeds(&self, cluster: &ClusterService) {
+    /// While the map has no leader, asks the seeds in turn. This node may have missed a revocation during
+    /// a pause or a partition, and a seed that has restarted may know no other running node.
+    pub async fn contact_seeds(&self, cluster: &ClusterService, apply_revocations: impl Fn()) {
         let (config, rpc) = (&self.config, cluster.client().rpc());
         let request = ListRevocations {
             sender_address: config.address.clone(),
@@ -122,8 +122,12 @@ impl RevocationFetcher {
         let first_index = config.node.0 as usize % config.seeds.len().max(1);
         for seed in config.seeds.iter().cycle().skip(first_index) {
             sleep(MAX_RETRY_DELAY).await;
-            if !cluster.is_view_current() && *seed != config.address {
-                let _ = rpc.call(seed, &request, CALL_TIMEOUT).await;
+            if !cluster.is_view_current()
+                && *seed != config.address
+                && let Ok(list) = rpc.call(seed, &request, CALL_TIMEOUT).await
+            {
+                self.host.add_revoked_serials(&list.serials);
+                apply_revocations();
             }
         }
     }

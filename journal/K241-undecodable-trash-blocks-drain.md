@@ -26,4 +26,4 @@ With more than 64 lost codewords in a segment, the drain of a kept zone still wa
 
 ## Tests
 
-`drain_does_not_wait_for_trash_that_no_zone_can_restore`, `draining_column_does_not_delay_lost_blocks_of_later_columns`, and the scenario `K241`.
+`drain_does_not_wait_for_trash_that_no_zone_can_restore`, `draining_column_does_not_delay_lost_blocks_of_later_columns`, and the scenarios `K241`.

@@ -130,6 +130,12 @@ impl Sessions {
             .is_some_and(|time| environment.is_lease_valid(time, SESSION_TIMEOUT - margin))
     }
 
+    /// Whether `shard` has acknowledged this process's keep-alives without a gap since `time`.
+    pub fn is_connected_since(&self, shard: ShardId, time: Instant) -> bool {
+        (self.get_link(shard).get_session())
+            .is_some_and(|session| session.is_connected_since(&self.0.cluster, time))
+    }
+
     pub fn require_deadlines(&self) -> DeadlineGuard {
         DeadlineGuard {
             _reference: self.0.deadline_references.clone(),

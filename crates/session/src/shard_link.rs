@@ -20,6 +20,8 @@ use crate::window::Window;
 /// The interval between keep-alives while handles change. It delays the freeing of unlinked files.
 const MIN_KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(3);
+/// A longer time without an acknowledged keep-alive counts as a disconnection.
+const MAX_RENEWAL_GAP: Duration = Duration::from_secs(5);
 /// Exceeds the interval of checkpoints, which would otherwise begin with one more commit.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(3600);
 
@@ -30,6 +32,18 @@ pub(crate) struct Session {
     pub(crate) abandoned_guards: Mutex<BTreeMap<u64, MutationGuard>>,
     /// When the last acknowledged keep-alive was first sent.
     renewal_time: Mutex<Instant>,
+    /// When the session was requested, or its last disconnection ended.
+    connection_time: Mutex<Instant>,
+}
+
+impl Session {
+    fn is_connected(&self, cluster: &ClusterClient) -> bool {
+        (cluster.environment()).is_lease_valid(*self.renewal_time.lock(), MAX_RENEWAL_GAP)
+    }
+
+    pub(crate) fn is_connected_since(&self, cluster: &ClusterClient, time: Instant) -> bool {
+        self.is_connected(cluster) && *self.connection_time.lock() <= time
+    }
 }
 
 pub(crate) struct ShardLink {
@@ -101,7 +115,7 @@ impl ShardLink {
     pub(crate) async fn maintain_session(self: Arc<Self>, cluster: ClusterClient, mount_id: u64) {
         let mut receiver = self.session.subscribe();
         loop {
-            let renewal_time = Mutex::new(Instant::now());
+            let request_time = Instant::now();
             let id = match cluster
                 .call_shard(&OpenSession {
                     shard: self.shard,
@@ -120,7 +134,8 @@ impl ShardLink {
                 id,
                 window: Window::default(),
                 abandoned_guards: Mutex::default(),
-                renewal_time,
+                renewal_time: Mutex::new(request_time),
+                connection_time: Mutex::new(request_time),
             });
             // Callers may have waited for longer than `IDLE_TIMEOUT`.
             self.record_use();
@@ -188,6 +203,9 @@ impl ShardLink {
                     self.requested_readings
                         .lock()
                         .record_reading(time, send_time);
+                    if !session.is_connected(cluster) {
+                        *session.connection_time.lock() = Instant::now();
+                    }
                     *session.renewal_time.lock() = send_time;
                     if term != leader_term {
                         leader_term = term;

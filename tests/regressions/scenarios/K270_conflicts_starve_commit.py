@@ -16,6 +16,7 @@ from harness.files import MIB, read_file, write_file
 from harness.scenario import IS_CONTROL, run_scenario
 
 SIZE_BYTES, ROUND_COUNT = 2 * MIB, 12
+MAX_DURATION_SECONDS = 5
 
 
 def write_records(path, stop_event):
@@ -39,7 +40,8 @@ def run_round(paths):
     for writer in writers:
         writer.result()
     log(f"{outcome} after {duration:.2f} s; {read_file(paths[1]).count(b'o')} old bytes remain")
-    return outcome
+    # A connected mount repeats its commit without an error.
+    return f"{outcome} after {duration:.1f} s" if duration > MAX_DURATION_SECONDS else outcome
 
 
 def check_cluster(cluster):

@@ -5,7 +5,7 @@
 //!
 //! - If it precedes the write, or the two calls were concurrent, the write replaces it.
 //! - If it follows a write of less than [`MAX_COMMIT_DELAY`] ago and determines each byte of its range, it
-//!   replaces the write.
+//!   replaces the write. Another write does so at any age, if this mount has stayed connected to the shard.
 //! - In any other case, including doubt about the order, it stays, and the file's writes are dropped.
 //!
 //! Mapped pages are merged instead, unless they are late and a truncation may follow them.
@@ -449,9 +449,13 @@ impl FileState {
                 continue;
             }
             let is_late = chunk.is_late(sessions.cluster().environment());
-            is_conflicting |= !changes
-                .iter()
-                .all(|change| chunk.order_with_change(change, is_late));
+            // Such a mount has only waited for drives or space, so its writer has not been replaced.
+            let is_connected = sessions
+                .is_connected_since(reply.attributes.inode.shard(), chunk.order.first_write_time);
+            is_conflicting |= !changes.iter().all(|dated| {
+                let is_write = matches!(dated.change.kind, DataChangeKind::Write(_));
+                chunk.order_with_change(dated, is_late && !(is_connected && is_write))
+            });
             chunk.order.data_version = chunk.order.data_version.max(reply.attributes.data_version);
         }
         if is_conflicting {

@@ -60,5 +60,21 @@ A model-run review of changed tests from 15e23cc to 9a9c77e, by a reviewer who w
 | | `is_unrepairable_trash` | Sound: only recorded damage of trash, and only if no node can take the column |
 | 0f54078 | `K32_full_racks_count_as_healthy`, two rack tests | As strict. 35b4d6b undid the change, and restored the earlier tests |
 | 2f3e631 | The POSIX test of `protected_regular` | Stricter: it compares both results and the content |
-| a80a2dc | `K161_late_stores_corrupt_checkpoint` | Unchanged, but the write-back every 2 s ended its conflict during its 6 s wait. It now also runs without that wait. `K161_write_redates_old_stores` waits 2 s, and may miss its conflict |
+| a80a2dc | `K161_late_stores_corrupt_checkpoint` | Unchanged, but the write-back every 2 s ended its conflict during its 6 s wait. It now also runs without that wait |
 | 51aa33e | The simulator's wait for repair | Outdated: faults hit a metadata drive's second label, which scrub now reports and only an operator replaces (seeds 10200032, 10200040, 10200060). The wait accepts that one problem, for a node whose label was hit |
+
+## Tests that were run without their fixes
+
+A second model-run review, of 5349e9c to 04a95b5, by a reviewer who wrote none of the changes. It ran each test on a build in which only its fix was disabled, at a load average of 150 to 300 on 32 cores.
+
+| Commit | Test | Verdict |
+|---|---|---|
+| a6a7f96 | `K211` | Stricter. Without the comparison of cluster ids, the new scenario fails and the old one passes |
+| c97a1bf | K222's `moved_columns_of_drives_that_return_during_the_restore_are_found` | As strict, but it passed without the fix: it paused two of the three returning nodes, and the third column was rebuilt. It now cuts the links between the map's voters and compares the columns. Each of those changes makes it fail |
+| 4006173 | `K270` | As strict, but it passed 3 runs without the fix and 2 on 5349e9c; so did all 4 runs of the old version. A new simulator test takes up to 7.1 s without the fix and 50 ms with it. Since K273, the scenario checks the duration too |
+| 8451cd5, 0f0d698 | `K3` | As strict: a function moved unchanged, and two scenarios are new. Only read |
+| a268588 | `drain_waits_until_a_returned_node_has_restored_its_blocks` | Stricter: two more cases. Only read |
+| a80a2dc | `K161_write_redates_old_stores` | It failed all 5 runs without its fix, but only because the first write-back comes up to 1 s late. It now has three more, shorter rounds; three of the four fail in each run |
+| | The two `K161_late_stores` scenarios | Each fails without its fix |
+| | `K81`, `K141_dropped_extension_breaks_mapping` | The periodic write-back can clean their pages. Both also pass without it, so it hides no failure. They were not run without their fixes |
+| | The other scenarios with mappings | None waits between a store and the call that needs its page dirty. Only read |

@@ -8,6 +8,7 @@ use shinglefs_protocol::file::SetAttributes;
 use shinglefs_protocol::{Error, FileError, InodeId, Result};
 use shinglefs_sim::files::{create_path, describe_inode, read_file};
 use shinglefs_sim::{Cluster, ClusterOptions};
+use tokio::time::Instant;
 
 use crate::dropped_writes::publish_entry;
 use crate::metadata_drives::{ROOT_GROUP, list_voters};
@@ -192,4 +193,57 @@ fn late_write_without_a_conflict_commits() {
             expected,
         );
     }
+}
+
+#[test]
+fn later_write_fails_a_writer_that_was_disconnected() {
+    let steps = [
+        IsolateWriter,
+        BufferWrite(0),
+        CommitWrite(0),
+        WaitSeconds(6),
+    ];
+    assert_outcome(&steps, CONFLICT, "bb");
+}
+
+#[test]
+fn small_writes_of_other_mounts_do_not_starve_an_overwrite() {
+    const FILE_BYTES: usize = 60_000;
+    const MAX_DURATION: Duration = Duration::from_millis(500);
+    let options = ClusterOptions {
+        client_count: 9,
+        ..ClusterOptions::default()
+    };
+    let mut cluster = Cluster::start(1, options);
+    let file = cluster.run_on_client(0, async |client| {
+        let path = create_path(InodeId::ROOT, "file");
+        let creation = client.create_file(describe_inode(&path), Access::ReadWrite);
+        creation.await.unwrap()
+    });
+    let inode = file.get_cached_attributes().inode;
+    for index in 1..cluster.options.client_count {
+        cluster.spawn_on_client(index, async move |client| {
+            let file = client.open_file(inode, Access::ReadWrite).await.unwrap();
+            loop {
+                let offset = client.cluster().environment().generate_u64() % FILE_BYTES as u64;
+                let position = WritePosition::At(offset);
+                file.write(position, b"b").await.unwrap();
+                file.flush().await.unwrap();
+            }
+        });
+    }
+    cluster.run_for(Duration::from_millis(300));
+    let results = cluster.run_on_client(0, async move |_| {
+        let mut results = Vec::new();
+        for _ in 0..10 {
+            let start_time = Instant::now();
+            let result = file.write(WritePosition::At(0), &[b'a'; FILE_BYTES]).await;
+            results.push((result.and(file.flush().await), start_time.elapsed()));
+        }
+        results
+    });
+    assert!(
+        (results.iter()).all(|(result, duration)| result.is_ok() && *duration < MAX_DURATION),
+        "{results:?}"
+    );
 }

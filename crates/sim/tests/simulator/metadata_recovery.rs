@@ -544,14 +544,18 @@ fn moved_columns_of_drives_that_return_during_the_restore_are_found() {
         restore_groups(&survey, &plans, environment).await.unwrap();
     });
     // The shard then has a leader before the map records the restore.
-    for is_paused in [true, false] {
-        for &node in map_voters.iter().filter(|node| !voters.contains(node)) {
-            cluster.set_paused(node, is_paused);
+    for (index, &node) in map_voters.iter().enumerate() {
+        for &peer in &map_voters[..index] {
+            (cluster.network).partition_hosts(&cluster.hosts[node].name, &cluster.hosts[peer].name);
         }
-        cluster.run_for(Duration::from_secs(20));
     }
-    cluster.run_for(Duration::from_secs(60));
+    cluster.run_for(Duration::from_secs(20));
+    cluster.network.heal_partitions();
+    cluster.run_for(Duration::from_secs(80));
     verify_files(&mut cluster, &[BULK_LENGTH]);
+    // A rebuild would hide the reset of one or two columns.
+    let layout = &list_live_segments(&mut cluster)[0].layout;
+    assert_eq!(layout.columns[..3], columns[..3]);
 }
 
 #[test]

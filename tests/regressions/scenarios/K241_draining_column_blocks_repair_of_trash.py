@@ -1,6 +1,6 @@
-"""On ten nodes, a codeword has two corrupt blocks while a node is down. The file is deleted, and the
-node returns during its drain. The codeword is decodable again, but the two corrupt columns are never
-restored, so the drain never ends.
+"""On ten nodes, a codeword has two corrupt blocks while a node is down. The file is deleted, and
+the node returns during its drain. The codeword is decodable again, but the two corrupt columns are
+never restored, so the drain never ends.
 
 With --control, the node's column has a higher index than the corrupt ones.
 """

@@ -28,8 +28,10 @@ With under 1 GiB of quota or 1% of the cluster left, such a write takes up to tw
 
 If more than that margin vanishes between a `write` and its commit, and the space stays full until the last `close`, earlier writes are committed without it. Only `fsync`, an unlock and `close` report that, and SQLite with `synchronous=OFF` checks none of them. In WAL mode, `synchronous=NORMAL` can lose a transaction.
 
+A later review showed two more cases, for which no fix has been tried. An overwrite commits without a journal that was buffered before the quota was lowered, which the fix that caused K198 had covered. And a file that was opened before its first quota never renews its credit, so it has no margin.
+
 Without the margin, each write to a database or a zip file would take a commit. Reserving quota and space for each accepted write has not been tried.
 
 ## Tests
 
-`K140_dropped_journal_corrupts_sqlite`, `K140_refused_journal_is_dropped_after_spill_error` and `K140_accepted_extension_is_refused`. `K140_lowered_quota_refuses_extension` is expected to fail.
+`K140_dropped_journal_corrupts_sqlite`, `K140_refused_journal_is_dropped_after_spill_error` and `K140_accepted_extension_is_refused`. `K140_lowered_quota_refuses_extension`, `K140_overwrite_precedes_buffered_journal` and `K140_open_file_ignores_new_quota` are expected to fail.

@@ -14,9 +14,9 @@ An unlock waited for its holder's writes to other files, but ignored their refus
 
 ## Fix
 
-With the fix of [K198](K198-refused-log-blocks-rollback.md), such a `write` fails itself. If more than that margin vanishes before the commit, the unlock returns the error.
+With the fix of [K198](K198-refused-log-blocks-rollback.md), such a `write` fails itself. If more than that margin vanishes before the commit, the unlock of a `flock` returns the error.
 
-That unlock still releases the lock, because a full log must not block a database's other users. So a later flush can still commit the refused write without the lock, as a late write. A downgrade or a `close` of the lock file does not report it. That remainder is part of K140.
+That unlock still releases the lock, because a full log must not block a database's other users. So a later flush can still commit the refused write without the lock, as a late write. An `fcntl` unlock (K206), a downgrade or a `close` of the lock file does not report it. That remainder is part of K140.
 
 ## Tests
 

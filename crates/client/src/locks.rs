@@ -354,9 +354,11 @@ impl File {
             (self.inode.buffer).access_refused_stores(|stores| stores.check_empty())?;
             self.inode.buffer.check_refused_writes()?;
         }
-        let dependent_result = (self.inode)
-            .commit_dependent_writes((lock.is_flock, lock.owner))
-            .await;
+        // SQLite would take the error of an `fcntl` unlock for the failure of a committed transaction.
+        let dependent_result = match lock.is_flock {
+            true => self.inode.commit_dependent_writes((true, lock.owner)).await,
+            false => Ok(()),
+        };
         flush_result
             .and(dependent_result)
             .and(self.send_unlock(&order, lock).await)

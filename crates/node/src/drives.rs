@@ -31,7 +31,10 @@ use crate::{NodeOptions, StartError};
 const MIN_SHARED_RESERVE_DRIVE_COUNT: usize = 4;
 /// A drive that needs longer to return its label or to recover its zones is unusable.
 const START_TIMEOUT: Duration = Duration::from_secs(30);
-const RETRY_INTERVAL: Duration = Duration::from_secs(10);
+/// Between attempts to open a drive, so that one that works again is readable within 10 s.
+const RETRY_INTERVAL: Duration = Duration::from_secs(5);
+/// A physical drive is closed once two successive polls have found it failed.
+const FAILURE_POLL_INTERVAL: Duration = Duration::from_secs(10);
 const ABSENCE_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 type DriveOpener =
@@ -257,7 +260,11 @@ impl DriveStarter {
     async fn supervise_drive(self: Arc<Self>, open: DriveOpener, drive: Arc<Mutex<DataDrive>>) {
         let mut was_failed = false;
         loop {
-            sleep(RETRY_INTERVAL).await;
+            let interval = match drive.lock().description.drive {
+                Ok(_) => FAILURE_POLL_INTERVAL,
+                Err(_) => RETRY_INTERVAL,
+            };
+            sleep(interval).await;
             let Ok(id) = drive.lock().description.drive else {
                 let result = self.reopen_drive(&open, &drive).await;
                 drive.lock().set_result(result);

@@ -10,7 +10,9 @@ use shinglefs_protocol::drive::{ColumnLocation, ResetZone};
 use shinglefs_protocol::{AllocationId, ClusterId, DriveId, Error, NodeId, Role, ZoneId};
 use shinglefs_rpc::{MemoryNetwork, RpcClient};
 use shinglefs_zone::record::encode_with_version;
-use shinglefs_zone::{DeviceGeometry, Emulator, Fault, LABEL_ZONE, ZonedDevice, read_label};
+use shinglefs_zone::{
+    DeviceGeometry, Emulator, Fault, LABEL_ZONE, OpenedDevice, ZonedDevice, read_label,
+};
 
 const ZONE_SIZE_BYTES: u64 = 1 << 20;
 
@@ -19,6 +21,8 @@ struct Fixture {
     network: MemoryNetwork,
     /// The metadata drive, then the data drives.
     drives: Vec<Emulator>,
+    /// Whether the node takes `drives` for physical ones, which it closes after a failure.
+    has_physical_drives: bool,
 }
 
 impl Fixture {
@@ -34,6 +38,7 @@ impl Fixture {
         };
         Self {
             drives: zone_sizes_bytes.iter().map(create_drive).collect(),
+            has_physical_drives: false,
             environment,
             network: MemoryNetwork::new(1),
         }
@@ -52,7 +57,9 @@ impl Fixture {
 
     async fn create_node(&self, cluster: u64, indexes: &[usize]) -> Result<Node, StartError> {
         let mut drives = (indexes.iter()).map(|&index| {
-            NodeDrive::from_device(format!("path {index}"), self.drives[index].clone().into())
+            let mut opened = OpenedDevice::from(self.drives[index].clone());
+            opened.emulator.take_if(|_| self.has_physical_drives);
+            NodeDrive::from_device(format!("path {index}"), opened)
         });
         let identity = ClusterConfig::new(
             ClusterId(cluster),
@@ -90,6 +97,28 @@ async fn drive_that_fails_at_start_is_served_when_it_recovers() {
     fixture.drives[1].clear_faults();
     tokio::time::sleep(Duration::from_secs(10)).await;
     assert_eq!(list_served_drives(&node), expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn physical_drive_is_served_after_a_failure_of_any_duration() {
+    /// Reads must succeed after 10 s, and the cluster map must list the drive before that.
+    const MAX_DELAY: Duration = Duration::from_secs(7);
+    for failure_duration_ms in (250..50_000).step_by(250) {
+        let mut fixture = Fixture::new(&[ZONE_SIZE_BYTES; 2]);
+        fixture.has_physical_drives = true;
+        let node = fixture.create_node(1, &[0, 1]).await.unwrap();
+        let drive = list_served_drives(&node)[0];
+        fixture.drives[1].inject_fault(Fault::DeadDrive).unwrap();
+        tokio::time::sleep(Duration::from_millis(failure_duration_ms)).await;
+        fixture.drives[1].clear_faults();
+        tokio::time::sleep(MAX_DELAY).await;
+        let service = node.storage().get_drive(drive);
+        assert_eq!(
+            service.map(|service| service.get_failure_reason()),
+            Ok(None),
+            "failure_duration_ms={failure_duration_ms}"
+        );
+    }
 }
 
 #[tokio::test(start_paused = true)]

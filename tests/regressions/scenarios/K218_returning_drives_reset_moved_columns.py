@@ -50,7 +50,7 @@ def check_cluster(cluster):
     assert wait_until(lambda: cluster.run_admin(command)[0] == 0, 20)
     cluster.check_admin(command, "--accept-loss")
     time.sleep(5)
-    # Each node reopens its absent drives every 10 s.
+    # Each node reopens its absent drives every 5 s.
     rename_drives(cluster, OLD_NODES, ".absent", "")
     time.sleep(12 if IS_CONTROL else 0)
     rename_drives(cluster, NEW_NODES, ".absent", "")

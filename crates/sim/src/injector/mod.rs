@@ -27,7 +27,7 @@ use crate::workload::Model;
 const EXEMPTION_MS: u64 = 4000;
 /// The time from a node's start to its first heartbeat.
 const REJOIN_MS: u64 = 500;
-/// A node reopens its failed drives at this interval.
+/// A failed drive must be readable this long after it works again.
 const DRIVE_REOPEN_MS: u64 = 10_000;
 
 pub struct Injector {

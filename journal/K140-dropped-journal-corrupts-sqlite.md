@@ -14,7 +14,7 @@ The accepted journal was dropped. The database's overwrites committed, its exten
 
 ## Fix
 
-The mount keeps refused writes; see K139. That alone left 3 of 6 runs corrupt: the database's own extension was accepted on an old credit, and its overwrites committed first. So a file without buffered writes also renews a credit that is over 1 s old, which costs one request.
+The mount keeps refused writes; see K139. That alone left 3 of 6 runs corrupt: the database's own extension was accepted on an old credit, and its overwrites committed first. So a file without buffered writes also renews a credit that is over 1 s old, which costs one request. A write under an exclusive lock does so without a quota too, and thus learns of a new one.
 
 Another writer could still use up the quota between a `write` and its commit. So near a limit, a file that has been overwritten in place commits each write that may be refused before that call returns. SQLite then gets the error in time, and rolls back.
 
@@ -28,10 +28,10 @@ With under 1 GiB of quota or 1% of the cluster left, such a write takes up to tw
 
 If more than that margin vanishes between a `write` and its commit, and the space stays full until the last `close`, earlier writes are committed without it. Only `fsync`, an unlock and `close` report that, and SQLite with `synchronous=OFF` checks none of them. In WAL mode, `synchronous=NORMAL` can lose a transaction.
 
-A later review showed two more cases, for which no fix has been tried. An overwrite commits without a journal that was buffered before the quota was lowered, which the fix that caused K198 had covered. And a file that was opened before its first quota never renews its credit, so it has no margin.
+A later review showed another case, for which no fix has been tried. An overwrite commits without a journal that was buffered before the quota was lowered, which the fix that caused K198 had covered. And a file that was opened before its first quota has no margin unless it is written under a lock.
 
 Without the margin, each write to a database or a zip file would take a commit. Reserving quota and space for each accepted write has not been tried.
 
 ## Tests
 
-`K140_dropped_journal_corrupts_sqlite`, `K140_refused_journal_is_dropped_after_spill_error` and `K140_accepted_extension_is_refused`. `K140_lowered_quota_refuses_extension`, `K140_overwrite_precedes_buffered_journal` and `K140_open_file_ignores_new_quota` are expected to fail.
+`K140_dropped_journal_corrupts_sqlite`, `K140_refused_journal_is_dropped_after_spill_error`, `K140_open_file_ignores_new_quota` and `K140_accepted_extension_is_refused`. `K140_lowered_quota_refuses_extension` and `K140_overwrite_precedes_buffered_journal` are expected to fail.

@@ -22,8 +22,9 @@ impl OpenInode {
     /// Returns whether the credit covered `length_bytes`.
     pub(crate) fn take_quota_credit(&self, length_bytes: u64) -> bool {
         let has_quota = self.quota_credit_bytes.load(Relaxed) < u64::MAX / 2;
-        if has_quota
-            && self.quota_credit_time.lock().elapsed() > MAX_CREDIT_AGE
+        // A lock holder must learn of a new quota, near which its writes commit at once.
+        if self.quota_credit_time.lock().elapsed() > MAX_CREDIT_AGE
+            && (has_quota || self.buffer.requires_file_lock(|_| true))
             && self.buffer.get_pending().is_none()
         {
             return false;

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """A directory gets its first quota while SQLite has a database in WAL mode open. Later, that
 connection alone exceeds it. No `write` commits before it returns, so transactions are lost.
 

@@ -5,7 +5,8 @@
 //!
 //! - If it precedes the write, or the two calls were concurrent, the write replaces it.
 //! - If it follows a write of less than [`MAX_COMMIT_DELAY`] ago and determines each byte of its range, it
-//!   replaces the write. Another write does so at any age, if this mount has stayed connected to the shard.
+//!   replaces the write. Another write does so at any age, if this mount has stayed connected to the shard
+//!   and the write has not been refused.
 //! - In any other case, including doubt about the order, it stays, and the file's writes are dropped.
 //!
 //! Mapped pages are merged instead, unless they are late and a truncation may follow them.
@@ -48,6 +49,8 @@ pub(crate) struct WriteOrder {
     replaced_ranges: RangeSet<u64>,
     /// Those of them that a truncation has removed. Unlike a hole, it also undoes their effect on the size.
     truncated_ranges: RangeSet<u64>,
+    /// A refused write can outlast the locks under which it was made.
+    pub(super) has_been_refused: bool,
 }
 
 impl WriteOrder {
@@ -61,6 +64,7 @@ impl WriteOrder {
             earlier_writes: Vec::new(),
             replaced_ranges: RangeSet::new(),
             truncated_ranges: RangeSet::new(),
+            has_been_refused: false,
         }
     }
 
@@ -450,11 +454,14 @@ impl FileState {
             }
             let is_late = chunk.is_late(sessions.cluster().environment());
             // Such a mount has only waited for drives or space, so its writer has not been replaced.
-            let is_connected = sessions
-                .is_connected_since(reply.attributes.inode.shard(), chunk.order.first_write_time);
+            let is_stalled = !chunk.order.has_been_refused
+                && sessions.is_connected_since(
+                    reply.attributes.inode.shard(),
+                    chunk.order.first_write_time,
+                );
             is_conflicting |= !changes.iter().all(|dated| {
                 let is_write = matches!(dated.change.kind, DataChangeKind::Write(_));
-                chunk.order_with_change(dated, is_late && !(is_connected && is_write))
+                chunk.order_with_change(dated, is_late && !(is_stalled && is_write))
             });
             chunk.order.data_version = chunk.order.data_version.max(reply.attributes.data_version);
         }

@@ -103,6 +103,7 @@ impl FileState {
         for chunk in &mut writes {
             chunk.permit = (permit.split(chunk.permit.num_permits())).expect("it has their sum");
             chunk.written = None;
+            chunk.order.has_been_refused = true;
         }
         self.refused_writes.refusal_count += 1;
         self.refused_writes.error = Some(error.clone());

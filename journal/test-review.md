@@ -78,3 +78,5 @@ A second model-run review, of 5349e9c to 04a95b5, by a reviewer who wrote none o
 | | The two `K161_late_stores` scenarios | Each fails without its fix |
 | | `K81`, `K141_dropped_extension_breaks_mapping` | The periodic write-back can clean their pages. Both also pass without it, so it hides no failure. They were not run without their fixes |
 | | The other scenarios with mappings | None waits between a store and the call that needs its page dirty. Only read |
+
+A third model-run review, by a reviewer who wrote neither, read the test changes of e7486e5 and 9c264e3. Those of K161, K222 and K270 are at least as strict as before. It did not run them without their fixes.

@@ -1,5 +1,5 @@
-"""A lock holder's write to a log is refused, and it closes the lock file. The next holder writes its
-record at the same end of the log 6 s later. That replaces a part of the first, and no call fails.
+"""A lock holder's write to a log is refused, and it closes the lock file. The next holder writes
+its record at the same offset 6 s later. That replaces a part of the first, and no call fails.
 
 With --control, the quota does not refuse the write.
 """

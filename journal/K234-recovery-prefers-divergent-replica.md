@@ -11,8 +11,19 @@ Of 773 files, 266 then returned wrong bytes.
 
 ## Cause
 
-`list_sources` ranks replicas only by their log positions. A replica also forgets its verification in a restart.
+`list_sources` ranked replicas only by their log positions. A replica also forgot its verification in a restart.
 
-## Why it stays open
+## Fix
 
-No fix has been tested, and no test shows the bug.
+A replica stores whether it was divergent (`Record::Divergence`), and reports that in its summary. It ranks below the other sources while another replica answers, and the plan names it as skipped.
+Without another replica it ranks as before, because the procedure for a wrong majority selects it that way. The plan then says that it differs.
+
+A tie-break at equal positions was rejected in review: under load, the divergent replica can be ahead.
+
+## Cost
+
+One more record type in the Raft log, and one more field in `ReplicaSummary`. A recovery loses the changes that only a divergent replica had received.
+
+## Tests
+
+The two tests `recovery_*` in `crates/sim/tests/simulator/divergent_replicas.rs`, and `divergence_survives_reclamation_and_crashes` in `crates/replication/src/store/tests.rs`.

@@ -10,8 +10,16 @@ A shard had two divergent replicas. An export right after a restart held their s
 
 ## Cause
 
-`export_state` does not require that the leader is verified.
+`export_state` did not require that the leader is verified.
 
-## Why it stays open
+## Fix
 
-No fix has been tested, and no test shows the bug.
+A leader that is not verified answers `NotLeader`, which the caller retries. Copies use the same function.
+
+## Cost
+
+After a restart, exports and copies wait for the group's comparison.
+
+## Test
+
+`divergent_leader_refuses_exports_after_a_restart` in `crates/sim/tests/simulator/divergent_replicas.rs`.

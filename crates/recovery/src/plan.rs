@@ -143,7 +143,8 @@ fn ignore_damage<T: Default>(result: Result<T>) -> Result<T> {
 pub struct GroupPlan {
     pub group: GroupId,
     pub source: Source,
-    /// The unreadable sources that would have been preferred to `source`.
+    pub is_source_divergent: bool,
+    /// The unreadable or divergent sources that would have been preferred to `source`.
     pub damaged_sources: Vec<(Source, Error)>,
     pub voters: Vec<NodeId>,
     /// Above every term that the group has had, so that no id recurs (I7).
@@ -230,8 +231,21 @@ pub async fn plan_recovery(
                 .damaged_sources
                 .extend(planner.list_failed_replicas(group, position));
         }
+        let divergent_sources = planner.list_divergent_sources(group);
+        let is_source_divergent = divergent_sources.contains(&choice.source);
+        for source in divergent_sources {
+            if !is_source_divergent
+                && source.get_position() >= choice.source.get_position()
+                && !matches!(choice.source, Source::CachedMap(_))
+                && (choice.damaged_sources.iter()).all(|(other, _)| *other != source)
+            {
+                let reason = "it differs from the state that was served".to_owned();
+                (choice.damaged_sources).push((source, Error::DamagedMetadata { reason }));
+            }
+        }
         plans.push(GroupPlan {
             group,
+            is_source_divergent,
             source: choice.source,
             damaged_sources: choice.damaged_sources,
             voters: voter_planner.complete_voters(
@@ -304,17 +318,30 @@ impl Planner<'_> {
             .map(|(path, header)| Source::File(path.clone(), *header))
     }
 
-    /// The most recent source is first.
+    fn list_divergent_sources(&self, group: GroupId) -> Vec<Source> {
+        (self.survey.list_replicas(group).into_iter())
+            .filter(|replica| replica.is_divergent)
+            .map(|replica| Source::Replica(replica.member.node, replica.position))
+            .collect()
+    }
+
+    /// The most recent source is first. Divergent replicas follow the other sources, unless no other
+    /// replica answers, which is how an operator selects a divergent state.
     fn list_sources(&self, group: GroupId) -> Vec<Source> {
         let replicas = (self.survey.list_replicas(group).into_iter())
             .filter(|replica| !replica.voter_sets.is_empty())
             .map(|replica| Source::Replica(replica.member.node, replica.position));
+        let mut divergent_sources = self.list_divergent_sources(group);
+        if (replicas.clone()).all(|source| divergent_sources.contains(&source)) {
+            divergent_sources.clear();
+        }
         let copies = (self.survey.list_copies(group).into_iter())
             .map(|(node, header)| Source::Copy(node, header));
         let mut sources = Vec::from_iter(replicas.chain(copies).chain(self.list_files(group)));
         sources.sort_by_key(|source| {
             let is_verified = self.is_export_verified || !matches!(source, Source::File(..));
-            std::cmp::Reverse((is_verified, source.get_position()))
+            let is_divergent = divergent_sources.contains(source);
+            std::cmp::Reverse((is_verified, !is_divergent, source.get_position()))
         });
         sources
     }

@@ -171,7 +171,11 @@ impl Replica {
         if verification == Verification::Divergent {
             tracing::error!(group = %self.group, "the state of this replica differs from that of the other voters");
         }
-        verifier.with_comparison(id, |_| verifier.verification.send_replace(verification))
+        verifier.with_comparison(id, |_| {
+            let is_divergent = verification == Verification::Divergent;
+            (self.context.store).set_divergence(self.member.replica, is_divergent);
+            verifier.verification.send_replace(verification)
+        })
     }
 
     /// While this replica leads, compares the states whenever a voter is unverified, and once in each

@@ -10,6 +10,7 @@ use openraft::{LogIdOptionExt, RaftLogReader};
 use serde::{Deserialize, Serialize};
 use shinglefs_protocol::{Error, GroupId, Result};
 
+use crate::comparison::Verification;
 use crate::host::ReplicaHost;
 use crate::replica::{Replica, convert_raft_error};
 use crate::state_machine::{ErasedState, RaftAdapter};
@@ -57,6 +58,8 @@ pub struct ReplicaSummary {
     pub voter_sets: Vec<Vec<Member>>,
     /// False if the replica waits for a silent node without a time limit, or belongs to another node.
     pub can_vote: bool,
+    /// The result of the last comparison, also from before a restart.
+    pub is_divergent: bool,
 }
 
 fn create_damage_error(cause: impl std::fmt::Display) -> Error {
@@ -92,6 +95,7 @@ impl Replica {
             term: self.get_stored_term(),
             position: LogPosition::new(self.log.get_last_log_id().ok()?),
             voter_sets: voter_sets.collect(),
+            is_divergent: self.context.store.is_divergent(self.member.replica),
             can_vote: !self.is_blocked.load(Ordering::Relaxed) && self.find_other_owner().is_none(),
         })
     }
@@ -171,6 +175,9 @@ impl ReplicaHost {
         if !includes_uncommitted {
             let raft = (replica.get_raft()).map_err(|_| replica.create_not_leader_error())?;
             replica.confirm_leadership(&raft).await?;
+            if replica.get_verification() != Verification::Verified {
+                return Err(replica.create_not_leader_error());
+            }
         }
         let environment = self.get_context().environment.clone();
         let adapter = RaftAdapter::new(self.create_state(group)?, replica.log.clone(), environment);

@@ -7,6 +7,7 @@
 //!   on a full drive.
 
 mod displayed_plan;
+mod divergence;
 mod entry_table;
 mod frame;
 #[cfg(test)]

@@ -44,6 +44,8 @@ pub enum Record {
     Tombstones(Tombstones),
     /// Raises the term of the cluster map's last restore. Its replica id is the same.
     MinMapTerm(u64),
+    /// Sets whether the replica was divergent in its last comparison.
+    Divergence(bool),
 }
 
 /// Appends `record` to `batch`, prefixed with its length.
@@ -74,6 +76,7 @@ pub struct ReplicaLog {
     pub entries: EntryTable,
     /// No entry below this index has its latest copy in the zone that is being reclaimed.
     pub relocation_index: u64,
+    pub is_divergent: bool,
     memberships: BTreeMap<u64, StoredMembership>,
 }
 
@@ -152,6 +155,7 @@ pub fn apply_record(logs: &mut ReplicaLogs, replica: ReplicaId, record: Record, 
             }
         }
         Record::Truncate(index) => log.remove_entries(index..u64::MAX),
+        Record::Divergence(is_divergent) => log.is_divergent = is_divergent,
         Record::Delete
         | Record::RevokedSerials(_)
         | Record::DisplayedPlan(_)

@@ -217,6 +217,23 @@ async fn min_map_term_survives_reclamation_and_crashes() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn divergence_survives_reclamation_and_crashes() {
+    let drive = create_drive(0);
+    let mut opened = open_store(&drive).await;
+    create_replicas(&opened.0).await;
+    let replica = *opened.0.state.lock().logs.keys().next().unwrap();
+    for (round, is_divergent) in [(1, true), (2, false), (3, true)] {
+        opened.0.set_divergence(replica, is_divergent);
+        // The entries exceed the drive's size.
+        append_entries(&opened.0, 200 * round, &mut 0)
+            .await
+            .unwrap();
+        opened = crash_and_reopen(&drive, opened).await;
+        assert_eq!(opened.0.is_divergent(replica), is_divergent);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn tombstones_survive_reclamation_and_crashes() {
     let drive = create_drive(0);
     let mut opened = open_store(&drive).await;

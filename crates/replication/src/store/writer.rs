@@ -255,8 +255,11 @@ fn relocate_records(state: &mut StoreState, last_batch: u64) -> bool {
                 .get_mut(&replica)
                 .expect("the replica was just listed");
             log.relocation_index = 0;
-            let header = Box::new(log.get_header().clone());
+            let (header, is_divergent) = (Box::new(log.get_header().clone()), log.is_divergent);
             state.queue_record(replica, Record::Replica(header));
+            if is_divergent {
+                state.queue_record(replica, Record::Divergence(true));
+            }
         }
         state.queue_revoked_serials();
         state.queue_tombstones();

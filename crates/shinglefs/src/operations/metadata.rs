@@ -216,6 +216,12 @@ async fn recover_groups(arguments: RecoverArguments) -> Result<()> {
                 print_line(format!("The {} cannot use {source}: {error}.", plan.group))?;
             }
             print_line(describe_plan(plan))?;
+            if plan.is_source_divergent {
+                print_line(
+                    "That replica differs from the state that was served, so files may have wrong contents. \
+                     To use a copy or an export, stop its node and name it with --destroyed.",
+                )?;
+            }
         }
         let failed_nodes = survey.list_failed_metadata_drives();
         if plans.is_empty() {

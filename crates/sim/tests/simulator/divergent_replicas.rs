@@ -5,12 +5,14 @@ use std::time::Duration;
 
 use shinglefs_protocol::NodeId;
 use shinglefs_protocol::cluster::Health;
+use shinglefs_recovery::{RecoveryOptions, Source};
 use shinglefs_replication::{Member, RESTORE_TERM_MARGIN};
 use shinglefs_sim::audit::Auditor;
 use shinglefs_sim::{Cluster, ClusterOptions};
 
 use crate::fixture::{verify_files, wait_for_status, write_files};
 use crate::metadata_drives::{ROOT_GROUP, fetch_group_report, fetch_status};
+use crate::metadata_recovery::{destroy_metadata_drives, export_groups, recover_group};
 
 const NODE_COUNT: usize = 5;
 
@@ -103,5 +105,77 @@ fn divergent_replicas_serve_nothing_and_are_reported_until_they_are_erased() {
         wait_for_status(&mut cluster, |status| status.health == Health::Healthy);
         cluster.compare_replicas();
         verify_files(&mut cluster, &[100, 200]);
+    }
+}
+
+#[test]
+fn recovery_prefers_a_verified_replica_to_a_more_recent_divergent_one_after_a_restart() {
+    let mut cluster = create_cluster(3, &[0]);
+    verify_files(&mut cluster, &[100, 200]);
+    cluster.run_for(Duration::from_secs(10));
+    cluster.cut_power(4);
+    write_files(&mut cluster, &[50]);
+    cluster.run_for(Duration::from_secs(1));
+    destroy_metadata_drives(&mut cluster, &[1, 2, 3]);
+
+    let plan = recover_group(&mut cluster, ROOT_GROUP, RecoveryOptions::default());
+    assert!(
+        matches!(plan.source, Source::Replica(NodeId(4), _)),
+        "{plan:?}"
+    );
+    assert!(matches!(
+        (&plan.damaged_sources[0].0, &plan.source),
+        (Source::Replica(NodeId(0), skipped), Source::Replica(_, selected)) if skipped > selected
+    ));
+    verify_files(&mut cluster, &[100, 200]);
+}
+
+#[test]
+fn recovery_uses_and_reports_a_divergent_replica_if_it_is_the_only_one() {
+    let (mut cluster, parent) = (create_cluster(4, &[0]), tempfile::tempdir().unwrap());
+    verify_files(&mut cluster, &[100, 200]);
+    cluster.run_for(Duration::from_secs(10));
+    let options = export_groups(&mut cluster, &parent);
+    cluster.run_for(Duration::from_secs(1));
+    destroy_metadata_drives(&mut cluster, &[1, 2, 3, 4]);
+
+    let plan = recover_group(&mut cluster, ROOT_GROUP, options);
+    assert!(
+        matches!(plan.source, Source::Replica(NodeId(0), _)),
+        "{plan:?}"
+    );
+    assert!(plan.is_source_divergent);
+    verify_files(&mut cluster, &[100]);
+}
+
+#[test]
+fn divergent_leader_refuses_exports_after_a_restart() {
+    let mut cluster = create_cluster(5, &[0, 1]);
+    verify_files(&mut cluster, &[100, 200]);
+    for _ in 0..4 {
+        for node in 0..NODE_COUNT {
+            cluster.cut_power(node);
+            cluster.start_node(node);
+            cluster.network.isolate_host(&cluster.hosts[node].name);
+        }
+        cluster.run_for(Duration::from_secs(1));
+        let tasks = Vec::from_iter((0..NODE_COUNT).map(|node| {
+            let host = cluster.get_replica_host(node).unwrap();
+            cluster.spawn_task(node, async move {
+                for _ in 0..15_000 {
+                    if host.export_state(ROOT_GROUP, false).await.is_ok() {
+                        return true;
+                    }
+                    tokio::time::sleep(Duration::from_millis(1)).await;
+                }
+                false
+            })
+        }));
+        cluster.network.heal_partitions();
+        let results = Vec::from_iter(
+            (tasks.into_iter()).map(|task| cluster.wait_for_task("exporting the shard", task)),
+        );
+        assert_eq!(results[..2], [false, false]);
+        assert!(results.contains(&true));
     }
 }

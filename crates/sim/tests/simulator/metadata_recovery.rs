@@ -37,7 +37,7 @@ fn start_cluster(seed: u64) -> Cluster {
 }
 
 /// Restarts all nodes, those in `nodes` with blank metadata drives.
-fn destroy_metadata_drives(cluster: &mut Cluster, nodes: &[usize]) {
+pub fn destroy_metadata_drives(cluster: &mut Cluster, nodes: &[usize]) {
     for node in 0..cluster.options.node_count {
         cluster.cut_power(node);
         if nodes.contains(&node) {
@@ -72,12 +72,12 @@ fn recover_groups(cluster: &mut Cluster, options: RecoveryOptions) -> Result<Vec
     })
 }
 
-fn recover_group(cluster: &mut Cluster, group: GroupId, options: RecoveryOptions) -> GroupPlan {
+pub fn recover_group(cluster: &mut Cluster, group: GroupId, options: RecoveryOptions) -> GroupPlan {
     let plans = recover_groups(cluster, options).unwrap();
     plans.into_iter().find(|plan| plan.group == group).unwrap()
 }
 
-fn export_groups(cluster: &mut Cluster, parent: &tempfile::TempDir) -> RecoveryOptions {
+pub fn export_groups(cluster: &mut Cluster, parent: &tempfile::TempDir) -> RecoveryOptions {
     let directory = parent.path().join("export");
     let export_directory = Some(directory.clone());
     cluster.run_on_admin(async move |auditor| {

@@ -1,0 +1,21 @@
+# K236: changed addresses keep a restarted map leader from serving
+
+## Found by
+
+A model-run test of the fix of K225, which causes it.
+
+## Symptom
+
+Seven of 12 nodes, none a voter of the map, got new addresses while the cluster was stopped. The voters kept their `seeds`. All nodes started, and the cluster stayed unavailable. Five changed addresses did no harm.
+
+## Cause
+
+`wait_for_accepting_nodes` calls only the addresses in its `seeds` and its map. The heartbeats with the new addresses fail until it returns.
+
+## Why it stays open
+
+No fix has been tried. The leader could also announce itself to the senders of those heartbeats. The fix of K225 stays, because that bug loses confirmed changes.
+
+## Test
+
+`tests/regressions/scenarios/K236_changed_addresses_block_map_leader.py`, an expected failure.

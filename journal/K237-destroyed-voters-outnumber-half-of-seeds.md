@@ -1,0 +1,21 @@
+# K237: with few seeds, voters from before a recovery serve the old state
+
+## Found by
+
+A model-run test of the fix of K225.
+
+## Symptom
+
+Fifteen nodes had the same five seeds, which all took part in a recovery. The voters that were named as destroyed later started first. A mount saw a rename undone, and its confirmed `mkdir` was lost.
+
+## Cause
+
+`wait_for_accepting_nodes` needs as many nodes as half of the seeds, but counts any node. With six seeds or fewer, three old voters suffice.
+
+## Why it stays open
+
+No fix has been tried. The leader could require half of the map's nodes, or half of the seeds themselves.
+
+## Test
+
+`tests/regressions/scenarios/K237_destroyed_voters_outnumber_half_of_seeds.py`, an expected failure.

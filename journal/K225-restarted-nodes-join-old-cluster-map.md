@@ -18,7 +18,7 @@ Every node stores the minimum term of the map's group on its metadata drive. It 
 
 The term deletes no replica, because a node may have it from an earlier filesystem with the same cluster id.
 
-Old voters that started before all other nodes still served the old state. So a leader of the map that has had no map since its start now waits until half of the nodes, or as many as half of its seeds, accept its term.
+Old voters that started before all other nodes still served the old state. So a leader of the map that has had no map since its start now waits until half of the nodes, or half of its seeds, accept its term.
 Shards do not serve without a map. A refusal only fails to count, so a node of an earlier filesystem cannot stop the cluster.
 
 ## What stays open

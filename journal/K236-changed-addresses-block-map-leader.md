@@ -10,12 +10,12 @@ Seven of 12 nodes, none a voter of the map, got new addresses while the cluster 
 
 ## Cause
 
-`wait_for_accepting_nodes` calls only the addresses in its `seeds` and its map. The heartbeats with the new addresses fail until it returns.
+`wait_for_accepting_nodes` called only the addresses in its `seeds` and its map. The heartbeats with the new addresses failed until it returned.
 
-## Why it stays open
+## Fix
 
-No fix has been tried. The leader could also announce itself to the senders of those heartbeats. The fix of K225 stays, because that bug loses confirmed changes.
+The leader also announces itself to the senders of those heartbeats.
 
 ## Test
 
-`tests/regressions/scenarios/K236_changed_addresses_block_map_leader.py`, an expected failure.
+`tests/regressions/scenarios/K236_changed_addresses_block_map_leader.py`.

@@ -10,12 +10,16 @@ Fifteen nodes had the same five seeds, which all took part in a recovery. The vo
 
 ## Cause
 
-`wait_for_accepting_nodes` needs as many nodes as half of the seeds, but counts any node. With six seeds or fewer, three old voters suffice.
+`wait_for_accepting_nodes` needed as many nodes as half of the seeds, but counted any node. With six seeds or fewer, three old voters sufficed.
 
-## Why it stays open
+## Fix
 
-No fix has been tried. The leader could require half of the map's nodes, or half of the seeds themselves.
+It needs half of the map's nodes, or half of the seeds themselves.
+
+## Cost
+
+After the loss of most nodes and most seeds, the survivors' `seeds` must be shortened, however few they are.
 
 ## Test
 
-`tests/regressions/scenarios/K237_destroyed_voters_outnumber_half_of_seeds.py`, an expected failure.
+`tests/regressions/scenarios/K237_destroyed_voters_outnumber_half_of_seeds.py`.

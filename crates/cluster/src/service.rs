@@ -1,5 +1,6 @@
 //! The cluster service of one node: its tasks and its routes.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +13,7 @@ use shinglefs_protocol::cluster::{
 use shinglefs_protocol::cluster_update::{
     ClusterUpdate, GetClusterUsage, UsageUpdate, WatchCluster,
 };
-use shinglefs_protocol::{Error, GroupId, Request, Result};
+use shinglefs_protocol::{Address, Error, GroupId, Request, Result};
 use shinglefs_replication::{GroupSet, ReplicaHost, StateMachine};
 use shinglefs_rpc::{Router, RpcClient};
 use tokio::sync::watch;
@@ -40,6 +41,8 @@ pub(crate) struct Context {
     pub last_reply_time: Mutex<Option<Instant>>,
     /// `Some` while this node leads an initialized cluster map.
     pub monitor: Mutex<Option<Monitor>>,
+    /// The senders of the heartbeats that arrived before this node had a map.
+    pub sender_addresses: watch::Sender<BTreeSet<Address>>,
     /// Held from an administrative request's safety check until its commit.
     pub admin_lock: tokio::sync::Mutex<()>,
 }
@@ -175,6 +178,7 @@ impl ClusterService {
             config,
             host,
             last_reply_time: Mutex::default(),
+            sender_addresses: watch::Sender::default(),
             monitor: Mutex::default(),
             admin_lock: tokio::sync::Mutex::default(),
         });
@@ -243,6 +247,10 @@ impl ClusterService {
             Ok(AnnouncementReply::Accepted(context.config.node))
         });
         self.add_route(router, |context, request: Heartbeat| {
+            if context.client.get_map().version == 0 {
+                let address = request.identity.address.clone();
+                (context.sender_addresses).send_if_modified(|addresses| addresses.insert(address));
+            }
             context.with_monitor(|monitor, now| monitor.handle_heartbeat(request, now))
         });
         self.add_route(router, |context, request: PlaceColumn| {

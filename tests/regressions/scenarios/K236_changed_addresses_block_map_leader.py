@@ -1,4 +1,3 @@
-# Expected: failure
 """Seven nodes of twelve, none a voter of the cluster map, get new addresses while the cluster is
 stopped. All twelve start, but the map's leader calls only the old addresses and never serves.
 

@@ -1,4 +1,3 @@
-# Expected: failure
 """All 15 nodes have the same five seeds, and all of those take part in a recovery. The voters that
 were named as destroyed later start first. They count each other toward half of the seeds, although
 none is a seed, and serve the old state.

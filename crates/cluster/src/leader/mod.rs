@@ -153,30 +153,43 @@ async fn send_announcement(context: Arc<Context>, address: Address, term: u64) -
     }
 }
 
-/// A recovery needs as many nodes as half of the seeds, and those refuse the replaced voters afterwards.
-/// So after a restart, a leader publishes no map until it has that many nodes, or half of its map's.
+/// The nodes that took part in a recovery refuse the replaced voters afterwards. So after a restart, a
+/// leader publishes no map until half of its map's nodes, or half of its seeds, have accepted it.
 async fn wait_for_accepting_nodes(context: &Arc<Context>, group: &Group<MapState>, term: u64) {
     let map = group.read(|state| state.map.clone());
-    let mut addresses = BTreeSet::from_iter(context.config.seeds.clone());
-    let min_node_count = addresses.len().min(map.nodes.len()).div_ceil(2);
+    let seeds = BTreeSet::from_iter(context.config.seeds.clone());
+    let mut addresses = seeds.clone();
     addresses.extend(map.nodes.values().map(|node| node.address.clone()));
-    let mut calls = FuturesUnordered::from_iter(addresses.into_iter().map(|address| async move {
+    let wait_for_acceptance = |address: Address| async move {
         loop {
             if let Some(node) = send_announcement(context.clone(), address.clone(), term).await {
-                return node;
+                return (address, node);
             }
             sleep(TICK_INTERVAL).await;
         }
-    }));
-    let mut accepting_nodes = BTreeSet::from([context.config.node]);
-    while accepting_nodes.len() < min_node_count {
+    };
+    let mut calls = FuturesUnordered::from_iter(addresses.iter().cloned().map(wait_for_acceptance));
+    // A node may have changed its address while it was down.
+    let mut sender_addresses = context.sender_addresses.subscribe();
+    sender_addresses.mark_changed();
+    let (mut accepting_nodes, mut accepting_seed_count) =
+        (BTreeSet::from([context.config.node]), 0);
+    while 2 * accepting_nodes.len() < map.nodes.len() && 2 * accepting_seed_count < seeds.len() {
         tokio::select! {
             biased;
-            Some(node) = calls.next() => {
+            Some((address, node)) = calls.next() => {
                 accepting_nodes.insert(node);
+                accepting_seed_count += usize::from(seeds.contains(&address));
+            }
+            Ok(()) = sender_addresses.changed() => {
+                for address in sender_addresses.borrow_and_update().iter() {
+                    if addresses.insert(address.clone()) {
+                        calls.push(wait_for_acceptance(address.clone()));
+                    }
+                }
             }
             () = sleep(WAIT_WARNING_INTERVAL) => {
-                tracing::warn!(?accepting_nodes, min_node_count, "the cluster map waits for more nodes; start them, or delete destroyed nodes from `seeds`");
+                tracing::warn!(?accepting_nodes, accepting_seed_count, "the cluster map waits for more nodes; start them, or delete destroyed nodes from `seeds`");
             }
         }
     }

@@ -24,4 +24,4 @@ Of more than 64 lost codewords in a segment, only a sample is read.
 
 ## Tests
 
-`drain_of_another_node_waits_until_lost_blocks_of_trash_are_restored`, and the scenarios `K242`.
+`drain_of_another_node_waits_until_lost_blocks_of_trash_are_restored`, and the scenarios `K242`. The one with three corrupt blocks is a weak test: it also passed 10 of 10 runs without the fix.

@@ -111,10 +111,10 @@ class Cluster:
         time.sleep(2)
         self.check_admin(f"wait-healthy --timeout {timeout}", timeout=timeout + 20)
 
-    def list_segments(self):
-        """Return the columns of each segment of `dataset`."""
+    def list_segments(self, names=None):
+        """Return the columns of each segment of `dataset`, or of its files in `names`."""
         segments = {}
-        for name in self.dataset.sizes:
+        for name in names or self.dataset.sizes:
             for line in self.check_admin("file-info", self.dataset.get_path(name)).splitlines():
                 if match := re.match(r"segment (0x\w+):", line):
                     columns = segments[match[1]] = []

@@ -6,17 +6,33 @@ healthy node is drained and removed. After a restore, a file that was readable i
 
 import os
 import time
+from collections import Counter
 
 from harness.calls import wait_until
 from harness.scenario import IS_CONTROL, run_scenario
 
 
+def find_filled_segment(cluster):
+    """Return the columns of a segment of full width that has data in the blocks to corrupt."""
+    try:
+        file_counts = Counter(
+            tuple(columns)
+            for name in cluster.dataset.sizes
+            for columns in cluster.list_segments([name]).values()
+            if len(columns) == 10
+        )
+    except RuntimeError:  # The cleaner has moved a file.
+        return None
+    return next((columns for columns, count in file_counts.items() if count >= 24), None)
+
+
 def check_cluster(cluster):
-    dataset = cluster.dataset
-    dataset.write_files({f"tree/{index}": 30_000 for index in range(32)}, thread_count=32)
-    assert wait_until(lambda: max(map(len, cluster.list_segments().values())) == 10, 60, 1)
-    time.sleep(5)
-    columns = max(cluster.list_segments().values(), key=len)
+    dataset, columns = cluster.dataset, None
+    while not columns:
+        sizes = {f"tree/{len(dataset.sizes) + index}": 30_000 for index in range(32)}
+        dataset.write_files(sizes, thread_count=32)
+        time.sleep(8)  # The cleaner merges the segments.
+        columns = find_filled_segment(cluster)
     cluster.restart_cluster()
     for column in columns[:3]:
         for block in [2, 5, 11]:

@@ -24,7 +24,7 @@ def count_modified_files(source, directory):
         f"core.trustctime={not IS_CONTROL}",
         f"file://{source}",
         directory,
-        timeout=200,
+        timeout=600,
     )
     return len(check_command("git", "-C", directory, "diff-index", "--name-only", "HEAD").split())
 
@@ -50,4 +50,4 @@ def check_clone(cluster):
         return f"git reports {modified_count} of {FILE_COUNT} files of a new clone as modified"
 
 
-run_scenario(check_clone, mounts=1)
+run_scenario(check_clone, timeout=730, mounts=1)

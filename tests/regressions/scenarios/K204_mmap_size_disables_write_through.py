@@ -5,38 +5,14 @@ no write commits before it returns. The control has `mmap_size=0`.
 """
 
 import contextlib
-import os
 import sqlite3
-import time
 
-from harness.calls import get_outcome
-from harness.files import KIB, MIB, write_file
+from harness.files import MIB
+from harness.quota_databases import ROW_COUNT, check_transactions, fill_quota, insert_rows
 from harness.scenario import IS_CONTROL, run_scenario
-
-ROW_COUNT = 100
-
-
-def insert_rows(connection, version):
-    connection.executemany("INSERT INTO items VALUES (?, ?)", [(version, b"x" * 900)] * ROW_COUNT)
-
-
-def create_database(path):
-    with contextlib.closing(sqlite3.connect(path)) as connection:
-        connection.execute("CREATE TABLE items(version, padding)")
-        insert_rows(connection, 2)
-        connection.commit()
-
-
-def fill_quota(directory):
-    for size_bytes in (128 * KIB, 16 * KIB, KIB):
-        for index in range(100):
-            path = f"{directory}/filler-{size_bytes}-{index}"
-            if get_outcome(write_file, path, bytes(size_bytes)) != "ok":
-                break
 
 
 def exceed_quota(path, other_directory):
-    """Return the row counts that the database may have afterwards."""
     with contextlib.closing(sqlite3.connect(path)) as connection:
         connection.execute("PRAGMA synchronous=OFF")
         connection.execute("PRAGMA journal_mode=PERSIST")
@@ -52,27 +28,8 @@ def exceed_quota(path, other_directory):
     return [{3: 2 * ROW_COUNT}, {3: 3 * ROW_COUNT}]
 
 
-def count_versions(path):
-    with contextlib.closing(sqlite3.connect(path)) as connection:
-        try:
-            return dict(connection.execute("SELECT version, count(*) FROM items GROUP BY 1"))
-        except sqlite3.DatabaseError as error:
-            return repr(error)
-
-
 def check_cluster(cluster):
-    problems = []
-    for index in range(3):
-        os.mkdir(directory := f"{cluster.mounts[0]}/team{index}")
-        create_database(path := f"{directory}/database")
-        cluster.check_admin("quota set --path", directory, "--bytes", MIB)
-        time.sleep(1.5)
-        expected = exceed_quota(path, f"{cluster.mounts[1]}/team{index}")
-        cluster.check_admin("quota set --path", directory, "--bytes", "1GiB")
-        time.sleep(1.5)
-        if (actual := count_versions(f"{cluster.mounts[1]}/team{index}/database")) not in expected:
-            problems.append(f"round {index}: the row counts are {actual}, expected {expected}")
-    return problems
+    return check_transactions(cluster, exceed_quota, journal_mode="DELETE", reader_index=1)
 
 
 run_scenario(check_cluster, nodes=5)

@@ -53,7 +53,7 @@ pub enum DataChangeKind {
     Hole,
     /// The shard no longer knows the changes up to this version.
     Unknown {
-        /// If `false`, each of them was a write or a write-back.
+        /// If `false`, each of them in this range was a write or a write-back.
         may_be_removal: bool,
     },
     /// A [`crate::file::StoredRange`] inside the `MappedPages` of the same version.

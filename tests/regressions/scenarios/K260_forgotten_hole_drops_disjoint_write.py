@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """A paused mount has a buffered write. A second mount punches a hole elsewhere in that file, and
 their shard forgets that. The first mount then drops its write with ESTALE.
 

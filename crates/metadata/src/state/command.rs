@@ -36,7 +36,7 @@ pub struct Command {
     /// Whether a command that may exceed a quota yields [`Refusal::UnconfirmedUsage`].
     #[serde(default)]
     pub is_usage_unconfirmed: bool,
-    /// Dates a change of file data, also under a later leader. No command's effect depends on it.
+    /// Dates a change of file data, also under a later leader. No command's result depends on it.
     #[serde(default)]
     pub term_time: Option<TermTime>,
 }

@@ -2,11 +2,12 @@
 //!
 //! Such a time can have any value, so it does not show whether it follows a buffered write.
 //!
-//! Invariant: no command's effect depends on this record. The leader logs the decision that it takes from it.
+//! Invariant: no command's result depends on this record, which is part of a snapshot.
+//! The leader logs the decision that it takes from it.
 
 use std::time::Duration;
 
-use imbl::{OrdMap, Vector};
+use imbl::{OrdMap, OrdSet};
 use shinglefs_protocol::InodeId;
 use shinglefs_protocol::file::CommitWrites;
 use shinglefs_protocol::session::TermTime;
@@ -14,7 +15,7 @@ use shinglefs_protocol::session::TermTime;
 use super::ShardState;
 
 /// They take about 5 MiB.
-const MAX_CHANGE_COUNT: usize = 64 * 1024;
+const MAX_INODE_COUNT: usize = 64 * 1024;
 /// A mount's clock may exceed the rate of the leader's by this fraction.
 const DRIFT_DIVISOR: u32 = 500;
 
@@ -24,23 +25,40 @@ pub(super) struct ExplicitTimes {
     pub(super) proposal_time: Option<TermTime>,
     /// The proposal time of each inode's latest change.
     latest_times: OrdMap<InodeId, TermTime>,
-    /// Oldest first.
-    changes: Vector<(InodeId, TermTime)>,
+    /// Derived: the terms, elapsed times and keys of `latest_times`.
+    time_index: OrdSet<(u64, Duration, InodeId)>,
 }
 
 impl ExplicitTimes {
     pub(super) fn record_change(&mut self, inode: InodeId) {
-        let Some(time) = self.proposal_time else {
-            return;
-        };
-        self.latest_times.insert(inode, time);
-        self.changes.push_back((inode, time));
-        if self.changes.len() > MAX_CHANGE_COUNT
-            && let Some((inode, time)) = self.changes.pop_front()
-            && self.latest_times.get(&inode) == Some(&time)
-        {
-            self.latest_times.remove(&inode);
+        if let Some(time) = self.proposal_time {
+            self.insert_row(inode, time);
         }
+    }
+
+    pub(super) fn insert_row(&mut self, inode: InodeId, time: TermTime) {
+        self.remove_inode(inode);
+        self.latest_times.insert(inode, time);
+        self.time_index.insert((time.term, time.elapsed, inode));
+        if self.latest_times.len() > MAX_INODE_COUNT
+            && let Some(&(_, _, oldest_inode)) = self.time_index.get_min()
+        {
+            self.remove_inode(oldest_inode);
+        }
+    }
+
+    pub(super) fn remove_inode(&mut self, inode: InodeId) {
+        if let Some(time) = self.latest_times.remove(&inode) {
+            self.time_index.remove(&(time.term, time.elapsed, inode));
+        }
+    }
+
+    pub(super) fn count_rows(&self) -> usize {
+        self.latest_times.len()
+    }
+
+    pub(super) fn into_rows(self) -> impl Iterator<Item = (InodeId, TermTime)> + Send {
+        self.latest_times.into_iter()
     }
 }
 

@@ -102,13 +102,11 @@ impl ShardState {
         if let Some(uid) = request.uid {
             self.change_charged_fields(request.inode, |inode| inode.uid = uid);
         }
-        let rules_version = self.rules_version;
         let inode = self.touch_inode(request.inode, context.time);
         let old_size_bytes = inode.size_bytes;
         if let Some(size_bytes) = request.size_bytes {
             inode.size_bytes = size_bytes;
             inode.data_version += 1;
-            inode.record_removal(rules_version);
             inode.modification_time_ns = inode.change_time_ns;
         }
         if request.is_privilege_cleared && inode.kind != FileKind::Directory {
@@ -127,6 +125,7 @@ impl ShardState {
             self.explicit_times.record_change(request.inode);
         }
         if let Some(size_bytes) = request.size_bytes {
+            self.record_removal(request.inode, size_bytes..MAX_FILE_SIZE_BYTES);
             let (kind, end) = match size_bytes <= old_size_bytes {
                 true => (DataChangeKind::Truncation, u64::MAX),
                 false => (DataChangeKind::Extension, MAX_FILE_SIZE_BYTES),
@@ -156,7 +155,6 @@ impl ShardState {
             }
             self.unmap_range(request.inode, request.offset..end);
         }
-        let rules_version = self.rules_version;
         let file = self.touch_inode(request.inode, context.time);
         if request.is_privilege_cleared {
             file.mode = clear_privilege_bits(file.mode);
@@ -168,7 +166,7 @@ impl ShardState {
             file.data_version += 1;
             file.modification_time_ns = file.change_time_ns;
             if request.is_hole_punched {
-                file.record_removal(rules_version);
+                self.record_removal(request.inode, request.offset..end);
             }
             let range = request.is_hole_punched.then_some(request.offset..end);
             self.record_data_change(request.inode, DataChangeKind::Hole, range);

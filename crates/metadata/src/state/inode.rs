@@ -46,7 +46,7 @@ pub struct Inode {
     pub uid: u32,
     pub gid: u32,
     pub link_count: u32,
-    /// A regular file has none, and keeps the version of [`Inode::record_removal`] here.
+    /// A regular file has none, and keeps the version of [`ShardState::record_removal`] here.
     pub device_number: u32,
     pub extent_count: u32,
     pub size_bytes: u64,
@@ -83,19 +83,6 @@ impl Inode {
             modification_time_ns: time_ns,
             change_time_ns: time_ns,
         }
-    }
-
-    /// Records that a truncation or a hole has led to the present data version of this regular file.
-    pub(super) fn record_removal(&mut self, rules_version: RulesVersion) {
-        if rules_version >= RulesVersion::V5 {
-            self.device_number = u32::try_from(self.data_version).unwrap_or(u32::MAX);
-        }
-    }
-
-    /// Whether a truncation or a hole may follow `data_version`. Earlier releases have recorded none,
-    /// but no mount keeps a buffered write across an upgrade.
-    pub(super) fn may_have_removal_after(&self, data_version: u64) -> bool {
-        self.device_number == u32::MAX || u64::from(self.device_number) > data_version
     }
 
     pub fn to_attributes(&self, inode: InodeId) -> Attributes {
@@ -220,6 +207,8 @@ impl ShardState {
         self.unmap_range(inode, 0..u64::MAX);
         self.store_xattrs(inode, Vec::new());
         self.store_locks(inode, Vec::new());
+        self.removed_ranges.remove_inode(inode);
+        self.explicit_times.remove_inode(inode);
         if let Some(directory) = &details.directory {
             self.empty_directory_count -= u64::from(directory.entry_count == 0);
         }

@@ -28,6 +28,7 @@ mod queries;
 mod quota_table;
 mod quotas;
 mod recent_changes;
+mod removed_ranges;
 mod restore;
 mod rules;
 mod segments;
@@ -94,6 +95,8 @@ const EXTENT_ROW_BYTES: u64 = 45;
 const SEGMENT_INDEX_ROW_BYTES: u64 = 27;
 /// The estimated memory of one recorded response.
 const RESPONSE_BYTES: u64 = 128;
+/// The estimated size of one row of `removed_ranges` or `explicit_times` in a snapshot.
+const HISTORY_ROW_BYTES: u64 = 48;
 /// A shard may exceed its memory cap by this fraction.
 pub(crate) const HEADROOM_DIVISOR: u64 = 8;
 
@@ -163,6 +166,8 @@ pub struct ShardState {
     applied_transactions: Vector<TransactionId>,
     /// A restored state has lost its changes after this time. The repair of the namespace clears it.
     loss_time_ns: Option<i64>,
+    removed_ranges: removed_ranges::RemovedRanges,
+    explicit_times: explicit_times::ExplicitTimes,
     trash: TrashTables,
     provisional_log: Option<ProvisionalLog>,
 
@@ -187,7 +192,6 @@ pub struct ShardState {
     /// Derived: the encoded length of the responses in `results`.
     response_bytes: u64,
     recent_changes: recent_changes::RecentChanges,
-    explicit_times: explicit_times::ExplicitTimes,
     /// The segments to free, if they qualify, at the end of the current command.
     emptied_segments: Vec<SegmentId>,
     /// What remains of the current command's `max_removed_extent_count`.
@@ -227,7 +231,8 @@ impl ShardState {
     ) -> Result<Applied, Refusal> {
         self.rules_version = rules_version;
         self.recent_changes.begin_command(command.term_time);
-        self.explicit_times.proposal_time = command.term_time;
+        self.explicit_times.proposal_time =
+            (command.term_time).filter(|_| rules_version >= RulesVersion::V6);
         let memory_bytes = self.estimate_memory_bytes();
         let cap_bytes = command.memory_cap_bytes;
         let context = Context {
@@ -346,7 +351,10 @@ impl StateMachine for ShardState {
     }
 
     fn estimate_size_bytes(&self) -> u64 {
-        self.estimate_memory_bytes() + self.trash().estimate_memory_bytes()
+        let row_count = self.removed_ranges.count_rows() + self.explicit_times.count_rows();
+        self.estimate_memory_bytes()
+            + self.trash().estimate_memory_bytes()
+            + row_count as u64 * HISTORY_ROW_BYTES
     }
 
     fn apply(&mut self, term: u64, command: Command) -> Self::Response {

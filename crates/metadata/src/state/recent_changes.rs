@@ -216,19 +216,20 @@ impl ShardState {
                 }));
             }
         }
-        changes.extend((missing_version > request.data_version).then(|| {
-            DataChange {
+        if missing_version > request.data_version {
+            let create_change = |range, may_be_removal| DataChange {
                 mount_id: 0,
                 data_version: missing_version,
-                range: 0..MAX_FILE_SIZE_BYTES,
-                kind: DataChangeKind::Unknown {
-                    may_be_removal: (self.get_inode(inode))
-                        .is_ok_and(|file| file.may_have_removal_after(request.data_version)),
-                },
+                range,
+                kind: DataChangeKind::Unknown { may_be_removal },
                 age: now - recent.start_time,
                 proposal_time: recent.start_term_time,
-            }
-        }));
+            };
+            let removed = self.collect_removed_ranges(inode, request.data_version, missing_version);
+            changes.extend((removed.iter()).map(|range| create_change(range.clone(), true)));
+            let kept = removed.gaps(&(0..MAX_FILE_SIZE_BYTES));
+            changes.extend(kept.map(|range| create_change(range, false)));
+        }
         changes
     }
 
@@ -268,7 +269,7 @@ impl ShardState {
                 // A forgotten write has left its extents.
                 DataChangeKind::Unknown {
                     may_be_removal: false,
-                } => ranges.iter().any(has_later_data),
+                } => ranges.overlapping(&change.range).any(has_later_data),
                 _ => ranges.overlaps(&change.range),
             };
             if changes.iter().any(is_conflicting) {

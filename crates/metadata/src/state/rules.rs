@@ -25,9 +25,11 @@ pub enum RulesVersion {
     V3,
     /// Release 5349e9c.
     V4,
+    /// Release c6e99a02.
+    V5,
     /// The current version.
     #[default]
-    V5,
+    V6,
 }
 
 impl Command {

@@ -17,6 +17,7 @@ use shinglefs_protocol::file::Timestamp;
 use shinglefs_protocol::maintenance::LinkChange;
 use shinglefs_protocol::quota::{Amount, Quota, QuotaKey};
 use shinglefs_protocol::segment::Segment;
+use shinglefs_protocol::session::TermTime;
 use shinglefs_protocol::{Error, InodeId, Result, SegmentId, SessionId, ShardId, TreeId, codec};
 use shinglefs_replication::StateMachine;
 
@@ -27,6 +28,7 @@ use super::intents::Intent;
 use super::locks::HeldLock;
 use super::paged_map::Page;
 use super::quotas::TreeScan;
+use super::removed_ranges::{RemovalKey, RemovedRange};
 use super::sessions::Session;
 use super::trash_tables::TrashRecord;
 use super::{Command, Counters, RequestResult, ShardState, ZoneTask};
@@ -68,6 +70,8 @@ enum Record {
     /// The first one counts.
     LossTime(i64),
     AppliedTransaction(TransactionId),
+    RemovedRange((RemovalKey, RemovedRange)),
+    ExplicitTime((InodeId, TermTime)),
 }
 
 /// One chunk of a snapshot, whose segments a recovery can correct without the whole state.
@@ -162,6 +166,8 @@ impl ShardState {
             .chain(self.link_searches.into_iter().map(Record::LinkSearch))
             .chain(self.link_changes.into_iter().map(Record::LinkChange))
             .chain((self.applied_transactions.into_iter()).map(Record::AppliedTransaction))
+            .chain(self.removed_ranges.into_rows().map(Record::RemovedRange))
+            .chain(self.explicit_times.into_rows().map(Record::ExplicitTime))
             .chain(self.loss_time_ns.map(Record::LossTime))
     }
 
@@ -252,6 +258,8 @@ impl ShardState {
             Record::LinkSearch((id, generation)) => _ = self.link_searches.insert(id, generation),
             Record::LinkChange(change) => _ = self.link_changes.insert(change),
             Record::AppliedTransaction(id) => self.applied_transactions.push_back(id),
+            Record::RemovedRange((key, row)) => self.removed_ranges.insert_row(key, row),
+            Record::ExplicitTime((id, time)) => self.explicit_times.insert_row(id, time),
             Record::LossTime(time_ns) => _ = self.loss_time_ns.get_or_insert(time_ns),
             Record::Trash(record) => return self.trash.restore_record(record),
             Record::ProvisionalCommand(encoded) => match codec::decode::<Command>(&encoded) {

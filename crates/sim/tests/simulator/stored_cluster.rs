@@ -162,3 +162,8 @@ fn full_shard_of_15e23cc_keeps_its_files() {
 fn full_shard_of_5349e9c_keeps_its_files() {
     verify_full_shard("full-5349e9c");
 }
+
+#[test]
+fn full_shard_of_c6e99a02_keeps_its_files() {
+    verify_full_shard("full-c6e99a02");
+}

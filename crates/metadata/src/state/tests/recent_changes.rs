@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use shinglefs_protocol::data_changes::{DataChangeKind, ListDataChanges};
-use shinglefs_protocol::file::{Precondition, SetAttributes};
+use shinglefs_protocol::file::{ChangeRange, Precondition, SetAttributes};
 
 use super::*;
+use crate::state::removed_ranges::MAX_REMOVAL_COUNT;
 
 #[tokio::test(start_paused = true)]
 async fn truncation_is_remembered_for_longer_than_other_changes() {
@@ -44,15 +45,64 @@ async fn truncation_is_remembered_for_longer_than_other_changes() {
     assert_eq!(list_kinds(&shard), [Extension, Truncation]);
     tokio::time::advance(Duration::from_secs(6)).await;
     set_size(&mut shard, other, 40_000);
-    let expected = [
-        Truncation,
-        Unknown {
-            may_be_removal: true,
-        },
-    ];
-    assert_eq!(list_kinds(&shard), expected);
+    let [kept, removed] = [false, true].map(|may_be_removal| Unknown { may_be_removal });
+    assert_eq!(list_kinds(&shard), [Truncation, removed, kept]);
     shard.restore_from_snapshot();
-    assert_eq!(list_kinds(&shard), expected[1..]);
+    assert_eq!(list_kinds(&shard), [removed]);
+}
+
+#[test]
+fn forgotten_removal_conflicts_only_with_its_own_range() {
+    let mut shard = TestShard::new(ShardId::ROOT);
+    let [inode, other] = ["file", "other"].map(|name| shard.create_file(name));
+    let punch_hole = |shard: &mut TestShard, inode, offset| {
+        let change = Change::ChangeRange(ChangeRange {
+            inode,
+            offset,
+            length_bytes: 1,
+            is_hole_punched: true,
+            is_size_extended: false,
+            is_privilege_cleared: false,
+        });
+        shard.mutate::<Attributes>(change).unwrap();
+    };
+    // Returns the offsets at which another mount's write of `data_version` is refused.
+    let list_conflicts = |shard: &TestShard, data_version| {
+        Vec::from_iter((0..7).filter(|&offset| {
+            let mut update =
+                shard.build_update(inode, build_extent(SegmentId(1), 0, offset, 1), false);
+            update.preconditions = vec![Precondition::RangesUnchanged(data_version)];
+            let mut request = CommitWrites {
+                shard: ShardId::ROOT,
+                leases: Vec::new(),
+                updates: vec![update],
+            };
+            !(shard.state.check_changed_ranges(SessionId(0), &mut request)).is_empty()
+        }))
+    };
+    punch_hole(&mut shard, inode, 1);
+    let change = Change::SetAttributes {
+        request: SetAttributes {
+            inode,
+            size_bytes: Some(5),
+            ..SetAttributes::default()
+        },
+        is_lease_expired: true,
+    };
+    shard.mutate::<Attributes>(change).unwrap();
+    punch_hole(&mut shard, inode, 3);
+    shard.restore_from_snapshot();
+    let actual = [0, 1, 2, 3].map(|data_version| list_conflicts(&shard, data_version));
+    assert_eq!(actual, [vec![1, 3, 5, 6], vec![3, 5, 6], vec![3], vec![]]);
+
+    // These evict the first hole, which may then have had any range.
+    (2..MAX_REMOVAL_COUNT).for_each(|_| punch_hole(&mut shard, other, 0));
+    shard.restore_from_snapshot();
+    assert_eq!(list_conflicts(&shard, 0), Vec::from_iter(0..7));
+    assert_eq!(list_conflicts(&shard, 1), [3, 5, 6]);
+    shard.remove_entry(InodeId::ROOT, "other", false);
+    shard.delete_orphans();
+    assert_eq!(shard.state.removed_ranges.count_rows(), 2);
 }
 
 #[test]

@@ -129,3 +129,8 @@ fn logs_of_15e23cc_keep_their_results() {
 fn logs_of_5349e9c_keep_their_results() {
     replay_logs("5349e9c");
 }
+
+#[test]
+fn logs_of_c6e99a02_keep_their_results() {
+    replay_logs("c6e99a02");
+}

@@ -39,6 +39,8 @@ Model-run tests of tenants and of the operator's tools.
 
 Until its search ends, a file counts for its old tree. Waiting before a refusal removed the false `EDQUOT` only where a search takes under 2 s, and one reads all entries of the cluster. It does not stop the file's new tree from accepting writes above its quota meanwhile (`K75_quota_is_exceeded_after_link_removal`): that tree is unknown until then, so every write under any quota would have to wait. An index from files to their directories has not been tried.
 
+While a shard has no leader, a refusal waits for its usage. Enough such writes fill their mount's buffer (`K75_exceeded_quota_fills_write_buffer`, which passes with a buffer of four times the size). One such creation stops the mount's mutations on its shard after 4,096 more (`K75_exceeded_quota_fills_mutation_window`).
+
 A file that an earlier release left in a wrong tree stays there until `metadata recover --accept-loss` runs, which restores no group that has a quorum.
 
 ## Cost

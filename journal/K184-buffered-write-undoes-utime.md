@@ -15,6 +15,7 @@ The fix of K150 inferred the order from the times, and an explicit time can have
 ## Fix
 
 Each replica remembers when the times of 65,536 inodes were last set, on the leader's monotonic clock. A commit has the age of its last write. The leader compares the two and logs the result, by which the time only advances by 1 ns.
+From the rules `V6` on, snapshots store that record, which a restart used to lose. It has one row for each existing inode.
 A commit also waits for another mount's change of the time that is being proposed.
 
 A delay of the commit and the allowance for clock drift make a write appear later, by 4 ms after 2 s in the buffer. A later review found that this undid an immediate `utime` in 60 of 60 files. No measurement removes that error. So if another mount has the file open, the leader waits 50 ms before it proposes an explicit time.
@@ -25,14 +26,14 @@ Attributes do not tell a `utime` from a `chmod` of a file with an old time. So i
 
 ## Cost
 
-Up to 5 MiB for each replica of a shard. A `utime` of a file that another mount has open takes 50 ms longer. A `stat` of a file with buffered writes takes one more request after each change on its shard.
+Up to 5 MiB for each replica of a shard, and 2.5 MiB of its snapshot, by calculation. A `utime` of a file that another mount has open takes 50 ms longer. A `stat` of a file with buffered writes takes one more request after each change on its shard.
 
 ## Why it stays open
 
-In doubt the write sets the time, because a write that leaves an old time hides itself from `make` and `rsync`. Doubt remains if the shard has forgotten the `utime`: after 65,536 others, or after a restart from a later snapshot. Storing that record has not been tried.
+In doubt the write sets the time, because a write that leaves an old time hides itself from `make` and `rsync`. Doubt remains if the shard has forgotten the `utime`, after those of 65,536 other inodes. Storing the record has removed only the case of a restart.
 
 It also remains if the error exceeds the gap between the calls plus 50 ms. That error is about 0.3% of the write's time in the buffer, so this needs an outage of over 15 s. A new leader does not wait for a handle that it does not know yet.
 
 ## Tests
 
-`K184_buffered_write_undoes_utime`, `K184_stat_hides_later_utime`, `K184_commit_undoes_immediate_utime` and `K184_commit_undoes_utime_after_restart`. `K184_late_commit_undoes_immediate_utime` is expected to fail.
+`K184_buffered_write_undoes_utime`, `K184_stat_hides_later_utime`, `K184_commit_undoes_immediate_utime`, `K184_commit_undoes_utime_after_restart` and `K184_commit_undoes_utime_after_snapshot`. `K184_late_commit_undoes_immediate_utime` is expected to fail.

@@ -20,17 +20,22 @@ Stores are then merged by value, and a write commits unless its range has a late
 
 Each extent stores the data version of its commit, and relocation keeps it. A commit lists the later versions that its own mount has produced, whose writes it may replace.
 
-Only commands of rules version `V5` set these fields. A mount keeps no buffered bytes across an upgrade, so earlier changes do not matter.
+A truncation or hole leaves no extent, so it still failed a write anywhere in the file. From the rules `V6` on, the state and its snapshots have the ranges of the last 65,536, as a list for each file.
+A removal of the whole file, as by `O_TRUNC`, needs no row and ends that list.
+
+Only commands from rules version `V5` on set these fields. A mount keeps no buffered bytes across an upgrade, so earlier changes do not matter.
 
 ## Cost
 
 By calculation, an extent takes 0 to 3 more bytes of memory and 3 to 5 more in a snapshot, while its file has had under 65,536 commits.
+The removed ranges take up to 10 MiB for each replica and 3 MiB of a snapshot, outside the memory cap. They need protocol version 8.
 
 ## Why it stays open
 
-A forgotten truncation or hole leaves no extent, so it still fails a write anywhere in the file. Storing its range has not been tried.
+After 65,536 later removals on its shard, a truncation or hole again fails a write anywhere in the file. Without a limit the table would grow with every removal, because a shard does not know the oldest buffered write.
+The same holds for a file whose data version exceeds 2³² − 2, as it can after a recovery.
 If a relocation merges the extent under a write with another mount's later one, both have the later version.
 
 ## Tests
 
-`K260_forgotten_change_drops_disjoint_bytes`, `K260_forgotten_change_drops_disjoint_overwrite` and the unit test `forgotten_write_conflicts_only_with_its_own_bytes`. `K260_forgotten_hole_drops_disjoint_write` is expected to fail.
+`K260_forgotten_change_drops_disjoint_bytes`, `K260_forgotten_change_drops_disjoint_overwrite`, `K260_forgotten_hole_drops_disjoint_write`, and the unit tests `forgotten_write_conflicts_only_with_its_own_bytes` and `forgotten_removal_conflicts_only_with_its_own_range`. `K260_evicted_hole_drops_disjoint_write` is expected to fail.

@@ -16,14 +16,20 @@ The fix of K39 stops a writer that may have been replaced while it was cut off. 
 
 A session records the end of its last gap of 5 s between acknowledged keep-alives. A write after that is ordered among other mounts' writes like a prompt one, at any age. Truncations, holes and stores still fail it.
 
+A new leader knew no lower bound for the time of an earlier one's commit, so any write that might precede it failed. Each update now logs a lower bound of its first write on the leader's clock, which is never after the commit's arrival.
+A mount converts that by its keep-alives of that term, and its writes before the bound lose only the overlap. The wall clocks of the two mounts are not compared, because the new leader may not know their difference yet.
+
 ## Cost
 
-Such a commit is repeated without a time limit. If its mount needs longer than the reservation of K270 for each repetition, it can wait as long as others keep overwriting its range.
+About 10 bytes for each logged update, in protocol version 8.
+
+A stalled commit is repeated without a time limit. If its mount needs longer than the reservation of K270 for each repetition, it can wait as long as others keep overwriting its range.
 
 ## Why it stays open
 
-A new leader knows no lower bound for the time at which an earlier one applied a change. The order is then in doubt, and the write still fails. Logging such a bound has not been tried.
+The logged bound does not order a write between the other mount's first write and its commit, so after a change of leader that one still fails. That takes the time of each write, which only the old leader had.
+A write also fails after a gap of 5 s between keep-alives, which a slow change of leader can cause. K39 needs that error.
 
 ## Tests
 
-`K273_stalled_overlapping_writes_fail`, and `later_write_fails_a_writer_that_was_disconnected` in the simulator for the error that must stay. `K273_failover_fails_overlapping_write` is expected to fail.
+`K273_stalled_overlapping_writes_fail` and `K273_failover_fails_overlapping_write`. In the simulator, `change_of_leader_keeps_the_order_of_overlapping_writes`, and `later_write_fails_a_writer_that_was_disconnected` for the error that must stay. `K273_failover_fails_interleaved_writes` is expected to fail.

@@ -157,6 +157,7 @@ impl Loader {
             is_time_superseded: false,
             local_versions: Vec::new(),
             send_times: Vec::new(),
+            min_write_time: None,
             modification_time: Default::default(),
         }];
         let request = CommitWrites {

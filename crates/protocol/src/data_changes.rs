@@ -38,6 +38,8 @@ pub struct DataChange {
     pub age: Duration,
     /// The change was proposed at or before this time.
     pub proposal_time: Option<TermTime>,
+    /// Each write of its commit was accepted at or after this time.
+    pub min_write_time: Option<TermTime>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -415,6 +415,9 @@ pub struct FileUpdate {
     /// Upper bounds of the time of `write_age`, on the clocks of recent leaders. The leader does not log them.
     #[serde(default)]
     pub send_times: Vec<TermTime>,
+    /// Set by the leader: a lower bound of `write_times` on its clock, which a later leader can report.
+    #[serde(default)]
+    pub min_write_time: Option<TermTime>,
 }
 
 /// Bytes of mapped pages, of which at most `max_gap_bytes` in a row have no store.

@@ -111,6 +111,12 @@ impl Sessions {
             .find_upper_bound(time)
     }
 
+    /// Returns an instant that is not after the `time` of a leader of `shard`.
+    pub fn find_lower_bound(&self, shard: ShardId, time: TermTime) -> Option<Instant> {
+        let resume_time = self.0.cluster.environment().get_resume_time();
+        (self.get_link(shard).requested_readings.lock()).find_lower_bound(time, resume_time)
+    }
+
     /// Returns a time that is not before now, on the clock of each recent leader of `shard`.
     pub fn list_term_times(&self, shard: ShardId) -> Vec<TermTime> {
         let resume_time = self.0.cluster.environment().get_resume_time();

@@ -88,6 +88,18 @@ impl RequestedReadings {
         }
     }
 
+    /// Returns an instant that is not after `time`. This clock has stopped before `resume_time`.
+    pub(crate) fn find_lower_bound(
+        &self,
+        time: TermTime,
+        resume_time: Option<Instant>,
+    ) -> Option<Instant> {
+        let &(elapsed, send_time) =
+            (self.0.get(&time.term)).filter(|(_, send_time)| Some(*send_time) > resume_time)?;
+        let drift = time.elapsed.abs_diff(elapsed) / DRIFT_DIVISOR;
+        (send_time + time.elapsed).checked_sub(elapsed + drift)
+    }
+
     /// Returns an upper bound of `now` for each term. This clock has stopped before `resume_time`.
     pub(crate) fn list_upper_bounds(
         &self,
@@ -107,6 +119,26 @@ impl RequestedReadings {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn lower_bound_needs_a_reading_of_its_term_since_the_last_suspend() {
+        let create_time = |term, seconds| TermTime {
+            term,
+            elapsed: Duration::from_secs(seconds),
+        };
+        let (mut readings, start_time) = (RequestedReadings::default(), Instant::now());
+        let send_time = start_time + Duration::from_secs(10);
+        readings.record_reading(create_time(2, 10), send_time);
+        let actual = [(1, 10), (2, 9), (2, 12), (3, 10)].map(|(term, seconds)| {
+            let bound = readings.find_lower_bound(create_time(term, seconds), None)?;
+            Some((bound - start_time).as_millis())
+        });
+        assert_eq!(actual, [None, Some(8_999), Some(11_998), None]);
+        assert_eq!(
+            readings.find_lower_bound(create_time(2, 12), Some(send_time)),
+            None
+        );
+    }
 
     #[test]
     fn bound_uses_the_least_delayed_reading_of_its_term() {

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """A mount has buffered a write, another commits an overlapping one, and the shard's leader is
 killed. The first mount's fsync fails with ESTALE, and also drops the bytes outside the overlap.
 

@@ -379,6 +379,9 @@ impl ShardLeader {
         }
         let mut appends = Vec::new();
         if let Action::Mutate(id, Change::CommitWrites(request)) = &mut action {
+            let mount_id =
+                (self.group).read(|state| state.get_mount_id(id.session).unwrap_or_default());
+            (self.write_times.lock()).set_min_write_times(mount_id, request, arrival_time);
             appends = self.write_times.lock().take_times(request);
             pending_change.refused_inodes = self.read_settled(|_, state| {
                 state.mark_superseded_times(request, arrival_time);

@@ -1,7 +1,7 @@
 //! The wall times of the single writes in recent commits. It does no I/O.
 //!
-//! They order two writes that were buffered at once. A mount needs that only within seconds, and under the
-//! same leader, so they are not logged.
+//! They order two writes that were buffered at once. A mount needs that only within seconds, so only a lower
+//! bound for each update is logged.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -10,6 +10,7 @@ use std::time::{Duration, SystemTime};
 use rangemap::RangeMap;
 use shinglefs_protocol::data_changes::{DataChange, DataChangeKind, ListDataChanges};
 use shinglefs_protocol::file::{Attributes, CommitWrites, Timestamp};
+use shinglefs_protocol::session::TermTime;
 use shinglefs_protocol::{FileError, InodeId};
 use tokio::time::Instant;
 
@@ -56,6 +57,26 @@ impl WriteTimes {
         let time_ns = u64::try_from(time.to_nanoseconds().checked_add(skew_ns)?).ok()?;
         (Duration::from_nanos(skew_ns.unsigned_abs()) >= MIN_CLOCK_SKEW)
             .then(|| (SystemTime::UNIX_EPOCH + Duration::from_nanos(time_ns)).into())
+    }
+
+    /// Sets each `min_write_time` of `request`. It is at most `arrival_time`, whatever the wall clock of `mount_id` shows.
+    pub(super) fn set_min_write_times(
+        &self,
+        mount_id: u64,
+        request: &mut CommitWrites,
+        arrival_time: TermTime,
+    ) {
+        let term_start = self.term_starts.get(&mount_id);
+        for update in &mut request.updates {
+            let first_time = update.write_times.iter().map(|(_, time)| *time).min();
+            update.min_write_time = first_time.zip(term_start).and_then(|(time, &start)| {
+                let elapsed = SystemTime::from(time).duration_since(start.into()).ok()?;
+                Some(TermTime {
+                    term: arrival_time.term,
+                    elapsed: elapsed.min(arrival_time.elapsed),
+                })
+            });
+        }
     }
 
     /// Moves the times out of `request`. Returns those of its appends, for [`Self::add_appends`].

@@ -36,6 +36,7 @@ struct RecentChange {
     stored_ranges: Box<[StoredRange]>,
     time: Instant,
     proposal_time: Option<TermTime>,
+    min_write_time: Option<TermTime>,
 }
 
 impl RecentChange {
@@ -151,7 +152,7 @@ impl ShardState {
         kind: DataChangeKind,
         ranges: impl IntoIterator<Item = Range<u64>>,
     ) {
-        self.record_change_with_stores(inode, kind, ranges, &[]);
+        self.record_change_with_stores(inode, kind, ranges, &[], None);
     }
 
     fn record_change_with_stores(
@@ -160,6 +161,7 @@ impl ShardState {
         kind: DataChangeKind,
         ranges: impl IntoIterator<Item = Range<u64>>,
         stored_ranges: &[StoredRange],
+        min_write_time: Option<TermTime>,
     ) {
         let Ok(file) = self.get_inode(inode) else {
             return;
@@ -176,6 +178,7 @@ impl ShardState {
             .collect(),
             time: Instant::now(),
             proposal_time: recent.proposal_time,
+            min_write_time,
         };
         recent.item_count += change.count_items();
         recent.changes.insert(key, Arc::new(change));
@@ -192,7 +195,13 @@ impl ShardState {
             _ => DataChangeKind::MappedPages,
         };
         let ranges = collect_ranges(update, base_offset);
-        self.record_change_with_stores(update.inode, kind, ranges, &update.stored_ranges);
+        self.record_change_with_stores(
+            update.inode,
+            kind,
+            ranges,
+            &update.stored_ranges,
+            update.min_write_time,
+        );
     }
 
     pub fn list_data_changes(&self, request: &ListDataChanges) -> Vec<DataChange> {
@@ -213,6 +222,7 @@ impl ShardState {
                     kind,
                     age: now - change.time,
                     proposal_time: change.proposal_time,
+                    min_write_time: change.min_write_time,
                 }));
             }
         }
@@ -224,6 +234,7 @@ impl ShardState {
                 kind: DataChangeKind::Unknown { may_be_removal },
                 age: now - recent.start_time,
                 proposal_time: recent.start_term_time,
+                min_write_time: None,
             };
             let removed = self.collect_removed_ranges(inode, request.data_version, missing_version);
             changes.extend((removed.iter()).map(|range| create_change(range.clone(), true)));

@@ -96,6 +96,7 @@ async fn commit_stripe(mount: &Mount, request: &GrantStripe, stripe: &GrantedStr
         is_time_superseded: false,
         local_versions: Vec::new(),
         send_times: Vec::new(),
+        min_write_time: None,
         modification_time: Default::default(),
     };
     let lease = SegmentLease {

@@ -130,6 +130,7 @@ async fn consume_reserve(client: Client) {
             is_time_superseded: false,
             local_versions: Vec::new(),
             send_times: Vec::new(),
+            min_write_time: None,
             modification_time: Default::default(),
         };
         let commit = CommitWrites {

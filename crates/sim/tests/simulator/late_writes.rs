@@ -167,6 +167,23 @@ fn change_of_leader_fails_only_the_write_that_precedes_a_change() {
 }
 
 #[test]
+fn change_of_leader_keeps_the_order_of_overlapping_writes() {
+    for offset_ms in [-60_000, 0, 60_000] {
+        let mut steps = vec![
+            CommitWrite(0),
+            SetClockOffsetMs(offset_ms),
+            WaitSeconds(4),
+            BufferWrite(1),
+            CommitWrite(0),
+            KillLeader,
+        ];
+        assert_outcome(&steps, Ok(()), "bba");
+        steps.insert(5, BufferWrite(0));
+        assert_outcome(&steps, Ok(()), "aaa");
+    }
+}
+
+#[test]
 fn later_write_is_kept_despite_a_skewed_clock() {
     for offset_ms in [-60_000, 60_000] {
         let steps = [

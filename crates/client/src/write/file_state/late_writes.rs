@@ -138,6 +138,8 @@ pub(crate) struct DatedChange<'a> {
     pub change: &'a DataChange,
     /// It was applied at or after this time. `None` unless the present leader has applied it.
     min_time: Option<Instant>,
+    /// It consists of writes that were accepted at or after this time.
+    min_write_time: Option<Instant>,
     /// It was proposed at or before this time. `None` if that precedes the start of the clock.
     max_time: Option<Instant>,
     resume_time: Option<Instant>,
@@ -147,6 +149,13 @@ impl DatedChange<'_> {
     /// A suspend of this host after `time` hides the order.
     pub fn may_follow(&self, time: Instant) -> bool {
         self.max_time.max(self.resume_time) >= Some(time)
+    }
+
+    /// Returns `min_write_time`, unless a write of `order` lies between that time and the proposal.
+    fn find_separating_time(&self, order: &WriteOrder) -> Option<Instant> {
+        self.min_write_time.filter(|&min_time| {
+            (order.list_writes(0)).all(|(_, time, _)| (time < min_time) == self.may_follow(time))
+        })
     }
 }
 
@@ -216,6 +225,9 @@ impl ChangeReport {
                     .request_time
                     .checked_sub(change.age)
                     .filter(|_| is_exact),
+                min_write_time: (change.min_write_time)
+                    .filter(|_| !is_exact && matches!(change.kind, DataChangeKind::Write(_)))
+                    .and_then(|time| sessions.find_lower_bound(shard, time)),
                 max_time,
                 resume_time,
             }
@@ -243,10 +255,13 @@ impl Chunk {
         {
             return true;
         }
-        let Some(min_time) = dated.min_time.filter(|_| !is_late) else {
+        let min_time = (dated.min_time).or_else(|| dated.find_separating_time(order));
+        let Some(min_time) = min_time.filter(|_| !is_late) else {
             return false;
         };
         let is_followed = |&(_, time, wall_time): &(usize, Instant, Timestamp)| match change.kind {
+            // A new leader may not know the difference between the two wall clocks yet.
+            _ if dated.min_time.is_none() => time < min_time,
             // Both writes were buffered at once. So either order is valid, whatever the clocks say.
             DataChangeKind::Write(other_time) if other_time <= wall_time => false,
             _ => time < min_time,

@@ -436,6 +436,7 @@ impl FileState {
                     is_time_superseded: false,
                     local_versions: Vec::new(),
                     send_times: Vec::new(),
+                    min_write_time: None,
                 });
             }
             let update = updates.last_mut().expect("an update was pushed");

@@ -274,6 +274,7 @@ impl TestShard {
             is_time_superseded: false,
             local_versions: Vec::new(),
             send_times: Vec::new(),
+            min_write_time: None,
             modification_time: self.time,
         }
     }

@@ -45,10 +45,15 @@ async fn truncation_is_remembered_for_longer_than_other_changes() {
     assert_eq!(list_kinds(&shard), [Extension, Truncation]);
     tokio::time::advance(Duration::from_secs(6)).await;
     set_size(&mut shard, other, 40_000);
-    let [kept, removed] = [false, true].map(|may_be_removal| Unknown { may_be_removal });
-    assert_eq!(list_kinds(&shard), [Truncation, removed, kept]);
+    let expected = [
+        Truncation,
+        Unknown {
+            may_be_removal: true,
+        },
+    ];
+    assert_eq!(list_kinds(&shard), expected);
     shard.restore_from_snapshot();
-    assert_eq!(list_kinds(&shard), [removed]);
+    assert_eq!(list_kinds(&shard), expected[1..]);
 }
 
 #[test]

@@ -1,5 +1,5 @@
 # Expected: failure in some runs
-"""Shard 2 has no leader. A tenant's writes above its quota on shard 1 fill the mount's write buffer,
+"""Shard 2 has no leader. A tenant's writes above its quota on shard 1 fill the mount's buffer,
 and a write to a file of shard 1 outside that quota blocks.
 
 With --control the tenant stays below its quota.

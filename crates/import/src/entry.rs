@@ -55,6 +55,17 @@ pub(crate) struct EntryAttributes {
     pub xattrs: Vec<(Bytes, Bytes)>,
 }
 
+impl EntryAttributes {
+    /// Whether the filesystem stores another value for one of the times.
+    pub fn has_clamped_time(&self) -> bool {
+        let mut times = self.access_time.into_iter().chain([self.modification_time]);
+        times.any(|time| {
+            i128::from(time.seconds) * 1_000_000_000 + i128::from(time.nanoseconds)
+                != i128::from(time.to_nanoseconds())
+        })
+    }
+}
+
 impl Content {
     pub fn size_bytes(&self) -> u64 {
         match self {

@@ -19,7 +19,7 @@ mod writer;
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use futures::future::join_all;
 use futures::{FutureExt, Stream, StreamExt};
 use shinglefs_client::Client;
@@ -103,6 +103,7 @@ pub async fn import_entries(
         report_outcome,
     };
     let mut is_source_complete = true;
+    let (mut first_clamped_path, mut clamped_count) = (None, 0_u64);
     let mut entries = std::pin::pin!(entries);
     loop {
         importer.wait_for_capacity().await?;
@@ -113,6 +114,12 @@ pub async fn import_entries(
                 continue;
             }
         };
+        if let Some(Ok(entry)) = &entry
+            && entry.attributes.has_clamped_time()
+        {
+            first_clamped_path.get_or_insert_with(|| entry.path.clone());
+            clamped_count += 1;
+        }
         match entry {
             Some(Ok(entry)) if matches!(entry.content, Content::Directory) => {
                 importer.start_directory(entry)
@@ -144,7 +151,13 @@ pub async fn import_entries(
             Ok(Outcome::Directory)
         });
     }
-    importer.finish_tasks().await
+    importer.finish_tasks().await?;
+    // One error for all, so that the limit on errors does not keep their data out.
+    first_clamped_path.map_or(Ok(()), |path| {
+        (importer.report_outcome)(Outcome::Failed(anyhow!(
+            "the times of {clamped_count} entries, first of {path:?}, were clamped to the years 1677 to 2262"
+        )))
+    })
 }
 
 impl<F: FnMut(Outcome) -> Result<()>> Importer<F> {

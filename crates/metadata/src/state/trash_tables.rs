@@ -12,13 +12,13 @@ use shinglefs_protocol::segment::Extent;
 use shinglefs_protocol::trash::{ListTrash, TrashEntry, TrashReport};
 use shinglefs_protocol::{InodeId, SegmentId};
 
-use super::TABLE_ROW_BYTES;
 use super::entries::{Directory, Entry};
 use super::extents::ExtentLocation;
 use super::files::estimate_xattr_bytes;
 use super::inode::Inode;
 use super::packed_items::{PackedItems, Row};
 use super::paged_map::{Page, PagedMap};
+use super::{EXTENT_ROW_BYTES, TABLE_ROW_BYTES};
 
 const MAX_PAGE_ENTRY_COUNT: usize = 1024;
 
@@ -99,7 +99,7 @@ impl TrashTables {
         self.queue.estimate_memory_bytes()
             + self.entries.estimate_memory_bytes()
             + self.inodes.estimate_memory_bytes()
-            + self.extents.estimate_memory_bytes()
+            + self.extents.len() as u64 * EXTENT_ROW_BYTES
             + self.segments.len() as u64 * TABLE_ROW_BYTES
             + self.variable_bytes
     }
@@ -339,3 +339,28 @@ impl TrashTables {
 }
 
 pub type DeletedInode = (Inode, InodeDetails, Vec<Extent>);
+
+#[cfg(test)]
+mod tests {
+    use shinglefs_protocol::segment::StripeAddress;
+
+    use super::*;
+
+    /// A higher estimate would purge a part of a full trash after an upgrade.
+    #[test]
+    fn memory_estimate_of_an_extent_is_that_of_earlier_releases() {
+        let extent = Extent {
+            file_offset: 0,
+            length_bytes: 1,
+            stripe: StripeAddress {
+                segment: SegmentId(1),
+                first_block: 0,
+                cell_block_count: 1,
+            },
+            stripe_offset: 0,
+        };
+        let mut trash = TrashTables::default();
+        trash.extents.insert((InodeId(2), 0), extent.into());
+        assert_eq!(trash.estimate_memory_bytes(), 45);
+    }
+}

@@ -1,4 +1,4 @@
-# K243: a restore reports a readable file as incomplete (open)
+# K243: a restore reports a readable file as incomplete
 
 ## Found by
 
@@ -10,12 +10,16 @@ On ten nodes, a deleted file has lost blocks, and a node that restores them retu
 
 ## Cause
 
-The draining column has no destination, so no rebuild ends its recorded loss. The restore probably reports that record without a read; this was not confirmed.
+The draining column has no destination, so no rebuild ends its recorded loss. `ListDamagedTrash` returns that record, and the restore reported it without a read.
 
 ## Fix
 
-None has been tried.
+After the restore, the command reads the recorded ranges of each such file as a mount would, and names the file only if a read fails. It does the same for the extents in a segment with over two erased columns, which may be readable too.
+
+## Cost
+
+Those reads. Each can wait for silent drives, for up to 30 s.
 
 ## Tests
 
-The scenario `K243`, an expected failure.
+The scenario `K243`.

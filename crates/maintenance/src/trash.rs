@@ -10,17 +10,22 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use shinglefs_cluster::ClusterClient;
-use shinglefs_protocol::file::{Attributes, FileKind, Timestamp};
+use shinglefs_protocol::drive::IoClass;
+use shinglefs_protocol::file::{Attributes, FileKind, GetExtents, Timestamp};
+use shinglefs_protocol::segment::{Extent, GetSegment};
 use shinglefs_protocol::trash::{
     DescribeTrash, ListDamagedTrash, ListTrash, PurgeTrash, RestoreEntry, TrashEntry,
 };
-use shinglefs_protocol::{Error, FileError, InodeId, Result};
+use shinglefs_protocol::{Error, FileError, InodeId, PARITY_COLUMN_COUNT, Result};
+use shinglefs_segment::SegmentReader;
 use shinglefs_session::Sessions;
 
-use crate::query::{collect_pages, query_shard, read_directory};
+use crate::query::{collect_pages, query_shard, read_directory, run_with_timeout};
 use crate::removals::{Omission, classify_removals, list_earlier_files};
 
 const CONCURRENCY: usize = 256;
+const VERIFICATION_CONCURRENCY: usize = 16;
+const READ_TIMEOUT: Duration = Duration::from_secs(30);
 const DESCRIPTION_BATCH_LENGTH: usize = 1024;
 /// A longer pause separates two deletions. One `rm` pauses at most for a failover or a session's timeout.
 const MAX_DELETION_PAUSE: Duration = Duration::from_secs(60);
@@ -91,6 +96,51 @@ async fn list_damaged_inodes(
         damaged_inodes.extend(query_shard(cluster, request).await?);
     }
     Ok(damaged_inodes)
+}
+
+/// Reads the ranges of a restored file that its segments record as lost or erased. Such a record lasts
+/// until a rebuild, although a returned drive may have made the bytes decodable.
+async fn verify_damaged_ranges(
+    cluster: &ClusterClient,
+    reader: &SegmentReader,
+    inode: InodeId,
+) -> Result<()> {
+    let (mut offset, mut stale_extent) = (0, None);
+    while offset != u64::MAX {
+        let page = query_shard(cluster, GetExtents { inode, offset }).await?;
+        offset = page.end_offset;
+        for extent in page.extents {
+            match verify_extent(cluster, reader, extent).await {
+                // Repair may have copied the extent and freed its segment.
+                Err(Error::UnknownSegment { .. }) if stale_extent != Some(extent) => {
+                    (offset, stale_extent) = (extent.file_offset, Some(extent));
+                    break;
+                }
+                result => result?,
+            }
+        }
+    }
+    Ok(())
+}
+
+async fn verify_extent(
+    cluster: &ClusterClient,
+    reader: &SegmentReader,
+    extent: Extent,
+) -> Result<()> {
+    let segment = extent.stripe.segment;
+    let row = query_shard(cluster, GetSegment { segment }).await?;
+    let map = cluster.get_map();
+    let erasure_count = row.count_erasures(|drive| !map.get_drive_health(drive).is_readable());
+    let parts = match erasure_count > PARITY_COLUMN_COUNT {
+        true => vec![extent],
+        false => row.list_lost_parts(extent).collect(),
+    };
+    for part in parts {
+        let read = reader.read_extent(&part, &row.layout, IoClass::Read);
+        run_with_timeout(READ_TIMEOUT, "an extent read", read).await?;
+    }
+    Ok(())
 }
 
 /// Returns the attributes of live or deleted `inodes`, or `None` for one that cannot be restored.
@@ -320,6 +370,7 @@ pub async fn restore_path(
         ),
         ..RestoreSummary::default()
     };
+    let mut suspect_files = Vec::new();
     for (depth, level) in std::mem::take(&mut plan.levels).into_iter().enumerate() {
         let damaged_inodes = list_damaged_inodes(cluster, &level).await?;
         let restorations = stream::iter(level).map(|entry| async move {
@@ -339,7 +390,7 @@ pub async fn restore_path(
                 Ok(()) => {
                     summary.restored_count += 1;
                     if damaged_inodes.contains(&entry.target.inode) {
-                        summary.damaged_paths.push(plan.get_path(&entry));
+                        suspect_files.push((entry.target.inode, plan.get_path(&entry)));
                     }
                 }
                 Err(Error::File(error)) => summary.failures.push((plan.get_path(&entry), error)),
@@ -351,5 +402,11 @@ pub async fn restore_path(
         }
     }
     sessions.close().await;
+    let reader = &SegmentReader::new(cluster.clone());
+    let checks = stream::iter(suspect_files).map(|(inode, path)| async move {
+        (verify_damaged_ranges(cluster, reader, inode).await.is_err()).then_some(path)
+    });
+    let paths: Vec<_> = checks.buffered(VERIFICATION_CONCURRENCY).collect().await;
+    summary.damaged_paths.extend(paths.into_iter().flatten());
     Ok(summary)
 }

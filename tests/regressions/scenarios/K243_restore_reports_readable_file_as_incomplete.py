@@ -1,4 +1,3 @@
-# Expected: failure
 """On ten nodes, a codeword has two corrupt blocks while a node is down. The file is deleted, and
 the node returns during its drain. `trash restore` then reports the readable file as incomplete.
 

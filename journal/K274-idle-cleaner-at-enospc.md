@@ -1,32 +1,39 @@
-# K274: ENOSPC beside an idle cleaner
+# K274: ENOSPC beside an idle cleaner (partly open)
 
 ## Found by
 
-The simulator, with seed 10300602 of 04a95b5.
+The simulator, with seed 10300602 of 04a95b5. A model-run test then showed it on real processes.
 
 ## Symptom
 
-Ten nodes with 30 zones of 32 KiB each are being filled. After the faults have ended, no segment is writable, and no maintenance task starts for 60 s. A write then gets `ENOSPC`, although 18% of the capacity is available.
+Ten nodes with 30 zones each are being filled. No segment is writable, and no maintenance task starts for 60 s. A write then gets `ENOSPC`, although 18% of the capacity is available. With 12 shards on 31 segments, it came at 57% full.
 
 ## Cause
 
-`Candidates::fill_queues` selects no victim while a shard has less garbage than one destination, here 10 zones. Each shard applies that limit alone. A replay that printed the segment tables showed all four just below it, with 35 zones in all:
+`Candidates::fill_queues` selects no victim while a shard has less garbage than one destination, here 10 zones. Each shard applies that limit alone. In the seed all four were just below it:
 
 | Shard | Reclaimable zones | Where |
 |---|---|---|
-| 0 | 9.6 | Six sealed segments, 78 to 84% live |
+| 0, with the waiting writers | 9.6 | Six sealed segments, 78 to 84% live |
 | 1 | 9.0 | An idle, open segment of nine columns, without a live byte |
-| 2 | 8.3 | An idle, open survivor segment of nine columns |
-| 3 | 7.8 | The same |
+| 2 and 3 | 8.3 and 7.8 | An idle, open survivor segment of nine columns |
 
-The exceptions for a stalled cleaner need a faulty node or one without an empty zone. Every node had its two reserved zones, and only three had more.
+An open segment of the oldest generation is never a victim either, even without a live byte. It was sealed only after 10 minutes.
 
-Shard 0 had 11 further zones of garbage in two open segments. They did not count, because they were not idle, even after 60 s. What kept them in use is not known; ten writes were waiting on that shard.
+## Partial fix
 
-## Why it stays open
+- While nothing is writable and only other shards' writers wait, a shard seals its idle segments that have no live byte.
+- While over a tenth of the capacity is available, a shard with a waiting writer cleans any amount of garbage, and lends the resulting tail. It already did so beside a faulty node.
 
-No fix has been tried, and it has not been shown on real processes. A stalled cleaner could free an idle segment without live bytes, which needs no destination.
+## Cost
+
+The trash in such a segment is released earlier.
+
+## What stays open
+
+A segment belongs to one shard, so each shard with a live byte keeps one, whose tail no other shard can use. That takes over a tenth of the capacity only with fewer than ten segments per shard. Sharing a segment needs another stored format, and was not tried.
 
 ## Tests
 
-None. Only that commit replays the seed.
+`empty_open_segments_are_freed_for_a_writer_of_another_shard`, `less_than_a_segment_of_garbage_is_reclaimed_while_much_space_is_available`, and the scenario `K274_empty_open_segments_cause_enospc`.
+`K274_idle_shards_each_hold_a_segment` is an expected failure. The seed was not replayed, since it reaches that state only with its own commit.

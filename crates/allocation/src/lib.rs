@@ -40,6 +40,8 @@ pub use task::{FenceTask, OpenTask, Task};
 
 /// While a shard lacks open-zone slots, each shard closes one segment per heartbeat.
 const EVICTION_INTERVAL: Duration = Duration::from_millis(250);
+/// A shard gives up its open segments without live bytes once a writer of another has waited this long.
+const EMPTY_SEGMENT_RELEASE_DELAY: Duration = Duration::from_secs(1);
 
 pub type Reply<T> = oneshot::Sender<Result<T>>;
 
@@ -166,6 +168,7 @@ impl Allocator {
     /// Follows `tables`, the inputs and the time. Call it periodically.
     pub fn advance_time(&mut self, tables: &impl ShardTables) {
         self.evict_segment();
+        self.close_empty_segments(tables);
         // The longest wait gets the first of the segments that have been freed.
         let mut pools = Vec::from_iter(self.pools.values_mut());
         pools.sort_by_key(|pool| Reverse(pool.get_longest_wait(self.context.now)));
@@ -198,6 +201,25 @@ impl Allocator {
         (self.pools.values())
             .flat_map(|pool| pool.segments.list_idle_segments(&self.context))
             .collect()
+    }
+
+    /// Closes the idle segments without live bytes, if only other shards wait for space. Their writers
+    /// cannot borrow these tails, and the zones are freed without a copy.
+    fn close_empty_segments(&mut self, tables: &impl ShardTables) {
+        let (now, usage) = (self.context.now, &self.context.placer.usage);
+        if usage.writable_segment_count > 0
+            || (usage.shards.iter())
+                .all(|shard| shard.allocation.longest_wait < EMPTY_SEGMENT_RELEASE_DELAY)
+            || self.get_report().waiting_request_count > 0
+        {
+            return;
+        }
+        for segment in (self.pools.values_mut()).flat_map(|pool| pool.segments.iter_mut()) {
+            let row = tables.find_open_segment(segment.layout.id);
+            if segment.is_idle(now) && row.is_some_and(|row| row.live_bytes == 0) {
+                segment.close();
+            }
+        }
     }
 
     /// Closes the least recently used segment, if any shard waits for an open-zone slot.

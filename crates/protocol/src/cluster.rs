@@ -394,6 +394,11 @@ impl ClusterUsage {
         self.capacity_bytes
             .saturating_sub(self.reserved_bytes + self.live_bytes)
     }
+
+    /// Whether over a tenth of the capacity is available, so that `NoSpace` would be premature.
+    pub fn has_ample_available_space(&self) -> bool {
+        self.available_bytes() > self.capacity_bytes / 10
+    }
 }
 
 /// Asks the map leader for the destination of a rebuilt column.

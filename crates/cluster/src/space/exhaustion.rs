@@ -90,7 +90,9 @@ impl ExhaustionTimer {
             self.reclaimable_time = now;
         }
         let available_fraction = usage.available_bytes() as f64 / usage.capacity_bytes as f64;
-        let timeout = match has_faulty_node || usage.is_space_returning || available_fraction > 0.1
+        let timeout = match has_faulty_node
+            || usage.is_space_returning
+            || usage.has_ample_available_space()
         {
             true => RETURNING_SPACE_TIMEOUT,
             false => EXHAUSTION_TIMEOUT,

@@ -264,7 +264,7 @@ impl Planner {
             has_writable_segment: self.usage.writable_segment_count > 0,
             is_space_scarce: self.usage.is_below_lower_watermark(),
             has_faulty_node,
-            needs_tail: has_faulty_node
+            needs_tail: (has_faulty_node || self.usage.has_ample_available_space())
                 && self.usage.writable_segment_count == 0
                 && self.has_waiting_writer(),
             is_stalled: self.is_stalled() && self.usage.writable_segment_count == 0,

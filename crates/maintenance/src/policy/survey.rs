@@ -34,7 +34,8 @@ pub struct SurveyInput<'a> {
     pub has_faulty_node: bool,
     /// Whether nothing is writable, and no shard has copied or released anything for a while.
     pub is_stalled: bool,
-    /// Whether a mount waits for a segment of the shard beside a faulty node. It then takes any tail.
+    /// Whether a mount waits for a segment of the shard beside a faulty node, or although much space is
+    /// available. It then takes any tail.
     pub needs_tail: bool,
     /// Whether mounts have stopped writing to the shard.
     pub is_idle: bool,

@@ -16,7 +16,9 @@ use shinglefs_sim::{Cluster, ClusterOptions};
 use shinglefs_zone::{DeviceGeometry, Fault};
 use tokio::time::timeout;
 
-use crate::fixture::{get_log_level, get_path, list_live_segments, verify_files, write_files};
+use crate::fixture::{
+    get_log_level, get_path, get_seed, list_live_segments, verify_files, write_files,
+};
 
 /// A file of at most this length fills one stripe of eight one-block cells.
 const STRIPE_BYTES: usize = 8 * BLOCK_PAYLOAD_BYTES;
@@ -199,4 +201,63 @@ fn churn_continues_on_small_drives_at_85_percent_with_a_node_down() {
         });
         assert_eq!(result, Ok(()), "count={count}");
     }
+}
+
+/// Returns a cluster of 29 segments in which the shards 1 to 6 each have an open one with a small file.
+fn start_cluster_with_open_segments(are_files_removed: bool) -> Cluster {
+    let mut options = ClusterOptions {
+        node_count: 10,
+        shard_count: 7,
+        log_level: get_log_level(),
+        ..ClusterOptions::default()
+    };
+    options.data_geometry = DeviceGeometry {
+        zone_count: 30,
+        zone_size_bytes: 128 << 10,
+        max_open_zone_count: 128,
+    };
+    let mut cluster = Cluster::start(get_seed(), options);
+    cluster.run_on_client(0, async move |client| {
+        let mut paths = Vec::new();
+        for shard in 1..7 {
+            let directory =
+                create_directory_on(&client, &create_path(InodeId::ROOT, shard), shard).await;
+            let path = create_path(directory, 0);
+            write_file(&client, &path, &[1]).await.unwrap();
+            paths.push(path);
+        }
+        // The staging segments are converted into survivor segments.
+        tokio::time::sleep(Duration::from_secs(30)).await;
+        for path in paths.iter().filter(|_| are_files_removed) {
+            remove_path(&client, path, false).await.unwrap();
+        }
+    });
+    cluster
+}
+
+#[test]
+fn empty_open_segments_are_freed_for_a_writer_of_another_shard() {
+    let mut cluster = start_cluster_with_open_segments(true);
+    let lengths = fill_cluster(&mut cluster);
+    let usage = cluster.run_on_admin(async |auditor| auditor.get_status().await.usage);
+    assert!(
+        usage.available_bytes() < usage.capacity_bytes / 10,
+        "live_bytes={}, capacity_bytes={}",
+        usage.live_bytes,
+        usage.capacity_bytes
+    );
+    verify_files(&mut cluster, &lengths);
+}
+
+#[test]
+fn less_than_a_segment_of_garbage_is_reclaimed_while_much_space_is_available() {
+    let mut cluster = start_cluster_with_open_segments(false);
+    let mut lengths = fill_cluster(&mut cluster);
+    // Two thirds of a segment in all.
+    let interval = lengths.len().div_ceil(10);
+    remove_files(&mut cluster, &mut lengths, interval);
+    let new_lengths = [1, 2, 3, 4, 5, 6].map(|index| STRIPE_BYTES - index);
+    write_files(&mut cluster, &new_lengths);
+    lengths.extend(new_lengths);
+    verify_files(&mut cluster, &lengths);
 }

@@ -80,3 +80,22 @@ A second model-run review, of 5349e9c to 04a95b5, by a reviewer who wrote none o
 | | The other scenarios with mappings | None waits between a store and the call that needs its page dirty. Only read |
 
 A third model-run review, by a reviewer who wrote neither, read the test changes of e7486e5 and 9c264e3. Those of K161, K222 and K270 are at least as strict as before. It did not run them without their fixes.
+
+## Changed scenarios, and lines removed since 2004859
+
+A fourth model-run review, at c6e99a0, by a reviewer who wrote none of the changes. It ran the scenarios, and only read the Rust code.
+
+| Test | Verdict |
+|---|---|
+| `K74_change_time_moves_at_close` (c6e99a0) | Wrongly looser. A permanent hang still fails it, but it passed with all nodes paused for 205 s. A limit of 60 s without progress of the clone fails that run, passes without the pause, and still finds K74 on 2004859 |
+| `K242_drain_drops_deleted_file_in_undecodable_codeword` (5a5a230) | As strict: its check is unchanged. On 5349e9c it failed 3 of 4 runs, and the old version 2 of 4. Its setup now retries after any error of `file-info` |
+| `K202`, both `K203` | New in b11cfb0 and unchanged since. Each fails on 5349e9c and passes on c6e99a0. They use only `flock`, so none covers the `fcntl` unlock whose error dfcd62c removed. The one with a lowered quota checks nothing if the write commits before that command |
+| `workload/mod.rs` | Stricter: a cause excuses an error only while it lasts, and nothing excuses `CrossesQuotaTrees`. Sound: any profile may get `ENOSPC` while it is nearly full, and `close` may report writes that were dropped for a permitted cause |
+| `workload/tenant.rs` | Stricter: one transient error is excused instead of five kinds, renames must succeed, and the trash may vanish only if zones were needed. Sound: the same rule for `close`, over the whole run |
+| `workload/checkpoint.rs` | Stricter: a refused change must have no effect, and a fill's error is checked when it occurs |
+| `check/logs.rs` | As strict for complete reads, where equal positions and sizes that never fall imply the old prefix rule. Stricter for reads with unreadable ranges, which it skipped |
+| `driver/scenarios.rs` | Stricter: no scenario is gone, a paused mount is excused only for a session's errors, and files without a segment on all three victims must stay readable |
+| `injector/faults.rs` | Stricter: no fault is gone, the exemption of a silenced client ends, and some profiles repair a metadata drive without a restart |
+| `lost_blocks.rs` | Stricter: on ten nodes it also checks `lost_bytes`, and both cases check the loss again after the node's removal |
+| `metadata_recovery.rs`, `quotas.rs` | As strict: the removed lines are imports, signatures and calls that moved or gained arguments |
+| `replica_digests.rs` | New since 2004859. Its only later change moved two lines into a function |

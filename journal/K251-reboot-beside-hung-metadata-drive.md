@@ -13,12 +13,17 @@ One voter is down, the metadata drive of a second hangs, and the host of a third
 
 The fix of [K3](K3-timeout-undoes-a-rename.md). A rebooted replica waits until three peers have stored its generation, and a hung drive stores nothing.
 
-## Why it stays open
+## Fix
 
-Without that wait, a node that returns to its former host can undo a change, which is worse.
+A peer writes each queued generation to its log mark, and a restarted process queues it again. Once its drive has hung for the term timeout, the peer reports the generation as stored.
+A reboot erases the mark, but that peer then learns the generations from its own poll.
 
-Not tried: letting a peer with a hung drive store the generation in its log mark.
+If the map does not answer, `status` asks the seeds for the faults of their metadata drives.
+
+## Cost
+
+Wire protocol 8, and a new field in the log mark.
 
 ## Tests
 
-`K251_reboot_beside_hung_metadata_drive` is expected to fail.
+The `K251` scenarios and `log_mark_restores_a_generation_that_was_not_durable`.

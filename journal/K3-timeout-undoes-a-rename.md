@@ -20,6 +20,10 @@ So the operator's way out is the existing recovery, which also fences the late v
 A node that returned to a former host, with that host's old drive, found a matching log mark and took itself for current. But its start on the other host had no mark, and
 every such start needs three other running voters. So those now store a generation of the replica first, and any two later answers include one of them.
 
+A voter that joined later had no generations, so a former host's mark counted again after a replacement. Heartbeats, the first append of each stream and their replies now carry the members' generations.
+A learner thus stores them before its first entry, and a voter that missed a start learns of it from the next leader.
+Requiring two answers from the replica's own membership was tried first. A model-run review showed that it stopped a group with three current voters, one of which had missed a replacement.
+
 ## Why it stays open
 
 Two whole nodes that are set back, two that were down at the commit, and a silent fifth leave the same drives as a power cut that destroys one node. No rule can tell them apart,
@@ -31,16 +35,13 @@ Those are three faults. Waiting instead stops a cluster for good after a power c
 A model-run review returned two nodes to their former hosts, beside a third that had been down. Those three have the state of a plain restart with two dead voters, which must proceed
 ([K20](K20-restart-waits-for-a-dead-voter.md)), so the generations do not help: `K3_two_former_hosts_undo_rename`.
 
-A voter that joins later has no generations. So a former host's mark still counts if each answering peer is such a voter, or the one that missed the start on the other host.
-Requiring two answers from the replica's own membership closed that, but a model-run review showed that it stopped a group with three current voters, one of which had missed a replacement.
-
-Not tried: sending the generations to new voters, and commits on four voters, with a mark on the data drives before any commit on three. It would keep a power cut with two destroyed voters automatic, but every commit would wait for the second slowest voter.
+Not tried: commits on four voters, with a mark on the data drives before any commit on three. It would keep a power cut with two destroyed voters automatic, but every commit would wait for the second slowest voter.
 
 ## Cost
 
 A group stops until an operator acts if two voters are gone for good and a third has rebooted without catching up. The recovery ends all sessions.
 
-A rebooted replica writes one more header, as does each peer, and must reach three peers itself. The header has a new field.
+A rebooted replica writes one more header, as does each peer, and must reach three peers itself. The header has a new field. A heartbeat and its reply each grow by up to 100 bytes, in wire protocol 8.
 
 ## Tests
 

@@ -27,7 +27,7 @@ pub use column_placer::ColumnPlacer;
 pub use config::ClusterConfig;
 pub use drain_rule::DrainRule;
 pub use leader::{VoterPlanner, list_groups};
-pub use messages::NodeReport;
+pub use messages::{InspectNode, NodeReport};
 pub use racks::RackRule;
 pub use service::ClusterService;
 pub use space::SpaceTracker;

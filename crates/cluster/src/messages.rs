@@ -71,15 +71,16 @@ pub(crate) enum AnnouncementReply {
 pub(crate) struct GetCurrentMap;
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct InspectNode;
+pub struct InspectNode;
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct NodeInspection {
-    pub identity: NodeIdentity,
+pub struct NodeInspection {
+    pub(crate) identity: NodeIdentity,
     /// Whether the node has received a cluster map or stores a replica of a shard.
     pub is_cluster_member: bool,
     /// Whether the node stores a log of the cluster map's group.
     pub has_map_log: bool,
+    pub metadata_drive_fault: Option<MetadataDriveFault>,
     pub max_replica_count: usize,
 }
 

@@ -148,6 +148,7 @@ impl Context {
                     .iter()
                     .any(|status| status.group != GroupId::ClusterMap),
             max_replica_count: self.host.get_max_replica_count(),
+            metadata_drive_fault: self.host.find_drive_fault(),
             has_map_log: statuses.iter().any(|status| !status.voters.is_empty()),
         }
     }

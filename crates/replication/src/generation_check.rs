@@ -1,7 +1,9 @@
 //! Detects a log mark that matches an old drive, because the node has since run on another host.
 //!
 //! Invariant: a replica that starts without a matching mark takes part in Raft only once each majority
-//! of its voters includes a peer that has stored its new generation. Later voters do not know it.
+//! of its voters includes a peer that has stored its new generation.
+//!
+//! Appends and polls pass the generations on to later voters, and to a peer that had one only in its mark.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -59,12 +61,14 @@ impl GenerationCheck {
             let Some(reply) = reply else { continue };
             let report = (reply.report.as_ref()).filter(|report| report.replica == peer.replica);
             if report.is_none_or(|report| {
-                report.is_generation_durable
-                    && Some(report.sender_generation) == self.new_generation
+                report.is_generation_stored && Some(report.sender_generation) == self.new_generation
             }) {
                 self.informed_peers.insert(peer.replica);
             }
-            reports.extend(report.map(|report| (peer.replica, report.sender_generation)));
+            if let Some(report) = report {
+                reports.insert(peer.replica, report.sender_generation);
+                store.raise_generations(id, report.generations.clone())?;
+            }
         }
         self.reported_generation = reports
             .values()

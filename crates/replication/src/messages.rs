@@ -11,7 +11,7 @@ use shinglefs_protocol::{Address, GroupId, NodeId, define_requests};
 
 use crate::comparison::Verification;
 use crate::lost_state::Freshness;
-use crate::store::{Generation, Tombstones};
+use crate::store::{Generation, Generations, Tombstones};
 use crate::types::{LogId, Member, RaftTypes, ReplicaId, SnapshotMeta, StoredMembership, Vote};
 
 /// A message to one replica. The response is `None` if the node does not have that replica.
@@ -28,6 +28,8 @@ pub(crate) struct Append {
     pub request: AppendEntriesRequest<RaftTypes>,
     /// Whether the request continues another one, which it may have overtaken.
     pub is_pipelined: bool,
+    /// The members' generations that the leader knows. Empty if `is_pipelined`.
+    pub generations: Generations,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -45,6 +47,8 @@ pub(crate) struct AppendReply {
     pub delay: Duration,
     /// The time between the request's arrival and this reply.
     pub handling_duration: Duration,
+    /// The members' generations that the replica knows. Empty if the request was pipelined.
+    pub generations: Generations,
 }
 
 /// Whether a replica could take over as the leader and accept commands.
@@ -182,7 +186,10 @@ pub(crate) struct ReplicaReport {
     pub is_sender_removed: bool,
     /// The highest generation of the sender that this replica knows.
     pub sender_generation: Generation,
-    pub is_generation_durable: bool,
+    /// Whether `sender_generation` is durable, or in the log mark of a node whose drive hangs.
+    pub is_generation_stored: bool,
+    /// The members' generations that this replica knows.
+    pub generations: Generations,
 }
 
 /// Returns the node's replica of `group`, after creating it if there is none.

@@ -148,6 +148,8 @@ impl PeerConnection {
         } else {
             APPEND_TIMEOUT
         };
+        let generations =
+            (self.replica.list_append_generations(is_pipelined)).map_err(convert_error)?;
         let start_time = Instant::now();
         let first_index = request.prev_log_id.next_index();
         let mut min_index = self.replica.min_replicated_index.subscribe();
@@ -156,9 +158,10 @@ impl PeerConnection {
             _ = min_index.wait_for(|&min_index| first_index < min_index), if !is_heartbeat => {
                 Err(Error::Unavailable { reason: format!("entry {first_index} is about to be purged") })
             }
-            response = self.call_in_term(request.vote, Append { request, is_pipelined }, Vec::new(), timeout) => response,
+            response = self.call_in_term(request.vote, Append { request, is_pipelined, generations }, Vec::new(), timeout) => response,
         };
         let reply = response.map_err(convert_error)?;
+        (self.replica.raise_generations(reply.generations)).map_err(convert_error)?;
         let mut contacts = self.replica.contacts.lock();
         contacts.record_drive_state(self.target.replica, reply.is_drive_full);
         let report = PeerReport {

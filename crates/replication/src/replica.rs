@@ -19,7 +19,7 @@ use crate::lost_state::Floor;
 use crate::messages::{Append, AppendReply, PollReplica, ReplicaReport, RequestVote};
 use crate::snapshots::IncomingSnapshot;
 use crate::state_machine::RaftAdapter;
-use crate::store::{RaftLog, StoreError};
+use crate::store::{Generations, RaftLog, StoreError};
 use crate::types::{
     LogId, Member, Membership, Raft, RaftTypes, ReplicaId, Vote, create_membership,
     get_entry_size_bytes,
@@ -193,17 +193,32 @@ impl Replica {
         self.context.stop_on_drive_failure(error)
     }
 
+    /// Returns the generations for an append or its reply. Heartbeats and the first request of each
+    /// stream carry them, so a replica stores them before it acknowledges an entry of that stream.
+    pub fn list_append_generations(&self, is_pipelined: bool) -> Result<Generations> {
+        if is_pipelined {
+            return Ok(Generations::new());
+        }
+        Ok((self.context.store).list_member_generations(self.member.replica)?)
+    }
+
+    pub fn raise_generations(&self, generations: Generations) -> Result<()> {
+        Ok((self.context.store).raise_generations(self.member.replica, generations)?)
+    }
+
     pub async fn handle_append(
         &self,
         Append {
             request,
             is_pipelined,
+            generations,
         }: Append,
     ) -> Result<AppendReply> {
         let raft = self.get_raft()?;
         let (start_time, vote) = (Instant::now(), request.vote);
         self.record_leader_contact();
         self.restart_election_timer(vote);
+        self.raise_generations(generations)?;
         let commands = request
             .entries
             .iter()
@@ -233,6 +248,7 @@ impl Replica {
             delay: self.context.delays.get_recent_delay(),
             handling_duration: start_time.elapsed(),
             response: result.into(),
+            generations: self.list_append_generations(is_pipelined)?,
             is_drive_full: self.is_drive_full.load(Ordering::Relaxed)
                 || self.context.store.is_nearly_full(),
             fill_ratio: self.context.store.get_fill_ratio(),
@@ -299,11 +315,8 @@ impl Replica {
     /// Answers from the log store, so it works before Raft runs and before a snapshot is loaded.
     pub async fn handle_poll(&self, request: &PollReplica) -> Result<ReplicaReport> {
         let (store, sender) = (&self.context.store, request.sender);
-        // A copy of this drive on another node has the same replica id.
-        if let Some(generation) = request.new_generation
-            && sender != self.member.replica
-        {
-            store.raise_generation(self.member.replica, sender, generation)?;
+        if let Some(generation) = request.new_generation {
+            self.raise_generations(Generations::from([(sender, generation)]))?;
         }
         let mut confirmed_term = None;
         let mut is_sender_member = true;
@@ -349,7 +362,10 @@ impl Replica {
                 && membership.get_node(&sender).is_none(),
             membership,
             sender_generation,
-            is_generation_durable,
+            // A reboot erases the mark, but this replica then polls its peers for the generations.
+            is_generation_stored: is_generation_durable
+                || store.get_stall_duration() >= self.context.config.get_term_timeout(),
+            generations: store.list_member_generations(self.member.replica)?,
         })
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use shinglefs_cluster::ClusterClient;
+use shinglefs_cluster::{ClusterClient, InspectNode};
 use shinglefs_environment::Environment;
 use shinglefs_node::admin::CountUsedZones;
 use shinglefs_protocol::cluster::{ClusterStatus, FindLeader, GetClusterStatus};
@@ -148,8 +148,25 @@ impl Connector {
         )
     }
 
+    /// Asks the seeds directly, so it works without a map leader.
+    async fn describe_metadata_drive_faults(&self) -> Vec<String> {
+        let seeds = self.access.list_seeds();
+        let calls = (seeds.iter()).map(|seed| self.rpc.call(seed, &InspectNode, DIAGNOSIS_TIMEOUT));
+        let results = futures::future::join_all(calls).await;
+        Vec::from_iter(
+            std::iter::zip(&seeds, results).filter_map(|(seed, result)| {
+                let fault = result.ok()?.metadata_drive_fault?;
+                Some(format!("the metadata drive of {seed} {fault}"))
+            }),
+        )
+    }
+
     pub async fn diagnose_timeout(&self, limit: Duration) -> anyhow::Error {
-        let cause = match self.describe_unreachable_nodes().await {
+        let (unreachable_nodes, mut causes) = tokio::join!(
+            self.describe_unreachable_nodes(),
+            self.describe_metadata_drive_faults()
+        );
+        let cause = match unreachable_nodes {
             Some(description) => description,
             None => {
                 let advice = match self.find_seed_with_data(DIAGNOSIS_TIMEOUT).await {
@@ -162,7 +179,11 @@ impl Connector {
                 format!("all nodes answer, but the cluster map has no leader; {advice}")
             }
         };
-        anyhow!("the cluster did not answer within {limit:?}: {cause}")
+        causes.push(cause);
+        anyhow!(
+            "the cluster did not answer within {limit:?}: {}",
+            causes.join("; ")
+        )
     }
 }
 

@@ -1,4 +1,3 @@
-# Expected: failure
 """A voter's host reboots while a second voter is down and the metadata drive of a third hangs.
 
 Four voters answer polls and three have working drives, so the shard must elect a leader.

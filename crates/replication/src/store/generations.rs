@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Store, StoreError};
+use super::{Store, StoreError, StoreState};
 use crate::types::{ReplicaId, VOTER_COUNT};
 
 /// Beyond this many peers, those that are no longer members are dropped.
@@ -22,6 +22,45 @@ pub struct Generation {
 /// The highest known generation of each replica of a group.
 pub type Generations = BTreeMap<ReplicaId, Generation>;
 
+impl StoreState {
+    pub(super) fn are_generations_durable(&self) -> bool {
+        self.generation_batch_count <= self.durable_batch_count
+    }
+
+    /// Omits the generation of `replica` itself: a higher one must stay the evidence of an old drive.
+    fn select_higher_generations(
+        &self,
+        replica: ReplicaId,
+        mut generations: Generations,
+    ) -> Result<Generations, StoreError> {
+        let known = &self.get_log(replica)?.get_header().generations;
+        generations.retain(|id, generation| *id != replica && known.get(id) < Some(generation));
+        Ok(generations)
+    }
+
+    /// Queues the higher of `generations` for the header of `replica`, and adds them to the next log mark.
+    pub(super) fn queue_generations(
+        &mut self,
+        replica: ReplicaId,
+        generations: Generations,
+    ) -> Result<(), StoreError> {
+        let generations = self.select_higher_generations(replica, generations)?;
+        if generations.is_empty() {
+            return Ok(());
+        }
+        let stored = self.get_log(replica)?.get_membership();
+        self.generation_batch_count = self.batch + 1;
+        (self.mark.queued_generations.entry(replica).or_default()).extend(&generations);
+        self.update_header(replica, |header| {
+            if header.generations.len() > MAX_PEER_COUNT {
+                (header.generations)
+                    .retain(|id, _| *id == replica || stored.membership().get_node(id).is_some());
+            }
+            header.generations.extend(generations);
+        })
+    }
+}
+
 impl Store {
     /// Returns the generation of `subject` in the header of `replica`, and whether it is durable.
     pub fn get_generation(
@@ -35,36 +74,41 @@ impl Store {
             .get_header()
             .generations
             .get(&subject);
-        let is_durable = state.generation_batch_count <= state.durable_batch_count;
+        let is_durable = state.are_generations_durable();
         Ok((generation.copied().unwrap_or_default(), is_durable))
     }
 
-    /// Queues `generation` for `subject`, unless the header of `replica` has a higher or equal one.
-    pub fn raise_generation(
+    /// Returns the generations that `replica` knows of its group's members, itself included.
+    pub fn list_member_generations(&self, replica: ReplicaId) -> Result<Generations, StoreError> {
+        self.read_log(replica, |log| {
+            let mut generations = log.get_header().generations.clone();
+            if !generations.is_empty() {
+                let stored = log.get_membership();
+                generations.retain(|id, _| stored.membership().get_node(id).is_some());
+            }
+            generations
+        })
+    }
+
+    /// Queues the peers' `generations` that exceed those in the header of `replica`. The log mark holds
+    /// them until they are durable.
+    pub fn raise_generations(
         &self,
         replica: ReplicaId,
-        subject: ReplicaId,
-        generation: Generation,
+        generations: Generations,
     ) -> Result<(), StoreError> {
+        if generations.is_empty() {
+            return Ok(());
+        }
+        let generations = (self.state.lock()).select_higher_generations(replica, generations)?;
         // An update that queues nothing would postpone the probe of an idle drive.
-        if self.get_generation(replica, subject)?.0 >= generation {
+        if generations.is_empty() {
             return Ok(());
         }
         self.queue_update(|state| {
-            let log = state.get_log(replica)?;
-            if log.get_header().generations.get(&subject) >= Some(&generation) {
-                return Ok(());
-            }
-            let stored = log.get_membership();
-            state.generation_batch_count = state.batch + 1;
-            state.update_header(replica, |header| {
-                if header.generations.len() > MAX_PEER_COUNT {
-                    (header.generations).retain(|id, _| {
-                        *id == replica || stored.membership().get_node(id).is_some()
-                    });
-                }
-                header.generations.insert(subject, generation);
-            })
+            state.queue_generations(replica, generations)?;
+            self.rewrite_mark(state);
+            Ok(())
         })
     }
 

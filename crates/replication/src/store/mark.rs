@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use shinglefs_protocol::codec;
 use twox_hash::XxHash3_64;
 
-use super::{Store, StoreError, StoreState};
+use super::{Generations, Store, StoreError, StoreState};
 use crate::lost_state::Freshness;
 use crate::types::ReplicaId;
 
@@ -79,6 +79,9 @@ impl MarkStorage for MarkFile {
 pub(super) struct LogMark {
     next_sequence: u64,
     replicas: BTreeMap<ReplicaId, Freshness>,
+    /// The generations of each replica's peers that may not be durable yet.
+    #[serde(default)]
+    pub queued_generations: BTreeMap<ReplicaId, Generations>,
 }
 
 impl LogMark {
@@ -108,15 +111,20 @@ impl Store {
         let mut state = self.state.lock();
         let replicas = state.logs.keys();
         state.mark.replicas = replicas.map(|&id| (id, get_freshness(id))).collect();
+        for (replica, generations) in previous.queued_generations {
+            // This fails only if the log no longer has `replica`.
+            drop(state.queue_generations(replica, generations));
+        }
         self.save_mark(&mut state, next_sequence);
     }
 
     pub(super) fn save_mark(&self, state: &mut StoreState, next_sequence: u64) {
         let replicas = (state.logs.keys()).map(|&id| (id, state.mark.get_freshness(id)));
-        state.mark = LogMark {
-            next_sequence,
-            replicas: replicas.collect(),
-        };
+        state.mark.replicas = replicas.collect();
+        state.mark.next_sequence = next_sequence;
+        if state.are_generations_durable() {
+            state.mark.queued_generations.clear();
+        }
         if let Some(storage) = &self.mark_storage {
             let mut bytes = codec::encode(&state.mark);
             bytes.extend(XxHash3_64::oneshot(&bytes).to_le_bytes());
@@ -146,8 +154,11 @@ impl Store {
     fn set_freshness(&self, replica: ReplicaId, freshness: Freshness) {
         let mut state = self.state.lock();
         state.mark.replicas.insert(replica, freshness);
-        let next_sequence = state.mark.next_sequence;
-        self.save_mark(&mut state, next_sequence);
+        self.rewrite_mark(&mut state);
+    }
+
+    pub(super) fn rewrite_mark(&self, state: &mut StoreState) {
+        self.save_mark(state, state.mark.next_sequence);
     }
 }
 

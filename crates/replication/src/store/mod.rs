@@ -41,7 +41,7 @@ use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 pub use displayed_plan::PlanSummary;
-pub use generations::Generation;
+pub use generations::{Generation, Generations};
 use mark::LogMark;
 pub use mark::{MarkBuffer, MarkFile, MarkStorage};
 pub use raft_log::RaftLog;

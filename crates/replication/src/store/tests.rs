@@ -217,6 +217,25 @@ async fn min_map_term_survives_reclamation_and_crashes() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn log_mark_restores_a_generation_that_was_not_durable() {
+    let (drive, mark) = (create_drive(0), Arc::new(MarkBuffer::default()));
+    let open_with_mark = || Store::open(Arc::new(drive.clone()), Some(mark.clone()));
+    let (store, _writer) = open_with_mark().await.unwrap();
+    create_replicas(&store).await;
+    let generation = Generation {
+        counter: 1,
+        incarnation: 2,
+    };
+    let generations = Generations::from([(7, generation), (IDLE_REPLICA, generation)]);
+    store.raise_generations(IDLE_REPLICA, generations).unwrap();
+    store.stop(StoreError::Stopped);
+    let (store, _writer) = crash_and_reopen(&drive, open_with_mark().await.unwrap()).await;
+    let get_generation = |subject| store.get_generation(IDLE_REPLICA, subject).unwrap().0;
+    assert_eq!(get_generation(7), generation);
+    assert_eq!(get_generation(IDLE_REPLICA), Generation::default());
+}
+
+#[tokio::test(start_paused = true)]
 async fn divergence_survives_reclamation_and_crashes() {
     let drive = create_drive(0);
     let mut opened = open_store(&drive).await;

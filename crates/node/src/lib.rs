@@ -7,7 +7,8 @@
 //! - No file data is served and no fault is injected before the first cluster map, which lists the
 //!   revoked certificates. Those that the node knew before its restart are refused on every route.
 //! - Before that map, Raft requests are served only with the revocations of two other nodes, and
-//!   recovery requests only with those of as many nodes as half of the seeds.
+//!   recovery requests only with those of as many nodes as half of the seeds. The latter need recent answers
+//!   whenever the map leader is silent.
 //! - Dropping a [`Node`] is a crash: nothing is flushed, and a restart recovers from the drives.
 
 pub mod admin;
@@ -165,7 +166,23 @@ impl Node {
             }
         });
         host.register_creation_routes(&mut router);
-        recovery.register_routes(&mut router);
+        let mut recovery_router = Router::new();
+        recovery.register_routes(&mut recovery_router);
+        router.add_guarded_routes(recovery_router, {
+            let context = (
+                fetcher.clone(),
+                cluster.clone(),
+                refresh_revocations.clone(),
+            );
+            move || {
+                let (fetcher, cluster, refresh_revocations) = context.clone();
+                async move {
+                    fetcher
+                        .confirm_revocations(&cluster, refresh_revocations)
+                        .await
+                }
+            }
+        });
         metadata.register_routes(&mut router);
         maintenance.register_routes(&mut router);
         admin::register_query_routes(drives.clone(), &mut router);

@@ -12,7 +12,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use shinglefs_cluster::{ClusterConfig, ClusterService};
-use shinglefs_protocol::{Address, Error, NodeId, define_requests};
+use shinglefs_protocol::{Address, Error, NodeId, Result, define_requests};
 use shinglefs_replication::{ReplicaHost, VOTER_COUNT};
 use shinglefs_rpc::{Router, RpcClient};
 use tokio::sync::watch;
@@ -23,6 +23,8 @@ const MIN_NODE_COUNT: usize = VOTER_COUNT / 2 + 1;
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// How long the answers of other nodes admit a recovery's requests.
+const MAX_ANSWER_AGE: Duration = Duration::from_secs(3);
 
 #[derive(Serialize, Deserialize)]
 struct ListRevocations {
@@ -47,6 +49,8 @@ pub(crate) struct RevocationFetcher {
     node_count: AtomicUsize,
     /// The nodes that have asked this one. With fewer than three seeds, nothing else names them.
     sender_addresses: watch::Sender<BTreeSet<Address>>,
+    /// The start of the last successful fetch in [`Self::confirm_revocations`]. Locked during a fetch.
+    confirmation_time: tokio::sync::Mutex<Option<Instant>>,
 }
 
 impl RevocationFetcher {
@@ -56,6 +60,7 @@ impl RevocationFetcher {
             host,
             node_count: AtomicUsize::new(1),
             sender_addresses: watch::Sender::default(),
+            confirmation_time: tokio::sync::Mutex::default(),
         })
     }
 
@@ -141,9 +146,60 @@ impl RevocationFetcher {
         let _ = timeout(delay, first_request).await;
     }
 
-    /// Asks every node that this one or an answer names. Calls `apply_revocations` after each answer.
-    /// Never returns.
+    /// Admits a recovery's request, which needs no map leader. This node may have missed a revocation during a
+    /// pause or a partition, so it needs recent answers of that leader, or of half of the seeds or nodes.
+    pub async fn confirm_revocations(
+        &self,
+        cluster: &ClusterService,
+        apply_revocations: impl Fn(),
+    ) -> Result<()> {
+        if cluster.is_view_current() {
+            return Ok(());
+        }
+        let known_serials = self.host.get_revoked_serials();
+        let confirmation = async {
+            let mut confirmation_time = self.confirmation_time.lock().await;
+            if confirmation_time.is_some_and(|time| time.elapsed() < MAX_ANSWER_AGE) {
+                return;
+            }
+            let (client, start_time) = (cluster.client(), Instant::now());
+            let map = client.get_map();
+            let addresses =
+                BTreeSet::from_iter(map.nodes.values().map(|node| node.address.clone()));
+            let node_count = match addresses.len() {
+                0 => self.get_admin_node_count(),
+                count => count
+                    .div_ceil(2)
+                    .clamp(MIN_NODE_COUNT, self.get_admin_node_count()),
+            };
+            self.fetch_lists(client.rpc(), addresses, node_count, apply_revocations)
+                .await;
+            *confirmation_time = Some(start_time);
+        };
+        // A new serial may be the caller's. Any other caller can repeat its request.
+        match timeout(CALL_TIMEOUT, confirmation).await {
+            Ok(()) if self.host.get_revoked_serials() == known_serials => Ok(()),
+            _ => Err(Error::NodeStarting {
+                node: self.config.node,
+            }),
+        }
+    }
+
+    /// Calls `apply_revocations` after each answer. Never returns.
     pub async fn fetch_from_peers(&self, rpc: &RpcClient, apply_revocations: impl Fn()) {
+        self.fetch_lists(rpc, BTreeSet::new(), usize::MAX, apply_revocations)
+            .await;
+    }
+
+    /// Asks `addresses`, and every node that this one or an answer names. Returns once it has the
+    /// revocations of `node_count` nodes, this one included.
+    async fn fetch_lists(
+        &self,
+        rpc: &RpcClient,
+        mut addresses: BTreeSet<Address>,
+        node_count: usize,
+        apply_revocations: impl Fn(),
+    ) {
         let start_time = Instant::now();
         let request = &ListRevocations {
             sender_address: self.config.address.clone(),
@@ -161,8 +217,9 @@ impl RevocationFetcher {
         let mut asked_addresses = BTreeSet::from([self.config.address.clone()]);
         let mut answering_nodes = BTreeSet::from([self.config.node]);
         let mut senders = self.sender_addresses.subscribe();
-        let (mut addresses, mut calls) = (self.list_peer_addresses(), FuturesUnordered::new());
-        loop {
+        let mut calls = FuturesUnordered::new();
+        addresses.extend(self.list_peer_addresses());
+        while answering_nodes.len() < node_count {
             addresses.retain(|address| asked_addresses.insert(address.clone()));
             calls.extend((addresses.into_iter()).map(|address| fetch_list(address, false)));
             addresses = tokio::select! {
@@ -173,7 +230,7 @@ impl RevocationFetcher {
                     answering_nodes.insert(list.node);
                     self.node_count.fetch_max(answering_nodes.len(), Ordering::Release);
                     // A later answer may name further nodes.
-                    if !self.has_node_count(self.get_admin_node_count()) {
+                    if answering_nodes.len() < self.get_admin_node_count() {
                         calls.push(fetch_list(address, true));
                     }
                     list.peer_addresses

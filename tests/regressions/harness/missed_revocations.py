@@ -11,8 +11,11 @@ from harness.files import read_file, write_file
 from harness.scenario import IS_CONTROL
 
 
-def check_missed_revocation(cluster, are_peers_down=False):
-    """With `are_peers_down`, the resumed nodes reach no node that knows of the revocation."""
+def check_missed_revocation(cluster, are_peers_down=False, injects_fault=False):
+    """With `are_peers_down`, the resumed nodes reach no node that knows of the revocation.
+
+    With `injects_fault`, the revoked admin runs `drive-fault` instead of a recovery.
+    """
     directory = cluster.directory
     command = f"credentials issue --authority {directory}/authority.pem --role admin"
     output = check_success(cluster.run_binary(*command.split(), f"{directory}/revoked.pem"))
@@ -40,6 +43,9 @@ def check_missed_revocation(cluster, are_peers_down=False):
     for node in paused_nodes:
         cluster.send_signal(f"node-{node}", signal.SIGCONT)
     time.sleep(20)  # Each node has asked all ten seeds.
+    if injects_fault:
+        command = f"drive-fault --node {paused_nodes[0]} --drive 0 stall:1"
+        return None if run_revoked_admin(command)[0] else "the revoked admin injected a fault"
     if "cluster map" not in run_revoked_admin("metadata list")[1].partition("GROUP")[2]:
         return None
     addresses = ",".join(map(cluster.get_address, set(cluster.nodes) - set(paused_nodes)))

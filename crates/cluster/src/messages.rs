@@ -80,6 +80,8 @@ pub struct NodeInspection {
     pub is_cluster_member: bool,
     /// Whether the node stores a log of the cluster map's group.
     pub has_map_log: bool,
+    /// Whether the node has received a cluster map since its start.
+    pub has_map: bool,
     pub metadata_drive_fault: Option<MetadataDriveFault>,
     pub max_replica_count: usize,
 }

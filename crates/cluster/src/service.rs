@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -43,6 +44,8 @@ pub(crate) struct Context {
     pub monitor: Mutex<Option<Monitor>>,
     /// The senders of the heartbeats that arrived before this node had a map.
     pub sender_addresses: watch::Sender<BTreeSet<Address>>,
+    /// How often this node has handed over the map because too few nodes accepted it.
+    pub handover_count: AtomicU32,
     /// Held from an administrative request's safety check until its commit.
     pub admin_lock: tokio::sync::Mutex<()>,
 }
@@ -149,6 +152,7 @@ impl Context {
                     .any(|status| status.group != GroupId::ClusterMap),
             max_replica_count: self.host.get_max_replica_count(),
             metadata_drive_fault: self.host.find_drive_fault(),
+            has_map: self.client.get_map().version > 0,
             has_map_log: statuses.iter().any(|status| !status.voters.is_empty()),
         }
     }
@@ -180,6 +184,7 @@ impl ClusterService {
             host,
             last_reply_time: Mutex::default(),
             sender_addresses: watch::Sender::default(),
+            handover_count: AtomicU32::default(),
             monitor: Mutex::default(),
             admin_lock: tokio::sync::Mutex::default(),
         });

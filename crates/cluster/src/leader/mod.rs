@@ -14,7 +14,9 @@ mod shards;
 mod status;
 
 use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -30,12 +32,13 @@ pub(crate) use balance::count_replicas;
 pub use balance::{VoterPlanner, list_groups};
 pub(crate) use monitor::Monitor;
 
-use crate::messages::{AnnounceLeader, AnnouncementReply, InitializeMap};
+use crate::messages::{AnnounceLeader, AnnouncementReply, InitializeMap, InspectNode};
 use crate::service::Context;
 use crate::state::{MapChange, MapState};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 const WAIT_WARNING_INTERVAL: Duration = Duration::from_secs(10);
+const MIN_ACCEPTANCE_TIMEOUT: Duration = Duration::from_secs(15);
 
 pub(crate) fn create_refusal(reason: String) -> Error {
     Error::InvalidRequest { reason }
@@ -72,7 +75,11 @@ async fn lead_map(context: &Arc<Context>, group: &Group<MapState>, term: u64) {
         sleep(TICK_INTERVAL).await;
     }
     if context.client.get_map().version == 0 {
-        wait_for_accepting_nodes(context, group, term).await;
+        tokio::select! {
+            biased;
+            () = wait_for_accepting_nodes(context, group, term) => {}
+            never = transfer_leadership_after_timeout(context, group) => match never {},
+        }
     }
     tracing::info!(term, "leading the cluster map");
     *context.monitor.lock() = Some(Monitor::new(
@@ -190,6 +197,42 @@ async fn wait_for_accepting_nodes(context: &Arc<Context>, group: &Group<MapState
             }
             () = sleep(WAIT_WARNING_INTERVAL) => {
                 tracing::warn!(?accepting_nodes, accepting_seed_count, "the cluster map waits for more nodes; start them, or delete destroyed nodes from `seeds`");
+            }
+        }
+    }
+}
+
+/// Hands over to the next voter, which may reach more nodes. The timeout doubles with each handover, so
+/// that the terms of replaced voters stay far below that of a recovery.
+async fn transfer_leadership_after_timeout(
+    context: &Context,
+    group: &Group<MapState>,
+) -> Infallible {
+    let (own_node, call_timeout) = (
+        context.config.node,
+        context.config.get_heartbeat_interval() * 4,
+    );
+    loop {
+        let factor = 2_u32.saturating_pow(context.handover_count.load(Ordering::Relaxed));
+        sleep(MIN_ACCEPTANCE_TIMEOUT * factor).await;
+        context.handover_count.fetch_add(1, Ordering::Relaxed);
+        let (map, mut voters) = (
+            group.read(|state| state.map.clone()),
+            group.get_status().voters,
+        );
+        voters.retain(|&voter| voter != own_node);
+        voters.sort_by_key(|&voter| (voter < own_node, voter));
+        for voter in voters {
+            // A voter that has a map would serve without waiting for any node.
+            if let Some(info) = map.nodes.get(&voter)
+                && let Ok(inspection) = (context.client.rpc())
+                    .call(&info.address, &InspectNode, call_timeout)
+                    .await
+                && inspection.identity.node == voter
+                && !inspection.has_map
+                && group.transfer_leadership(voter).await.is_ok()
+            {
+                break;
             }
         }
     }

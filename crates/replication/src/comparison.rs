@@ -91,6 +91,11 @@ impl Replica {
             .unwrap_or_default()
     }
 
+    /// Whether the replica was divergent in its last comparison, also before a restart.
+    pub fn is_divergent(&self) -> bool {
+        self.context.store.is_divergent(self.member.replica)
+    }
+
     /// Returns what this leader knows of `voter`, or `None` if that does not respond.
     pub fn find_verification(&self, voter: &Member) -> Option<Verification> {
         if voter.replica == self.member.replica {
@@ -261,10 +266,10 @@ impl Replica {
                 results.push((digest, participant.verification));
                 unfinished.push((participant, digest));
             }
-            // Voters that lag delay the result only if the others disagree.
-            let is_unanimous = results.len() > voters.len() / 2
-                && results.iter().all(|result| result.0 == results[0].0);
-            if expected_digest.is_none() && (is_unanimous || digests.is_empty()) {
+            // Voters that lag delay the result only if no state has a majority without them.
+            let matching_results = results.iter().filter(|result| Some(result.0) == digest);
+            let has_majority = matching_results.count() > voters.len() / 2;
+            if expected_digest.is_none() && (has_majority || digests.is_empty()) {
                 expected_digest = select_digest(&results, voters.len());
             }
             if let Some(expected) = expected_digest {

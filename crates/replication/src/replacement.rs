@@ -149,6 +149,10 @@ impl Replacer<'_> {
                 .await;
         }
 
+        // A new voter receives this leader's state, and would add to its count in a comparison.
+        if self.replica.is_divergent() {
+            return Ok(());
+        }
         let mut voters: BTreeSet<_> = membership.voter_ids().collect();
         for (voter, is_lost) in self.select_voters_to_replace(membership, &candidates) {
             let mut nodes = list_spare_nodes(&candidates, membership, Some(voter.node));

@@ -29,8 +29,7 @@ impl Replica {
         let store = &self.context.store;
         if self.is_out_of_space.load(Ordering::Relaxed) || store.check_space(0).is_err() {
             Readiness::OutOfSpace
-        } else if self.get_verification() == Verification::Divergent || self.floor.lock().is_some()
-        {
+        } else if self.is_divergent() || self.floor.lock().is_some() {
             Readiness::Recovering
         } else if self.context.delays.is_unreachable() {
             Readiness::Unreachable
@@ -141,6 +140,17 @@ impl Replica {
         Ok(limit)
     }
 
+    /// Returns a voter that responds and was not divergent in its last comparison. It may be unverified.
+    fn find_non_divergent_follower(&self) -> Result<Option<Member>> {
+        let (voters, contacts) = (self.list_voters()?, self.contacts.lock());
+        Ok(voters.into_iter().find(|voter| {
+            (contacts.get_health(voter.replica)).is_responsive(self.context.config.leader_lease)
+                && contacts.reports.get(&voter.replica).is_some_and(|report| {
+                    matches!(report.readiness, Readiness::Ready | Readiness::Unreliable)
+                })
+        }))
+    }
+
     /// Returns a voter that should take over, and the reason.
     async fn find_successor(
         self: &Arc<Self>,
@@ -167,6 +177,13 @@ impl Replica {
             )));
         }
         let Some((voter, _)) = followers.first().cloned() else {
+            // No voter may become verified until a leader has replaced a lost one.
+            if self.is_divergent() {
+                let voter = self.find_non_divergent_follower()?;
+                return Ok(
+                    voter.map(|voter| (voter, "its state was divergent in its last comparison"))
+                );
+            }
             return Ok(None);
         };
         if self.get_verification() == Verification::Divergent {

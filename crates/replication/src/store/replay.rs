@@ -22,6 +22,7 @@ struct Replay {
     revoked_serials: BTreeSet<u64>,
     displayed_plan: Option<PlanSummary>,
     tombstones: Tombstones,
+    /// Also of a corrupt log, because no restore is ever undone.
     min_map_term: u64,
     zones: VecDeque<LogZone>,
     /// Sequence of the first frame of the current run.
@@ -48,6 +49,7 @@ impl Replay {
             *self = Self {
                 first_sequence: header.sequence,
                 max_sequence: self.max_sequence,
+                min_map_term: self.min_map_term,
                 revoked_serials: std::mem::take(&mut self.revoked_serials),
                 ..Self::default()
             };

@@ -236,6 +236,31 @@ async fn log_mark_restores_a_generation_that_was_not_durable() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn corrupt_log_keeps_revocations_and_min_map_term_of_valid_frames() {
+    let drive = create_drive(0);
+    let opened = open_store(&drive).await;
+    opened.0.raise_min_map_term(5);
+    opened.0.save_revoked_serial(7).await.unwrap();
+    let head = opened.0.log_writer.lock().await.head.unwrap();
+    for replica in [BUSY_REPLICA, IDLE_REPLICA] {
+        let creation = opened.0.create_replica(GroupId::ClusterMap, replica);
+        creation.await.unwrap();
+    }
+    let block = (head.offset_bytes / BLOCK_SIZE_BYTES as u64) as u32;
+    drive
+        .inject_fault(Fault::BitFlip {
+            zone: head.zone,
+            block,
+            bit: 0,
+        })
+        .unwrap();
+    let (store, _writer) = crash_and_reopen(&drive, opened).await;
+    assert!(store.list_replicas().is_empty());
+    assert_eq!(store.get_revoked_serials(), BTreeSet::from([7]));
+    assert_eq!(store.get_min_map_term(), 5);
+}
+
+#[tokio::test(start_paused = true)]
 async fn divergence_survives_reclamation_and_crashes() {
     let drive = create_drive(0);
     let mut opened = open_store(&drive).await;

@@ -1,5 +1,6 @@
 //! A cluster of replica hosts on a memory network and in-memory drives, and a key-value state machine.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,6 +27,11 @@ pub const SMALL_DRIVE: DeviceGeometry = DeviceGeometry {
     max_open_zone_count: 3,
 };
 
+thread_local! {
+    /// Commands for this key have no effect, as in a release that applies the log differently.
+    pub static IGNORED_KEY: Cell<Option<u64>> = const { Cell::new(None) };
+}
+
 #[derive(Clone, Debug, PartialEq)]
 pub struct KeyValueState(pub imbl::OrdMap<u64, Bytes>);
 
@@ -39,6 +45,9 @@ impl StateMachine for KeyValueState {
     }
 
     fn apply(&mut self, _: u64, (key, value): Self::Command) -> Self::Response {
+        if IGNORED_KEY.get() == Some(key) {
+            return None;
+        }
         self.0.insert(key, value)
     }
 

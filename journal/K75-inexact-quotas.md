@@ -37,11 +37,24 @@ Model-run tests of tenants and of the operator's tools.
 
 ## Why it stays open
 
-Until its search ends, a file counts for its old tree. Waiting before a refusal removed the false `EDQUOT` only where a search takes under 2 s, and one reads all entries of the cluster. It does not stop the file's new tree from accepting writes above its quota meanwhile (`K75_quota_is_exceeded_after_link_removal`): that tree is unknown until then, so every write under any quota would have to wait. An index from files to their directories has not been tried.
+Until its search ends, a file counts for its old tree. Waiting before a refusal removed the false `EDQUOT` only where a search takes under 2 s, and one reads all entries of the cluster. It does not stop the file's new tree from accepting writes above its quota meanwhile (`K75_quota_is_exceeded_after_link_removal`): that tree is unknown until then, so every write under any quota would have to wait.
 
 While a shard has no leader, a refusal waits for its usage. Enough such writes fill their mount's buffer (`K75_exceeded_quota_fills_write_buffer`, which passes with a buffer of four times the size). One such creation stops the mount's mutations on its shard after 4,096 more (`K75_exceeded_quota_fills_mutation_window`).
 
 A file that an earlier release left in a wrong tree stays there until `metadata recover --accept-loss` runs, which restores no group that has a quorum.
+
+## Failed attempts
+
+Two prototypes addressed the writes above a quota after a link's removal. Each ran `K75_quota_is_exceeded_after_link_removal` five times, and removed 50 such links (a development build on a loaded machine).
+
+| Build | Failed runs | Time of an `unlink` |
+|---|---|---|
+| Unchanged | 5 | 19 ms |
+| Each shard has an index from inodes to its entries, which the search reads | 5 | 15 ms |
+| The same, and `unlink` waits for the search | 0 | 133 ms |
+
+The index alone leaves the delay, because the search still polls all shards in the background. The wait was not kept. It limits `rm -r` of a tree of hard links to 8 files a second, and makes each such `unlink` depend on a leader of every shard.
+It also needs the index to end soon on a large cluster, which adds a row for every entry while a file already takes 252 of its 256 bytes.
 
 ## Cost
 

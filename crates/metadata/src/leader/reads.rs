@@ -7,7 +7,7 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use shinglefs_protocol::data_changes::{DataChanges, ListDataChanges};
+use shinglefs_protocol::data_changes::{DataChange, DataChangeKind, DataChanges, ListDataChanges};
 use shinglefs_protocol::file::{
     Attributes, DirectoryPage, ExtentPage, GetExtents, GetXattrs, OpenFile, ReadDirectory,
     ReadSymlink,
@@ -23,6 +23,36 @@ use super::ShardLeader;
 use crate::state::{ReadScope, ShardState};
 
 const MAX_PAGE_SEGMENT_COUNT: usize = 2048;
+
+/// An encoded change has at most 105 bytes, and a reply at most 16 MiB.
+const MAX_LISTED_CHANGE_COUNT: usize = 150_000;
+
+/// Replaces the `changes` after the first [`MAX_LISTED_CHANGE_COUNT`] with two unknown ones, which cover
+/// the removals among them and the others.
+fn summarize_oldest_changes(changes: &mut Vec<DataChange>) {
+    use DataChangeKind::{Extension, Hole, MappedPages, Stores, Truncation, Unknown, Write};
+    let mut summaries = [None, None];
+    for change in changes.drain(changes.len().min(MAX_LISTED_CHANGE_COUNT)..) {
+        let may_be_removal = match change.kind {
+            Write(_) | MappedPages | Stores { .. } => false,
+            Truncation | Extension | Hole => true,
+            Unknown { may_be_removal } => may_be_removal,
+        };
+        let summary = summaries[usize::from(may_be_removal)].get_or_insert_with(|| DataChange {
+            mount_id: 0,
+            kind: Unknown { may_be_removal },
+            min_write_time: None,
+            ..change.clone()
+        });
+        summary.range.start = summary.range.start.min(change.range.start);
+        summary.range.end = summary.range.end.max(change.range.end);
+        if change.data_version > summary.data_version {
+            summary.data_version = change.data_version;
+            (summary.age, summary.proposal_time) = (change.age, change.proposal_time);
+        }
+    }
+    changes.extend(summaries.into_iter().flatten());
+}
 
 impl ShardLeader {
     pub(super) async fn wait_for_intents(&self, scope: ReadScope<'_>) {
@@ -118,10 +148,12 @@ impl ShardLeader {
     ) -> Result<DataChanges> {
         self.read_scope(ReadScope::Inode(request.inode), |state| {
             let changes = state.list_data_changes(&request);
+            let mut changes = self.write_times.lock().split_changes(&request, &changes);
+            summarize_oldest_changes(&mut changes);
             Ok(DataChanges {
                 leader_age: self.start_time.elapsed(),
                 attributes: state.get_attributes(request.inode)?,
-                changes: self.write_times.lock().split_changes(&request, &changes),
+                changes,
             })
         })
         .await

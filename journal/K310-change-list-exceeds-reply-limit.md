@@ -1,0 +1,25 @@
+# K310: a long list of changes dropped disjoint stores
+
+## Found by
+
+A model-run test of clients' histories.
+
+## Symptom
+
+One mount committed 600,000 ranges of a file in about 10 s. Another then stored to a different page, and its `fsync` returned `EIO`. The store was lost.
+
+## Cause
+
+A shard remembers up to 524,288 ranges during a burst, and listed all of them for the merge. That exceeded the 16 MiB of a reply, which is a permanent error.
+
+## Fix
+
+A reply lists the latest 150,000 ranges. The others become two forgotten changes, whose ranges span the removals and the writes among them.
+
+## Cost
+
+A buffered write inside such a span fails with `ESTALE` if it may precede those changes and its commit has a conflict, as after any forgotten change.
+
+## Tests
+
+`K310_change_list_exceeds_reply_limit`.

@@ -19,6 +19,7 @@ From the rules `V6` on, snapshots store that record, which a restart used to los
 A commit also waits for another mount's change of the time that is being proposed.
 
 A delay of the commit and the allowance for clock drift make a write appear later, by 4 ms after 2 s in the buffer. A later review found that this undid an immediate `utime` in 60 of 60 files. No measurement removes that error. So if another mount has the file open, the leader waits 50 ms before it proposes an explicit time.
+The current time is exempt, because it would lower that of a write during the wait. The leader first took any time within 1 s of its clock for that one. A model-run test showed that a commit then undid a time of 0.5 s ago in 24 of 30 files, so the mount now marks `UTIME_NOW` in its request.
 
 The arrival time of a commit says nothing about an earlier leader's clock. So a commit also has an upper bound of its time on the clocks of the last four leaders, from the replies to keep-alives.
 
@@ -36,4 +37,4 @@ It also remains if the error exceeds the gap between the calls plus 50 ms. That 
 
 ## Tests
 
-`K184_buffered_write_undoes_utime`, `K184_stat_hides_later_utime`, `K184_commit_undoes_immediate_utime`, `K184_commit_undoes_utime_after_restart` and `K184_commit_undoes_utime_after_snapshot`. `K184_late_commit_undoes_immediate_utime` is expected to fail.
+`K184_buffered_write_undoes_utime`, `K184_stat_hides_later_utime`, `K184_commit_undoes_immediate_utime`, `K184_commit_undoes_recent_utime`, `K184_commit_undoes_utime_after_restart` and `K184_commit_undoes_utime_after_snapshot`. `K184_late_commit_undoes_immediate_utime` is expected to fail.

@@ -110,6 +110,7 @@ impl InodeAttributes {
             size_bytes: values.size,
             access_time: values.atime.map(to_timestamp),
             modification_time: values.mtime.map(to_timestamp),
+            is_time_current: matches!(values.mtime, Some(TimeOrNow::Now)),
             ..SetAttributes::default()
         };
         // A later write-back of mapped pages would replace the modification time. The kernel

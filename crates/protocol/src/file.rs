@@ -340,6 +340,9 @@ pub struct SetAttributes {
     /// If set, the change fails with `PreconditionFailed` unless the inode has them.
     #[serde(default)]
     pub expected_permissions: Option<Permissions>,
+    /// Whether `modification_time` is the time of the call, as with `UTIME_NOW`.
+    #[serde(default)]
+    pub is_time_current: bool,
 }
 
 /// Returns `mode` without the bits that a write or a change of owner clears.

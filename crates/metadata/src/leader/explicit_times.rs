@@ -7,15 +7,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shinglefs_protocol::Result;
-use shinglefs_protocol::file::{Attributes, FindSupersedingTime, Timestamp};
+use shinglefs_protocol::file::{Attributes, FindSupersedingTime};
 
 use super::ShardLeader;
 use crate::state::{Action, Change, ReadScope};
 
 /// Exceeds the transit time of a commit, plus the drift allowance of 10 ms for a write of 5 s ago.
 const EXPLICIT_TIME_DELAY: Duration = Duration::from_millis(50);
-/// A time this close to the leader's wall clock counts as the current time.
-const MAX_CURRENT_TIME_ERROR: Duration = Duration::from_secs(1);
 
 impl ShardLeader {
     /// Waits if `action` sets the modification time of a file that another session has open.
@@ -29,23 +27,17 @@ impl ShardLeader {
                 .handles
                 .has_other_holder(inode, id.session)
         };
-        // The current time, as of `touch`, would replace that of a later write during the delay.
-        let is_arbitrary = |time: Timestamp| {
-            let difference = self.environment.get_wall_time().duration_since(time.into());
-            difference.unwrap_or_else(|error| error.duration()) > MAX_CURRENT_TIME_ERROR
-        };
         let is_delayed = match change {
-            // A truncation sets the current time, whose value shows the order.
+            // The value of the current time, as of a truncation or `touch`, shows the order. It would replace
+            // that of a later write during the delay.
             Change::SetAttributes { request, .. } => {
-                request.modification_time.is_some_and(is_arbitrary)
+                request.modification_time.is_some()
+                    && !request.is_time_current
                     && request.size_bytes.is_none()
                     && is_shared(request.inode)
             }
-            Change::CommitWrites(request) => (request.updates.iter()).any(|update| {
-                !update.is_time_implicit
-                    && is_arbitrary(update.modification_time)
-                    && is_shared(update.inode)
-            }),
+            Change::CommitWrites(request) => (request.updates.iter())
+                .any(|update| !update.is_time_implicit && is_shared(update.inode)),
             _ => false,
         };
         if is_delayed {

@@ -7,6 +7,7 @@ use shinglefs_client::Fingerprint;
 use shinglefs_protocol::file::Attributes;
 
 use crate::expected_requests::ExpectedRequests;
+use crate::page_cache::round_to_pages;
 
 /// An `ftruncate` can wait for the inode's lock after its query of the file's capabilities.
 const MAX_TRUNCATION_DELAY: Duration = Duration::from_secs(60);
@@ -63,6 +64,8 @@ pub struct CacheState {
     fill_count: u64,
     /// No cached page has padding below this offset.
     padding_offset: u64,
+    /// No cached page has padding from this offset on.
+    padding_end_offset: u64,
     /// When the latest fill of a padded page through a cached handle ended.
     pub padding_time: Option<Instant>,
     /// No append that has not arrived yet starts below this offset, whatever raises have followed.
@@ -177,6 +180,8 @@ impl CacheState {
     /// Returns whether the padding after `end_offset` is beyond the kernel's size.
     pub fn record_short_fill(&mut self, end_offset: u64, is_cached_handle: bool) -> bool {
         self.limit_size(end_offset);
+        let page_end_offset = end_offset.next_multiple_of(rustix::param::page_size() as u64);
+        self.padding_end_offset = self.padding_end_offset.max(page_end_offset);
         if is_cached_handle {
             self.padding_time = Some(Instant::now());
         }
@@ -405,6 +410,16 @@ impl CacheState {
     /// Returns the bytes that a write of `range` changes, or turns from padding into data.
     pub fn get_affected_range(&self, range: &Range<u64>) -> Range<u64> {
         range.start.min(self.padding_offset)..range.end
+    }
+
+    /// Returns the padding that a cached write at `offset` turns into data. The caller must drop its pages.
+    pub fn take_exposed_padding(&mut self, offset: u64) -> Option<Range<u64>> {
+        let range = self.padding_offset..self.padding_end_offset.min(offset);
+        let pages = round_to_pages(&range)?;
+        if pages.end >= self.padding_end_offset {
+            self.padding_end_offset = 0;
+        }
+        Some(range)
     }
 
     /// Records that the kernel raises its size to `end_offset` after a write.

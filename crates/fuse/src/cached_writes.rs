@@ -214,9 +214,16 @@ impl<'a> CachedWrite<'a> {
         if let Some(refilled_range) = self.refilled_range.clone() {
             self.drop_unlocked_pages(refilled_range).await;
         }
-        // Another mount may have written at the kernel's size. A wait would usually meet a locked page.
+        // Another mount may have written at the kernel's size.
         if is_append {
+            // A wait would usually meet a locked page.
             cache.start_invalidation(self.range.clone());
+        } else {
+            let padding_range = cache.state.lock().take_exposed_padding(self.range.start);
+            if let Some(padding_range) = padding_range {
+                self.drop_unlocked_pages(padding_range).await;
+                cache.wait_for_readers(self.range.end).await;
+            }
         }
         cache
             .state

@@ -323,7 +323,7 @@ impl PageCache {
 
     /// A read takes its page before it loads the size. So before that rises to `size_bytes`, one that
     /// has just received the padded page gets time to finish.
-    async fn wait_for_readers(&self, size_bytes: u64) {
+    pub async fn wait_for_readers(&self, size_bytes: u64) {
         let padding_time = self.state.lock().find_padding_time(size_bytes);
         if padding_time.is_some_and(|time| time.elapsed() < MAX_WAKE_UP_DELAY) {
             sleep(PREEMPTION_DELAY).await;

@@ -131,7 +131,8 @@ impl OpenFile {
         let (_fill, mut may_lower_size) = (self.fills.token(), true);
         loop {
             let size_bytes = self.cache.state.lock().add_pages(range.end);
-            let buffers = self.file.fill_pages(range.clone(), size_bytes).await?;
+            let get_max_size = || self.cache.state.lock().get_max_size();
+            let buffers = self.file.fill_pages(range.clone(), get_max_size).await?;
             self.retire_page_bases();
             let end_offset = range.start + buffers.iter().map(Bytes::len).sum::<usize>() as u64;
             if end_offset == range.end {

@@ -388,11 +388,12 @@ impl FileWriter {
                     open.file.end_append_group(None);
                 }
             }
-            change.mark_visible();
+            // A fill that has waited for the write must reach its end.
             cache
                 .state
                 .lock()
                 .record_write_end(range.end, request.is_append);
+            change.mark_visible();
         }
         match cached_write {
             Some(cached_write) => cached_write.finish_write(request.is_append).await,

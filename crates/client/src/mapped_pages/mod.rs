@@ -17,6 +17,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use rangemap::RangeSet;
 use shinglefs_protocol::{InodeId, Result};
 
 pub use changes::{ChangeKind, RangeChange};
@@ -47,20 +48,19 @@ struct State {
     bases: PageBases,
     /// Every page includes the changes up to this version.
     page_version: u64,
-    /// The zeros after the end of the file in the latest partial page that was filled.
-    padding_range: Range<u64>,
+    /// The zeros after the end of each short fill, which may hide other mounts' bytes.
+    padding_ranges: RangeSet<u64>,
 }
 
 impl State {
-    /// Records that the pages of `range` have new content, with `padding_range` at its end.
+    /// Records that the bytes of `range` are new, with `padding_range` at their end.
     fn replace_padding(&mut self, range: &Range<u64>, padding_range: Range<u64>) {
-        if !padding_range.is_empty() || self.has_padding(range) {
-            self.padding_range = padding_range;
+        if !range.is_empty() {
+            self.padding_ranges.remove(range.clone());
         }
-    }
-
-    fn has_padding(&self, range: &Range<u64>) -> bool {
-        range.start.max(self.padding_range.start) < range.end.min(self.padding_range.end)
+        if !padding_range.is_empty() {
+            self.padding_ranges.insert(padding_range);
+        }
     }
 }
 
@@ -136,20 +136,22 @@ impl Client {
 }
 
 impl File {
-    /// Reads the pages of `range` for a kernel that has been told the size `reported_size_bytes`.
+    /// Reads the pages of `range` for a kernel whose size is at most `get_max_size()`.
     /// It asks for the current size only if the known size does not explain the request.
     pub async fn fill_pages(
         &self,
         range: Range<u64>,
-        reported_size_bytes: u64,
+        get_max_size: impl Fn() -> u64,
     ) -> Result<Vec<Bytes>> {
         let (changes, range_bytes) = (&self.inode.mapped_pages.changes, range.end - range.start);
-        let reported_bytes = range_bytes.min(reported_size_bytes.saturating_sub(range.start));
         loop {
             let next_id = changes.begin_fill(&range).await;
             let data_version = self.get_cached_attributes().data_version;
-            let length_bytes =
-                reported_bytes.max(self.clamp_to_known_size(range.start, range_bytes));
+            let mut length_bytes = range_bytes.min(get_max_size().saturating_sub(range.start));
+            // An extension makes newer kernels zero the page above their size, which would count as stores.
+            if length_bytes == 0 || !self.inode.is_writable() {
+                length_bytes = length_bytes.max(self.clamp_to_known_size(range.start, range_bytes));
+            }
             let buffers = self.read(range.start, length_bytes as usize).await?;
             self.record_fill(&range, &buffers, data_version);
             if changes.finish_fill(&range, next_id) {
@@ -241,12 +243,11 @@ impl File {
     }
 
     pub fn finish_base_retirement(&self) {
-        self.inode
-            .mapped_pages
-            .state
-            .lock()
-            .bases
-            .finish_retirement();
+        let state = &mut *self.inode.mapped_pages.state.lock();
+        state.bases.finish_retirement();
+        state.padding_ranges = (std::mem::take(&mut state.padding_ranges).into_iter())
+            .filter(|range| state.bases.get_base(range.start).is_some())
+            .collect();
     }
 
     /// Call it when the kernel's request for a change of `range` arrives.
@@ -354,7 +355,7 @@ impl File {
         }
         // A kernel that has missed a truncation writes padding, which this mount's appends may have
         // replaced. The version 0 makes the commit merge it.
-        match state.has_padding(&(offset..offset + pages.len() as u64)) {
+        match (state.padding_ranges).overlaps(&(offset..offset + pages.len() as u64)) {
             true => (parts, 0),
             false => (parts, data_version.max(state.page_version)),
         }

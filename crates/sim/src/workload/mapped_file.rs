@@ -46,7 +46,10 @@ impl MappedFile {
     pub async fn read_content(&self, client: &Client) -> Result<(File, Vec<u8>)> {
         let (inode, durable_offsets) = (self.inode, self.state.lock().durable_offsets.clone());
         let file = client.open_file(inode, Access::ReadWrite).await?;
-        let content = file.fill_pages(0..2 * PAGE_BYTES as u64, 0).await?.concat();
+        let content = file
+            .fill_pages(0..2 * PAGE_BYTES as u64, || 0)
+            .await?
+            .concat();
         assert_eq!(content.len(), SIZE_BYTES, "{inode} changed its size");
         let state = self.state.lock();
         for (offset, &byte) in content.iter().enumerate() {

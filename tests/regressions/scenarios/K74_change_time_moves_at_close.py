@@ -5,6 +5,8 @@ With --control, git ignores change times (core.trustctime=false).
 """
 
 import os
+import select
+import subprocess
 import time
 
 from harness.cluster import log
@@ -13,19 +15,24 @@ from harness.files import write_file
 from harness.scenario import IS_CONTROL, run_scenario
 
 FILE_COUNT = 3000
+MAX_STALL_SECONDS = 60
+
+
+def clone_repository(source, directory):
+    """Fail if git reports no progress for MAX_STALL_SECONDS."""
+    options = ["--progress", "-c", f"core.trustctime={not IS_CONTROL}"]
+    command = ["git", "clone", *options, f"file://{source}", directory]
+    process, output = subprocess.Popen(command, stderr=subprocess.PIPE), b""
+    while select.select([process.stderr], [], [], MAX_STALL_SECONDS)[0]:
+        if not (data := os.read(process.stderr.fileno(), 65536)):
+            assert process.wait(MAX_STALL_SECONDS) == 0, output[-1000:]
+            return
+        output += data
+    raise TimeoutError(f"git clone made no progress for {MAX_STALL_SECONDS} s: {output[-100:]}")
 
 
 def count_modified_files(source, directory):
-    check_command(
-        "git",
-        "clone",
-        "-q",
-        "-c",
-        f"core.trustctime={not IS_CONTROL}",
-        f"file://{source}",
-        directory,
-        timeout=600,
-    )
+    clone_repository(source, directory)
     return len(check_command("git", "-C", directory, "diff-index", "--name-only", "HEAD").split())
 
 

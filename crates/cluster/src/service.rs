@@ -60,6 +60,11 @@ impl Context {
         }
     }
 
+    /// Whether a leader or a recovery has given this process a cluster map.
+    pub fn has_map(&self) -> bool {
+        self.client.get_map().version > 0 || self.host.has_restored_map()
+    }
+
     /// Fails with `NotLeader` unless this node leads the cluster map.
     pub fn with_monitor<T>(
         &self,
@@ -152,7 +157,7 @@ impl Context {
                     .any(|status| status.group != GroupId::ClusterMap),
             max_replica_count: self.host.get_max_replica_count(),
             metadata_drive_fault: self.host.find_drive_fault(),
-            has_map: self.client.get_map().version > 0,
+            has_map: self.has_map(),
             has_map_log: statuses.iter().any(|status| !status.voters.is_empty()),
         }
     }

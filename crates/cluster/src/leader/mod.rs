@@ -74,7 +74,7 @@ async fn lead_map(context: &Arc<Context>, group: &Group<MapState>, term: u64) {
     while group.read(|state| state.map.version == 0) {
         sleep(TICK_INTERVAL).await;
     }
-    if context.client.get_map().version == 0 {
+    if !context.has_map() {
         tokio::select! {
             biased;
             () = wait_for_accepting_nodes(context, group, term) => {}

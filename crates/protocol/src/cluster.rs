@@ -552,6 +552,14 @@ pub struct ClusterStatus {
 }
 
 impl ClusterStatus {
+    /// Whether `voter` is missing from the healthy voters of `group` until an operator acts.
+    pub fn is_voter_faulty(&self, group: &GroupReport, voter: NodeId) -> bool {
+        let fault = self.metadata_drive_faults.get(&voter);
+        group.leader != Some(voter)
+            && (group.divergent_voters.contains(&voter)
+                || matches!(fault, Some(MetadataDriveFault::Failed { .. })))
+    }
+
     /// Lists the nodes with a readable drive that may have old contents, by the map or by a newer report.
     pub fn list_unverified_nodes(&self) -> BTreeSet<NodeId> {
         let mut nodes = self.list_nodes_by_report(|report| report.unverified_start_id.is_some());

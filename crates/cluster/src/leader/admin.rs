@@ -318,8 +318,13 @@ fn check_quorums(status: &ClusterStatus, node: NodeId) -> Result<()> {
             .filter(|&&voter| {
                 voter == node || status.map.nodes.get(&voter).is_some_and(is_stoppable)
             })
+            .filter(|&&voter| !status.is_voter_faulty(report, voter))
             .count();
-        let remaining_count = report.healthy_voter_count.saturating_sub(stopped_count);
+        // The group's report may precede the failure of a drive.
+        let usable_voters =
+            (report.voters.iter()).filter(|&&voter| !status.is_voter_faulty(report, voter));
+        let healthy_count = report.healthy_voter_count.min(usable_voters.count());
+        let remaining_count = healthy_count.saturating_sub(stopped_count);
         if remaining_count <= report.voters.len() / 2 {
             return Err(create_refusal(format!(
                 "stopping {node} could leave the {} with {remaining_count} of its {} voters",

@@ -333,8 +333,10 @@ async fn describe_absence(cluster: &ClusterClient, node: NodeId) -> Result<Optio
         )));
     }
     let lagging_group = status.groups.iter().find(|group| {
-        let up_count = group.voters.iter().filter(|&&voter| is_up(voter)).count();
-        group.voters.contains(&node) && group.healthy_voter_count < up_count
+        let expected_voters = (group.voters.iter()).filter(|&&voter| {
+            voter == node || is_up(voter) && !status.is_voter_faulty(group, voter)
+        });
+        group.voters.contains(&node) && group.healthy_voter_count < expected_voters.count()
     });
     Ok(lagging_group.map(|group| {
         format!(

@@ -25,8 +25,12 @@ Shards do not serve without a map. A refusal only fails to count, so a node of a
 
 Old voters still serve in two cases.
 
-- Their processes never restarted, as after a pause or a partition. Every shard would need a lease from half of the nodes, which was not tried.
+- Their processes never restarted, as after a pause or a partition. Every shard would need a lease from half of the nodes.
 - Half of the nodes have missed the recovery. A recovery may run on any three nodes, and the others cannot distinguish it from an outage of those three. So no rule excludes it unless every such outage blocks a restart.
+
+That lease was tried and undone. Each node renewed it every second, and refused the shards' requests 3 s after the last renewal. A node with a later minimum term of the map did not count.
+`destroyed_nodes_resume_alone` then passed in its one run, as did five scenarios with broken links or unreachable leaders. But with 11 of 21 nodes down, none of them a voter, `mknod` was still blocked after 20 s.
+Every node also called every other one each second, and an overload that delays those calls would stop all shards without any fault. A recovery of only a shard was not covered.
 
 ## Cost
 

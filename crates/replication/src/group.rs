@@ -228,6 +228,13 @@ impl<S: StateMachine> Group<S> {
         self.replica.confirm_leadership(&self.raft)
     }
 
+    /// Whether this leader reaches a divergent voter. That may have the correct state, and still map
+    /// the data that this one has freed.
+    pub fn has_divergent_voter(&self) -> bool {
+        (self.replica.list_voters().unwrap_or_default().iter())
+            .any(|voter| self.replica.find_verification(voter) == Some(Verification::Divergent))
+    }
+
     /// Returns once every live voter holds the entries that are applied here. Call it before an
     /// irreversible effect of an entry, which a bare majority can lose beyond the fault tolerance.
     ///

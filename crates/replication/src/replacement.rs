@@ -12,6 +12,7 @@ use shinglefs_protocol::{Address, Error, NodeId, Result};
 use tokio::time::{Instant, sleep};
 
 use crate::bootstrap::create_replica;
+use crate::comparison::Verification;
 use crate::contacts::PeerHealth;
 use crate::replica::{Replica, convert_raft_error};
 use crate::types::{Member, Membership, Raft, ReplicaId, VOTER_COUNT};
@@ -208,6 +209,9 @@ impl Replacer<'_> {
                 .is_responsive(config.replacement_grace.max(config.get_response_timeout()))
             {
                 unreachable.push((member.clone(), false));
+            } else if self.replica.find_verification(member) == Some(Verification::Divergent) {
+                // It may hold the only correct state, so a drain waits until an operator erases it.
+                continue;
             } else if health.is_responsive(config.get_response_timeout())
                 && candidate.is_some_and(|candidate| !candidate.is_available)
             {

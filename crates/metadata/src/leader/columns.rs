@@ -96,6 +96,9 @@ impl ShardLeader {
         })?;
         if !orphans.is_empty() {
             self.group.wait_for_live_voters().await?;
+            if self.group.has_divergent_voter() {
+                return Ok(Vec::new());
+            }
         }
         Ok(orphans)
     }

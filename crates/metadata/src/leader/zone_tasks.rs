@@ -81,7 +81,11 @@ impl ShardLeader {
                 replication.push_back(self.group.wait_for_live_voters().map_ok(|()| tasks));
             }
             let map = self.cluster.get_map();
+            let are_resets_suspended = !tasks.is_empty() && self.group.has_divergent_voter();
             for (location, task) in tasks {
+                if are_resets_suspended && task == ZoneTask::Reset {
+                    continue;
+                }
                 if running.len() == MAX_RUNNING_TASK_COUNT {
                     break;
                 }

@@ -19,8 +19,8 @@ async fn wait_for_divergent_voters(cluster: &Cluster, nodes: &[u32]) {
     .await;
 }
 
-async fn start_divergent_cluster(seed: u64) -> Cluster {
-    let mut cluster = Cluster::start(seed, 5).await;
+async fn start_divergent_cluster(seed: u64, node_count: usize) -> Cluster {
+    let mut cluster = Cluster::start(seed, node_count).await;
     cluster.verify_voters(GROUP, &[0, 1, 2, 3, 4]).await;
     for node in 3..5 {
         cluster.kill_node(node).await;
@@ -44,7 +44,7 @@ async fn start_divergent_cluster(seed: u64) -> Cluster {
 #[tokio::test(start_paused = true)]
 async fn blank_voter_does_not_receive_a_divergent_state_after_a_restart() {
     for seed in 0..8 {
-        let mut cluster = start_divergent_cluster(seed).await;
+        let mut cluster = start_divergent_cluster(seed, 5).await;
         cluster.crash_all_nodes().await;
         cluster.drives[0] = cluster.create_drive();
         for node in (0..5).rev() {
@@ -58,7 +58,7 @@ async fn blank_voter_does_not_receive_a_divergent_state_after_a_restart() {
 
 #[tokio::test(start_paused = true)]
 async fn comparison_with_a_majority_does_not_wait_for_a_lagging_voter() {
-    let mut cluster = start_divergent_cluster(0).await;
+    let mut cluster = start_divergent_cluster(0, 5).await;
     let fault = Fault::Stall {
         duration_ms: 600_000,
     };
@@ -75,4 +75,13 @@ async fn comparison_with_a_majority_does_not_wait_for_a_lagging_voter() {
         (verification == Verification::Verified).then_some(())
     })
     .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn drain_keeps_a_divergent_voter() {
+    let mut cluster = start_divergent_cluster(0, 6).await;
+    cluster.candidates[4].is_available = false;
+    cluster.publish_candidates();
+    sleep(Duration::from_secs(60)).await;
+    wait_for_divergent_voters(&cluster, &[3, 4]).await;
 }

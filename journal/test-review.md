@@ -87,7 +87,7 @@ A fourth model-run review, at c6e99a0, by a reviewer who wrote none of the chang
 
 | Test | Verdict |
 |---|---|
-| `K74_change_time_moves_at_close` (c6e99a0) | Wrongly looser. A permanent hang still fails it, but it passed with all nodes paused for 205 s. A limit of 60 s without progress of the clone fails that run, passes without the pause, and still finds K74 on 2004859 |
+| `K74_change_time_moves_at_close` (c6e99a0) | Wrongly looser. A permanent hang still fails it, but it passed with all nodes paused for 205 s. A limit of 60 s without progress of the clone fails that run, passes without the pause, and still finds K74 on 2004859. The scenario now has that limit |
 | `K242_drain_drops_deleted_file_in_undecodable_codeword` (5a5a230) | As strict: its check is unchanged. On 5349e9c it failed 3 of 4 runs, and the old version 2 of 4. Its setup now retries after any error of `file-info` |
 | `K202`, both `K203` | New in b11cfb0 and unchanged since. Each fails on 5349e9c and passes on c6e99a0. They use only `flock`, so none covers the `fcntl` unlock whose error dfcd62c removed. The one with a lowered quota checks nothing if the write commits before that command |
 | `workload/mod.rs` | Stricter: a cause excuses an error only while it lasts, and nothing excuses `CrossesQuotaTrees`. Sound: any profile may get `ENOSPC` while it is nearly full, and `close` may report writes that were dropped for a permitted cause |

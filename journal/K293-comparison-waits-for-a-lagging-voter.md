@@ -1,16 +1,16 @@
-# K293: a comparison with a majority waited for a lagging voter
+# K293: a comparison with a majority could wait for a lagging voter
 
 ## Found by
 
-A model-run test of a lead, in the replication crate. One attempt on real processes did not show it.
+A model's reading of the code.
 
 ## Symptom
 
-Four voters restarted while the drive of the fifth hung. Three had the same state, but the leader stayed unverified, and so would not serve a shard.
+None was observed. Four voters, one of them divergent, were restarted while the drive of the fifth hung. Without the change, the leader was still verified, once on real processes and once in the replication crate.
 
 ## Cause
 
-A comparison ended early only if all digests so far were equal. After a divergent one, it waited for a voter that answered but applied nothing.
+A comparison ended early only if all digests so far were equal. If a divergent one arrived before the third equal one, it would wait for any voter that answers but applies nothing.
 
 ## Fix
 
@@ -18,4 +18,4 @@ It selects a state as soon as that has a majority, which no later digest can cha
 
 ## Tests
 
-`comparison_with_a_majority_does_not_wait_for_a_lagging_voter`.
+No test fails without the change. `comparison_with_a_majority_does_not_wait_for_a_lagging_voter` runs the case above.

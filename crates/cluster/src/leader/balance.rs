@@ -170,10 +170,43 @@ pub(super) struct Eviction {
     pub node: NodeId,
 }
 
-/// Returns an eviction from the node with the most replicas that strictly improves the balance.
+/// Returns an eviction from a rack with over two voters of a group. Each group that it affects has a
+/// spare node in a rack with at most one other voter.
+fn choose_rack_eviction(map: &ClusterMap, groups: &[GroupReport]) -> Option<Eviction> {
+    let get_rack = |node: NodeId| map.nodes.get(&node)?.rack.as_ref();
+    let is_rack_full = |report: &GroupReport, node: NodeId, evicted_node: NodeId| {
+        let rack_voters = (report.voters.iter())
+            .filter(|&&voter| voter != evicted_node && get_rack(voter) == get_rack(node));
+        get_rack(node).is_some() && rack_voters.count() >= 2
+    };
+    let has_spare_node = |report: &GroupReport, evicted_node: NodeId| {
+        map.nodes.keys().any(|&node| {
+            is_active(map, node)
+                && !report.voters.contains(&node)
+                && !is_rack_full(report, node, evicted_node)
+        })
+    };
+    groups.iter().find_map(|report| {
+        let leader = report.leader?;
+        let node = report.voters.iter().copied().find(|&node| {
+            node != leader
+                && is_rack_full(report, node, node)
+                && (groups.iter())
+                    .filter(|other| other.leader == Some(leader) && other.voters.contains(&node))
+                    .all(|other| has_spare_node(other, node))
+        })?;
+        Some(Eviction { leader, node })
+    })
+}
+
+/// Returns [`choose_rack_eviction`], or else an eviction from the node with the most replicas that
+/// strictly improves the balance.
 ///
 /// The result depends only on the membership, so it stays the same until it has been carried out.
 pub(super) fn choose_eviction(map: &ClusterMap, groups: &[GroupReport]) -> Option<Eviction> {
+    if let Some(eviction) = choose_rack_eviction(map, groups) {
+        return Some(eviction);
+    }
     let replica_counts = count_replicas(map);
     let mut spare_nodes: Vec<NodeId> = (map.nodes.keys().copied())
         .filter(|&node| is_active(map, node))

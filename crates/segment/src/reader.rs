@@ -553,7 +553,10 @@ impl SegmentReader {
                 Some((column, Err(FetchError::Erasure(error)))) => {
                     let drive = layout.columns[usize::from(column)].drive;
                     let health = self.drives.cluster.get_map().get_drive_health(drive);
-                    if error.is_transient() && health != DriveHealth::Lost {
+                    // With an outdated map, the request may have reached a node without the drive.
+                    let is_retryable =
+                        error.is_transient() || matches!(error, Error::DriveFailed { .. });
+                    if is_retryable && health != DriveHealth::Lost {
                         silent_drives.push(drive);
                         has_starting_node |= matches!(error, Error::NodeStarting { .. });
                     }

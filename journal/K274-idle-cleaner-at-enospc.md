@@ -24,6 +24,7 @@ An open segment of the oldest generation is never a victim either, even without 
 
 - While nothing is writable and only other shards' writers wait, a shard seals its idle segments that have no live byte.
 - While over a tenth of the capacity is available, a shard with a waiting writer cleans any amount of garbage, and lends the resulting tail. It already did so beside a faulty node.
+- In both cases the other shards do the same once a writer has waited for 5 s. Without that, `churn_continues_on_small_drives_at_85_percent_with_a_node_down` got `ENOSPC` after an unrelated change of timing, with all four cleaners idle.
 
 ## Cost
 

@@ -175,6 +175,12 @@ impl Planner {
         report.is_some_and(|report| report.allocation.waiting_request_count > 0)
     }
 
+    /// Whether a writer of any shard has waited for [`STALL_TIMEOUT`]. Less garbage than one destination
+    /// can still free zones for it, if a victim fits into a tail or into a narrower segment.
+    fn has_stalled_writer(&self) -> bool {
+        (self.usage.shards.iter()).any(|shard| shard.allocation.longest_wait >= STALL_TIMEOUT)
+    }
+
     fn get_deficit(&self) -> u64 {
         let usage = &self.usage;
         usage
@@ -266,7 +272,7 @@ impl Planner {
             has_faulty_node,
             needs_tail: (has_faulty_node || self.usage.has_ample_available_space())
                 && self.usage.writable_segment_count == 0
-                && self.has_waiting_writer(),
+                && (self.has_waiting_writer() || self.has_stalled_writer()),
             is_stalled: self.is_stalled() && self.usage.writable_segment_count == 0,
             is_idle: self.is_idle(),
             idle_segments: self.leader.list_idle_segments(),

@@ -35,7 +35,7 @@ pub struct SurveyInput<'a> {
     /// Whether nothing is writable, and no shard has copied or released anything for a while.
     pub is_stalled: bool,
     /// Whether a mount waits for a segment of the shard beside a faulty node, or although much space is
-    /// available. It then takes any tail.
+    /// available. It then takes any tail. A long wait on another shard counts too.
     pub needs_tail: bool,
     /// Whether mounts have stopped writing to the shard.
     pub is_idle: bool,

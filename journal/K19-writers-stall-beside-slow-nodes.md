@@ -32,6 +32,9 @@ Data of different lifetimes shares segments during a fault.
 Seed 38 is 90% full on twelve nodes, of which one is paused 83% of the time and one takes 258 ms for a command. Most victims there free fewer zones on the healthy nodes than
 their copies take. So the writers advance at the rate at which the faulty nodes accept columns, and four moves at once did not raise that enough.
 
+With the timing of c6e99a02, all eight seeds pass, but the scenario still fails. A further attempt started up to 16 moves to a drive at once, also above the lower watermark, and was undone. The scenario failed in all three runs,
+with a slowest `close` of 5.3, 6.1 and 6.6 s, against 6.3, 6.5 and 9.1 s without the change. The machine was overloaded in all runs.
+
 ## Tests
 
 `no_call_stalls_beside_slow_nodes_while_the_cleaner_runs`, and the scenario `K19`, which is expected to fail in some runs.

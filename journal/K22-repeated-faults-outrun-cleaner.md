@@ -14,7 +14,10 @@ Probably [the cleaner's throughput](stranded-zones.md): each fault leaves segmen
 
 ## Why it stays open
 
-No fix was tried. Continuing a segment on a rebuilt column would avoid the tails.
+One attempt failed, and was undone. It cleaned urgent victims even without a deficit, and allowed twice the copies that the reserve holds. The slowest checkpoint between faults took 12.0, 5.6 and 4.4 s in three runs
+of the scenario, and 6.0, 4.8 and 4.1 s without the change. The machine was overloaded in all runs.
+
+Continuing a segment on a rebuilt column would avoid the tails. That was not tried.
 
 ## Test
 

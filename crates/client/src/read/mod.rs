@@ -22,6 +22,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use rangemap::RangeSet;
 use shinglefs_protocol::drive::IoClass;
 use shinglefs_protocol::file::GetExtents;
 use shinglefs_protocol::segment::Extent;
@@ -62,7 +63,7 @@ pub enum SeekTarget {
 
 impl File {
     /// Returns consecutive buffers, which are shorter than `length_bytes` only at the end of the
-    /// file. A read that reaches past the cached size asks the shard for the current size.
+    /// file. A read of unbuffered bytes past the cached size asks the shard for the current size.
     pub async fn read(&self, offset: u64, length_bytes: usize) -> Result<Vec<Bytes>> {
         let inode = &self.inode;
         inode.confirm_locks().await?;
@@ -71,9 +72,11 @@ impl File {
         if range.is_empty() {
             return Ok(Vec::new());
         }
-        let read_committed = |pending_end| {
-            let range = &range;
-            inode.follow_relocations(move || inode.read_committed(range.clone(), pending_end))
+        let read_committed = |pending_end, writes: &[(u64, Bytes)]| {
+            let (range, unbuffered_end) = (&range, find_unbuffered_end(&range, writes));
+            inode.follow_relocations(move || {
+                inode.read_committed(range.clone(), pending_end, unbuffered_end)
+            })
         };
         let get_version = || self.get_cached_attributes().data_version;
         let data_version = get_version();
@@ -82,7 +85,7 @@ impl File {
         }
         if let Some(sample) = inode.buffer.sample_range(&range, data_version) {
             self.check_range(&range)?;
-            let buffers = read_committed(sample.end_offset).await?;
+            let buffers = read_committed(sample.end_offset, &sample.writes).await?;
             if sample.writes.is_empty() && sample.end_offset <= offset
                 || inode
                     .buffer
@@ -96,7 +99,7 @@ impl File {
         (inode.buffer.order_refused_writes(&range, get_version())).await?;
         let sample = inode.buffer.sample_refusals(&range);
         self.check_range(&range)?;
-        let buffers = read_committed(sample.end_offset).await?;
+        let buffers = read_committed(sample.end_offset, &sample.writes).await?;
         let buffers = overlay_writes(buffers, range, &sample.writes);
         overlay_stores(buffers, offset, &sample.refused_parts)
     }
@@ -247,14 +250,16 @@ impl OpenInode {
         read_range().await
     }
 
-    /// Reads `range` of a file whose size is at least `pending_end`.
+    /// Reads `range` of a file whose size is at least `pending_end`. Buffered writes replace the bytes
+    /// from `unbuffered_end` on. Any other byte beyond the cached size may be another mount's.
     async fn read_committed(
         self: &Arc<Self>,
         range: Range<u64>,
         pending_end: u64,
+        unbuffered_end: u64,
     ) -> Result<Vec<Bytes>> {
         let mut page = match self.find_page(range.start) {
-            Some(page) if range.end <= page.size_bytes.max(pending_end) => page,
+            Some(page) if unbuffered_end <= page.size_bytes => page,
             _ => self.fetch_page(range.start).await?,
         };
         let mut buffers = Vec::new();
@@ -520,6 +525,15 @@ fn append_zeros(output: &mut Vec<Bytes>, length_bytes: u64) {
     }
 }
 
+/// Returns the end of the last part of `range` that `writes` do not cover, or 0 if they cover all of it.
+fn find_unbuffered_end(range: &Range<u64>, writes: &[(u64, Bytes)]) -> u64 {
+    let buffered_ranges: RangeSet<u64> = (writes.iter())
+        .map(|(offset, data)| *offset..offset + data.len() as u64)
+        .filter(|range| !range.is_empty())
+        .collect();
+    buffered_ranges.gaps(range).last().map_or(0, |gap| gap.end)
+}
+
 /// Applies `writes` in order to `buffers`, which start at `range.start`. It copies only their span.
 fn overlay_writes(buffers: Vec<Bytes>, range: Range<u64>, writes: &[(u64, Bytes)]) -> Vec<Bytes> {
     let overlaps = writes.iter().filter_map(|(offset, data)| {
@@ -580,6 +594,14 @@ mod tests {
                 None
             ]
         );
+    }
+
+    #[test]
+    fn unbuffered_end_is_end_of_last_gap() {
+        let writes = [(14, "ef".into()), (10, "abcd".into()), (20, "gh".into())];
+        let actual =
+            [10..16, 8..16, 10..17, 0..22].map(|range| find_unbuffered_end(&range, &writes));
+        assert_eq!(actual, [0, 10, 17, 20]);
     }
 
     #[test]

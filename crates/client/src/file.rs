@@ -155,6 +155,9 @@ impl File {
         write: impl FnOnce() -> F,
     ) -> Result<()> {
         self.prepare_write(position, length_bytes as u64).await?;
+        if self.needs_quota_poll(position) {
+            Box::pin(self.inode.lower_quota_credit()).await;
+        }
         self.commit_journals(position).await?;
         match self.classify_write(position, length_bytes) {
             Some(range) => Box::pin(self.write_through(range, write())).await,
@@ -172,6 +175,7 @@ impl File {
             || self.inode.find_unconfirmed_session().is_some()
             || self.buffer.check_refused_writes().is_err()
             || self.classify_write(position, data.len()).is_some()
+            || self.needs_quota_poll(position)
             || !self.list_buffered_journals(position).is_empty()
             || !self.inode.take_quota_credit(data.len() as u64)
         {

@@ -39,6 +39,8 @@ pub(crate) struct OpenInode {
     pub quota_credit_bytes: AtomicU64,
     /// When the shard last reported that credit.
     pub quota_credit_time: Mutex<Instant>,
+    /// When [`Self::lower_quota_credit`] last ended.
+    pub quota_poll_time: Mutex<Instant>,
     /// Whether a `write` has replaced committed bytes.
     pub has_overwrites: AtomicBool,
     /// The change time of a committed state whose modification time supersedes no buffered write.
@@ -90,6 +92,7 @@ impl Client {
                 has_small_read_cache: AtomicBool::new(false),
                 quota_credit_bytes: AtomicU64::new(u64::MAX),
                 quota_credit_time: Mutex::new(Instant::now()),
+                quota_poll_time: Mutex::new(Instant::now()),
                 has_overwrites: AtomicBool::new(false),
                 checked_change_time: Mutex::new(attributes.change_time),
                 is_writable: AtomicBool::new(false),

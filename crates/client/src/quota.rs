@@ -17,14 +17,37 @@ use crate::open_inodes::OpenInode;
 
 /// Other files spend the same quota. So a file without buffered writes renews an older credit.
 const MAX_CREDIT_AGE: Duration = Duration::from_secs(1);
+/// Bounds the wait for a poll of the credit, so that writes are still buffered during an outage.
+const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl OpenInode {
+    pub(crate) fn has_quota(&self) -> bool {
+        self.quota_credit_bytes.load(Relaxed) < u64::MAX / 2
+    }
+
+    /// Whether the credit has been neither renewed nor polled for [`MAX_CREDIT_AGE`].
+    pub(crate) fn is_quota_poll_due(&self) -> bool {
+        let credit_time = *self.quota_credit_time.lock();
+        credit_time.max(*self.quota_poll_time.lock()).elapsed() > MAX_CREDIT_AGE
+    }
+
+    /// Limits the credit to what the quotas now leave. Unlike a renewal, it needs no flush.
+    pub(crate) async fn lower_quota_credit(&self) {
+        let request = GetExtents {
+            inode: self.id,
+            offset: MAX_FILE_SIZE_BYTES,
+        };
+        let call = (self.client.cluster()).call_shard_with_timeout(&request, POLL_TIMEOUT);
+        if let Some(allowed_bytes) = call.await.ok().and_then(|page| page.allowed_bytes) {
+            self.quota_credit_bytes.fetch_min(allowed_bytes, Relaxed);
+        }
+        *self.quota_poll_time.lock() = Instant::now();
+    }
+
     /// Returns whether the credit covered `length_bytes`.
     pub(crate) fn take_quota_credit(&self, length_bytes: u64) -> bool {
-        let has_quota = self.quota_credit_bytes.load(Relaxed) < u64::MAX / 2;
-        // A lock holder must learn of a new quota, near which its writes commit at once.
         if self.quota_credit_time.lock().elapsed() > MAX_CREDIT_AGE
-            && (has_quota || self.buffer.requires_file_lock(|_| true))
+            && self.has_quota()
             && self.buffer.get_pending().is_none()
         {
             return false;

@@ -10,6 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::try_join_all;
 use shinglefs_protocol::Result;
+use shinglefs_protocol::file::Attributes;
 
 use crate::open_inodes::OpenInode;
 use crate::{File, WritePosition};
@@ -18,6 +19,11 @@ use crate::{File, WritePosition};
 const MIN_QUOTA_CREDIT_BYTES: u64 = 1 << 30;
 /// The same for this fraction of the cluster's capacity.
 const MIN_SPACE_DIVISOR: u64 = 100;
+
+/// Whether `offset` is certainly neither in a hole nor beyond the size.
+fn is_allocated(attributes: &Attributes, offset: u64) -> bool {
+    offset < attributes.size_bytes && attributes.allocated_bytes >= attributes.size_bytes
+}
 
 impl File {
     /// Records an overwrite. Returns the range of the write if it needs [`Self::write_through`].
@@ -36,8 +42,7 @@ impl File {
             .then_some(0..0);
         };
         let attributes = self.get_cached_attributes();
-        let is_overwrite =
-            offset < attributes.size_bytes && attributes.allocated_bytes >= attributes.size_bytes;
+        let is_overwrite = is_allocated(&attributes, offset);
         // A database that sets its size first has holes.
         let may_overwrite = is_overwrite
             || offset < attributes.size_bytes
@@ -54,6 +59,15 @@ impl File {
         let usage = self.inode.client.cluster().get_usage();
         may_need_quota && self.inode.quota_credit_bytes.load(Relaxed) < MIN_QUOTA_CREDIT_BYTES
             || usage.available_bytes() < usage.capacity_bytes / MIN_SPACE_DIVISOR
+    }
+
+    /// Whether a write at `position` depends on [`Self::is_near_limit`], and the credit is too old for that.
+    pub(crate) fn needs_quota_poll(&self, position: WritePosition) -> bool {
+        let is_overwrite = |offset| is_allocated(&self.get_cached_attributes(), offset);
+        self.inode.is_quota_poll_due()
+            && (self.inode.has_overwrites.load(Relaxed)
+                || position.get_offset().is_some_and(is_overwrite)
+                || self.inode.buffer.requires_file_lock(|_| true))
     }
 
     /// For an overwrite near a limit, returns the other files that have one of this file's required locks,

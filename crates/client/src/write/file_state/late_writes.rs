@@ -45,12 +45,13 @@ pub(crate) struct WriteOrder {
     pub(super) last_wall_time: Timestamp,
     /// For each write but the last: the chunk's length after it, its time and its wall time.
     earlier_writes: Vec<(usize, Instant, Timestamp)>,
-    /// Later changes have replaced these bytes. The offsets of an append start at 0.
+    /// Later changes have replaced these bytes, or a partial commit has mapped them.
+    /// The offsets of an append start at 0.
     replaced_ranges: RangeSet<u64>,
     /// Those of them that a truncation has removed. Unlike a hole, it also undoes their effect on the size.
     truncated_ranges: RangeSet<u64>,
     /// A refused write can outlast the locks under which it was made.
-    pub(super) has_been_refused: bool,
+    pub(super) is_refused_under_lock: bool,
 }
 
 impl WriteOrder {
@@ -64,7 +65,7 @@ impl WriteOrder {
             earlier_writes: Vec::new(),
             replaced_ranges: RangeSet::new(),
             truncated_ranges: RangeSet::new(),
-            has_been_refused: false,
+            is_refused_under_lock: false,
         }
     }
 
@@ -92,6 +93,11 @@ impl WriteOrder {
             *length_bytes > 0
         });
         order
+    }
+
+    /// Omits `range`, which a partial commit has mapped, from reads and later commits.
+    pub(super) fn omit_committed_range(&mut self, range: Range<u64>) {
+        self.replaced_ranges.insert(range);
     }
 
     /// Returns the parts of `range` that no later change has replaced.
@@ -469,7 +475,7 @@ impl FileState {
             }
             let is_late = chunk.is_late(sessions.cluster().environment());
             // Such a mount has only waited for drives or space, so its writer has not been replaced.
-            let is_stalled = !chunk.order.has_been_refused
+            let is_stalled = !chunk.order.is_refused_under_lock
                 && sessions.is_connected_since(
                     reply.attributes.inode.shard(),
                     chunk.order.first_write_time,

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use shinglefs_protocol::file::{FileUpdate, Precondition, Timestamp};
+use shinglefs_protocol::file::{FileUpdate, MAX_EXTENT_COUNT, Precondition, Timestamp};
 use shinglefs_protocol::segment::{Extent, Lifetime, SegmentLease};
 use shinglefs_protocol::{Error, InodeId, SegmentId, SessionId};
 use shinglefs_segment::WrittenPiece;
@@ -25,6 +25,9 @@ use super::{LockRequirement, PendingWrites, WritePosition};
 use late_writes::WriteOrder;
 use refused_writes::RefusedWrites;
 use stores::{MergeState, Stores};
+
+/// A chunk that other mounts' changes have cut into more extents takes several commits.
+const MAX_CHUNK_EXTENT_COUNT: usize = MAX_EXTENT_COUNT / 4;
 
 /// Returns the size up to which consecutive writes are copied into one chunk.
 pub(super) fn get_coalescing_limit(chunk_bytes: usize) -> usize {
@@ -85,6 +88,8 @@ pub(super) struct FileState {
     flush_sequence: u64,
     /// The number of leading chunks whose commit is in flight.
     committing_count: usize,
+    /// Set if that commit maps its only chunk just up to this offset.
+    partial_end_offset: Option<u64>,
     /// It stays set if those chunks are dropped, so that no later commit overtakes theirs.
     pub(super) is_commit_in_flight: bool,
     /// The chunks below this sequence number precede a `RefreshUsage`, so their `QuotaExceeded` is final.
@@ -400,7 +405,7 @@ impl FileState {
         {
             self.fail_writes(Error::SessionExpired { session });
         }
-        let mut chunk_count = 0;
+        let (mut chunk_count, mut partial_end_offset) = (0, None);
         let mut max_count = self.count_compatible_chunks();
         for end_sequence in [self.usage_refresh_sequence, self.reservation_sequence] {
             if end_sequence > self.first_sequence {
@@ -417,6 +422,17 @@ impl FileState {
                 || updates.last().is_some_and(is_other_kind)
             {
                 break;
+            }
+            let offset = chunk.position.get_offset();
+            let mut extents = chunk
+                .order
+                .clip_extents(written.to_extents(offset.unwrap_or(0)));
+            if extents.len() > MAX_CHUNK_EXTENT_COUNT && !is_append && chunk.stores.is_none() {
+                if chunk_count > 0 {
+                    break;
+                }
+                extents.truncate(MAX_CHUNK_EXTENT_COUNT);
+                partial_end_offset = extents.last().map(Extent::end_offset);
             }
             if chunk_count == 0 {
                 updates.push(FileUpdate {
@@ -450,10 +466,6 @@ impl FileState {
                 *extent_allowance = extent_allowance.saturating_sub(added_count.saturating_sub(1));
             }
             let append_offset = update.extents.last().map_or(0, Extent::end_offset);
-            let offset = chunk.position.get_offset();
-            let extents = chunk
-                .order
-                .clip_extents(written.to_extents(offset.unwrap_or(0)));
             let first_offset = extents.first().map_or(0, |extent| extent.file_offset);
             for mut extent in chunk.clip_extents(extents) {
                 if is_append {
@@ -470,7 +482,12 @@ impl FileState {
             }
             leases.extend(written.list_leases());
             chunk_count += 1;
+            if partial_end_offset.is_some() {
+                update.min_size_bytes = 0;
+                break;
+            }
         }
+        self.partial_end_offset = partial_end_offset;
         self.committing_count = chunk_count;
         if chunk_count > 0 && self.chunks[0].stores.is_none() {
             let update = updates.last_mut().expect("an update was pushed");
@@ -509,6 +526,12 @@ impl FileState {
         self.progressed.notify_waiters();
         if self.merge.is_conflicting {
             return;
+        }
+        if let Some(end_offset) = self.partial_end_offset.take() {
+            let chunk = &mut self.chunks[0];
+            let range = chunk.get_range().start..end_offset;
+            chunk.order.omit_committed_range(range);
+            self.committing_count = 0;
         }
         let mut append_offset = size_bytes;
         let chunks = self.chunks.drain(..self.committing_count);

@@ -100,10 +100,11 @@ impl FileState {
             self.refused_writes.has_failed_close = false;
         }
         let (mut writes, dropped_ranges) = self.take_writes(&error);
+        let has_lock = self.required_session.is_some() || !self.required_locks.is_empty();
         for chunk in &mut writes {
             chunk.permit = (permit.split(chunk.permit.num_permits())).expect("it has their sum");
             chunk.written = None;
-            chunk.order.has_been_refused = true;
+            chunk.order.is_refused_under_lock |= has_lock;
         }
         self.refused_writes.refusal_count += 1;
         self.refused_writes.error = Some(error.clone());

@@ -205,15 +205,20 @@ impl InodeAttributes {
         if let Some(cache) = &cache {
             cache.state.lock().has_been_extended |= size_bytes > Some(0);
         }
-        let attributes = match caller {
+        let guard = cache.as_ref().map(|cache| cache.begin_change());
+        let result = match caller {
             Some(caller) => {
                 caller
                     .set_attributes(&self.client, mode.unwrap_or(0), changes)
-                    .await?
+                    .await
             }
-            None => self.client.set_attributes(changes).await?,
+            None => self.client.set_attributes(changes).await,
         };
-        if let Some(cache) = cache {
+        if let Some(guard) = guard {
+            guard.finish_change();
+        }
+        let attributes = result?;
+        if let Some(cache) = &cache {
             cache.record_truncation(&attributes).await;
         }
         Ok(attributes)

@@ -4,6 +4,7 @@
 //! bytes of that read. So pages are dropped only if their content is outdated.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock};
 
 use fuser::INodeNo;
@@ -41,8 +42,25 @@ pub struct PageCache {
     pub size_changes: LazyLock<Box<SizeChanges>>,
     pub racing_requests: LazyLock<Arc<RacingRequests>>,
     pub openers: Openers,
+    /// A killed caller's truncation or `fallocate` may commit at any time, and drops no pages.
+    has_abandoned_change: AtomicBool,
     /// An open or a lock must not return while another still drops the outdated pages.
     revalidation_lock: tokio::sync::Mutex<()>,
+}
+
+pub struct ChangeGuard<'a>(&'a PageCache);
+
+impl ChangeGuard<'_> {
+    /// Call it once the change has a result.
+    pub fn finish_change(self) {
+        std::mem::forget(self);
+    }
+}
+
+impl Drop for ChangeGuard<'_> {
+    fn drop(&mut self) {
+        self.0.has_abandoned_change.store(true, Ordering::Relaxed);
+    }
 }
 
 impl PageCache {
@@ -58,6 +76,7 @@ impl PageCache {
             size_changes: LazyLock::default(),
             racing_requests: LazyLock::default(),
             openers: Openers::default(),
+            has_abandoned_change: AtomicBool::new(false),
             revalidation_lock: Default::default(),
         }
     }
@@ -99,8 +118,16 @@ impl PageCache {
         Ok(())
     }
 
-    /// Returns the pages that other mounts may have changed after `data_version`.
+    /// The change counts as abandoned unless [`ChangeGuard::finish_change`] is called.
+    pub fn begin_change(&self) -> ChangeGuard<'_> {
+        ChangeGuard(self)
+    }
+
+    /// Returns the pages that other mounts or abandoned requests may have changed after `data_version`.
     async fn list_changed_pages(&self, data_version: u64) -> RequestResult<Vec<Range<u64>>> {
+        if self.has_abandoned_change.load(Ordering::Relaxed) {
+            return Ok(vec![WHOLE_FILE]);
+        }
         let request = ListDataChanges {
             inode: self.inode,
             data_version,

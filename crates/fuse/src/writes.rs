@@ -447,14 +447,18 @@ impl FileWriter {
             .begin_change(ChangeKind::Direct, changed_range.clone());
         self.prepare_change(open, &change, filter_caller(open, caller))
             .await?;
-        open.file
+        let guard = open.cache.begin_change();
+        let result = open
+            .file
             .change_range(
                 range.start,
                 range.end - range.start,
                 is_hole_punched,
                 is_size_extended,
             )
-            .await?;
+            .await;
+        guard.finish_change();
+        result?;
         change.mark_visible();
         match is_size_extended {
             true => open.cache.drop_written_pages(&changed_range, false).await,

@@ -10,25 +10,55 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use fuser::INodeNo;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 use shinglefs_client::Client;
 use shinglefs_protocol::InodeId;
 use shinglefs_protocol::file::{Attributes, FileKind};
 
 use crate::directory_nodes::Location;
-use crate::expiring_map::ExpiringMap;
 use crate::loopback::LoopbackFile;
-use crate::node_calls::{CALL_TIMEOUT, LONG_LOCK_TIMEOUT, NodeCalls};
+use crate::node_calls::{CALL_TIMEOUT, NodeCalls};
 use crate::nodes::LocationHash;
 use crate::page_cache::PageCache;
 
 const MIN_LINK_COUNT: u32 = 2;
 const RETRY_DELAY: Duration = Duration::from_millis(1);
+/// The limits of an update count polls at this interval, so a pause of the mount counts as one.
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The limit while the kernel lacks the loopback directory, whose lookup needs the root's lock.
+const MAX_EVICTED_POLL_COUNT: u32 = 5;
+/// The limit in any other state, in which no lock of the caller is known to block the update.
+const MAX_POLL_COUNT: u32 = 300;
+const MIN_NAME_COUNT: usize = 4096;
+
+/// A name stays for [`CALL_TIMEOUT`], and until [`MIN_NAME_COUNT`] others follow it, because any time can
+/// pass between a lookup and its removal.
+struct LinkedNames {
+    /// The newer generation is first.
+    generations: [FxHashMap<LocationHash, InodeId>; 2],
+    rotation_time: Instant,
+}
+
+impl LinkedNames {
+    fn insert_name(&mut self, location: LocationHash, inode: InodeId) {
+        let [newer, older] = &mut self.generations;
+        if newer.len() >= MIN_NAME_COUNT && self.rotation_time.elapsed() >= CALL_TIMEOUT {
+            (*older, self.rotation_time) = (std::mem::take(newer), Instant::now());
+        }
+        newer.insert(location, inode);
+    }
+
+    fn find_inode(&self, location: LocationHash) -> Option<InodeId> {
+        (self.generations.iter()).find_map(|names| names.get(&location).copied())
+    }
+}
 
 pub struct LinkCounts {
     client: Client,
     calls: NodeCalls,
     /// The recently used names of files with several links. A removal follows a lookup of its name.
-    linked_files: ExpiringMap<LocationHash, InodeId>,
+    linked_files: Mutex<LinkedNames>,
 }
 
 /// Returns the count that the kernel has, and changes none of its attributes.
@@ -45,14 +75,19 @@ impl LinkCounts {
         Self {
             client,
             calls,
-            linked_files: ExpiringMap::new(CALL_TIMEOUT),
+            linked_files: Mutex::new(LinkedNames {
+                generations: Default::default(),
+                rotation_time: Instant::now(),
+            }),
         }
     }
 
     /// Records that the file with `attributes` has been found at `location`.
     pub fn record_name(&self, location: LocationHash, attributes: &Attributes) {
         if attributes.kind != FileKind::Directory && attributes.link_count >= MIN_LINK_COUNT {
-            self.linked_files.insert(location, attributes.inode);
+            self.linked_files
+                .lock()
+                .insert_name(location, attributes.inode);
         }
     }
 
@@ -77,26 +112,47 @@ impl LinkCounts {
     fn is_count_too_low(&self, attributes: &Attributes) -> bool {
         let nodes = &self.calls.nodes;
         (1..MIN_LINK_COUNT).contains(&attributes.link_count)
-            && nodes.access_node(attributes.inode, |node| node.removal_time.is_some()) == Some(true)
+            && nodes.access_node(attributes.inode, |node| node.removal_count > 0) == Some(true)
     }
 
     /// Call it before the entry at `location` is removed or replaced, and drop the result after that.
     pub async fn begin_removal(&self, location: &Location) -> Option<impl Drop + use<>> {
-        let (nodes, time) = (&self.calls.nodes, Instant::now());
-        let inode = self.linked_files.get(&nodes.hash_location(location))?;
-        nodes.access_node(inode, |node| node.removal_time = Some(time))?;
+        let nodes = &self.calls.nodes;
+        let hash = nodes.hash_location(location);
+        let inode = self.linked_files.lock().find_inode(hash)?;
+        nodes.access_node(inode, |node| node.removal_count += 1)?;
         let (calls, parent) = (self.calls.clone(), location.0);
         let guard = scopeguard::guard((), move |()| {
             tokio::spawn(async move {
                 calls.kernel.wait_for_directory_lock(parent).await;
                 (calls.nodes).access_node(inode, |node| {
-                    node.removal_time.take_if(|other| *other == time)
+                    node.removal_count = node.removal_count.saturating_sub(1)
                 });
             });
         });
-        // If the kernel has evicted the mount's own directory, this waits for a lock that the caller may hold.
-        let _ = tokio::time::timeout(LONG_LOCK_TIMEOUT, Box::pin(self.update_kernel(inode))).await;
+        tokio::select! {
+            biased;
+            () = Box::pin(self.update_kernel(inode)) => {}
+            () = Box::pin(self.wait_for_deadlock(inode)) => {}
+        }
         Some(guard)
+    }
+
+    /// Returns once the update of `inode` seems to wait for a lock that the caller of its removal holds.
+    async fn wait_for_deadlock(&self, inode: InodeId) {
+        let (root, mut evicted_count) = (self.calls.nodes.get_inode(INodeNo::ROOT), 0);
+        for _ in 0..MAX_POLL_COUNT {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            // The update needs the shards of both, so their outage counts as one poll too.
+            for inode in [root, inode] {
+                let _ = self.client.get_attributes(inode).await;
+            }
+            evicted_count += u32::from(!self.calls.nodes.has_loopback_directory());
+            if evicted_count == MAX_EVICTED_POLL_COUNT {
+                return;
+            }
+        }
+        tracing::warn!(%inode, "cannot update the kernel's link count before a removal");
     }
 
     async fn update_kernel(&self, inode: InodeId) {
@@ -104,8 +160,8 @@ impl LinkCounts {
         // The kernel then ignores the replies to all earlier requests.
         let _ = self.calls.kernel.invalidate_attributes(node);
         if let Some(cache) = self.calls.nodes.find_cache(inode)
-            && let Ok(count) = tokio::spawn(read_kernel_count(cache)).await
-            && count.is_none_or(|count| count >= MIN_LINK_COUNT)
+            && let Ok(Some(count)) = tokio::spawn(read_kernel_count(cache)).await
+            && count >= MIN_LINK_COUNT
         {
             return;
         }

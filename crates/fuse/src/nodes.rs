@@ -3,6 +3,8 @@
 use std::collections::hash_map::Entry;
 use std::hash::BuildHasher;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -19,6 +21,7 @@ use crate::convert::RequestResult;
 use crate::directory_nodes::{DirectoryNodes, Location};
 use crate::kernel::{Kernel, run_kernel_call};
 use crate::kernel_size::InodeLock;
+use crate::loopback::DIRECTORY_NODE;
 use crate::node_limit::{NodeLimit, evict_nodes};
 use crate::page_cache::PageCache;
 use crate::permissions::KernelPermissions;
@@ -40,8 +43,8 @@ pub struct Node {
     pub anonymous_lookups: Vec<(Location, Instant)>,
     /// No call has held the lock of this directory since before this time.
     pub unlocked_time: Instant,
-    /// The start of a removal of one of its links whose caller may not have decremented the kernel's count.
-    pub removal_time: Option<Instant>,
+    /// The removals of its present or former names whose callers may not have decremented the kernel's count.
+    pub removal_count: u32,
     /// It exists for a regular file.
     pub cache: Option<Arc<PageCache>>,
     /// A task that keeps the file alive on its shard.
@@ -69,6 +72,8 @@ pub struct Nodes {
     pub directories: RwLock<DirectoryNodes>,
     /// By node id. It has no aliases of files.
     inodes: Mutex<FxHashMap<InodeId, Node>>,
+    /// The lookup count of [`DIRECTORY_NODE`].
+    loopback_lookup_count: AtomicU64,
     limit: Mutex<NodeLimit>,
     client: Client,
     kernel: Arc<Kernel>,
@@ -81,6 +86,7 @@ impl Nodes {
         Self {
             directories: RwLock::new(DirectoryNodes::new(options.root.clone())),
             inodes: Mutex::default(),
+            loopback_lookup_count: AtomicU64::new(0),
             limit: limit.into(),
             client,
             kernel,
@@ -180,7 +186,7 @@ impl Nodes {
             unlocked_time: Instant::now(),
             cache: (attributes.kind == FileKind::Regular).then(create_cache),
             hold: None,
-            removal_time: None,
+            removal_count: 0,
         });
         node.lookup_count += 1;
         node.location = location;
@@ -194,13 +200,24 @@ impl Nodes {
 
     /// Counts a further reference to `node`. Returns `false` unless the kernel holds it.
     pub fn count_lookup(&self, node: INodeNo) -> bool {
+        if node == DIRECTORY_NODE {
+            self.loopback_lookup_count.fetch_add(1, Relaxed);
+        }
         let mut directories = self.directories.write();
         directories.count_lookup(node);
         self.access_node(InodeId(node.0), |node| node.lookup_count += 1)
             .is_some()
     }
 
+    /// Whether the kernel holds [`DIRECTORY_NODE`], so that a loopback call needs no lock of the root.
+    pub fn has_loopback_directory(&self) -> bool {
+        self.loopback_lookup_count.load(Relaxed) > 0
+    }
+
     pub fn forget_lookups(&self, node: INodeNo, lookup_count: u64) {
+        if node == DIRECTORY_NODE {
+            self.loopback_lookup_count.fetch_sub(lookup_count, Relaxed);
+        }
         let mut directories = self.directories.write();
         directories.forget_lookups(node, lookup_count);
         if let Entry::Occupied(mut entry) = self.inodes.lock().entry(InodeId(node.0)) {

@@ -24,6 +24,14 @@ For a write to a part of a page, a commit of mapped pages also logs the ranges i
 
 `ESTALE` for any written-back range that a write covers failed ranks with disjoint, unaligned ranges, which a model-run review found. A write-back omits the bytes of a write in progress, so the rest of its page may have no store. See `K138_disjoint_stores_and_writes_conflict`.
 
+Two fixes for a write that fits into a gap of joined ranges were run. Each passed `K138_write_replaces_scattered_store`, but dropped the write of a correct program, so neither was kept:
+
+| Attempt | A write beside the stores | `msync` of 16 MiB of small integers |
+|---|---|---|
+| None | Commits | 0.5 s |
+| `ESTALE` for any overlap with a joined range | `ESTALE`, between 32 stores to its page | 0.5 s |
+| Exact ranges, without a limit | `EIO` in 3 of 3 runs, before 4 MiB of those integers | 8.3 s |
+
 ## Cost
 
 `ESTALE` for an unlocked write to a page that another mount then stores to. Each write-back is compared with its base, and logs up to 16 ranges for 64 KiB.
@@ -32,8 +40,8 @@ For a write to a part of a page, a commit of mapped pages also logs the ranges i
 
 A store that repeats a byte's value leaves the same page as a store beside that byte, and the kernel reports only the page. So no mount can tell whether a write to a part of that page must yield. An error for each such overlap was the first fix of K39, and it failed writers of disjoint slices (`K39_disjoint_store_drops_late_write`).
 
-Above 16 ranges, the nearest ones are joined, and a write that fits into one of their gaps still commits.
+Above 16 ranges, the nearest ones are joined, and a write that fits into one of their gaps still commits. A bitmap of the stores would be exact, and would add up to an eighth of the mapped data to the log. It has not been tried.
 
 ## Tests
 
-`K138_buffered_write_replaces_later_change` and `K138_partial_page_write_replaces_later_store`. `K138_write_replaces_store_of_old_value` is expected to fail.
+`K138_buffered_write_replaces_later_change` and `K138_partial_page_write_replaces_later_store`. `K138_write_replaces_store_of_old_value` and `K138_write_replaces_scattered_store` are expected to fail.

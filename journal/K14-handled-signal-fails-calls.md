@@ -28,4 +28,4 @@ A killed process outside the mount's pid namespace waits until the outage or the
 
 ## Tests
 
-The regression scenario of K14.
+`K14_handled_signal_fails_calls`. `K14_killed_unknown_caller_waits` and `K14_killed_caller_waits_for_directory_lock` are expected to fail.

@@ -18,7 +18,7 @@ A store is dated by the fill or previous write-back of its page. The merge asks 
 
 The kernel kept a hung rank's stores for 30 s, during which they seemed to follow any write. So while a file may be mapped, the mount calls `syncfs` on itself every 2 s. Unlike a call on each file, that breaks no lease.
 
-## Failed attempt
+## Failed attempts
 
 To keep a store after a truncation, a mount asked for the changes of each mapped file every 250 ms, and after a truncation dropped the outdated pages, as an `open` does. One run of each case gave:
 
@@ -30,13 +30,24 @@ To keep a store after a truncation, a mount asked for the changes of each mapped
 
 That read had pinned the pages that the poll dropped. The attempt turned an error into a silent loss, so it was not kept.
 
+A prototype had the mount's half of a recall: on request, it wrote back and committed its mapped files. The test sent that request in the shard's stead, and awaited it before the other mount's change. One run of each case gave:
+
+| Case | No recall | The recall keeps the pages | It drops them |
+|---|---|---|---|
+| Stores, then an overwrite with zeros | The stores win | Correct | Correct |
+| A store 1 s after a truncation | `ESTALE` | `ESTALE` | Correct |
+| The same, with a load between recall and truncation | `ESTALE` | `ESTALE` | `ESTALE` |
+| A direct read into the mapping during the recall | Correct | Correct | `msync` succeeds, and all of its 128 KiB is lost |
+
+So a recall that drops pages has the same silent loss.
+
 ## Cost
 
 One query for each merge, and 16 bytes for each copy of a page. A page with continual stores is written every 2 s, instead of every 30 s.
 
 ## Why it stays open
 
-The kernel reports no store, so a store before and one after another mount's change give a mount the same requests. Telling them apart needs a recall of cached pages before that change, which has not been tried. Each choice leaves one case wrong:
+The kernel reports no store, so a store before and one after another mount's change give a mount the same requests. A recall that keeps the pages would order an overwrite on a connected mount. Its other half has not been built: a shard would have to know each mapping, and delay every commit to that file for it. Without that, each choice leaves one case wrong:
 
 - A store after a truncation, to a page that was cached before it, now fails with `ESTALE`, unless an `open` or a lock lies between them (`K161_store_after_remote_truncation_is_dropped`).
 - Stores still enter a file that is overwritten in place with the bytes of their base within 3 s (`K161_stores_replace_prompt_overwrite`), or within 30 s if their mount is cut off. The first fix covered that, but dropped stores after a barrier (`K161_store_after_remote_zeroing_is_dropped`), and was undone.

@@ -20,4 +20,4 @@ A mount cannot identify a caller outside its pid namespace. There, `umount` stil
 
 ## Tests
 
-The `K188` scenario.
+`K188_umount_command_waits_for_cluster`. `K188_unknown_umount_waits_for_cluster` is expected to fail.

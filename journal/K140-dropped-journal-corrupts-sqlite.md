@@ -20,20 +20,24 @@ Another writer could still use up the quota between a `write` and its commit. So
 
 After an error in a cache spill, SQLite does not roll back. It closes the journal, which dropped its refused writes, and leaves the rollback to the next reader. A later review found half of a transaction that way in 12 of 12 rounds. So near a limit, a write under the exclusive lock of another file also commits before it returns. An earlier fix failed the overwrite instead, and caused [K198](K198-refused-log-blocks-rollback.md).
 
+A journal that was buffered before its quota was lowered could still be missing. So near a limit, a file's first overwrite under a lock commits all files that were written under that lock, and fails if one is refused. A later overwrite may be a rollback, and does not.
+
 A file without a lock, or one that always had buffered writes, did not learn of a first quota. So a file that is overwritten in place or written under a lock polls its quota once per second, without a flush.
+
+SQLite with `locking_mode=EXCLUSIVE` never unlocks. A quota that was lowered from 4 GiB left it corrupt or without a committed transaction in 8 of 72 cases. So under any quota, a page that adds bytes commits before it returns if its writer has locked a file that is overwritten in place. That leaves 0 of 72.
 
 ## Cost
 
-With under 1 GiB of quota or 1% of the cluster left, such a write takes up to two commits. That also slows an archiver that patches committed headers. A poll takes one request, and up to 1 s during an outage.
+With under 1 GiB of quota or 1% of the cluster left, such a write takes up to two commits. That also slows an archiver that patches committed headers. Under a larger quota, only writes of up to 64 KiB by the lock holder of such a file do: a transaction that adds 1 MB to SQLite took 3.0 s instead of 0.3 s, in a debug build on a loaded host. A poll takes one request, and up to 1 s during an outage.
 
 ## Why it stays open
 
 If more than that margin vanishes between a `write` and its commit, and the space stays full until the last `close`, earlier writes are committed without it. Only `fsync`, an unlock and `close` report that, and SQLite with `synchronous=OFF` checks none of them. In WAL mode, `synchronous=NORMAL` can lose a transaction.
 
-A later review showed another case, for which no fix has been tried. An overwrite commits without a journal that was buffered before the quota was lowered, which the fix that caused K198 had covered.
+For a locked database, that now takes a full cluster, a first quota, which is unknown to a writer for up to 1 s, or a write-ahead log that has had no checkpoint.
 
-Without the margin, each write to a database or a zip file would take a commit. Reserving quota and space for each accepted write has not been tried.
+Without the margin, each write to a database or a zip file would take a commit. The commit is a database's reservation of quota. A reservation of quota or space on the shard, which would cover all files, has not been tried.
 
 ## Tests
 
-`K140_dropped_journal_corrupts_sqlite`, `K140_refused_journal_is_dropped_after_spill_error`, `K140_open_file_ignores_new_quota`, `K140_busy_log_ignores_new_quota`, `K140_unlocked_file_ignores_first_quota` and `K140_accepted_extension_is_refused`. `K140_lowered_quota_refuses_extension` and `K140_overwrite_precedes_buffered_journal` are expected to fail.
+`K140_dropped_journal_corrupts_sqlite`, `K140_refused_journal_is_dropped_after_spill_error`, `K140_open_file_ignores_new_quota`, `K140_accepted_extension_is_refused`, `K140_overwrite_precedes_buffered_journal`, `K140_busy_log_ignores_new_quota`, `K140_lowered_quota_corrupts_exclusive_database` and `K140_unlocked_file_ignores_first_quota`. `K140_lowered_quota_refuses_extension` is expected to fail.

@@ -14,7 +14,7 @@ An unreleased fix of K140 took each file written under a lock for a journal, and
 
 ## Fix
 
-Near a limit, a write under the exclusive lock of another file commits before it returns. The refused `write` itself fails, and leaves no buffered bytes. An overwrite waits only for those other files that are locked themselves.
+Near a limit, a write under the exclusive lock of another file commits before it returns. The refused `write` itself fails, and leaves no buffered bytes. After a file's first overwrite under a lock, each waits only for those other files that are locked themselves.
 
 The first parts of an unknown caller's cached append commit with its last part, so such a record stays buffered.
 
@@ -24,4 +24,4 @@ With under 1 GiB of quota left, each write of a lock holder that adds bytes to a
 
 ## Tests
 
-The `K198` scenario.
+The `K198` scenarios.

@@ -14,7 +14,7 @@ That fix orders a write of a connected mount at any age, because its writer cann
 
 ## Fix
 
-A write that has been refused is late after 5 s, so its writer gets `ESTALE`. An earlier conflict is part of K140.
+A write that has been refused under a lock is late after 5 s, so its writer gets `ESTALE`. An earlier conflict is part of K140.
 
 ## Tests
 

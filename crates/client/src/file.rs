@@ -159,6 +159,7 @@ impl File {
             Box::pin(self.inode.lower_quota_credit()).await;
         }
         self.commit_journals(position).await?;
+        self.record_overwrite_locks(position);
         match self.classify_write(position, length_bytes) {
             Some(range) => Box::pin(self.write_through(range, write())).await,
             None => write().await,
@@ -181,6 +182,7 @@ impl File {
         {
             return None;
         }
+        self.record_overwrite_locks(position);
         self.buffer.try_write(position, data)
     }
 

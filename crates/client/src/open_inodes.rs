@@ -20,7 +20,7 @@ use crate::locks::LockState;
 use crate::mapped_pages::MappedPages;
 use crate::read::{ConsumerPace, ExtentCache, Readahead};
 use crate::write::FileBuffer;
-use crate::{Access, Client};
+use crate::{Access, Client, ExclusiveLock};
 
 /// For this long after an open, a lookup is expected to be followed by another.
 const OPEN_PREDICTION_DURATION: Duration = Duration::from_secs(1);
@@ -43,6 +43,8 @@ pub(crate) struct OpenInode {
     pub quota_poll_time: Mutex<Instant>,
     /// Whether a `write` has replaced committed bytes.
     pub has_overwrites: AtomicBool,
+    /// The exclusive locks under which an overwrite has been admitted.
+    pub overwrite_locks: Mutex<Vec<Weak<ExclusiveLock>>>,
     /// The change time of a committed state whose modification time supersedes no buffered write.
     pub checked_change_time: Mutex<Timestamp>,
     is_writable: AtomicBool,
@@ -94,6 +96,7 @@ impl Client {
                 quota_credit_time: Mutex::new(Instant::now()),
                 quota_poll_time: Mutex::new(Instant::now()),
                 has_overwrites: AtomicBool::new(false),
+                overwrite_locks: Mutex::default(),
                 checked_change_time: Mutex::new(attributes.change_time),
                 is_writable: AtomicBool::new(false),
                 handle,

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """A quota is lowered after a lock holder has written its journal. The mount knows the new limit at
 the overwrite, but commits it without the journal, which `close` drops.
 

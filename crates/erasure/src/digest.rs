@@ -38,22 +38,42 @@ impl ColumnDigest {
     }
 }
 
-/// Returns the parity columns that do not match the data columns.
+/// Returns the parity columns that may not match the data columns. `None` is an absent column.
+///
+/// If all data columns are present, each returned column is wrong. If one is absent, a mismatch
+/// returns both P and Q. Without two columns, of which one holds data, nothing can be compared.
 ///
 /// # Panics
-/// Unless `digests` has [`DIGEST_BYTES`] for each of k+2 columns, with k in `1..=8`.
-pub fn find_wrong_parity(digests: &[Bytes]) -> Vec<u8> {
+/// Unless `digests` has k+2 entries, with k in `1..=8`, and each digest has [`DIGEST_BYTES`].
+pub fn find_suspect_parity(digests: &[Option<Bytes>]) -> Vec<u8> {
     let (data, parity) = digests.split_at(digests.len() - PARITY_COLUMN_COUNT);
     let code = Code::get(data.len() as u8).expect("k is in 1..=8");
+    let is_data_absent = data.contains(&None);
+    let mut absent_digest = [0; DIGEST_BYTES];
+    if is_data_absent {
+        if digests.iter().flatten().count() <= data.len() {
+            return Vec::new();
+        }
+        // P is the XOR of the data columns.
+        for digest in digests[..=data.len()].iter().flatten() {
+            std::iter::zip(&mut absent_digest, digest).for_each(|(sum, byte)| *sum ^= byte);
+        }
+    }
+    let data = data.iter().map(|digest| digest.as_deref());
+    let data = Vec::from_iter(data.map(|digest| digest.unwrap_or(&absent_digest)));
     let mut expected = [[0; DIGEST_BYTES]; PARITY_COLUMN_COUNT];
-    code.compute_parity(
-        &Vec::from_iter(data.iter().map(Bytes::as_ref)),
-        &mut expected,
-    );
-    (data.len() as u8..)
+    code.compute_parity(&data, &mut expected);
+    let parity_columns = data.len() as u8..digests.len() as u8;
+    let mismatched_columns: Vec<u8> = (parity_columns.clone())
         .zip(parity.iter().zip(&expected))
-        .filter_map(|(column, (actual, expected))| (actual[..] != expected[..]).then_some(column))
-        .collect()
+        .filter_map(|(column, (actual, expected))| {
+            (actual.as_deref()? != expected).then_some(column)
+        })
+        .collect();
+    if is_data_absent && !mismatched_columns.is_empty() {
+        return parity_columns.collect();
+    }
+    mismatched_columns
 }
 
 #[cfg(test)]
@@ -74,20 +94,36 @@ mod tests {
             let cells = encode_stripe(SegmentId(1), 5, 8, data_column_count, &[data.into()]);
             let mut columns = Vec::from_iter(cells.iter().map(|cell| cell.concat()));
             let seed = generator.random();
-            let check_columns = |columns: &[Vec<u8>]| {
-                find_wrong_parity(&Vec::from_iter(columns.iter().map(|blocks| {
+            let check_columns = |columns: &[Vec<u8>], absent_columns: &[u8]| {
+                let digests = (0..).zip(columns).map(|(column, blocks)| {
                     let mut digest = ColumnDigest::new(seed);
                     digest.add_blocks(5, blocks);
-                    digest.into_bytes()
-                })))
+                    (!absent_columns.contains(&column)).then(|| digest.into_bytes())
+                });
+                find_suspect_parity(&Vec::from_iter(digests))
             };
-            assert!(check_columns(&columns).is_empty());
+            assert!(check_columns(&columns, &[]).is_empty());
+            let (p_column, q_column) = (data_column_count, data_column_count + 1);
+            for first_column in 0..=q_column {
+                for second_column in first_column..=q_column {
+                    assert!(check_columns(&columns, &[first_column, second_column]).is_empty());
+                }
+            }
             let column = data_column_count + generator.random_range(0..2);
             let offset = generator.random_range(0..CODED_BYTES);
             for index in 0..wrong_block_count {
                 columns[usize::from(column)][index * BLOCK_SIZE_BYTES + offset] ^= 4;
             }
-            assert_eq!(check_columns(&columns), [column]);
+            assert_eq!(check_columns(&columns, &[]), [column]);
+            let other_parity_column = p_column + q_column - column;
+            assert_eq!(check_columns(&columns, &[other_parity_column]), [column]);
+            assert!(check_columns(&columns, &[column]).is_empty());
+            for data_column in 0..data_column_count {
+                assert_eq!(
+                    check_columns(&columns, &[data_column]),
+                    [p_column, q_column]
+                );
+            }
         }
     }
 }

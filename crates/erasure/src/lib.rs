@@ -17,6 +17,6 @@ pub use block::{
     BlockAddress, CorruptBlock, add_outer_trailers, check_block_versions, convert_to_payload,
     create_placeholder, extract_payload, find_crc_failure, is_placeholder, verify_block,
 };
-pub use digest::{ColumnDigest, DIGEST_BYTES, find_wrong_parity};
+pub use digest::{ColumnDigest, DIGEST_BYTES, find_suspect_parity};
 pub use encode::{StripeEncoder, encode_stripe};
 pub use reconstruct::reconstruct_column;

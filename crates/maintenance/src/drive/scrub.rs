@@ -13,7 +13,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use shinglefs_cluster::ClusterClient;
-use shinglefs_erasure::{ColumnDigest, DIGEST_BYTES, find_wrong_parity};
+use shinglefs_erasure::{ColumnDigest, DIGEST_BYTES, find_suspect_parity};
 use shinglefs_protocol::drive::{ColumnLocation, IoClass};
 use shinglefs_protocol::segment::Segment;
 use shinglefs_protocol::worker::{
@@ -26,6 +26,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{create_header, is_drive_accepted, read_intact_blocks, report_damage};
 use crate::query::find_segment;
+use crate::worker::is_parity_wrong;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const PEER_TIMEOUT: Duration = Duration::from_secs(60);
@@ -268,17 +269,33 @@ impl Scrubber {
                 })
             });
             let results = try_join_all(calls).await?;
-            let digests: Vec<_>;
-            (columns, digests) = std::iter::zip(columns, results)
-                .filter_map(|(column, digest)| Some((column, digest?)))
-                .unzip();
+            let mut digests = vec![None; segment.layout.columns.len()];
+            for (reference, digest) in std::iter::zip(&columns, results) {
+                digests[usize::from(reference.column)] = digest;
+            }
+            columns.retain(|reference| digests[usize::from(reference.column)].is_some());
             let has_placeholder = (segment.list_losses().flat_map(|(_, loss)| &loss.blocks))
                 .any(|lost| lost.start < blocks.end && blocks.start < lost.end);
-            if columns.len() < segment.layout.columns.len() || has_placeholder {
+            if has_placeholder {
                 continue;
             }
-            let indexes = find_wrong_parity(&digests).into_iter();
-            wrong_columns.extend(indexes.map(|index| columns[usize::from(index)]));
+            let suspect_columns = find_suspect_parity(&digests);
+            let data_column_count = usize::from(segment.layout.data_column_count());
+            let is_data_absent = digests[..data_column_count].contains(&None);
+            for &reference in &columns {
+                let column = reference.column;
+                if !suspect_columns.contains(&column) || wrong_columns.contains(&reference) {
+                    continue;
+                }
+                // Without a data column, only a decode shows which of P and Q is wrong. After an
+                // error, the next scrub of the segment repeats it.
+                if !is_data_absent
+                    || is_parity_wrong(&self.cluster, segment, column, blocks.clone()).await
+                        == Ok(true)
+                {
+                    wrong_columns.insert(reference);
+                }
+            }
         }
         for column in wrong_columns {
             tracing::error!(?column, "parity does not match its data");

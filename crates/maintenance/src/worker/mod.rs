@@ -17,7 +17,7 @@ use shinglefs_session::Sessions;
 
 use crate::MaintenanceConfig;
 use budget::{BandwidthBudget, MemoryBudget};
-pub use salvage::retry_lost_blocks;
+pub use salvage::{is_parity_wrong, retry_lost_blocks};
 
 /// A task fails when one read, write or commit takes this long.
 const STEP_TIMEOUT: Duration = Duration::from_secs(60);

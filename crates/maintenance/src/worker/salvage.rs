@@ -28,7 +28,7 @@ use shinglefs_protocol::{BLOCK_SIZE_BYTES, Error, PARITY_COLUMN_COUNT, Result, S
 use super::{STEP_TIMEOUT, Worker};
 use crate::query::{query_shard, run_with_timeout};
 
-/// Bounds the memory of a retry, which no budget covers, to about 3 MiB.
+/// Bounds the memory of a retry or a parity check, which no budget covers, to about 3 MiB.
 const MAX_RETRY_BLOCK_COUNT: u32 = 64;
 
 enum SourceBlock {
@@ -104,6 +104,33 @@ pub async fn retry_lost_blocks(cluster: ClusterClient, row: Segment) -> Result<(
     }
     let reason = format!("the lost blocks of {segment} still cannot be decoded");
     Err(Error::Unavailable { reason })
+}
+
+/// Whether `blocks` of the parity column `column` differ from the parity of the decoded data.
+/// Valid blocks of undecodable codewords count as correct.
+pub async fn is_parity_wrong(
+    cluster: &ClusterClient,
+    segment: &Segment,
+    column: u8,
+    blocks: Range<u32>,
+) -> Result<bool> {
+    let location = segment.layout.columns[usize::from(column)];
+    for first_block in blocks.clone().step_by(MAX_RETRY_BLOCK_COUNT as usize) {
+        let salvage = Salvage {
+            cluster,
+            segment,
+            blocks: first_block..blocks.end.min(first_block + MAX_RETRY_BLOCK_COUNT),
+            class: IoClass::Repair,
+        };
+        let stored = salvage
+            .read_blocks(location, salvage.blocks.clone())
+            .await?;
+        let (expected, _) = salvage.decode_column(column).await?;
+        if stored != expected {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 fn check_erasure_count(segment: SegmentId, column_count: usize) -> Result<()> {

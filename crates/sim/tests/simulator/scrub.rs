@@ -135,3 +135,33 @@ fn corruption_that_a_read_finds_is_repaired_without_a_scrub() {
     let moved_columns = (0..10).filter(|&column| repaired_columns[column] != columns[column]);
     assert_eq!(Vec::from_iter(moved_columns), [3, 8]);
 }
+
+/// Scrubs a segment with wrong parity in `wrong_column` while the node of `absent_column` is down.
+/// Returns the columns that were rebuilt.
+fn scrub_degraded_segment(wrong_column: usize, absent_column: usize) -> Vec<usize> {
+    const FILE_BYTES: usize = 2_500_000;
+    let mut cluster = Cluster::start(2, ClusterOptions::default());
+    write_files(&mut cluster, &[FILE_BYTES]);
+    let columns = list_live_segments(&mut cluster).remove(0).layout.columns;
+    let location = columns[wrong_column];
+    find_drive(&cluster, location).flip_bit_under_crc(location.zone, 2, 77);
+    cluster.kill_process(cluster.get_auditor().get_node_index(columns[absent_column]));
+    cluster.run_for(Duration::from_secs(5));
+    cluster.run_on_admin(async |auditor| auditor.scrub_drives().await);
+    cluster.run_for(Duration::from_secs(5));
+    let repaired_columns = list_live_segments(&mut cluster).remove(0).layout.columns;
+    verify_files(&mut cluster, &[FILE_BYTES]);
+    Vec::from_iter((0..10).filter(|&column| repaired_columns[column] != columns[column]))
+}
+
+#[test]
+fn wrong_parity_is_repaired_while_the_other_parity_column_is_absent() {
+    assert_eq!(scrub_degraded_segment(8, 9), [8]);
+    assert_eq!(scrub_degraded_segment(9, 8), [9]);
+}
+
+#[test]
+fn wrong_parity_is_repaired_while_a_data_column_is_absent() {
+    assert_eq!(scrub_degraded_segment(8, 0), [8]);
+    assert_eq!(scrub_degraded_segment(9, 5), [9]);
+}

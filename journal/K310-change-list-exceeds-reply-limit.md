@@ -14,7 +14,11 @@ A shard remembers up to 524,288 ranges during a burst, and listed all of them fo
 
 ## Fix
 
-A reply lists the latest 150,000 ranges. The others become two forgotten changes, whose ranges span the removals and the writes among them.
+A reply lists the latest ranges that fit. The others become two forgotten changes, whose ranges span the removals and the writes among them.
+
+## Failed attempts
+
+A fixed limit of 150,000 ranges also cut lists that fitted, which failed writes that had been ordered before.
 
 ## Cost
 
@@ -22,4 +26,4 @@ A buffered write inside such a span fails with `ESTALE` if it may precede those 
 
 ## Tests
 
-`K310_change_list_exceeds_reply_limit`.
+The `K310` scenarios.

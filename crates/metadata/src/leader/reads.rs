@@ -24,15 +24,20 @@ use crate::state::{ReadScope, ShardState};
 
 const MAX_PAGE_SEGMENT_COUNT: usize = 2048;
 
-/// An encoded change has at most 105 bytes, and a reply at most 16 MiB.
-const MAX_LISTED_CHANGE_COUNT: usize = 150_000;
+/// A reply has at most 16 MiB.
+const MAX_CHANGE_LIST_BYTES: usize = (16 << 20) - 4096;
 
-/// Replaces the `changes` after the first [`MAX_LISTED_CHANGE_COUNT`] with two unknown ones, which cover
+/// Replaces the `changes` after the first [`MAX_CHANGE_LIST_BYTES`] with two unknown ones, which cover
 /// the removals among them and the others.
 fn summarize_oldest_changes(changes: &mut Vec<DataChange>) {
     use DataChangeKind::{Extension, Hole, MappedPages, Stores, Truncation, Unknown, Write};
+    let mut encoded = Vec::new();
+    let listed_count = changes.iter().position(|change| {
+        shinglefs_protocol::codec::encode_into(&mut encoded, change);
+        encoded.len() > MAX_CHANGE_LIST_BYTES
+    });
     let mut summaries = [None, None];
-    for change in changes.drain(changes.len().min(MAX_LISTED_CHANGE_COUNT)..) {
+    for change in changes.drain(listed_count.unwrap_or(changes.len())..) {
         let may_be_removal = match change.kind {
             Write(_) | MappedPages | Stores { .. } => false,
             Truncation | Extension | Hole => true,
@@ -147,7 +152,11 @@ impl ShardLeader {
         request: ListDataChanges,
     ) -> Result<DataChanges> {
         self.read_scope(ReadScope::Inode(request.inode), |state| {
-            let changes = state.list_data_changes(&request);
+            let mut changes = state.list_data_changes(&request);
+            // A mount needs this bound only for the changes of an earlier leader.
+            for change in &mut changes {
+                change.min_write_time.take_if(|time| time.term == self.term);
+            }
             let mut changes = self.write_times.lock().split_changes(&request, &changes);
             summarize_oldest_changes(&mut changes);
             Ok(DataChanges {

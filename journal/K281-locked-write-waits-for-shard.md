@@ -14,8 +14,8 @@ It renewed its quota credit to learn of a first quota, and that request had no t
 
 ## Fix
 
-The poll of K140 replaces that renewal, and ends after 1 s. An idle file that has a quota still waits for its renewal.
+The poll of K140 replaces that renewal, and ends after 1 s. It is skipped once the shard misses keep-alives. An idle file that has a quota still waits for its renewal.
 
 ## Tests
 
-`K281_locked_write_waits_for_shard`.
+The `K281` scenarios.

@@ -25,10 +25,11 @@ impl OpenInode {
         self.quota_credit_bytes.load(Relaxed) < u64::MAX / 2
     }
 
-    /// Whether the credit has been neither renewed nor polled for [`MAX_CREDIT_AGE`].
+    /// Whether the credit has been neither renewed nor polled for [`MAX_CREDIT_AGE`], and the shard answers.
     pub(crate) fn is_quota_poll_due(&self) -> bool {
         let credit_time = *self.quota_credit_time.lock();
         credit_time.max(*self.quota_poll_time.lock()).elapsed() > MAX_CREDIT_AGE
+            && (self.client.state.sessions).is_connected_since(self.id.shard(), Instant::now())
     }
 
     /// Limits the credit to what the quotas now leave. Unlike a renewal, it needs no flush.

@@ -17,14 +17,28 @@ The client also knew the padding of only one page, and forgot all of it after a 
 
 ## Fix
 
-A fill of a writable file ends at the bound on the kernel's size. The client keeps each range of padding until a fill or write replaces it. After the fix, none of 65 files lost a record, nine of them in that load.
+A fill of a writable file ends at the bound on the kernel's size. The client keeps each range of padding until a fill or write replaces it.
 
-The bound rises before the kernel's size does. By the code, a page that is filled in between can still be zeroed by a concurrent extension; those runs did not show it.
+The bound rises before the kernel's size does, and a review showed that a page which is filled in between was still zeroed, in 20 of 20 files with `fallocate`.
+
+- `fallocate` and a truncation zero the page after their reply, so the mount raises the size before it.
+- A cached write zeroes it before its request. So a raise drops such a page again, and until then, zeros from an old size to that write or to the end count as padding.
+
+## Failed attempts
+
+At first each raise kept its own old sizes. Real stores of zeros were then lost beside a second `fstat`, in 20 of 30 files. Now the end of any raise forgets them, and no call returns the size earlier.
+
+## Why it stays open
+
+A write beside an `fstat` and a storing process still lost the bytes in 5 of 100 files on an overloaded host; `fallocate` and `ftruncate` lost none of 400. `fuse_perform_write` reads the size and then
+zeroes the page, without a lock that a raise takes. A writer that waits in between can zero a page that is filled after the raise has ended. That cause was not confirmed, and waiting for the inode's lock at the end of each raise was not tried.
+
+By the source, a truncation to exactly the other mount's size can lose the last byte in the same race. The mount stays one byte below, because the kernel drops its pages only if the reply changes its size.
 
 ## Cost
 
-A write-back of a page with padding is merged also after a write to that page.
+A write-back of a page with padding is merged also after a write to that page. An extension of a file with cached pages takes one more notification, and a raise beside a fill one more invalidation.
 
 ## Tests
 
-The `K276` scenario.
+The `K276` scenarios, of which `write_zeroes_refilled_page` is expected to fail in some runs.

@@ -16,10 +16,14 @@ The write raised the kernel's size, which turned the padding of that page into d
 
 A cached write that starts above cached padding drops those pages before its reply. Any other write beyond the end does not, because it may hold the lock of its own page.
 
+## Failed attempts
+
+At first the mount did not forget padding that it had dropped or truncated, so each write with a gap waited 200 ms after an `O_TRUNC`.
+
 ## Cost
 
-One invalidation for such a write, and 15 ms if the page was filled within the past second. The write waits 200 ms if the kernel has since dropped that page and the write has locked it.
+One invalidation for such a write, and 15 ms if the page was filled within the past second. The write waits 200 ms if the kernel has evicted that page and the write has locked it.
 
 ## Tests
 
-The `K277` scenario.
+The `K277` scenarios.

@@ -66,6 +66,8 @@ pub struct CacheState {
     padding_offset: u64,
     /// No cached page has padding from this offset on.
     padding_end_offset: u64,
+    /// Where the latest cached write started.
+    pub cached_write_offset: u64,
     /// When the latest fill of a padded page through a cached handle ended.
     pub padding_time: Option<Instant>,
     /// No append that has not arrived yet starts below this offset, whatever raises have followed.
@@ -163,6 +165,10 @@ impl CacheState {
         self.cached_end_offset = self.cached_end_offset.max(end_offset);
         self.fill_count += 1;
         self.max_size_bytes
+    }
+
+    pub fn get_fill_count(&self) -> u64 {
+        self.fill_count
     }
 
     pub fn get_min_size(&self) -> u64 {
@@ -280,6 +286,7 @@ impl CacheState {
         if let Some(target) = target {
             self.max_size_bytes = target.size_bytes;
             self.lowered_size_bytes = Some(target.size_bytes);
+            self.limit_padding(target.size_bytes);
         }
         target.is_some()
     }
@@ -293,6 +300,12 @@ impl CacheState {
         self.padding_offset = self.padding_offset.min(size_bytes);
         self.min_size_bytes = self.min_size_bytes.min(size_bytes);
         self.min_append_offset = self.min_append_offset.min(size_bytes);
+    }
+
+    /// Records that the kernel drops the pages that start at or after `offset`.
+    fn limit_padding(&mut self, offset: u64) {
+        let page_end_offset = offset.next_multiple_of(rustix::param::page_size() as u64);
+        self.padding_end_offset = self.padding_end_offset.min(page_end_offset);
     }
 
     /// Returns `None` if no page of `range` is cached.
@@ -315,6 +328,7 @@ impl CacheState {
         if length_bytes.is_none() && fill_count == self.fill_count {
             let page_offset = offset - offset % rustix::param::page_size() as u64;
             self.cached_end_offset = self.cached_end_offset.min(page_offset);
+            self.limit_padding(page_offset);
         }
     }
 
@@ -395,6 +409,9 @@ impl CacheState {
 
     /// The kernel itself drops the pages after a truncation on this mount.
     pub fn record_truncation(&mut self, size_bytes: u64, data_version: u64) {
+        if size_bytes != self.max_size_bytes {
+            self.padding_end_offset = 0;
+        }
         self.record_size(size_bytes);
         (self.padding_offset, self.written_size_bytes) = (size_bytes, size_bytes);
         self.reported_sizes = [size_bytes; 4];

@@ -21,6 +21,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::task::TaskTracker;
 
 use crate::cache_state::SizeReply;
+use crate::cached_writes::LOCKED_PAGE_TIMEOUT;
 use crate::callers::Caller;
 use crate::convert::RequestResult;
 use crate::kernel::run_kernel_call;
@@ -51,6 +52,9 @@ pub enum InodeLock {
 /// The mount's own changes of the size that are in progress.
 pub struct SizeChanges {
     raises: TaskTracker,
+    /// The sizes that the kernel may have had during the raises in progress. An extension makes newer
+    /// kernels zero the page above their size, and a fill during a raise has data there.
+    old_sizes: parking_lot::Mutex<Vec<u64>>,
     /// Each lasts until the kernel has truncated its pages.
     lowerings: TaskTracker,
     /// The threads that are in the kernel for one of those.
@@ -71,6 +75,7 @@ impl Default for SizeChanges {
         lowerings.close();
         Self {
             raises,
+            old_sizes: Default::default(),
             lowerings,
             threads: PendingRequests::default(),
             truncating_thread: Default::default(),
@@ -150,6 +155,7 @@ impl PageCache {
             .lock()
             .begin_raise(size_bytes, data_version, request_time);
         let Some(padding_offset) = padding_offset else {
+            self.wait_for_old_sizes(size_bytes).await;
             return Ok(());
         };
         // After it has extended the size, a caller discards the pages of the new range.
@@ -165,7 +171,21 @@ impl PageCache {
             let is_smaller = |reply: &SizeReply| !reply.is_write && reply.size_bytes < size_bytes;
             self.wait_for_reply(reply_timeout, is_smaller).await;
         }
-        self.drop_padding(padding_offset..size_bytes).await?;
+        let range = padding_offset..size_bytes;
+        let (fill_count, mut old_sizes) = {
+            let state = self.state.lock();
+            (state.get_fill_count(), state.list_possible_sizes().to_vec())
+        };
+        self.drop_padding(range.clone()).await?;
+        {
+            // Once any raise has ended, its caller may store zeros below that size.
+            let state = self.state.lock();
+            old_sizes.retain(|size| range.contains(size) && *size >= state.get_padding_offset());
+            self.size_changes.old_sizes.lock().extend(old_sizes);
+        }
+        let _old_sizes = scopeguard::guard((), |()| {
+            (self.size_changes.old_sizes.lock()).retain(|size| !range.contains(size));
+        });
         self.wait_for_readers(size_bytes).await;
         let (cache, token) = (self.clone(), self.size_changes.raises.token());
         run_kernel_call(move || {
@@ -182,7 +202,56 @@ impl PageCache {
             }
             Ok(())
         })
+        .await?;
+        // An extension may have zeroed a page that was filled meanwhile.
+        if self.may_have_stores() && self.state.lock().get_fill_count() != fill_count {
+            self.drop_pages(range.clone()).await?;
+        }
+        Ok(())
+    }
+
+    /// Waits until zeros below `size_bytes` count as stores, which a raise in progress delays.
+    async fn wait_for_old_sizes(&self, size_bytes: u64) {
+        let deadline = Instant::now() + SIZE_CHANGE_TIMEOUT;
+        while self.may_have_stores()
+            && (self.size_changes.old_sizes.lock().iter()).any(|size| *size < size_bytes)
+            && Instant::now() < deadline
+        {
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Raises the size to `size_bytes` before the reply to a truncation or `fallocate`. After that
+    /// reply, newer kernels zero the page above their size, which a fill may have given data.
+    pub async fn prepare_extension(self: &Arc<Self>, size_bytes: u64) -> RequestResult<()> {
+        if !self.may_have_stores() || size_bytes <= self.state.lock().get_min_size() {
+            return Ok(());
+        }
+        let (cache, token) = (self.clone(), self.size_changes.raises.token());
+        run_kernel_call(move || {
+            let (_token, _thread) = (token, cache.size_changes.add_current_thread());
+            (cache.kernel)
+                .raise_size(INodeNo(cache.inode.0), size_bytes)
+                .map(drop)
+        })
         .await
+    }
+
+    /// Returns the bytes of the written-back `pages` at `offset` that an extension has zeroed during a raise.
+    /// They reach from an old size to the extending write, or else to the end of the page or file.
+    pub fn list_zeroed_ranges(&self, offset: u64, pages: &[u8]) -> Vec<Range<u64>> {
+        let page_bytes = rustix::param::page_size() as u64;
+        let write_offset = self.state.lock().cached_write_offset;
+        let old_sizes = self.size_changes.old_sizes.lock().clone();
+        let find_range = |start: u64| {
+            let mut end = (start.next_multiple_of(page_bytes)).min(offset + pages.len() as u64);
+            if write_offset > start {
+                end = end.min(write_offset);
+            }
+            let bytes = pages.get(start.checked_sub(offset)? as usize..(end - offset) as usize)?;
+            (start < end && bytes.iter().all(|byte| *byte == 0)).then_some(start..end)
+        };
+        old_sizes.into_iter().filter_map(find_range).collect()
     }
 
     /// Does what [`Self::lower_size`] does, and waits until the kernel has truncated its pages.
@@ -244,8 +313,19 @@ impl PageCache {
 
     /// Call it before the reply to a truncation, which no raise to an older size may follow.
     pub async fn record_truncation(self: &Arc<Self>, attributes: &Attributes) {
+        let (padding_offset, max_size_bytes) = {
+            let state = self.state.lock();
+            (state.get_padding_offset(), state.get_max_size())
+        };
         (self.state.lock()).record_truncation(attributes.size_bytes, attributes.data_version);
         self.drop_truncated_page(attributes.size_bytes).await;
+        // The kernel drops its pages only if the reply changes its size.
+        let size_bytes = (max_size_bytes.next_multiple_of(rustix::param::page_size() as u64))
+            .min(attributes.size_bytes.saturating_sub(1));
+        if size_bytes > padding_offset {
+            // It sets the size first, and may then wait for a page whose write-back is suspended.
+            let _ = timeout(LOCKED_PAGE_TIMEOUT, self.prepare_extension(size_bytes)).await;
+        }
         self.racing_requests.record_reply();
         self.wait_for_unblocked_changes(&self.size_changes.raises)
             .await;

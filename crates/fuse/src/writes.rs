@@ -180,6 +180,9 @@ impl FileWriter {
             .state
             .lock()
             .record_change_request(!request.is_cached);
+        if request.is_cached {
+            open.cache.state.lock().cached_write_offset = request.range.start;
+        }
         request.caller = filter_caller(open, request.caller);
         open.may_undo_write
             .fetch_or(request.is_direct, Ordering::Relaxed);
@@ -421,6 +424,10 @@ impl FileWriter {
             let reason = format!("cannot hold the mapped pages {range:?}: {error:?}");
             (open.file).record_dropped_range(range.clone(), Error::Unavailable { reason });
         })?;
+        for zeroed_range in open.cache.list_zeroed_ranges(range.start, &pages) {
+            write_back.wait_for_predecessors().await;
+            open.file.record_padding(zeroed_range);
+        }
         open.file
             .write_pages(&write_back, range.start, &pages)
             .await;
@@ -460,10 +467,11 @@ impl FileWriter {
         guard.finish_change();
         result?;
         change.mark_visible();
-        match is_size_extended {
-            true => open.cache.drop_written_pages(&changed_range, false).await,
-            false => open.cache.drop_pages(changed_range).await,
+        if !is_size_extended {
+            return open.cache.drop_pages(changed_range).await;
         }
+        open.cache.drop_written_pages(&changed_range, false).await?;
+        open.cache.prepare_extension(range.end).await
     }
 
     async fn prepare_change(

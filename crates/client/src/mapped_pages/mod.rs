@@ -202,6 +202,13 @@ impl File {
         }
     }
 
+    /// Records that the kernel has replaced the bytes of `range` by zeros, which are no stores.
+    pub fn record_padding(&self, range: Range<u64>) {
+        self.record_cached_write(range.start, &vec![0; (range.end - range.start) as usize]);
+        let mut state = self.inode.mapped_pages.state.lock();
+        state.replace_padding(&range, range.clone());
+    }
+
     /// Overwrites `output` with the bytes at `offset` of the latest fills or write-backs, where they are known.
     pub fn read_bases(&self, offset: u64, output: &mut [u8]) {
         for (page_offset, page_indexes, indexes) in split_into_pages(offset, output.len()) {
@@ -306,6 +313,10 @@ impl File {
         // The kernel's pages gain no bytes of other mounts, so they keep their version.
         let mut state = inode.mapped_pages.state.lock();
         state.bases.set_bases(offset, &copies, data_version);
+        // The base of the last page now has zeros above the kernel's size.
+        let end_offset = offset + pages.len() as u64;
+        let padding_range = end_offset..end_offset.next_multiple_of(PAGE_BYTES as u64);
+        state.replace_padding(&padding_range, padding_range.clone());
     }
 
     fn record_bases(&self, offset: u64, pages: &[u8], data_version: u64) {

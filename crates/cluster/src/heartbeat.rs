@@ -147,6 +147,7 @@ fn list_candidates(map: &ClusterMap, evicted_node: Option<NodeId>) -> Vec<Candid
                 && info.mode != NodeMode::Draining
                 && Some(node) != evicted_node,
             is_in_maintenance: info.mode == NodeMode::Maintenance,
+            is_draining: info.mode == NodeMode::Draining,
             replica_count: replica_counts[&node],
         })
         .collect()

@@ -5,7 +5,7 @@
 //! that its sender has since lost cannot complete a quorum later. The lost-state rule relies on it.
 //! A suspend of the host counts as a timeout.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use shinglefs_environment::Environment;
@@ -33,6 +33,8 @@ pub(crate) struct Contacts {
     full_times: BTreeMap<ReplicaId, Instant>,
     /// From the last reply of each peer in `term`.
     pub reports: BTreeMap<ReplicaId, PeerReport>,
+    /// The peers whose last known comparison found them divergent, in `term` or an earlier one.
+    pub divergent_peers: BTreeSet<ReplicaId>,
     /// The longest round trip to each peer since [`Self::take_link_delay`].
     max_round_trips: BTreeMap<ReplicaId, Duration>,
 }
@@ -78,6 +80,7 @@ impl Contacts {
             responses: BTreeMap::new(),
             full_times: BTreeMap::new(),
             reports: BTreeMap::new(),
+            divergent_peers: BTreeSet::new(),
             max_round_trips: BTreeMap::new(),
         }
     }
@@ -123,6 +126,18 @@ impl Contacts {
         let max_round_trip = self.max_round_trips.entry(peer).or_default();
         *max_round_trip = report.round_trip.max(*max_round_trip);
         self.reports.insert(peer, report);
+        self.record_verification(peer, report.verification);
+    }
+
+    pub fn record_verification(&mut self, peer: ReplicaId, verification: Verification) {
+        if let Some(report) = self.reports.get_mut(&peer) {
+            report.verification = verification;
+        }
+        if verification == Verification::Divergent {
+            self.divergent_peers.insert(peer);
+        } else if verification == Verification::Verified {
+            self.divergent_peers.remove(&peer);
+        }
     }
 
     /// Returns the delay that the replies of all peers have had since the previous call, which only

@@ -79,7 +79,7 @@ impl Replica {
         for voter in membership.voter_ids().filter(|_| is_leader) {
             let member = membership.get_node(&voter);
             let verification = member.and_then(|member| self.find_verification(member));
-            if verification == Some(Verification::Divergent) {
+            if member.is_some_and(|member| self.is_voter_divergent(member)) {
                 divergent_voters.push(voter);
             }
             if voter == self.member.replica || verification == Some(Verification::Verified) {
@@ -228,11 +228,11 @@ impl<S: StateMachine> Group<S> {
         self.replica.confirm_leadership(&self.raft)
     }
 
-    /// Whether this leader reaches a divergent voter. That may have the correct state, and still map
+    /// Whether this leader knows a divergent voter. That may have the correct state, and still map
     /// the data that this one has freed.
     pub fn has_divergent_voter(&self) -> bool {
         (self.replica.list_voters().unwrap_or_default().iter())
-            .any(|voter| self.replica.find_verification(voter) == Some(Verification::Divergent))
+            .any(|voter| self.replica.is_voter_divergent(voter))
     }
 
     /// Returns once every live voter holds the entries that are applied here. Call it before an

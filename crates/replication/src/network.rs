@@ -178,6 +178,11 @@ impl PeerConnection {
 
     /// Returns the target's vote. Reads the next chunk while it sends the current one.
     async fn send_snapshot(&self, vote: Vote, snapshot: Snapshot) -> Result<Vote> {
+        // The target would lose its own state, and add to the count of this one in a comparison.
+        if self.replica.is_divergent() {
+            let reason = format!("the leader of the {} is divergent", self.replica.group);
+            return Err(Error::Unavailable { reason });
+        }
         let transfer_id = self.replica.context.environment.generate_u64();
         let mut reader = snapshot.snapshot.file.create_reader();
         let mut next_chunk = reader.read_chunk().await;

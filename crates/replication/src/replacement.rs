@@ -12,7 +12,6 @@ use shinglefs_protocol::{Address, Error, NodeId, Result};
 use tokio::time::{Instant, sleep};
 
 use crate::bootstrap::create_replica;
-use crate::comparison::Verification;
 use crate::contacts::PeerHealth;
 use crate::replica::{Replica, convert_raft_error};
 use crate::types::{Member, Membership, Raft, ReplicaId, VOTER_COUNT};
@@ -32,6 +31,8 @@ pub struct Candidate {
     pub is_available: bool,
     /// The node's voters stay in their groups however long it is down.
     pub is_in_maintenance: bool,
+    /// By an operator's command. The node's divergent voters are then kept only while they respond.
+    pub is_draining: bool,
     pub replica_count: usize,
 }
 
@@ -205,13 +206,13 @@ impl Replacer<'_> {
                 lost.push((member.clone(), true));
             } else if candidate.is_some_and(|candidate| candidate.is_in_maintenance) {
                 continue;
+            } else if self.replica.is_voter_divergent(member) {
+                // It may hold the only correct state.
+                continue;
             } else if !health
                 .is_responsive(config.replacement_grace.max(config.get_response_timeout()))
             {
                 unreachable.push((member.clone(), false));
-            } else if self.replica.find_verification(member) == Some(Verification::Divergent) {
-                // It may hold the only correct state, so a drain waits until an operator erases it.
-                continue;
             } else if health.is_responsive(config.get_response_timeout())
                 && candidate.is_some_and(|candidate| !candidate.is_available)
             {

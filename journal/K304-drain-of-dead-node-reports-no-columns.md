@@ -1,4 +1,4 @@
-# K304: the drain of a dead node reports no columns (open)
+# K304: the drain of a dead node reports no columns
 
 ## Found by
 
@@ -12,10 +12,10 @@ The map's leader dies. `drain` of that node says that it moves 0 columns, althou
 
 `count_drained_columns` sums the drives' reports, and a new leader has none of a dead node.
 
-## Why it stays open
+## Fix
 
-No fix has been tried.
+If one of the drained drives has no report, `drain` counts their columns in the shards first. If a shard fails or takes over 10 s, it prints `an unknown number of columns` and drains nevertheless.
 
 ## Test
 
-The scenario `K304`, an expected failure.
+The scenario `K304`.

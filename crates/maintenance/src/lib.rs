@@ -23,7 +23,7 @@ mod worker;
 
 pub use fsck::{CopyFile, FsckReport, ReportChange, check_filesystem, repair_namespace};
 pub use health::has_unreported_degradation;
-pub use query::list_segments;
+pub use query::{list_columns, list_segments};
 pub use quotas::{change_quota, fetch_quota_report};
 pub use removals::Omission;
 pub use service::{MaintenanceConfig, MaintenanceService};

@@ -1,5 +1,4 @@
-# Expected: failure
-"""The leader of the cluster map dies. `drain --dry-run` then says that its node has no column.
+"""The leader of the cluster map dies. `drain --dry-run` must still count the columns of its node.
 
 With --control, another node dies.
 """

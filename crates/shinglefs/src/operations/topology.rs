@@ -2,7 +2,9 @@
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bytesize::ByteSize;
+use futures::future::try_join_all;
 use shinglefs_cluster::ClusterClient;
+use shinglefs_maintenance::list_columns;
 use shinglefs_node::admin::{ListDataDrives, ListUnverifiedDrives};
 use shinglefs_protocol::cluster::{
     AdminAction, ClusterStatus, Health, NodeInfo, NodeLiveness, NodeMode, Problem, ProblemKind,
@@ -10,6 +12,7 @@ use shinglefs_protocol::cluster::{
 use shinglefs_protocol::maintenance::{DriveDependency, FindDependentSegment};
 use shinglefs_protocol::{DriveId, NodeId};
 use shinglefs_recovery::{DRIVE_SCAN_TIMEOUT, HandOverCopies};
+use tokio::time::timeout;
 
 use super::{
     Switch, change_cluster, fetch_status, find_unreported_problem, query_shard, wait_for_completion,
@@ -103,12 +106,17 @@ pub async fn run_drain(arguments: DrainArguments) -> Result<()> {
             AdminAction::SetNodeMode(node, NodeMode::Active)
         }
     };
+    // The count precedes the change, because the rebuild starts at once.
+    let columns = match arguments.is_cancelled {
+        true => None,
+        false => describe_unreported_columns(&cluster, target).await?,
+    };
     let effect = change_cluster(&cluster, action, is_dry_run).await?;
     if !arguments.is_cancelled {
+        let columns = columns
+            .unwrap_or_else(|| describe_columns(effect.moved_column_count, effect.moved_bytes));
         print_line(format!(
-            "Draining {target} moves {} columns (at most {}) and {} voters, and leaves {} available.",
-            effect.moved_column_count,
-            ByteSize(effect.moved_bytes),
+            "Draining {target} moves {columns} and {} voters, and leaves {} available.",
             effect.moved_groups.len(),
             ByteSize(effect.available_bytes)
         ))?;
@@ -126,6 +134,41 @@ pub async fn run_drain(arguments: DrainArguments) -> Result<()> {
             "The drain has started. The same command with --wait returns when it is complete.",
         )
     }
+}
+
+fn describe_columns(column_count: u64, max_bytes: u64) -> String {
+    format!("{column_count} columns (at most {})", ByteSize(max_bytes))
+}
+
+/// Counts the columns of `target` in the shards, unless the map leader has a report of each of its
+/// drives. A shard that does not answer makes the count unknown, but does not prevent the drain.
+async fn describe_unreported_columns(
+    cluster: &ClusterClient,
+    target: Target,
+) -> Result<Option<String>> {
+    let status = fetch_status(cluster).await?;
+    let map = &status.map;
+    let drives = Vec::from_iter(map.drives.keys().copied().filter(|id| match target {
+        Target::Drive(drive) => *id == drive,
+        Target::Node(node) => map.drives[id].node == node,
+    }));
+    let has_report = |drive: &DriveId| status.drives.iter().any(|report| report.drive == *drive);
+    if drives.iter().all(has_report) {
+        return Ok(None);
+    }
+    let counts = map.list_shards().map(async |shard| {
+        let mut column_count = 0;
+        for &drive in &drives {
+            column_count += list_columns(cluster, shard, drive).await?.len() as u64;
+        }
+        anyhow::Ok(column_count)
+    });
+    let Ok(Ok(counts)) = timeout(CALL_TIMEOUT, try_join_all(counts)).await else {
+        return Ok(Some("an unknown number of columns".to_owned()));
+    };
+    let column_count: u64 = counts.iter().sum();
+    let max_bytes = column_count * map.parameters.zone_size_bytes;
+    Ok(Some(describe_columns(column_count, max_bytes)))
 }
 
 /// Waits until other drives have the metadata copies of `target`, if its node is up.

@@ -171,17 +171,22 @@ pub(super) struct Eviction {
 }
 
 /// Returns an eviction from a rack with over two voters of a group. Each group that it affects has a
-/// spare node in a rack with at most one other voter.
-fn choose_rack_eviction(map: &ClusterMap, groups: &[GroupReport]) -> Option<Eviction> {
+/// spare node in a rack with at most one other voter, whose replica limit admits all those groups.
+fn choose_rack_eviction(
+    map: &ClusterMap,
+    groups: &[GroupReport],
+    can_add_replicas: impl Fn(NodeId, usize) -> bool,
+) -> Option<Eviction> {
     let get_rack = |node: NodeId| map.nodes.get(&node)?.rack.as_ref();
     let is_rack_full = |report: &GroupReport, node: NodeId, evicted_node: NodeId| {
         let rack_voters = (report.voters.iter())
             .filter(|&&voter| voter != evicted_node && get_rack(voter) == get_rack(node));
         get_rack(node).is_some() && rack_voters.count() >= 2
     };
-    let has_spare_node = |report: &GroupReport, evicted_node: NodeId| {
+    let has_spare_node = |report: &GroupReport, evicted_node: NodeId, moved_count: usize| {
         map.nodes.keys().any(|&node| {
             is_active(map, node)
+                && can_add_replicas(node, moved_count)
                 && !report.voters.contains(&node)
                 && !is_rack_full(report, node, evicted_node)
         })
@@ -189,11 +194,13 @@ fn choose_rack_eviction(map: &ClusterMap, groups: &[GroupReport]) -> Option<Evic
     groups.iter().find_map(|report| {
         let leader = report.leader?;
         let node = report.voters.iter().copied().find(|&node| {
-            node != leader
-                && is_rack_full(report, node, node)
-                && (groups.iter())
-                    .filter(|other| other.leader == Some(leader) && other.voters.contains(&node))
-                    .all(|other| has_spare_node(other, node))
+            if node == leader || !is_rack_full(report, node, node) {
+                return false;
+            }
+            let mut moved_groups = (groups.iter())
+                .filter(|other| other.leader == Some(leader) && other.voters.contains(&node));
+            let moved_count = moved_groups.clone().count();
+            moved_groups.all(|other| has_spare_node(other, node, moved_count))
         })?;
         Some(Eviction { leader, node })
     })
@@ -203,11 +210,19 @@ fn choose_rack_eviction(map: &ClusterMap, groups: &[GroupReport]) -> Option<Evic
 /// strictly improves the balance.
 ///
 /// The result depends only on the membership, so it stays the same until it has been carried out.
-pub(super) fn choose_eviction(map: &ClusterMap, groups: &[GroupReport]) -> Option<Eviction> {
-    if let Some(eviction) = choose_rack_eviction(map, groups) {
+pub(super) fn choose_eviction(
+    map: &ClusterMap,
+    groups: &[GroupReport],
+    find_replica_limit: impl Fn(NodeId) -> Option<usize>,
+) -> Option<Eviction> {
+    let replica_counts = count_replicas(map);
+    // A node at its limit refuses a replica, so the same eviction would repeat without end.
+    let can_add_replicas = |node: NodeId, added_count: usize| {
+        find_replica_limit(node).is_some_and(|limit| replica_counts[&node] + added_count <= limit)
+    };
+    if let Some(eviction) = choose_rack_eviction(map, groups, can_add_replicas) {
         return Some(eviction);
     }
-    let replica_counts = count_replicas(map);
     let mut spare_nodes: Vec<NodeId> = (map.nodes.keys().copied())
         .filter(|&node| is_active(map, node))
         .collect();
@@ -243,6 +258,7 @@ pub(super) fn choose_eviction(map: &ClusterMap, groups: &[GroupReport]) -> Optio
             let is_improvement = destinations.iter().all(|destination| {
                 destination.is_some_and(|destination| {
                     replica_counts[&destination] + destinations.len() < replica_count
+                        && can_add_replicas(destination, destinations.len())
                 })
             });
             is_improvement.then_some((replica_count, Eviction { leader, node }))
@@ -250,4 +266,40 @@ pub(super) fn choose_eviction(map: &ClusterMap, groups: &[GroupReport]) -> Optio
     evictions
         .max_by_key(|(count, _)| *count)
         .map(|(_, eviction)| eviction)
+}
+
+#[cfg(test)]
+mod tests {
+    use shinglefs_protocol::cluster::NodeInfo;
+
+    use super::*;
+
+    #[test]
+    fn rack_eviction_needs_a_spare_node_below_its_replica_limit() {
+        let mut map = ClusterMap {
+            map_voters: (0..5).map(NodeId).collect(),
+            ..ClusterMap::default()
+        };
+        for (node, rack) in (0..).zip(["a", "a", "a", "b", "b", "c", "a"]) {
+            let info = NodeInfo {
+                address: format!("storage{node}:1").into(),
+                rack: Some(rack.to_owned()),
+                liveness: NodeLiveness::Up,
+                mode: NodeMode::Active,
+            };
+            map.nodes.insert(NodeId(node), info);
+        }
+        let groups = [GroupReport {
+            group: GroupId::ClusterMap,
+            term: 1,
+            leader: Some(NodeId(0)),
+            voters: map.map_voters.clone(),
+            healthy_voter_count: VOTER_COUNT,
+            divergent_voters: Vec::new(),
+            stall_duration: Default::default(),
+        }];
+        assert!(choose_eviction(&map, &groups, |_| Some(1)).is_some());
+        let find_replica_limit = |node| Some(usize::from(node != NodeId(5)));
+        assert_eq!(choose_eviction(&map, &groups, find_replica_limit), None);
+    }
 }

@@ -405,8 +405,9 @@ impl Monitor {
                     .iter()
                     .all(|group| group.healthy_voter_count == group.voters.len());
             self.leader_transfer = choose_leader_transfer(&self.map, &groups, is_stable);
+            let find_replica_limit = |node| self.nodes.get(&node)?.max_replica_count;
             self.eviction = (is_stable && self.leader_transfer.is_none())
-                .then(|| choose_eviction(&self.map, &groups))
+                .then(|| choose_eviction(&self.map, &groups, find_replica_limit))
                 .flatten();
         }
         let mut changes = Vec::new();

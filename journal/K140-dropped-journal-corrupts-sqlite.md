@@ -24,7 +24,7 @@ A journal that was buffered before its quota was lowered could still be missing.
 
 A file without a lock, or one that always had buffered writes, did not learn of a first quota. So a file that is overwritten in place or written under a lock polls its quota once per second, without a flush.
 
-SQLite with `locking_mode=EXCLUSIVE` never unlocks. A quota that was lowered from 4 GiB left it corrupt or without a committed transaction in 8 of 72 cases. So under any quota, a page that adds bytes commits before it returns if its writer has locked a file that is overwritten in place. That leaves 0 of 72.
+SQLite with `locking_mode=EXCLUSIVE` never unlocks. A quota that was lowered from 4 GiB left it corrupt or without a committed transaction in 8 of 72 cases. So under any quota, a page that adds bytes commits before it returns if its writer has locked a file that is overwritten in place. That leaves 0 of 72. Locked files under 512 bytes do not count, because a pid file slowed all small writes of its job.
 
 ## Cost
 

@@ -21,6 +21,8 @@ const MIN_QUOTA_CREDIT_BYTES: u64 = 1 << 30;
 const MIN_SPACE_DIVISOR: u64 = 100;
 /// The largest page of SQLite. Longer writes are bulk data.
 const MAX_DATABASE_PAGE_BYTES: usize = 64 << 10;
+/// The smallest page of SQLite. A pid file is shorter.
+const MIN_DATABASE_BYTES: u64 = 512;
 
 /// Whether `offset` is certainly neither in a hole nor beyond the size.
 fn is_allocated(attributes: &Attributes, offset: u64) -> bool {
@@ -64,9 +66,10 @@ impl File {
         let OpenInode { buffer, client, .. } = &*self.inode;
         length_bytes <= MAX_DATABASE_PAGE_BYTES
             && buffer.list_required_locks().iter().any(|lock| {
-                (client.find_open_inode(lock.inode()))
-                    .is_some_and(|locked| locked.has_overwrites.load(Relaxed))
-                    && buffer.requires_file_lock(|id| id == lock.inode())
+                (client.find_open_inode(lock.inode())).is_some_and(|locked| {
+                    locked.has_overwrites.load(Relaxed)
+                        && locked.extent_cache.lock().attributes().size_bytes >= MIN_DATABASE_BYTES
+                }) && buffer.requires_file_lock(|id| id == lock.inode())
             })
     }
 

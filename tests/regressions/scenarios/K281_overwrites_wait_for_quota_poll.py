@@ -1,5 +1,5 @@
-"""Without any quota or lock, each small overwrite waits 1 s for a quota poll during an outage, if the
-writer alternates between files. With --control, the nodes keep running.
+"""Without any quota or lock, each small overwrite waits 1 s for a quota poll during an outage, if
+the writer alternates between files. With --control, the nodes keep running.
 """
 
 import os

@@ -22,16 +22,20 @@ A fill of a writable file ends at the bound on the kernel's size. The client kee
 The bound rises before the kernel's size does, and a review showed that a page which is filled in between was still zeroed, in 20 of 20 files with `fallocate`.
 
 - `fallocate` and a truncation zero the page after their reply, so the mount raises the size before it.
-- A cached write zeroes it before its request. So a raise drops such a page again, and until then, zeros from an old size to that write or to the end count as padding.
+- A cached write zeroes it before its request. So a raise waits for the inode's lock, and drops such a page again. A write that arrives meanwhile drops it too, and until its reply, zeros from an old size to its offset count as padding.
 
 ## Failed attempts
 
-At first each raise kept its own old sizes. Real stores of zeros were then lost beside a second `fstat`, in 20 of 30 files. Now the end of any raise forgets them, and no call returns the size earlier.
+| Attempt | Result |
+|---|---|
+| Each raise kept its own old sizes | Real stores of zeros were lost beside a second `fstat`, in 20 of 30 files |
+| Zeros counted as padding during the whole raise | They were lost after the storing process's own `ftruncate`, in 30 of 30 |
+| The raise did not wait for the inode's lock | A write still lost the bytes in 5 of 100 files, against none of 1,000 with the wait |
 
 ## Why it stays open
 
-A write beside an `fstat` and a storing process still lost the bytes in 5 of 100 files on an overloaded host; `fallocate` and `ftruncate` lost none of 400. `fuse_perform_write` reads the size and then
-zeroes the page, without a lock that a raise takes. A writer that waits in between can zero a page that is filled after the raise has ended. That cause was not confirmed, and waiting for the inode's lock at the end of each raise was not tried.
+`fuse_perform_write` reads the size and then zeroes the page, without a lock that a raise takes. The raise's wait ends after 15 ms if its own caller may hold the inode's lock, and otherwise after 200 ms.
+So by the source, a writer that is preempted for longer can still zero a page that is filled after the raise.
 
 By the source, a truncation to exactly the other mount's size can lose the last byte in the same race. The mount stays one byte below, because the kernel drops its pages only if the reply changes its size.
 

@@ -52,9 +52,6 @@ pub enum InodeLock {
 /// The mount's own changes of the size that are in progress.
 pub struct SizeChanges {
     raises: TaskTracker,
-    /// The sizes that the kernel may have had during the raises in progress. An extension makes newer
-    /// kernels zero the page above their size, and a fill during a raise has data there.
-    old_sizes: parking_lot::Mutex<Vec<u64>>,
     /// Each lasts until the kernel has truncated its pages.
     lowerings: TaskTracker,
     /// The threads that are in the kernel for one of those.
@@ -75,7 +72,6 @@ impl Default for SizeChanges {
         lowerings.close();
         Self {
             raises,
-            old_sizes: Default::default(),
             lowerings,
             threads: PendingRequests::default(),
             truncating_thread: Default::default(),
@@ -172,20 +168,10 @@ impl PageCache {
             self.wait_for_reply(reply_timeout, is_smaller).await;
         }
         let range = padding_offset..size_bytes;
-        let (fill_count, mut old_sizes) = {
-            let state = self.state.lock();
-            (state.get_fill_count(), state.list_possible_sizes().to_vec())
-        };
+        let fill_count = self.state.lock().get_fill_count();
         self.drop_padding(range.clone()).await?;
-        {
-            // Once any raise has ended, its caller may store zeros below that size.
-            let state = self.state.lock();
-            old_sizes.retain(|size| range.contains(size) && *size >= state.get_padding_offset());
-            self.size_changes.old_sizes.lock().extend(old_sizes);
-        }
-        let _old_sizes = scopeguard::guard((), |()| {
-            (self.size_changes.old_sizes.lock()).retain(|size| !range.contains(size));
-        });
+        self.state.lock().add_old_sizes(&range);
+        let _old_sizes = scopeguard::guard((), |()| self.state.lock().remove_old_sizes(&range));
         self.wait_for_readers(size_bytes).await;
         let (cache, token) = (self.clone(), self.size_changes.raises.token());
         run_kernel_call(move || {
@@ -205,6 +191,10 @@ impl PageCache {
         .await?;
         // An extension may have zeroed a page that was filled meanwhile.
         if self.may_have_stores() && self.state.lock().get_fill_count() != fill_count {
+            // A write that has read the old size holds the inode's lock until it has zeroed the page.
+            let cache = self.clone();
+            let lock_wait = tokio::spawn(async move { cache.wait_for_inode_lock().await });
+            let _ = timeout(reply_timeout.min(LOCKED_PAGE_TIMEOUT), lock_wait).await;
             self.drop_pages(range.clone()).await?;
         }
         Ok(())
@@ -214,7 +204,7 @@ impl PageCache {
     async fn wait_for_old_sizes(&self, size_bytes: u64) {
         let deadline = Instant::now() + SIZE_CHANGE_TIMEOUT;
         while self.may_have_stores()
-            && (self.size_changes.old_sizes.lock().iter()).any(|size| *size < size_bytes)
+            && self.state.lock().find_old_size(size_bytes).is_some()
             && Instant::now() < deadline
         {
             sleep(POLL_INTERVAL).await;
@@ -235,23 +225,6 @@ impl PageCache {
                 .map(drop)
         })
         .await
-    }
-
-    /// Returns the bytes of the written-back `pages` at `offset` that an extension has zeroed during a raise.
-    /// They reach from an old size to the extending write, or else to the end of the page or file.
-    pub fn list_zeroed_ranges(&self, offset: u64, pages: &[u8]) -> Vec<Range<u64>> {
-        let page_bytes = rustix::param::page_size() as u64;
-        let write_offset = self.state.lock().cached_write_offset;
-        let old_sizes = self.size_changes.old_sizes.lock().clone();
-        let find_range = |start: u64| {
-            let mut end = (start.next_multiple_of(page_bytes)).min(offset + pages.len() as u64);
-            if write_offset > start {
-                end = end.min(write_offset);
-            }
-            let bytes = pages.get(start.checked_sub(offset)? as usize..(end - offset) as usize)?;
-            (start < end && bytes.iter().all(|byte| *byte == 0)).then_some(start..end)
-        };
-        old_sizes.into_iter().filter_map(find_range).collect()
     }
 
     /// Does what [`Self::lower_size`] does, and waits until the kernel has truncated its pages.
@@ -447,6 +420,12 @@ impl PageCache {
         }
     }
 
+    async fn wait_for_inode_lock(self: &Arc<Self>) {
+        if let Some(file) = LoopbackFile::find(self).await {
+            file.wait_for_inode_lock().await;
+        }
+    }
+
     /// Waits until the kernel has applied the latest unconditional reply, if that `is_conflicting`.
     /// Its caller holds the inode's lock until then.
     async fn wait_for_reply(
@@ -458,9 +437,7 @@ impl PageCache {
         };
         let (cache, deadline) = (self.clone(), Instant::now() + reply_timeout);
         let mut lock_wait = tokio::spawn(async move {
-            if let Some(file) = LoopbackFile::find(&cache).await {
-                file.wait_for_inode_lock().await;
-            }
+            cache.wait_for_inode_lock().await;
             (cache.state.lock().unapplied_reply).take_if(|latest| *latest == reply);
         });
         while timeout(POLL_INTERVAL, &mut lock_wait).await.is_err()

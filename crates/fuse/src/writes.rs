@@ -261,6 +261,8 @@ impl FileWriter {
             range, is_cached, ..
         } = &write.request;
         let cached_write = is_cached.then(|| CachedWrite::new(open, range.clone()));
+        let _offset = is_cached
+            .then(|| scopeguard::guard((), |()| open.cache.state.lock().cached_write_offset = 0));
         let _request = is_cached.then(|| {
             open.cache
                 .racing_requests
@@ -424,7 +426,8 @@ impl FileWriter {
             let reason = format!("cannot hold the mapped pages {range:?}: {error:?}");
             (open.file).record_dropped_range(range.clone(), Error::Unavailable { reason });
         })?;
-        for zeroed_range in open.cache.list_zeroed_ranges(range.start, &pages) {
+        let zeroed_ranges = (open.cache.state.lock()).list_zeroed_ranges(range.start, &pages);
+        for zeroed_range in zeroed_ranges {
             write_back.wait_for_predecessors().await;
             open.file.record_padding(zeroed_range);
         }

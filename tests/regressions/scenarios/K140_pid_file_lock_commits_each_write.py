@@ -1,5 +1,5 @@
-"""Under a quota of 100 TiB, a job that has locked and rewritten its pid file commits each small write
-to any other file. With --control, it does not rewrite the pid file.
+"""Under a quota of 100 TiB, a job that has locked and rewritten its pid file commits each small
+write to any other file. With --control, it does not rewrite the pid file.
 """
 
 import fcntl

@@ -170,7 +170,11 @@ impl Replacer<'_> {
             if let Some(member) = self.create_member(&nodes, &voters).await {
                 tracing::info!(group = %self.replica.group, from = %voter.node, to = %member.node, is_lost, "replacing a voter");
                 voters.remove(&voter.replica);
-                if !is_lost {
+                // A drain or an eviction is no failure. Its count would override the order by racks.
+                let health = self.replica.contacts.lock().get_health(voter.replica);
+                let is_responsive = voter.replica == self.replica.member.replica
+                    || health.is_responsive(self.replica.context.config.get_response_timeout());
+                if !is_lost && !is_responsive {
                     *self.failure_counts.entry(voter.node).or_default() += 1;
                 }
                 return self.add_voter(member, voters).await;

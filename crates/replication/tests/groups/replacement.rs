@@ -164,3 +164,19 @@ async fn voters_whose_drives_move_to_other_nodes_are_replaced() {
         cluster.verify_voters(GROUP, &voters).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn evicted_node_is_preferred_to_a_third_voter_in_a_rack() {
+    let mut cluster = Cluster::start(0, 7).await;
+    cluster.verify_voters(GROUP, &[0, 1, 2, 3, 4]).await;
+    for (candidate, rack) in cluster.candidates.iter_mut().zip("aabbcca".chars()) {
+        candidate.rack = Some(rack.to_string());
+    }
+    for (evicted_node, spare_node) in [(4, 5), (5, 4)] {
+        cluster.candidates[evicted_node].is_available = false;
+        cluster.candidates[spare_node].is_available = true;
+        cluster.publish_candidates();
+        let expected = [0, 1, 2, 3, spare_node];
+        cluster.verify_voters(GROUP, &expected).await;
+    }
+}

@@ -30,6 +30,7 @@ The bound rises before the kernel's size does, and a review showed that a page w
 |---|---|
 | Each raise kept its own old sizes | Real stores of zeros were lost beside a second `fstat`, in 20 of 30 files |
 | Zeros counted as padding during the whole raise | They were lost after the storing process's own `ftruncate`, in 30 of 30 |
+| Only a file with cached pages was raised before the reply | `fallocate` lost the bytes in 2 of 720 files |
 | The raise did not wait for the inode's lock | A write still lost the bytes in 5 of 100 files, against none of 1,000 with the wait |
 
 ## Why it stays open

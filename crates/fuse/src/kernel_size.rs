@@ -214,7 +214,8 @@ impl PageCache {
     /// Raises the size to `size_bytes` before the reply to a truncation or `fallocate`. After that
     /// reply, newer kernels zero the page above their size, which a fill may have given data.
     pub async fn prepare_extension(self: &Arc<Self>, size_bytes: u64) -> RequestResult<()> {
-        if !self.may_have_stores() || size_bytes <= self.state.lock().get_min_size() {
+        let is_mappable = self.state.lock().is_mappable();
+        if !is_mappable || size_bytes <= self.state.lock().get_min_size() {
             return Ok(());
         }
         let (cache, token) = (self.clone(), self.size_changes.raises.token());

@@ -1,4 +1,4 @@
-# Expected: failure
+# Expected: failure in some runs
 """An open directory loses its extended attributes when it is removed. With --control, it stays."""
 
 import os

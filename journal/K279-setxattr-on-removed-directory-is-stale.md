@@ -14,7 +14,11 @@ A shard keeps only regular files for their descriptors. The mount allowed for th
 
 ## Fix
 
-The mount applies a change of a deleted inode to a list in its own node, and answers reads from that list until the kernel forgets the node. The list starts empty: attributes from before the removal are deleted with the inode.
+The mount applies a change of a deleted inode to a list in its own node, and answers reads from that list until the kernel forgets the node.
+
+## Why it stays open
+
+The list starts empty: attributes from before the removal are deleted with the inode. Keeping a directory on its shard while it is open has not been tried.
 
 ## Cost
 
@@ -22,4 +26,4 @@ The mount applies a change of a deleted inode to a list in its own node, and ans
 
 ## Tests
 
-`K279_setxattr_on_removed_directory_is_stale`.
+`K279_setxattr_on_removed_directory_is_stale`. `K279_removed_directory_loses_attributes` is expected to fail.

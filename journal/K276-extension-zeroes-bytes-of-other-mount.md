@@ -21,22 +21,23 @@ A fill of a writable file ends at the bound on the kernel's size. The client kee
 
 The bound rises before the kernel's size does, and a review showed that a page which is filled in between was still zeroed, in 20 of 20 files with `fallocate`.
 
-- `fallocate` and a truncation zero the page after their reply, so the mount raises the size before it.
-- A cached write zeroes it before its request. So a raise waits for the inode's lock, and drops such a page again. A write that arrives meanwhile drops it too, and until its reply, zeros from an old size to its offset count as padding.
+- `fallocate` and a truncation zero the page after their reply, so the mount raises the size before it. A truncation raises it only to a size that has been reported.
+- A cached write zeroes it before its request. So a raise waits for the inode's lock, and drops such a page again.
 
 ## Failed attempts
 
 | Attempt | Result |
 |---|---|
-| Each raise kept its own old sizes | Real stores of zeros were lost beside a second `fstat`, in 20 of 30 files |
-| Zeros counted as padding during the whole raise | They were lost after the storing process's own `ftruncate`, in 30 of 30 |
+| During a raise, zeros from an old size on counted as padding | Real stores of zeros were lost beside a second `fstat` in 20 of 30 files, and after the storing process's own `ftruncate` in 30 of 30 |
+| They counted only during a cached write, and up to its offset | The race lost none of 1,000 files, but 19 of 600 records that one mount had cleared between its writes were lost |
+| The rest of a short write-back's page counted as padding | Its merge exposed [K330](K330-short-write-back-zeroes-base.md) on a single mount |
+| A truncation raised the size to the end of the page | Stores beyond the old size were committed, and reads saw that size |
 | Only a file with cached pages was raised before the reply | `fallocate` lost the bytes in 2 of 720 files |
-| The raise did not wait for the inode's lock | A write still lost the bytes in 5 of 100 files, against none of 1,000 with the wait |
 
 ## Why it stays open
 
-`fuse_perform_write` reads the size and then zeroes the page, without a lock that a raise takes. The raise's wait ends after 15 ms if its own caller may hold the inode's lock, and otherwise after 200 ms.
-So by the source, a writer that is preempted for longer can still zero a page that is filled after the raise.
+`fuse_perform_write` reads the size and then zeroes the page, without a request or a lock that a raise takes. If a raise ends before that page's write-back, the zeros are the same as a program's stores of zeros.
+Both attempts to tell them apart lost data in more common uses, and were undone.
 
 By the source, a truncation to exactly the other mount's size can lose the last byte in the same race. The mount stays one byte below, because the kernel drops its pages only if the reply changes its size.
 

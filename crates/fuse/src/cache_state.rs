@@ -66,11 +66,6 @@ pub struct CacheState {
     padding_offset: u64,
     /// No cached page has padding from this offset on.
     padding_end_offset: u64,
-    /// Where the cached write in progress starts, or 0.
-    pub cached_write_offset: u64,
-    /// The sizes that the kernel may have had during the raises in progress. Before a cached write above
-    /// their size, newer kernels zero the page from there on, and a fill during a raise has data there.
-    old_sizes: Vec<u64>,
     /// When the latest fill of a padded page through a cached handle ended.
     pub padding_time: Option<Instant>,
     /// No append that has not arrived yet starts below this offset, whatever raises have followed.
@@ -180,6 +175,14 @@ impl CacheState {
 
     pub fn get_padding_offset(&self) -> u64 {
         self.padding_offset
+    }
+
+    /// Returns the largest recent size that a reply or a raise has had since the latest truncation.
+    pub fn get_max_reported_size(&self) -> u64 {
+        self.reported_sizes
+            .into_iter()
+            .fold(0, u64::max)
+            .min(self.max_size_bytes)
     }
 
     pub fn get_max_size(&self) -> u64 {
@@ -410,39 +413,6 @@ impl CacheState {
         }
     }
 
-    /// Call it when a raise has dropped the pages of `range`.
-    pub fn add_old_sizes(&mut self, range: &Range<u64>) {
-        let range = range.start.max(self.padding_offset)..range.end;
-        let sizes = self.list_possible_sizes().into_iter();
-        self.old_sizes
-            .extend(sizes.filter(|size| range.contains(size)));
-    }
-
-    /// Call it before any caller learns of a size above `range`, after which it may store zeros there.
-    pub fn remove_old_sizes(&mut self, range: &Range<u64>) {
-        self.old_sizes.retain(|size| !range.contains(size));
-    }
-
-    /// Returns the lowest old size below `offset`.
-    pub fn find_old_size(&self, offset: u64) -> Option<u64> {
-        self.old_sizes
-            .iter()
-            .copied()
-            .min()
-            .filter(|size| *size < offset)
-    }
-
-    /// Returns the bytes of the written-back `pages` at `offset` that the cached write in progress has zeroed.
-    pub fn list_zeroed_ranges(&self, offset: u64, pages: &[u8]) -> Vec<Range<u64>> {
-        let end_offset = self.cached_write_offset.min(offset + pages.len() as u64);
-        let find_range = |&start: &u64| {
-            let end = end_offset.min(start.next_multiple_of(rustix::param::page_size() as u64));
-            let indexes = start.checked_sub(offset)? as usize..end.checked_sub(offset)? as usize;
-            (start < end && pages[indexes].iter().all(|byte| *byte == 0)).then_some(start..end)
-        };
-        self.old_sizes.iter().filter_map(find_range).collect()
-    }
-
     /// The kernel itself drops the pages after a truncation on this mount.
     pub fn record_truncation(&mut self, size_bytes: u64, data_version: u64) {
         if size_bytes != self.max_size_bytes {
@@ -451,7 +421,6 @@ impl CacheState {
         self.record_size(size_bytes);
         (self.padding_offset, self.written_size_bytes) = (size_bytes, size_bytes);
         self.reported_sizes = [size_bytes; 4];
-        self.old_sizes.clear();
         self.lowered_size_bytes = None;
         self.record_inode_lock();
         self.raise_size_version(size_bytes, data_version);
@@ -488,7 +457,6 @@ impl CacheState {
     pub fn finish_write(&mut self, end_offset: u64, is_append: bool) {
         self.record_write_end(end_offset, is_append);
         self.record_reply(end_offset, true);
-        self.remove_old_sizes(&(0..end_offset));
         self.lowered_size_bytes = None;
         self.min_append_offset = self.min_append_offset.max(end_offset);
         self.padding_offset = self.padding_offset.max(end_offset);

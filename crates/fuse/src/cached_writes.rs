@@ -219,11 +219,6 @@ impl<'a> CachedWrite<'a> {
             // A wait would usually meet a locked page.
             cache.start_invalidation(self.range.clone());
         } else {
-            let old_size_bytes = cache.state.lock().find_old_size(self.range.start);
-            if let Some(old_size_bytes) = old_size_bytes {
-                self.drop_unlocked_pages(old_size_bytes..self.range.start)
-                    .await;
-            }
             let padding_range = cache.state.lock().take_exposed_padding(self.range.start);
             if let Some(padding_range) = padding_range {
                 self.drop_unlocked_pages(padding_range).await;

@@ -151,7 +151,6 @@ impl PageCache {
             .lock()
             .begin_raise(size_bytes, data_version, request_time);
         let Some(padding_offset) = padding_offset else {
-            self.wait_for_old_sizes(size_bytes).await;
             return Ok(());
         };
         // After it has extended the size, a caller discards the pages of the new range.
@@ -170,8 +169,6 @@ impl PageCache {
         let range = padding_offset..size_bytes;
         let fill_count = self.state.lock().get_fill_count();
         self.drop_padding(range.clone()).await?;
-        self.state.lock().add_old_sizes(&range);
-        let _old_sizes = scopeguard::guard((), |()| self.state.lock().remove_old_sizes(&range));
         self.wait_for_readers(size_bytes).await;
         let (cache, token) = (self.clone(), self.size_changes.raises.token());
         run_kernel_call(move || {
@@ -198,17 +195,6 @@ impl PageCache {
             self.drop_pages(range.clone()).await?;
         }
         Ok(())
-    }
-
-    /// Waits until zeros below `size_bytes` count as stores, which a raise in progress delays.
-    async fn wait_for_old_sizes(&self, size_bytes: u64) {
-        let deadline = Instant::now() + SIZE_CHANGE_TIMEOUT;
-        while self.may_have_stores()
-            && self.state.lock().find_old_size(size_bytes).is_some()
-            && Instant::now() < deadline
-        {
-            sleep(POLL_INTERVAL).await;
-        }
     }
 
     /// Raises the size to `size_bytes` before the reply to a truncation or `fallocate`. After that
@@ -287,15 +273,14 @@ impl PageCache {
 
     /// Call it before the reply to a truncation, which no raise to an older size may follow.
     pub async fn record_truncation(self: &Arc<Self>, attributes: &Attributes) {
-        let (padding_offset, max_size_bytes) = {
+        let (padding_offset, reported_bytes) = {
             let state = self.state.lock();
-            (state.get_padding_offset(), state.get_max_size())
+            (state.get_padding_offset(), state.get_max_reported_size())
         };
         (self.state.lock()).record_truncation(attributes.size_bytes, attributes.data_version);
         self.drop_truncated_page(attributes.size_bytes).await;
         // The kernel drops its pages only if the reply changes its size.
-        let size_bytes = (max_size_bytes.next_multiple_of(rustix::param::page_size() as u64))
-            .min(attributes.size_bytes.saturating_sub(1));
+        let size_bytes = reported_bytes.min(attributes.size_bytes.saturating_sub(1));
         if size_bytes > padding_offset {
             // It sets the size first, and may then wait for a page whose write-back is suspended.
             let _ = timeout(LOCKED_PAGE_TIMEOUT, self.prepare_extension(size_bytes)).await;

@@ -180,9 +180,6 @@ impl FileWriter {
             .state
             .lock()
             .record_change_request(!request.is_cached);
-        if request.is_cached {
-            open.cache.state.lock().cached_write_offset = request.range.start;
-        }
         request.caller = filter_caller(open, request.caller);
         open.may_undo_write
             .fetch_or(request.is_direct, Ordering::Relaxed);
@@ -261,8 +258,6 @@ impl FileWriter {
             range, is_cached, ..
         } = &write.request;
         let cached_write = is_cached.then(|| CachedWrite::new(open, range.clone()));
-        let _offset = is_cached
-            .then(|| scopeguard::guard((), |()| open.cache.state.lock().cached_write_offset = 0));
         let _request = is_cached.then(|| {
             open.cache
                 .racing_requests
@@ -426,11 +421,6 @@ impl FileWriter {
             let reason = format!("cannot hold the mapped pages {range:?}: {error:?}");
             (open.file).record_dropped_range(range.clone(), Error::Unavailable { reason });
         })?;
-        let zeroed_ranges = (open.cache.state.lock()).list_zeroed_ranges(range.start, &pages);
-        for zeroed_range in zeroed_ranges {
-            write_back.wait_for_predecessors().await;
-            open.file.record_padding(zeroed_range);
-        }
         open.file
             .write_pages(&write_back, range.start, &pages)
             .await;

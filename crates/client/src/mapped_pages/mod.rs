@@ -40,6 +40,8 @@ const MAX_CHUNK_BYTES: usize = 64 << 10;
 #[derive(Default)]
 pub(crate) struct MappedPages {
     state: Mutex<State>,
+    /// Held while a part of a base is replaced. It is locked before `state`.
+    base_lock: Mutex<()>,
     changes: Arc<ChangeTable>,
 }
 
@@ -186,6 +188,7 @@ impl File {
         let (pages, _) = data[(first_offset - offset) as usize..].as_chunks::<PAGE_BYTES>();
         let data_version = self.get_cached_attributes().data_version;
         self.record_bases(first_offset, pages.as_flattened(), data_version);
+        let _lock = self.inode.mapped_pages.base_lock.lock();
         for (page_offset, page_indexes, indexes) in split_into_pages(offset, data.len()) {
             if (1..PAGE_BYTES).contains(&indexes.len())
                 && let Some((mut page, data_version)) = self.read_base(page_offset)
@@ -200,13 +203,6 @@ impl File {
                 bases.set_bases(page_offset, &copies, data_version);
             }
         }
-    }
-
-    /// Records that the kernel has replaced the bytes of `range` by zeros, which are no stores.
-    pub fn record_padding(&self, range: Range<u64>) {
-        self.record_cached_write(range.start, &vec![0; (range.end - range.start) as usize]);
-        let mut state = self.inode.mapped_pages.state.lock();
-        state.replace_padding(&range, range.clone());
     }
 
     /// Overwrites `output` with the bytes at `offset` of the latest fills or write-backs, where they are known.
@@ -273,7 +269,7 @@ impl File {
     /// reads still return them, and the flushes of the file report that.
     pub async fn write_pages(&self, write_back: &RangeChange, offset: u64, pages: &[u8]) {
         write_back.wait_for_predecessors().await;
-        let (inode, copies) = (
+        let (inode, mut copies) = (
             &self.inode,
             self.inode.client.state.page_store.copy_pages(pages),
         );
@@ -310,13 +306,20 @@ impl File {
                 }
             }
         }
+        // A cached write above the end of `pages` is not ordered with them, and may be in the base already.
+        let _lock = inode.mapped_pages.base_lock.lock();
+        let (_, last_part) = pages.as_chunks::<PAGE_BYTES>();
+        if !last_part.is_empty()
+            && let Some((mut page, _)) =
+                self.read_base(offset + (pages.len() - last_part.len()) as u64)
+        {
+            page[..last_part.len()].copy_from_slice(last_part);
+            copies.pop();
+            copies.extend(inode.client.state.page_store.copy_pages(&page));
+        }
         // The kernel's pages gain no bytes of other mounts, so they keep their version.
         let mut state = inode.mapped_pages.state.lock();
         state.bases.set_bases(offset, &copies, data_version);
-        // The base of the last page now has zeros above the kernel's size.
-        let end_offset = offset + pages.len() as u64;
-        let padding_range = end_offset..end_offset.next_multiple_of(PAGE_BYTES as u64);
-        state.replace_padding(&padding_range, padding_range.clone());
     }
 
     fn record_bases(&self, offset: u64, pages: &[u8], data_version: u64) {

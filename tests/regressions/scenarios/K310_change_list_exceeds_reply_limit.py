@@ -29,8 +29,13 @@ def check_cluster(cluster):
     assert mapping[0] == 0
     other_descriptor = os.open(other_path, os.O_WRONLY)
     inject_data_fault(cluster, "stall:150000")
+    # Writes fail after 60 s without a writable drive.
+    deadline = time.monotonic() + 55
     for index in range(RANGE_COUNT):
         os.pwrite(other_descriptor, b"b", (1 << 32) + 2 * index)
+        if time.monotonic() > deadline:
+            log(f"the stall ends after {index} writes")
+            break
     inject_data_fault(cluster, "clear")
     start_time = time.monotonic()
     os.close(other_descriptor)

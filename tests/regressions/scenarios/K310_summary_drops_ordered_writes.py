@@ -26,8 +26,13 @@ def check_cluster(cluster):
     write_file(path, b"....")
     descriptor, other_descriptor = (os.open(name, os.O_WRONLY) for name in (path, other_path))
     inject_data_fault(cluster, "stall:150000")
+    # Writes fail after 60 s without a writable drive.
+    deadline = time.monotonic() + 55
     for index in range(RECORD_COUNT):
         os.pwrite(other_descriptor, b"b", 2 * index)
+        if time.monotonic() > deadline:
+            log(f"the stall ends after {index} writes")
+            break
     for node in cluster.nodes[:2]:
         cluster.inject_fault(node, 0, "clear")
     start_time = time.monotonic()

@@ -39,7 +39,7 @@ The bound rises before the kernel's size does, and a review showed that a page w
 `fuse_perform_write` reads the size and then zeroes the page, without a request or a lock that a raise takes. If a raise ends before that page's write-back, the zeros are the same as a program's stores of zeros.
 Both attempts to tell them apart lost data in more common uses, and were undone.
 
-By the source, a truncation to exactly the other mount's size can lose the last byte in the same race. The mount stays one byte below, because the kernel drops its pages only if the reply changes its size.
+By the source, a truncation to at most the other mount's size has the same race. The kernel drops its pages only if the reply changes its size, and reads saw a raise to one byte less.
 
 ## Cost
 

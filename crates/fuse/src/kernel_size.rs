@@ -280,10 +280,9 @@ impl PageCache {
         (self.state.lock()).record_truncation(attributes.size_bytes, attributes.data_version);
         self.drop_truncated_page(attributes.size_bytes).await;
         // The kernel drops its pages only if the reply changes its size.
-        let size_bytes = reported_bytes.min(attributes.size_bytes.saturating_sub(1));
-        if size_bytes > padding_offset {
+        if padding_offset < reported_bytes && reported_bytes < attributes.size_bytes {
             // It sets the size first, and may then wait for a page whose write-back is suspended.
-            let _ = timeout(LOCKED_PAGE_TIMEOUT, self.prepare_extension(size_bytes)).await;
+            let _ = timeout(LOCKED_PAGE_TIMEOUT, self.prepare_extension(reported_bytes)).await;
         }
         self.racing_requests.record_reply();
         self.wait_for_unblocked_changes(&self.size_changes.raises)

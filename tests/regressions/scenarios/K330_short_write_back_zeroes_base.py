@@ -1,6 +1,6 @@
-"""A process writes a record at the end, clears it through its mapping and writes the next one, while
-another process of its mount closes the file. If another mount overwrites the header, which is in
-another page, the stores are lost after a successful fsync.
+"""A process writes a record at the end, clears it through its mapping and writes the next one,
+while another process of its mount closes the file. If another mount overwrites the header, which is
+in another page, the stores are lost after a successful fsync.
 With --control, the other mount does not write.
 """
 
@@ -46,7 +46,8 @@ def clear_records(path, remote_path):
 
 def check_cluster(cluster):
     paths = [[f"{mount}/queue-{index}" for index in range(FILE_COUNT)] for mount in cluster.mounts]
-    processes = [multiprocessing.Process(target=clear_records, args=pair) for pair in zip(*paths)]
+    pairs = zip(*paths, strict=True)
+    processes = [multiprocessing.Process(target=clear_records, args=pair) for pair in pairs]
     for process in processes:
         process.start()
     for process in processes:

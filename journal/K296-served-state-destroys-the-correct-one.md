@@ -31,6 +31,7 @@ The leader sent no snapshot to a divergent voter. Such a voter never catches up,
 
 Such a shard reclaims no space, and such a drain waits, until the operator has resolved the difference. A divergent voter that is down is replaced only after a `drain`.
 Writers that continue use up the empty zones and then block: a model-run test that replaced one file of 16 MiB on 1.4 GiB of drives blocked at write 67, until the replica was erased. c6e99a02 completed all 150 writes.
+The repair then has no empty zones either, so the columns of a dead divergent voter's node stay degraded after the grace period, until its `drain`.
 
 ## Tests
 

@@ -405,7 +405,7 @@ impl HealthCheck<'_> {
                 problems.add_problem(
                     Health::Degraded,
                     description,
-                    "Stop the writers, and verify the files before you erase a replica. Until then its shard reclaims no space, so writes can block. See operations/metadata-recovery.md.",
+                    "Stop the writers, and verify the files before you erase a replica. Until then its shard reclaims no space, so writes and repairs can block. Drain its node if that will not return. See operations/metadata-recovery.md.",
                 );
             }
             let (health, description) = if report.leader.is_none() {

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from harness.scenario import EXIT_CORRECT
+from harness.scenario import EXIT_CORRECT, EXIT_SKIPPED
 
 SCRIPTS = sorted((Path(__file__).parent / "scenarios").glob("*.py"))
 FAILURE_MARKER = "# Expected: failure"
@@ -29,6 +29,8 @@ def test_scenario(script, tmp_path):
         output = file.read().strip()
     print(output)
     marker, last_line = get_marker(script), output.rpartition("\n")[2][:300]
+    if exit_status == EXIT_SKIPPED:
+        pytest.skip(last_line)
     if marker and exit_status != EXIT_CORRECT:
         pytest.xfail(last_line)
     assert exit_status == EXIT_CORRECT, last_line

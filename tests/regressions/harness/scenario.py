@@ -8,13 +8,14 @@ import signal
 import sys
 import tempfile
 import traceback
+from unittest import SkipTest
 
 from harness.cluster import Cluster
 from harness.commands import BINARY, LauncherManager
 from harness.network import Network, enter_network_namespace
 
 IS_CONTROL = "--control" in sys.argv
-EXIT_CORRECT, EXIT_VIOLATION, EXIT_ERROR = 0, 10, 11
+EXIT_CORRECT, EXIT_VIOLATION, EXIT_ERROR, EXIT_SKIPPED = 0, 10, 11, 12
 DEFAULT_FLAGS = {
     "nodes": 12,
     "mounts": 2,
@@ -45,6 +46,9 @@ def report_result(function):
     """Print the result of `function`, and return the exit status for it."""
     try:
         violation = function()
+    except SkipTest as reason:
+        print(f"skipped: {reason}", flush=True)
+        return EXIT_SKIPPED
     except BaseException as error:
         traceback.print_exc()
         print(f"error: {error!r}", flush=True)

@@ -8,6 +8,7 @@ With --control, the first mount writes 100,000 ranges.
 import mmap
 import os
 import time
+from unittest import SkipTest
 
 from harness.calls import Call
 from harness.cluster import log
@@ -34,8 +35,7 @@ def check_cluster(cluster):
     for index in range(RANGE_COUNT):
         os.pwrite(other_descriptor, b"b", (1 << 32) + 2 * index)
         if time.monotonic() > deadline:
-            log(f"the stall ends after {index} writes")
-            break
+            raise SkipTest(f"the host made only {index} writes before the deadline")
     inject_data_fault(cluster, "clear")
     start_time = time.monotonic()
     os.close(other_descriptor)

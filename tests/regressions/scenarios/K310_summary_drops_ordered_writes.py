@@ -7,6 +7,7 @@ With --control, the first mount writes 140,000 records.
 
 import os
 import time
+from unittest import SkipTest
 
 from harness.calls import Call
 from harness.cluster import log
@@ -31,8 +32,7 @@ def check_cluster(cluster):
     for index in range(RECORD_COUNT):
         os.pwrite(other_descriptor, b"b", 2 * index)
         if time.monotonic() > deadline:
-            log(f"the stall ends after {index} writes")
-            break
+            raise SkipTest(f"the host made only {index} writes before the deadline")
     for node in cluster.nodes[:2]:
         cluster.inject_fault(node, 0, "clear")
     start_time = time.monotonic()

@@ -14,7 +14,11 @@ A write-back that ends at the old size does not overlap the extending write, so 
 
 ## Fix
 
-A short write-back replaces only its own part of the base. A lock orders that with the update by a cached write.
+A short write-back keeps the base up to the end of the cached writes since the latest fill. A lock orders that with the update by such a write. After a fill of another page in between, it still zeroes that part.
+
+## Failed attempts
+
+At first it kept the whole rest. But the kernel zeroes the page above its size for a write-back, and those zeros then replaced another mount's appends in 11 of 12 files.
 
 ## Cost
 
@@ -22,4 +26,4 @@ One more copy of a page for each such write-back.
 
 ## Tests
 
-The `K330` scenario.
+The `K330` scenarios.

@@ -52,6 +52,8 @@ struct State {
     page_version: u64,
     /// The zeros after the end of each short fill, which may hide other mounts' bytes.
     padding_ranges: RangeSet<u64>,
+    /// The highest end of a cached write since the latest fill.
+    written_end_offset: u64,
 }
 
 impl State {
@@ -172,6 +174,7 @@ impl File {
                 .state
                 .lock()
                 .replace_padding(range, padding_range);
+            self.inode.mapped_pages.state.lock().written_end_offset = 0;
             content.resize((range.end - range.start) as usize, 0);
             self.record_bases(range.start, &content, data_version);
         }
@@ -183,7 +186,11 @@ impl File {
             offset..offset + data.len() as u64,
             &self.inode.mapped_pages.state,
         );
-        state.lock().replace_padding(&range, 0..0);
+        {
+            let mut state = state.lock();
+            state.replace_padding(&range, 0..0);
+            state.written_end_offset = state.written_end_offset.max(range.end);
+        }
         let first_offset = offset.next_multiple_of(PAGE_BYTES as u64).min(range.end);
         let (pages, _) = data[(first_offset - offset) as usize..].as_chunks::<PAGE_BYTES>();
         let data_version = self.get_cached_attributes().data_version;
@@ -309,11 +316,15 @@ impl File {
         // A cached write above the end of `pages` is not ordered with them, and may be in the base already.
         let _lock = inode.mapped_pages.base_lock.lock();
         let (_, last_part) = pages.as_chunks::<PAGE_BYTES>();
+        let written_end_offset = inode.mapped_pages.state.lock().written_end_offset;
+        let page_offset = offset + (pages.len() - last_part.len()) as u64;
         if !last_part.is_empty()
-            && let Some((mut page, _)) =
-                self.read_base(offset + (pages.len() - last_part.len()) as u64)
+            && written_end_offset > offset + pages.len() as u64
+            && let Some((mut page, _)) = self.read_base(page_offset)
         {
             page[..last_part.len()].copy_from_slice(last_part);
+            // The kernel has zeroed the page above its size for this write-back.
+            page[(written_end_offset - page_offset).min(PAGE_BYTES as u64) as usize..].fill(0);
             copies.pop();
             copies.extend(inode.client.state.page_store.copy_pages(&page));
         }

@@ -26,4 +26,4 @@ One more copy of a page for each such write-back.
 
 ## Tests
 
-The `K330` scenarios.
+The `K330` scenario.

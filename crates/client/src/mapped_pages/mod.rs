@@ -54,6 +54,7 @@ struct State {
     padding_ranges: RangeSet<u64>,
     /// The highest end of a cached write since the latest fill.
     written_end_offset: u64,
+    has_cached_writes: bool,
 }
 
 impl State {
@@ -190,6 +191,7 @@ impl File {
             let mut state = state.lock();
             state.replace_padding(&range, 0..0);
             state.written_end_offset = state.written_end_offset.max(range.end);
+            state.has_cached_writes = true;
         }
         let first_offset = offset.next_multiple_of(PAGE_BYTES as u64).min(range.end);
         let (pages, _) = data[(first_offset - offset) as usize..].as_chunks::<PAGE_BYTES>();
@@ -331,6 +333,12 @@ impl File {
         // The kernel's pages gain no bytes of other mounts, so they keep their version.
         let mut state = inode.mapped_pages.state.lock();
         state.bases.set_bases(offset, &copies, data_version);
+        // Those zeros may hide other mounts' bytes. Beside a cached write, a merge could have a wrong base.
+        if !state.has_cached_writes {
+            let end_offset = offset + pages.len() as u64;
+            let padding_range = end_offset..end_offset.next_multiple_of(PAGE_BYTES as u64);
+            state.replace_padding(&padding_range, padding_range.clone());
+        }
     }
 
     fn record_bases(&self, offset: u64, pages: &[u8], data_version: u64) {

@@ -101,7 +101,9 @@ impl QuotaLedger {
             *total = *total + new - usage.insert(key, new).unwrap_or_default();
             changed_keys.insert(key);
         }
-        if !self.is_complete && self.reports.len() >= shard_count {
+        // A new shard can report before this node's map has it.
+        let has_reported = |index| self.reports.contains_key(&ShardId(index as u16));
+        if !self.is_complete && (0..shard_count).all(has_reported) {
             self.is_complete = true;
             changed_keys.extend(quotas.keys());
         }
@@ -133,5 +135,26 @@ impl QuotaLedger {
             rows,
             is_complete: self.is_complete,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn report_of_new_shard_does_not_replace_that_of_another() {
+        let mut ledger = QuotaLedger::default();
+        let actual = [2, 0, 1].map(|index| {
+            let request = ExchangeQuotas {
+                shard: ShardId(index),
+                sequence: (1, 1),
+                known_version: None,
+                rows: QuotaRows::default(),
+            };
+            let response = ledger.exchange_rows(request, OrdMap::new(), 2, 2);
+            response.unwrap().is_complete
+        });
+        assert_eq!(actual, [false, false, true]);
     }
 }

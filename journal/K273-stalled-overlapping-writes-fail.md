@@ -27,7 +27,7 @@ A stalled commit is repeated without a time limit. If its mount needs longer tha
 
 ## Why it stays open
 
-The logged bound does not order a write between the other mount's first write and its commit, so after a change of leader that one still fails. That takes the time of each write, which only the old leader had.
+The logged bound does not order a write between the other mount's first write and its commit, so after a change of leader that one still fails. That takes the time of each write, which only the old leader had. On an overloaded host, the fault test's `leader-kills` had one such `ESTALE` in 16,355 operations.
 A write also fails after a gap of 5 s between keep-alives, which a slow change of leader can cause. K39 needs that error.
 
 ## Tests

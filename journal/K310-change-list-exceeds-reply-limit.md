@@ -20,10 +20,14 @@ A reply lists the latest ranges that fit. The others become two forgotten change
 
 A fixed limit of 150,000 ranges also cut lists that fitted, which failed writes that had been ordered before.
 
+## Why it stays open
+
+At a load average of about 250, a burst of 170,000 ranges still failed an overlapping write with `ESTALE` once. The cause is not known; a gap between keep-alives, as in K273, would explain it.
+
 ## Cost
 
 A buffered write inside such a span fails with `ESTALE` if it may precede those changes and its commit has a conflict, as after any forgotten change.
 
 ## Tests
 
-The `K310` scenarios.
+The `K310` scenarios, of which `summary_drops_ordered_writes` is expected to fail in some runs.

@@ -24,7 +24,7 @@ The fix does not cover a file that this mount has written through the cache. Wit
 
 ## Cost
 
-A merge for the next write-back of such a page after the file has grown.
+A merge for each write-back of such a page after the file has grown, until its next fill.
 
 ## Tests
 

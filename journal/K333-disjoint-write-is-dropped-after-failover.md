@@ -2,7 +2,7 @@
 
 ## Found by
 
-Simulator seed 10500804 of d73f0b99.
+Simulator seed 10500804 of d73f0b99. Seed 10600002 of 676ce60a has the same error, after several nodes had restarted.
 
 ## Symptom
 

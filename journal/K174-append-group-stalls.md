@@ -25,7 +25,7 @@ A request whose caller holds the inode's lock ends the group. A read of committe
 `SEEK_END` can still wait 3 s, as by the source can a rename of the file; no record is split then. `SEEK_END` holds the inode's lock, but its `GETATTR` is the same request as that of a read at the end of the file, which can arrive between the parts of a record.
 The mount's own wait for the lock is queued behind it.
 
-At load averages of 200 to 290, the appenders of `K174_append_group_stalls` also stalled in 2 of 42 runs, against none of 40 before the second invalidation of K276. The cause is not confirmed.
+The appenders of `K174_append_group_stalls` also stalled in 14 of 96 runs of debug builds, and a record was split in one, so that scenario is expected to fail in some runs. The cause is not known, and may be the fix of K276. Without its second invalidation, one of 16 runs still stalled.
 
 ## Cost
 

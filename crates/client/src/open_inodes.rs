@@ -154,6 +154,13 @@ impl Drop for OpenInode {
     fn drop(&mut self) {
         self.finish_reads();
         self.buffer.drop_refused_stores();
+        // A written file without a link counts toward its quotas until the shard learns of the close.
+        if *self.is_writable.get_mut()
+            && self.has_quota()
+            && self.extent_cache.get_mut().attributes().link_count == 0
+        {
+            self.handle.expedite_close();
+        }
         let state = &self.client.state;
         let table = &mut *state.open_inodes.lock();
         if *self.is_writable.get_mut() {

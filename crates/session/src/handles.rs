@@ -13,6 +13,8 @@ pub(crate) struct HandleSet {
     state: Mutex<State>,
     /// Notified when an inode's last handle closes or a pending handle is resolved.
     pub(crate) changed: Notify,
+    /// Notified when a handle closes after [`OpenHandle::expedite_close`].
+    pub(crate) close_expedited: Notify,
 }
 
 #[derive(Default)]
@@ -27,6 +29,7 @@ struct State {
 pub struct OpenHandle {
     set: Arc<HandleSet>,
     inode: InodeId,
+    is_close_expedited: bool,
 }
 
 /// A request that may return a handle on an inode whose id is not known yet.
@@ -45,6 +48,7 @@ impl HandleSet {
             OpenHandle {
                 set: self.clone(),
                 inode,
+                is_close_expedited: false,
             },
             state.last_sequence,
         )
@@ -97,6 +101,13 @@ impl Drop for PendingHandle {
     }
 }
 
+impl OpenHandle {
+    /// Makes a keep-alive follow the drop of this handle without the usual delay.
+    pub fn expedite_close(&mut self) {
+        self.is_close_expedited = true;
+    }
+}
+
 impl Clone for OpenHandle {
     fn clone(&self) -> Self {
         self.set.open(self.inode).0
@@ -114,6 +125,9 @@ impl Drop for OpenHandle {
         if *handle_count == 0 {
             state.handle_counts.remove(&self.inode);
             self.set.changed.notify_one();
+        }
+        if self.is_close_expedited {
+            self.set.close_expedited.notify_one();
         }
     }
 }

@@ -217,8 +217,9 @@ impl ShardLink {
                 Err(Error::SessionExpired { .. }) => return false,
                 Err(error) => tracing::warn!(shard = %self.shard, %error, "keep-alive failed"),
             }
-            sleep(MIN_KEEP_ALIVE_INTERVAL).await;
             // An elapsed timeout is the idle case, not a failure.
+            let expedited_close = self.handles.close_expedited.notified();
+            let _ = timeout(MIN_KEEP_ALIVE_INTERVAL, expedited_close).await;
             let _ = timeout(MAX_KEEP_ALIVE_INTERVAL, self.handles.changed.notified()).await;
         }
     }

@@ -16,8 +16,8 @@ use super::ShardLeader;
 use super::quotas::EXCHANGE_INTERVAL;
 use crate::state::{Action, Operation, QuotaAction};
 
-/// The longest that a refusal waits for link searches. One reads all entries, which can take minutes.
-const LINK_SEARCH_TIMEOUT: Duration = Duration::from_secs(2);
+/// The longest that a refusal waits for pending releases. A link search reads all entries, which can take minutes.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Makes `shard` exchange its quotas and usage now.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,8 +29,8 @@ pub struct ReportUsage {
 pub struct ScanReport {
     /// `None` while the shard is scanning.
     started_scan_count: Option<u64>,
-    /// Whether the reported usage may count a file for a tree in which it has no link.
-    has_link_searches: bool,
+    /// Whether the reported usage may count a file for a tree in which it has no link, or a closed orphan.
+    has_pending_releases: bool,
 }
 
 /// See [`QuotaAction::AdoptUnnamedFile`]. It first waits for a link search, which may change the tree of `inode`.
@@ -50,20 +50,29 @@ pub struct PollState {
     request_count: AtomicU64,
     /// The `request_count` at the start of the last poll, and its result.
     last_poll: tokio::sync::Mutex<Option<(u64, Result<Option<u64>>)>>,
-    /// Whether a shard had a link search in the last poll.
-    has_link_searches: AtomicBool,
+    /// Whether a shard had a pending release in the last poll.
+    has_pending_releases: AtomicBool,
     /// The id of the last tree whose scan this leader has seen complete.
     last_scanned_tree: AtomicU64,
 }
 
 impl ShardLeader {
+    fn has_pending_releases(&self) -> bool {
+        let soft = self.soft_state.lock();
+        self.group.read(|state| {
+            let mut orphans = soft.handles.list_unused_orphans(state.orphans());
+            !state.list_link_searches(1).is_empty()
+                || orphans.any(|inode| state.is_charged_to_quota(inode))
+        })
+    }
+
     pub(crate) async fn report_usage(self: Arc<Self>, _: ReportUsage) -> Result<ScanReport> {
         self.synchronize_shard().await?;
-        let has_link_searches = (self.group).read(|state| !state.list_link_searches(1).is_empty());
+        let has_pending_releases = self.has_pending_releases();
         self.exchange_quotas().await?;
         Ok(self.group.read(|state| ScanReport {
             started_scan_count: (!state.is_scanning()).then(|| state.started_scan_count()),
-            has_link_searches,
+            has_pending_releases,
         }))
     }
 
@@ -85,8 +94,8 @@ impl ShardLeader {
                     .map(|shard| async move { self.call_shard(&ReportUsage { shard }).await });
                 let reports = try_join_all(calls).await?;
                 if self.exchange_quotas().await? {
-                    let has_searches = reports.iter().any(|report| report.has_link_searches);
-                    (self.poll_state.has_link_searches).store(has_searches, SeqCst);
+                    let has_releases = reports.iter().any(|report| report.has_pending_releases);
+                    (self.poll_state.has_pending_releases).store(has_releases, SeqCst);
                     return Ok(reports.iter().map(|report| report.started_scan_count).sum());
                 }
                 sleep(EXCHANGE_INTERVAL).await;
@@ -95,12 +104,12 @@ impl ShardLeader {
         last_poll.insert((request_count, poll.await)).1.clone()
     }
 
-    /// Polls the shards before a refusal, until no link search can still free quota.
+    /// Polls the shards before a refusal, until neither a link search nor garbage collection can still free quota.
     pub(super) async fn confirm_usage(&self) -> Result<()> {
-        let deadline = Instant::now() + LINK_SEARCH_TIMEOUT;
+        let deadline = Instant::now() + RELEASE_TIMEOUT;
         loop {
             self.poll_shards().await?;
-            if !self.poll_state.has_link_searches.load(SeqCst) || Instant::now() >= deadline {
+            if !self.poll_state.has_pending_releases.load(SeqCst) || Instant::now() >= deadline {
                 return Ok(());
             }
             sleep(EXCHANGE_INTERVAL).await;

@@ -167,6 +167,14 @@ impl ShardState {
         Some(self.find_allowance(uid, self.get_tree(inode))?.bytes)
     }
 
+    /// Whether `inode` counts toward a quota.
+    pub fn is_charged_to_quota(&self, inode: InodeId) -> bool {
+        self.get_inode(inode).is_ok_and(|record| {
+            record.get_charge() != Amount::default()
+                && self.find_allowed_bytes(inode, record.uid).is_some()
+        })
+    }
+
     pub(super) fn check_inode_quotas(
         &self,
         context: Context,

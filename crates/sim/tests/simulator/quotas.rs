@@ -248,6 +248,25 @@ fn quota_that_another_shard_has_just_freed_is_available() {
 }
 
 #[test]
+fn quota_of_a_closed_unnamed_file_is_available() {
+    let (mut cluster, [outer, middle, inner]) = start_cluster(4);
+    for inode_count in [u64::MAX, 4] {
+        set_limit(&mut cluster, outer, 1000, inode_count);
+        cluster.run_on_client(0, async move |client| {
+            for (parent, name) in [(middle, ""), (middle, "file"), (inner, ""), (middle, "")] {
+                let file = create_file(&client, parent, name).await;
+                if !name.is_empty() {
+                    let path = create_path(parent, name);
+                    remove_path(&client, &path, false).await.unwrap();
+                }
+                file.write(WritePosition::At(0), &[1; 1000]).await.unwrap();
+                file.close().await.unwrap();
+            }
+        });
+    }
+}
+
+#[test]
 fn small_usage_of_another_shard_counts() {
     let (mut cluster, [outer, middle, inner]) = start_cluster(5);
     limit_bytes(&mut cluster, outer, 1000);

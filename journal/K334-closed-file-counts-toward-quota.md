@@ -1,0 +1,27 @@
+# K334: a closed file without a name still counted toward its quota
+
+## Found by
+
+`K59_import_resume_exceeds_quota`, in a CI run whose three imports took 0.1 s each.
+
+## Symptom
+
+A repeated `import` failed with `EDQUOT` in an empty tree. So did the second of two consecutive `O_TMPFILE` files that each fitted.
+
+## Cause
+
+A file that is written without a link counts until garbage collection deletes it. That runs every 100 ms, and no sooner than 500 ms after the file's creation or unlink. A mount also reported the close up to 200 ms late.
+
+## Fix
+
+The confirmation of a refusal, which waited for [link searches](K75-inexact-quotas.md), also waits while any shard has such a closed file under a quota. A mount reports the close of such a file at once.
+
+The kernel sends the release after `close` has returned, so a refusal can still overtake that report. Waiting for open files too would close that window, but one team's temporary file would then delay each `EDQUOT` of all others. That was not tried.
+
+## Cost
+
+An `EDQUOT` can wait up to 2 s, and such a close takes one keep-alive.
+
+## Tests
+
+The simulator's `quota_of_a_closed_unnamed_file_is_available` and `K334_closed_temporary_file_counts`. Both fail without the fix.

@@ -331,15 +331,16 @@ impl RestorePlan {
             None => find_deletion_start(deletion_times_ns)
                 .saturating_sub(MAX_DELETION_PAUSE.as_nanos() as u64),
         };
-        for level in &mut plan.levels[request.names.len()..] {
-            plan.skipped_count += level
-                .extract_if(.., |entry| entry.time_ns < start_ns)
-                .count() as u64;
-        }
+        let earlier_entries = (plan.levels[request.names.len()..].iter_mut())
+            .flat_map(|level| level.extract_if(.., |entry| entry.time_ns < start_ns));
         let earlier_omissions = plan
             .omissions
             .extract_if(.., |(entry, _)| entry.time_ns < start_ns);
-        plan.skipped_count += earlier_omissions.count() as u64;
+        // An empty name stands for purged entries.
+        plan.skipped_count = earlier_entries
+            .chain(earlier_omissions.map(|(entry, _)| entry))
+            .filter(|entry| !entry.name.is_empty())
+            .count() as u64;
         Ok(plan)
     }
 

@@ -182,11 +182,14 @@ impl<'a> CachedWrite<'a> {
     }
 
     /// Records those bytes as the base of their pages, once they are buffered.
-    pub fn record_bases(&self, data: &[u8]) {
+    pub fn record_bases(&self, data: &[u8], is_append: bool) {
         let Range { start, end } = self.range;
         let refilled_range = self.refilled_range.clone().unwrap_or(end..end);
         for range in [start..refilled_range.start, refilled_range.end..end] {
             (self.open.file).record_cached_write(range.start, &data[self.get_indexes(&range)]);
+        }
+        if is_append {
+            self.open.file.record_cached_append(&self.range);
         }
         self.open.retire_page_bases();
     }

@@ -382,7 +382,7 @@ impl FileWriter {
                 return Ok(written_bytes);
             }
             if let Some(cached_write) = cached_write {
-                cached_write.record_bases(&data);
+                cached_write.record_bases(&data, request.is_append);
                 change.record_data(data.clone());
                 if !is_first_part {
                     open.file.end_append_group(None);

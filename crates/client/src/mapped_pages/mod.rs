@@ -50,7 +50,7 @@ struct State {
     bases: PageBases,
     /// Every page includes the changes up to this version.
     page_version: u64,
-    /// The zeros after the end of each short fill, which may hide other mounts' bytes.
+    /// The zeros after the end of each short fill, and the pages of cached appends. Both may hide other mounts' bytes.
     padding_ranges: RangeSet<u64>,
     /// The highest end of a cached write since the latest fill.
     written_end_offset: u64,
@@ -212,6 +212,15 @@ impl File {
                 bases.set_bases(page_offset, &copies, data_version);
             }
         }
+    }
+
+    /// Makes the write-backs of `range` merge until its next fill. The kernel has copied an append there,
+    /// which commits at a higher offset if another mount has extended the file.
+    pub fn record_cached_append(&self, range: &Range<u64>) {
+        let page_bytes = PAGE_BYTES as u64;
+        let pages = range.start - range.start % page_bytes..range.end.next_multiple_of(page_bytes);
+        let mut state = self.inode.mapped_pages.state.lock();
+        state.replace_padding(&pages, pages.clone());
     }
 
     /// Overwrites `output` with the bytes at `offset` of the latest fills or write-backs, where they are known.

@@ -8,8 +8,8 @@ use shinglefs_protocol::{InodeId, Result};
 use super::ShardLeader;
 use crate::state::{Action, Applied, Refusal, ShardState};
 use crate::transaction::{
-    FindAncestor, FinishTransaction, GetDecision, PrepareTransaction, ReadEntry, TransactionId,
-    Vote,
+    FindAncestor, FinishTransaction, GetDecision, PrepareTransaction, ReadEntry, Step,
+    TransactionId, Vote,
 };
 
 /// Bounds the work of one `FindAncestor`.
@@ -41,6 +41,9 @@ impl ShardLeader {
             Ok(_) => {}
             Err(Refusal::Failed(error)) => return Err(error),
             Err(_) => return Ok(None),
+        }
+        if (request.steps.iter()).any(|step| matches!(step, Step::CreateInode(_))) {
+            self.check_quotas_known()?;
         }
         let transaction = request.transaction;
         let applied = self.propose(Action::Prepare(request)).await?;

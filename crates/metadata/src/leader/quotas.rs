@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use futures::future::try_join_all;
@@ -50,6 +51,8 @@ struct ExchangeState {
 pub struct QuotaState {
     exchange: tokio::sync::Mutex<ExchangeState>,
     ledger: Mutex<QuotaLedger>,
+    /// Whether an exchange in this term has returned the usage of all quotas.
+    has_complete_usage: AtomicBool,
 }
 
 impl ShardLeader {
@@ -139,7 +142,21 @@ impl ShardLeader {
                 .await?;
         }
         exchange.acknowledged = Some((table, version));
+        (self.quota_state.has_complete_usage)
+            .fetch_or(is_complete || current.quotas.is_empty(), SeqCst);
         Ok(is_complete)
+    }
+
+    /// Fails while this shard has no inode and may never have received the quotas and their usage.
+    pub(super) fn check_quotas_known(&self) -> Result<()> {
+        if self.quota_state.has_complete_usage.load(SeqCst)
+            || self.group.read(ShardState::get_report).inode_count > 0
+        {
+            return Ok(());
+        }
+        Err(Error::Unavailable {
+            reason: format!("{} has not received the quotas yet", self.shard),
+        })
     }
 
     pub(super) async fn run_quota_exchange(self: Arc<Self>) {

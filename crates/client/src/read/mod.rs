@@ -95,7 +95,7 @@ impl File {
                 return overlay_stores(buffers, offset, &sample.refused_parts);
             }
         }
-        self.wait_for_commits_below(range.end).await?;
+        self.wait_for_range_commits(&range).await?;
         (inode.buffer.order_refused_writes(&range, get_version())).await?;
         let sample = inode.buffer.sample_refusals(&range);
         self.check_range(&range)?;
@@ -223,7 +223,7 @@ impl OpenInode {
         }
     }
 
-    async fn fetch_page(&self, offset: u64) -> Result<Arc<Page>> {
+    pub(crate) async fn fetch_page(&self, offset: u64) -> Result<Arc<Page>> {
         let commit_count = self.buffer.get_commit_count();
         let request = GetExtents {
             inode: self.id,

@@ -1,3 +1,4 @@
+mod append_groups;
 mod broken_links;
 mod change_times;
 mod checkpoint_faults;

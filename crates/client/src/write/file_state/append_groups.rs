@@ -1,5 +1,6 @@
 //! Makes the parts of one appended record commit together, although each is a write of its own.
 
+use std::ops::Range;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -71,22 +72,27 @@ impl FileState {
 }
 
 impl File {
-    /// Waits for the commits that can change the bytes below `end_offset`. An open group cannot change
+    /// Waits for the commits that can change the bytes of `range`. An open group cannot change
     /// committed bytes, and its next part may be waiting for the page that this read fills.
-    pub(crate) async fn wait_for_commits_below(&self, end_offset: u64) -> Result<()> {
-        let mut commits = pin!(self.inode.wait_for_commits());
-        loop {
-            if self
-                .inode
-                .buffer
-                .access_file(|file| file.has_only_open_group())
-                && end_offset <= self.get_cached_attributes().size_bytes
-            {
-                return Ok(());
-            } else if let Ok(result) = timeout(POLL_INTERVAL, &mut commits).await {
+    pub(crate) async fn wait_for_range_commits(&self, range: &Range<u64>) -> Result<()> {
+        let inode = &self.inode;
+        let has_only_open_group = || inode.buffer.access_file(|file| file.has_only_open_group());
+        let is_committed = || range.end <= self.get_cached_attributes().size_bytes;
+        let mut commits = pin!(inode.wait_for_commits());
+        while !(has_only_open_group() && is_committed()) {
+            if let Ok(result) = timeout(POLL_INTERVAL, &mut commits).await {
                 return result;
             }
+            // Another mount may have appended. Every other query of the size waits for the group.
+            if has_only_open_group() && !is_committed() {
+                tokio::select! {
+                    biased;
+                    result = &mut commits => return result,
+                    result = inode.fetch_page(range.start) => result?,
+                };
+            }
         }
+        Ok(())
     }
 
     /// The following appends commit together, and only after [`Self::end_append_group`].

@@ -39,7 +39,7 @@ The bound rises before the kernel's size does, and a review showed that a page w
 `fuse_perform_write` reads the size and then zeroes the page, without a request or a lock that a raise takes. If a raise ends before that page's write-back, the zeros are the same as a program's stores of zeros.
 Both attempts to tell them apart lost data in more common uses, and were undone. The scenario loses 8 of 180 files, against 12 on c6e99a02; a debug build loses about a quarter.
 
-By the source, a truncation to at most the other mount's size has the same race. The kernel drops its pages only if the reply changes its size, and reads saw a raise to one byte less.
+A truncation to at most the other mount's size has the same race: one to that size lost 19 of 100 files in a debug build. The kernel drops its pages only if the reply changes its size, and reads saw a raise to one byte less.
 
 ## Cost
 
@@ -47,4 +47,4 @@ A write-back of a page with padding is merged also after a write to that page. A
 
 ## Tests
 
-The `K276` scenarios, of which `write_zeroes_refilled_page` is expected to fail in some runs.
+The `K276` scenarios, of which `write_zeroes_refilled_page` and `truncation_zeroes_refilled_page` are expected to fail in some runs.

@@ -16,6 +16,7 @@ EXTENSIONS: dict[str, Callable[[int], object]] = {
     "fallocate": lambda descriptor: os.posix_fallocate(descriptor, 2 * RECORD_BYTES, RECORD_BYTES),
     "pwrite": lambda descriptor: os.pwrite(descriptor, b"C" * RECORD_BYTES, 2 * RECORD_BYTES),
     "ftruncate": lambda descriptor: os.ftruncate(descriptor, 3 * RECORD_BYTES),
+    "ftruncate_to_remote_size": lambda descriptor: os.ftruncate(descriptor, 2 * RECORD_BYTES),
 }
 
 

@@ -43,6 +43,9 @@ struct Replacer<'a> {
     draining_times: BTreeMap<ReplicaId, Instant>,
     /// How often each node has lost its voter or had a learner that did not catch up. Other nodes are tried first.
     failure_counts: BTreeMap<NodeId, u32>,
+    /// The failed learners since one last caught up. Only these count for a drain or an eviction,
+    /// which the balancer repeats unless the voter moves to the first of [`list_spare_nodes`].
+    recent_failure_counts: BTreeMap<NodeId, u32>,
 }
 
 /// Runs until Raft stops.
@@ -58,6 +61,7 @@ pub(crate) async fn replace_voters(replica: &Replica, raft: &Raft) -> Result<()>
             raft,
             draining_times: BTreeMap::new(),
             failure_counts: BTreeMap::new(),
+            recent_failure_counts: BTreeMap::new(),
         };
         let run_steps = async {
             loop {
@@ -167,13 +171,17 @@ impl Replacer<'_> {
                     (voter.node, voter.address.clone()),
                 );
             }
-            if let Some(member) = self.create_member(&nodes, &voters).await {
+            let health = self.replica.contacts.lock().get_health(voter.replica);
+            let is_responsive = voter.replica == self.replica.member.replica
+                || health.is_responsive(self.replica.context.config.get_response_timeout());
+            let failure_counts = match !is_lost && is_responsive {
+                true => &self.recent_failure_counts,
+                false => &self.failure_counts,
+            };
+            if let Some(member) = self.create_member(&nodes, &voters, failure_counts).await {
                 tracing::info!(group = %self.replica.group, from = %voter.node, to = %member.node, is_lost, "replacing a voter");
                 voters.remove(&voter.replica);
                 // A drain or an eviction is no failure. Its count would override the order by racks.
-                let health = self.replica.contacts.lock().get_health(voter.replica);
-                let is_responsive = voter.replica == self.replica.member.replica
-                    || health.is_responsive(self.replica.context.config.get_response_timeout());
                 if !is_lost && !is_responsive {
                     *self.failure_counts.entry(voter.node).or_default() += 1;
                 }
@@ -182,7 +190,11 @@ impl Replacer<'_> {
         }
         if voters.len() < VOTER_COUNT
             && let Some(member) = self
-                .create_member(&list_spare_nodes(&candidates, membership, None), &voters)
+                .create_member(
+                    &list_spare_nodes(&candidates, membership, None),
+                    &voters,
+                    &self.failure_counts,
+                )
                 .await
         {
             return self.add_voter(member, voters).await;
@@ -238,9 +250,10 @@ impl Replacer<'_> {
         &self,
         nodes: &[(NodeId, Address)],
         voters: &BTreeSet<ReplicaId>,
+        failure_counts: &BTreeMap<NodeId, u32>,
     ) -> Option<Member> {
         let mut nodes = Vec::from_iter(nodes);
-        nodes.sort_by_key(|(node, _)| self.failure_counts.get(node));
+        nodes.sort_by_key(|(node, _)| failure_counts.get(node));
         let leader_term = (*self.replica.leadership.borrow())?;
         for (node, address) in nodes {
             match create_replica(
@@ -288,12 +301,14 @@ impl Replacer<'_> {
                 .is_responsive(LEARNER_TIMEOUT)
             {
                 *self.failure_counts.entry(node).or_default() += 1;
+                *self.recent_failure_counts.entry(node).or_default() += 1;
                 return Err(Error::Unavailable {
                     reason: format!("the learner on {node} is unreachable or its drive is full"),
                 });
             }
             sleep(config.get_heartbeat_interval()).await;
         }
+        self.recent_failure_counts.clear();
         voters.insert(id);
         self.change_membership(ChangeMembers::ReplaceAllVoters(voters))
             .await

@@ -180,3 +180,18 @@ async fn evicted_node_is_preferred_to_a_third_voter_in_a_rack() {
         cluster.verify_voters(GROUP, &expected).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn eviction_moves_a_voter_to_a_node_that_has_returned() {
+    let mut cluster = Cluster::start(0, 7).await;
+    cluster.verify_voters(GROUP, &[0, 1, 2, 3, 4]).await;
+    cluster.crash_node(4).await;
+    sleep(Duration::from_secs(60)).await;
+    cluster.verify_voters(GROUP, &[0, 1, 2, 3, 5]).await;
+    cluster.start_node(4).await;
+    wait_for_deletion(&cluster, 4).await;
+    cluster.candidates[6].replica_count = 1;
+    cluster.candidates[5].is_available = false;
+    cluster.publish_candidates();
+    cluster.verify_voters(GROUP, &[0, 1, 2, 3, 4]).await;
+}

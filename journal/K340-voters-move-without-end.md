@@ -1,0 +1,22 @@
+# K340: voters moved without end after a node had returned
+
+## Found by
+
+A model-run test of node failures, on real processes of 676ce60a. c6e99a02 was balanced after four moves.
+
+## Symptom
+
+A node was down beyond the grace period, lost its voters and returned. One group then moved a voter between two other nodes every 12 s, each time with a copy of its shard. The returned node got no replica.
+
+## Cause
+
+A leader counts a failure for the node of an unreachable voter, and tries that node last for the rest of its term. The balancer expects an evicted voter to move to the node with the fewest replicas, so it evicted again.
+Before the fix of [K302](K302-voters-stay-in-one-rack.md), each eviction raised a count too, which ended the loop.
+
+## Fix
+
+For a drain or an eviction, only the learners count that have failed since one last caught up. The replacement of a lost or unreachable voter still uses all counts of the term.
+
+## Tests
+
+`K340_voters_move_without_end` and `eviction_moves_a_voter_to_a_node_that_has_returned`.

@@ -36,5 +36,5 @@ The repair then has no empty zones either, so the columns of a dead divergent vo
 ## Tests
 
 `drain_keeps_a_divergent_voter` and `stopped_divergent_voter_is_kept_until_it_is_drained_or_erased`.
-Expected failures: `new_leader_keeps_a_stopped_divergent_voter` and `divergent_voter_keeps_its_state_after_the_log_is_purged`.
-No test in the repository shows the resets or the blocked writes: the original cases need the binaries of two earlier releases.
+Expected failures: `new_leader_keeps_a_stopped_divergent_voter`, `divergent_voter_keeps_its_state_after_the_log_is_purged`, and for the blocked writes the simulator's `space_is_reclaimed_beside_a_divergent_replica`.
+No test in the repository shows the lost files: the original cases need the binaries of two earlier releases.

@@ -3,12 +3,14 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use shinglefs_protocol::NodeId;
 use shinglefs_protocol::cluster::Health;
+use shinglefs_protocol::{InodeId, NodeId};
 use shinglefs_recovery::{RecoveryOptions, Source};
 use shinglefs_replication::{Member, RESTORE_TERM_MARGIN};
 use shinglefs_sim::audit::Auditor;
+use shinglefs_sim::files::{create_path, generate_content, remove_path, write_file};
 use shinglefs_sim::{Cluster, ClusterOptions};
+use tokio::time::timeout;
 
 use crate::fixture::{verify_files, wait_for_status, write_files};
 use crate::metadata_drives::{ROOT_GROUP, fetch_group_report, fetch_status};
@@ -178,4 +180,47 @@ fn divergent_leader_refuses_exports_after_a_restart() {
         assert_eq!(results[..2], [false, false]);
         assert!(results.contains(&true));
     }
+}
+
+/// Writes and removes one file until that has taken twice the capacity.
+fn replace_file_repeatedly(divergent_nodes: &[usize]) {
+    const FILE_BYTES: usize = 1 << 20;
+    let mut cluster = create_cluster(6, divergent_nodes);
+    verify_files(&mut cluster, &[100, 200]);
+    cluster.run_for(Duration::from_secs(10));
+    let report = fetch_group_report(&mut cluster, ROOT_GROUP);
+    assert_eq!(report.divergent_voters.len(), divergent_nodes.len());
+    let blocked_index = cluster.run_on_client(0, async |client| {
+        let capacity_bytes = client.cluster().fetch_usage().await.capacity_bytes;
+        let (path, content) = (
+            create_path(InodeId::ROOT, "file"),
+            generate_content(0, FILE_BYTES),
+        );
+        for index in 0..2 * capacity_bytes / FILE_BYTES as u64 {
+            let result = timeout(
+                Duration::from_secs(30),
+                write_file(&client, &path, &content),
+            )
+            .await;
+            let Ok(result) = result else {
+                return Some(index);
+            };
+            result.unwrap();
+            remove_path(&client, &path, false).await.unwrap();
+        }
+        None
+    });
+    assert_eq!(blocked_index, None, "a write blocks for 30 s");
+}
+
+#[test]
+fn space_is_reclaimed_without_a_divergent_replica() {
+    replace_file_repeatedly(&[]);
+}
+
+/// Expected failure, see journal/K296-served-state-destroys-the-correct-one.md.
+#[test]
+#[should_panic(expected = "blocks for 30 s")]
+fn space_is_reclaimed_beside_a_divergent_replica() {
+    replace_file_repeatedly(&[4]);
 }

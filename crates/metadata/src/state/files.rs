@@ -125,11 +125,11 @@ impl ShardState {
             self.explicit_times.record_change(request.inode);
         }
         if let Some(size_bytes) = request.size_bytes {
-            self.record_removal(request.inode, size_bytes..MAX_FILE_SIZE_BYTES);
             let (kind, end) = match size_bytes <= old_size_bytes {
                 true => (DataChangeKind::Truncation, u64::MAX),
                 false => (DataChangeKind::Extension, MAX_FILE_SIZE_BYTES),
             };
+            self.record_removal(request.inode, size_bytes..end);
             let range = (size_bytes < end).then_some(size_bytes..end);
             self.record_data_change(request.inode, kind, range);
         }

@@ -18,7 +18,8 @@ use super::{RulesVersion, ShardState};
 pub(super) const MAX_REMOVAL_COUNT: usize = 64 * 1024;
 /// Stands for this data version and all later ones.
 const SATURATED_VERSION: u32 = u32::MAX;
-const FILE_RANGE: Range<u64> = 0..MAX_FILE_SIZE_BYTES;
+/// That of a truncation to 0. It includes the range that stands for appends.
+const FILE_RANGE: Range<u64> = 0..u64::MAX;
 
 /// The inode and the resulting data version.
 pub(super) type RemovalKey = (InodeId, u32);

@@ -2,20 +2,37 @@
 
 ## Found by
 
-Simulator seed 10500804 of d73f0b99. Seed 10600002 of 676ce60a has the same error, after several nodes had restarted.
+Simulator seeds 10500804 of d73f0b99 and 10600002 of 676ce60a. Model-run tests then showed both causes on real processes.
 
 ## Symptom
 
-Clients changed different bytes of two shared pages, by stores and by writes. One was cut off for 14 s while two leaders were killed and a node lost its drives. Its buffered write was then dropped, with the error that a mount reports as `ESTALE`.
+Clients changed different bytes of two shared pages, by stores and by writes. After nodes had restarted, a buffered write was dropped with `ESTALE`.
 
 ## Cause
 
-Not confirmed. A leader that has started from a snapshot knows only the extents of another mount's write-back, and not its stores, so it would report the whole page as changed. [K260](K260-forgotten-change-drops-disjoint-bytes.md) describes such forgotten changes.
+A leader that had started from a snapshot no longer knew the other mount's changes, as in [K260](K260-forgotten-change-drops-disjoint-bytes.md). That failed a write in two ways:
 
-## Why it stays open
+1. The shard then compares the write with the extents, but those of a write-back cover whole pages. c6e99a02 has this too.
+2. Stores conflict with any change of their file. The mount then also ordered the writes that were queued behind them, and took a forgotten change to cover the whole file. The shard never compared those writes with the extents.
+   An instrumented replay showed this case in seed 10600002. c6e99a02 passes its scenario.
 
-No fix has been tried, and it has not been shown on real processes.
+## Fix
+
+1. A snapshot keeps the recent changes of each file with a write-back. A restored change gets the time of the restore, like one that is replayed from the log. Exports and comparisons omit them.
+2. A conflict of stores leaves such a queued write unordered, so the shard checks it at its own commit.
+
+## Cost
+
+By calculation, up to 3 MiB in each snapshot of a shard with mapped files. The record is new with the rules `V6`.
+
+## What stays open
+
+A write beside stores still fails if the shard has forgotten a change of that file: after 65,536 later ranges, or after a restart from a snapshot that preceded the file's first write-back or omitted a commit of 4,096 ranges.
+A shard does not know the oldest buffered write, so its history needs a limit.
+
+From the code, a read of a refused write also takes a forgotten change to cover the whole file. No fix was tried, and no test shows it.
 
 ## Tests
 
-None. Only that commit replays the seed.
+`K333_snapshot_drops_write_beside_stores`, `K333_forgotten_write_drops_write_behind_stores` and `snapshot_keeps_only_the_changes_of_files_with_a_write_back`.
+`K333_evicted_stores_drop_disjoint_write` is expected to fail. Only their own commits replay the seeds.

@@ -373,9 +373,11 @@ impl StateMachine for ShardState {
         self.encode_chunks()
     }
 
-    /// A recovery must see the segments, whose columns may have moved.
+    /// A recovery must see the segments, whose columns may have moved. The recent changes differ between
+    /// correct replicas.
     fn prepare_export(&mut self) {
         self.provisional_log = None;
+        self.recent_changes = Default::default();
     }
 
     /// The encoding of a recorded response is that of the release which applied its command.

@@ -1,14 +1,16 @@
 //! The byte ranges of the latest changes of file data.
 //!
-//! Invariant: no command's effect depends on them. Each replica has its own, with its own clock's times,
-//! and none from before its snapshot.
+//! Invariant: no command's effect depends on them. Each replica has its own, with its own clock's times.
+//! Of those before its snapshot, it has only the changes of files with a write-back.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use imbl::{OrdMap, Vector};
 use rangemap::RangeSet;
+use serde::{Deserialize, Serialize};
 use shinglefs_protocol::data_changes::{APPEND_RANGE, DataChange, DataChangeKind, ListDataChanges};
 use shinglefs_protocol::file::{
     CommitWrites, FileUpdate, MAX_FILE_SIZE_BYTES, Precondition, StoredRange,
@@ -17,7 +19,7 @@ use shinglefs_protocol::session::TermTime;
 use shinglefs_protocol::{InodeId, SessionId};
 use tokio::time::Instant;
 
-use super::ShardState;
+use super::{RulesVersion, ShardState};
 
 /// The limit on the changes and their ranges together. They take about 5 MiB.
 const MAX_ITEM_COUNT: usize = 64 * 1024;
@@ -26,17 +28,28 @@ const MIN_RETENTION: Duration = Duration::from_secs(5);
 const MAX_BURST_ITEM_COUNT: usize = 8 * MAX_ITEM_COUNT;
 /// This many older truncations are kept too. They are rare, and each rewrite of a file begins with one.
 const MAX_OLD_TRUNCATION_COUNT: usize = 16 * 1024;
+/// A snapshot omits a change with more items, which could take its chunk above 1 MiB.
+const MAX_ROW_ITEM_COUNT: usize = 4 * 1024;
 /// Each truncation overlaps this range, also one above the committed size.
 const SIZE_RANGE: Range<u64> = MAX_FILE_SIZE_BYTES - 1..MAX_FILE_SIZE_BYTES;
 
-struct RecentChange {
+/// The inode and the resulting data version.
+pub(super) type ChangeKey = (InodeId, u64);
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct RecentChange {
     mount_id: u64,
     kind: DataChangeKind,
     ranges: Box<[Range<u64>]>,
     stored_ranges: Box<[StoredRange]>,
+    /// When this replica applied or restored it.
+    #[serde(skip, default = "Instant::now")]
     time: Instant,
     proposal_time: Option<TermTime>,
     min_write_time: Option<TermTime>,
+    /// Its command has rules before [`RulesVersion::V6`], whose snapshots have no changes.
+    #[serde(skip)]
+    is_legacy: bool,
 }
 
 impl RecentChange {
@@ -62,12 +75,11 @@ pub(super) struct RecentChanges {
     pub(super) mount_id: u64,
     /// That of the same command.
     proposal_time: Option<TermTime>,
-    /// By inode and the resulting data version.
-    changes: OrdMap<(InodeId, u64), Arc<RecentChange>>,
+    changes: OrdMap<ChangeKey, Arc<RecentChange>>,
     /// The keys of the truncations that have left `keys`, oldest first.
-    old_truncation_keys: Vector<(InodeId, u64)>,
+    old_truncation_keys: Vector<ChangeKey>,
     /// The other keys of `changes`, oldest first.
-    keys: Vector<(InodeId, u64)>,
+    keys: Vector<ChangeKey>,
     item_count: usize,
     /// No later change is missing.
     start_time: Instant,
@@ -96,6 +108,12 @@ impl RecentChanges {
         self.start_term_time = self.start_term_time.or(term_time);
     }
 
+    pub(super) fn insert_row(&mut self, key: ChangeKey, change: Arc<RecentChange>) {
+        self.item_count += change.count_items();
+        self.changes.insert(key, change);
+        self.keys.push_back(key);
+    }
+
     fn remove_oldest_changes(&mut self) {
         while self.item_count > MAX_ITEM_COUNT
             && let Some(key) = self.keys.front().copied()
@@ -108,7 +126,11 @@ impl RecentChanges {
                 }
                 self.item_count -= oldest.count_items();
                 self.start_time = self.start_time.max(oldest.time);
-                self.start_term_time = oldest.proposal_time;
+                // A restored change can precede others that the snapshot has omitted.
+                self.start_term_time =
+                    std::cmp::max_by_key(self.start_term_time, oldest.proposal_time, |time| {
+                        time.map(|time| (time.term, time.elapsed))
+                    });
                 if oldest.kind == DataChangeKind::Truncation {
                     let keys = &mut self.old_truncation_keys;
                     keys.push_back(key);
@@ -179,10 +201,9 @@ impl ShardState {
             time: Instant::now(),
             proposal_time: recent.proposal_time,
             min_write_time,
+            is_legacy: self.rules_version < RulesVersion::V6,
         };
-        recent.item_count += change.count_items();
-        recent.changes.insert(key, Arc::new(change));
-        recent.keys.push_back(key);
+        recent.insert_row(key, Arc::new(change));
         recent.remove_oldest_changes();
     }
 
@@ -202,6 +223,29 @@ impl ShardState {
             &update.stored_ranges,
             update.min_write_time,
         );
+    }
+
+    /// Returns the changes that a snapshot keeps, oldest first: those of existing files with a write-back.
+    /// Its extents cover whole pages, so they show neither the stores nor the earlier writes there.
+    pub(super) fn list_snapshot_changes(&self) -> Vec<(ChangeKey, Arc<RecentChange>)> {
+        let recent = &self.recent_changes;
+        let mut inodes: BTreeSet<_> = (recent.changes.iter())
+            .filter(|(_, change)| change.kind == DataChangeKind::MappedPages && !change.is_legacy)
+            .map(|(&(inode, _), _)| inode)
+            .collect();
+        inodes.retain(|&inode| self.get_inode(inode).is_ok());
+        let mut item_count = 0;
+        let mut rows: Vec<_> = (recent.keys.iter().rev())
+            .filter(|(inode, _)| inodes.contains(inode))
+            .filter_map(|key| Some((*key, recent.changes.get(key)?.clone())))
+            .filter(|(_, change)| change.count_items() <= MAX_ROW_ITEM_COUNT)
+            .take_while(|(_, change)| {
+                item_count += change.count_items();
+                item_count <= MAX_ITEM_COUNT
+            })
+            .collect();
+        rows.reverse();
+        rows
     }
 
     pub fn list_data_changes(&self, request: &ListDataChanges) -> Vec<DataChange> {

@@ -28,6 +28,7 @@ use super::intents::Intent;
 use super::locks::HeldLock;
 use super::paged_map::Page;
 use super::quotas::TreeScan;
+use super::recent_changes::{ChangeKey, RecentChange};
 use super::removed_ranges::{RemovalKey, RemovedRange};
 use super::sessions::Session;
 use super::trash_tables::TrashRecord;
@@ -72,6 +73,7 @@ enum Record {
     AppliedTransaction(TransactionId),
     RemovedRange((RemovalKey, RemovedRange)),
     ExplicitTime((InodeId, TermTime)),
+    RecentChange((ChangeKey, Arc<RecentChange>)),
 }
 
 /// One chunk of a snapshot, whose segments a recovery can correct without the whole state.
@@ -101,6 +103,7 @@ impl SnapshotChunk {
 
 impl ShardState {
     fn into_records(self) -> impl Iterator<Item = Record> + Send {
+        let changes = self.list_snapshot_changes().into_iter();
         let directories = self.directories.into_iter();
         let tasks = self.zone_tasks.into_iter();
         let ranges = self.discarded_ranges.into_ranges();
@@ -168,6 +171,7 @@ impl ShardState {
             .chain((self.applied_transactions.into_iter()).map(Record::AppliedTransaction))
             .chain(self.removed_ranges.into_rows().map(Record::RemovedRange))
             .chain(self.explicit_times.into_rows().map(Record::ExplicitTime))
+            .chain(changes.map(Record::RecentChange))
             .chain(self.loss_time_ns.map(Record::LossTime))
     }
 
@@ -260,6 +264,7 @@ impl ShardState {
             Record::AppliedTransaction(id) => self.applied_transactions.push_back(id),
             Record::RemovedRange((key, row)) => self.removed_ranges.insert_row(key, row),
             Record::ExplicitTime((id, time)) => self.explicit_times.insert_row(id, time),
+            Record::RecentChange((key, change)) => self.recent_changes.insert_row(key, change),
             Record::LossTime(time_ns) => _ = self.loss_time_ns.get_or_insert(time_ns),
             Record::Trash(record) => return self.trash.restore_record(record),
             Record::ProvisionalCommand(encoded) => match codec::decode::<Command>(&encoded) {

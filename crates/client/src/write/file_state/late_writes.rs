@@ -301,6 +301,21 @@ impl Chunk {
         true
     }
 
+    /// Whether a forgotten write or write-back, whose range is unknown, may follow this write.
+    fn may_precede_forgotten_write(&self, changes: &[DatedChange]) -> bool {
+        changes.iter().any(|dated| {
+            matches!(
+                dated.change.kind,
+                DataChangeKind::Unknown {
+                    may_be_removal: false
+                }
+            ) && self.stores.is_none()
+                && is_overlapping(dated.change, &self.get_range())
+                && dated.change.data_version > self.order.data_version
+                && dated.may_follow(self.order.first_write_time)
+        })
+    }
+
     /// Returns the size that the chunk gives its file although its commit omits the last byte, or 0.
     pub(super) fn get_min_size(&self) -> u64 {
         let (order, end_offset) = (&self.order, self.get_range().end);
@@ -464,6 +479,8 @@ impl FileState {
         let (reply, changes) = (&report.reply, report.date_changes(sessions));
         let mut is_conflicting = false;
         self.close_tail();
+        let are_stores_committing = self.committing_count > 0
+            && (self.chunks.front()).is_some_and(|chunk| chunk.stores.is_some());
         for chunk in &mut self.chunks {
             if self
                 .local_versions
@@ -471,6 +488,11 @@ impl FileState {
                 < base_version
                 || chunk.order.first_write_time > report.request_time
             {
+                continue;
+            }
+            // Stores conflict with a change anywhere in the file. The shard compares a queued write
+            // with the extents at that write's own commit.
+            if are_stores_committing && chunk.may_precede_forgotten_write(&changes) {
                 continue;
             }
             let is_late = chunk.is_late(sessions.cluster().environment());

@@ -32,6 +32,7 @@ struct TestShard {
     state: ShardState,
     term: u64,
     time: Timestamp,
+    term_time: Option<shinglefs_protocol::session::TermTime>,
     memory_cap_bytes: u64,
     rules_version: RulesVersion,
     max_removed_extent_count: Option<u32>,
@@ -90,6 +91,7 @@ impl TestShard {
                 seconds: 1_800_000_000,
                 nanoseconds: 0,
             },
+            term_time: None,
             memory_cap_bytes: u64::MAX,
             max_removed_extent_count: None,
             rules_version: RulesVersion::default(),
@@ -119,7 +121,7 @@ impl TestShard {
             max_removed_extent_count: self.max_removed_extent_count,
             rules_version: Some(self.rules_version),
             is_usage_unconfirmed: false,
-            term_time: None,
+            term_time: self.term_time,
             action,
         };
         self.state

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use shinglefs_protocol::data_changes::{DataChangeKind, ListDataChanges};
-use shinglefs_protocol::file::{ChangeRange, Precondition, SetAttributes};
+use shinglefs_protocol::file::{ChangeRange, Precondition, SetAttributes, StoredRange};
+use shinglefs_protocol::session::TermTime;
 
 use super::*;
 use crate::state::removed_ranges::MAX_REMOVAL_COUNT;
@@ -154,4 +155,118 @@ fn forgotten_write_conflicts_only_with_its_own_bytes() {
     // This relocation merges the last two extents, whose version is then only a bound.
     shard.state.remap_extent(inode, &first, &destination);
     assert_eq!(list_conflicts(&shard, true), [2, 3, 4, 5]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn snapshot_keeps_only_the_changes_of_files_with_a_write_back() {
+    use DataChangeKind::{MappedPages, Stores, Unknown, Write};
+    let mut shard = TestShard::new(ShardId::ROOT);
+    let [mapped, written, filler] =
+        ["mapped", "written", "filler"].map(|name| shard.create_file(name));
+    let lease = shard.create_segment();
+    for (index, inode) in (0..).zip([mapped, mapped, written]) {
+        let mut update = shard.build_update(inode, build_extent(lease.segment, index, 0, 9), false);
+        if index == 1 {
+            update.preconditions = vec![Precondition::DataVersion(1)];
+            update.stored_ranges = vec![StoredRange {
+                range: 2..4,
+                max_gap_bytes: 0,
+            }];
+        }
+        shard.term_time = Some(TermTime {
+            term: 1,
+            elapsed: Duration::from_secs(index.into()),
+        });
+        let change = Change::CommitWrites(CommitWrites {
+            shard: ShardId::ROOT,
+            leases: vec![lease],
+            updates: vec![update],
+        });
+        shard
+            .mutate::<Vec<Result<Attributes, FileError>>>(change)
+            .unwrap();
+    }
+    // Returns the kind, the start offset and the proposal time in seconds of each change.
+    let list_changes = |shard: &TestShard, inode| {
+        let request = ListDataChanges {
+            inode,
+            data_version: 0,
+            mount_id: 2,
+        };
+        Vec::from_iter(
+            shard
+                .state
+                .list_data_changes(&request)
+                .iter()
+                .map(|change| {
+                    let seconds = change.proposal_time.map(|time| time.elapsed.as_secs());
+                    (change.kind, change.range.start, seconds)
+                }),
+        )
+    };
+    shard.restore_from_snapshot();
+    assert!(matches!(
+        list_changes(&shard, mapped)[..],
+        [
+            (MappedPages, 0, Some(1)),
+            (Stores { .. }, 2, Some(1)),
+            (Write(_), 0, Some(0))
+        ]
+    ));
+    assert!(matches!(
+        list_changes(&shard, written)[..],
+        [(Unknown { .. }, 0, None)]
+    ));
+    let mut export = shard.state.clone();
+    export.prepare_export();
+    assert!(export.list_snapshot_changes().is_empty());
+
+    // The eviction of a restored change must not backdate the omitted change of `written`.
+    tokio::time::advance(Duration::from_secs(6)).await;
+    while matches!(list_changes(&shard, mapped)[..], [.., (Write(_), ..)]) {
+        let change = Change::ChangeRange(ChangeRange {
+            inode: filler,
+            offset: 0,
+            length_bytes: 1,
+            is_hole_punched: true,
+            is_size_extended: false,
+            is_privilege_cleared: false,
+        });
+        shard.mutate::<Attributes>(change).unwrap();
+    }
+    assert!(matches!(
+        list_changes(&shard, written)[..],
+        [(Unknown { .. }, 0, Some(2))]
+    ));
+}
+
+#[test]
+fn forgotten_truncation_conflicts_with_an_append_unless_it_extends_the_file() {
+    for (size_bytes, expected) in [(0, true), (4, true), (5, true), (6, false)] {
+        let mut shard = TestShard::new(ShardId::ROOT);
+        let inode = shard.create_file("file");
+        for size_bytes in [5, size_bytes] {
+            let change = Change::SetAttributes {
+                request: SetAttributes {
+                    inode,
+                    size_bytes: Some(size_bytes),
+                    ..SetAttributes::default()
+                },
+                is_lease_expired: true,
+            };
+            shard.mutate::<Attributes>(change).unwrap();
+        }
+        shard.restore_from_snapshot();
+        let actual = [1, 2].map(|data_version| {
+            let mut update = shard.build_update(inode, build_extent(SegmentId(1), 0, 0, 1), true);
+            update.preconditions = vec![Precondition::RangesUnchanged(data_version)];
+            let mut request = CommitWrites {
+                shard: ShardId::ROOT,
+                leases: Vec::new(),
+                updates: vec![update],
+            };
+            !(shard.state.check_changed_ranges(SessionId(0), &mut request)).is_empty()
+        });
+        assert_eq!(actual, [expected, false], "size_bytes={size_bytes}");
+    }
 }

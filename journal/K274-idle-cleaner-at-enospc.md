@@ -34,6 +34,14 @@ The trash in such a segment is released earlier.
 
 A segment belongs to one shard, so each shard with a live byte keeps one, whose tail no other shard can use. That takes over a tenth of the capacity only with fewer than ten segments per shard. Sharing a segment needs another stored format, and was not tried.
 
+Seed 10600274 of 676ce60a gets `ENOSPC` with 924 kB or 12% available, on four shards and 34 segments of seven rows. An instrumented replay showed no victim for 58 s:
+
+| Unused bytes | Where | Why they stay |
+|---|---|---|
+| 0.4 MB | The only segments of two idle shards | As above. Without them, less than a tenth would be available |
+| 0.6 MB | 31 sealed segments, 85 to 97% live | A copy would free less than one row, which is a seventh of such a segment |
+| 0.1 MB | The writers' open segment of the oldest generation, fully written and half live | It is no victim until it is sealed. No fix was tried |
+
 ## Tests
 
 `empty_open_segments_are_freed_for_a_writer_of_another_shard`, `less_than_a_segment_of_garbage_is_reclaimed_while_much_space_is_available`, and the scenario `K274_empty_open_segments_cause_enospc`.

@@ -12,9 +12,11 @@ Clients changed different bytes of two shared pages, by stores and by writes. Af
 
 A leader that had started from a snapshot no longer knew the other mount's changes, as in [K260](K260-forgotten-change-drops-disjoint-bytes.md). That failed a write in two ways:
 
-1. The shard then compares the write with the extents, but those of a write-back cover whole pages. c6e99a02 has this too.
+1. The shard then compares the write with the extents, but those of a write-back cover whole pages.
 2. Stores conflict with any change of their file. The mount then also ordered the writes that were queued behind them, and took a forgotten change to cover the whole file. The shard never compared those writes with the extents.
-   An instrumented replay showed this case in seed 10600002. c6e99a02 passes its scenario.
+   An instrumented replay showed this case in seed 10600002.
+
+c6e99a02 has both.
 
 ## Fix
 
@@ -35,4 +37,4 @@ From the code, a read of a refused write also takes a forgotten change to cover 
 ## Tests
 
 `K333_snapshot_drops_write_beside_stores`, `K333_forgotten_write_drops_write_behind_stores` and `snapshot_keeps_only_the_changes_of_files_with_a_write_back`.
-`K333_evicted_stores_drop_disjoint_write` is expected to fail. Only their own commits replay the seeds.
+Without the fix, the second fails only in some runs. `K333_evicted_stores_drop_disjoint_write` is expected to fail. Only their own commits replay the seeds.

@@ -31,7 +31,7 @@ pub struct TrashLimits {
     purge_time_ns: AtomicU64,
     /// The wall time of the last one. It covers the files that were unlinked, but not yet in the trash.
     last_purge_ns: AtomicU64,
-    /// For the live state and the trash together. It follows the peak of the live state in this term.
+    /// For the live state and the trash together. It follows the peak of the live state.
     memory_bytes: AtomicU64,
     expiry_clock: Mutex<ExpiryClock>,
 }
@@ -61,8 +61,9 @@ impl ShardLeader {
         };
         let excess_item = self.group.read(|state| {
             let live_bytes = state.estimate_memory_bytes();
+            let peak_bytes = state.estimate_peak_memory_bytes();
             let min_bytes =
-                live_bytes + live_bytes / HEADROOM_DIVISOR + cap_bytes / EXTRA_MEMORY_DIVISOR;
+                peak_bytes + peak_bytes / HEADROOM_DIVISOR + cap_bytes / EXTRA_MEMORY_DIVISOR;
             let limit_bytes = limits
                 .memory_bytes
                 .fetch_max(min_bytes, Relaxed)

@@ -169,6 +169,8 @@ pub struct ShardState {
     removed_ranges: removed_ranges::RemovedRanges,
     explicit_times: explicit_times::ExplicitTimes,
     trash: TrashTables,
+    /// The highest memory estimate before a command of [`RulesVersion::V6`] or later. It limits the trash.
+    peak_memory_bytes: Option<u64>,
     provisional_log: Option<ProvisionalLog>,
 
     /// Derived: the keys of `extents` by segment.
@@ -224,6 +226,12 @@ impl ShardState {
             + response_bytes
     }
 
+    /// Returns the highest known result of [`Self::estimate_memory_bytes`].
+    pub fn estimate_peak_memory_bytes(&self) -> u64 {
+        self.estimate_memory_bytes()
+            .max(self.peak_memory_bytes.unwrap_or(0))
+    }
+
     fn apply_command(
         &mut self,
         rules_version: RulesVersion,
@@ -234,6 +242,9 @@ impl ShardState {
         self.explicit_times.proposal_time =
             (command.term_time).filter(|_| rules_version >= RulesVersion::V6);
         let memory_bytes = self.estimate_memory_bytes();
+        if rules_version >= RulesVersion::V6 {
+            self.peak_memory_bytes = self.peak_memory_bytes.max(Some(memory_bytes));
+        }
         let cap_bytes = command.memory_cap_bytes;
         let context = Context {
             term: command.term,

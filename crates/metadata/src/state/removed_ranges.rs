@@ -10,7 +10,6 @@ use imbl::OrdMap;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 use shinglefs_protocol::InodeId;
-use shinglefs_protocol::file::MAX_FILE_SIZE_BYTES;
 
 use super::{RulesVersion, ShardState};
 

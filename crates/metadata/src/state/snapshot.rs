@@ -74,6 +74,7 @@ enum Record {
     RemovedRange((RemovalKey, RemovedRange)),
     ExplicitTime((InodeId, TermTime)),
     RecentChange((ChangeKey, Arc<RecentChange>)),
+    PeakMemory(u64),
 }
 
 /// One chunk of a snapshot, whose segments a recovery can correct without the whole state.
@@ -172,6 +173,7 @@ impl ShardState {
             .chain(self.removed_ranges.into_rows().map(Record::RemovedRange))
             .chain(self.explicit_times.into_rows().map(Record::ExplicitTime))
             .chain(changes.map(Record::RecentChange))
+            .chain(self.peak_memory_bytes.map(Record::PeakMemory))
             .chain(self.loss_time_ns.map(Record::LossTime))
     }
 
@@ -265,6 +267,7 @@ impl ShardState {
             Record::RemovedRange((key, row)) => self.removed_ranges.insert_row(key, row),
             Record::ExplicitTime((id, time)) => self.explicit_times.insert_row(id, time),
             Record::RecentChange((key, change)) => self.recent_changes.insert_row(key, change),
+            Record::PeakMemory(bytes) => self.peak_memory_bytes = Some(bytes),
             Record::LossTime(time_ns) => _ = self.loss_time_ns.get_or_insert(time_ns),
             Record::Trash(record) => return self.trash.restore_record(record),
             Record::ProvisionalCommand(encoded) => match codec::decode::<Command>(&encoded) {

@@ -128,6 +128,11 @@ impl File {
         self.inode.get_cached_attributes()
     }
 
+    /// Whether this mount has uncommitted appends to the file, whose offsets are still unknown.
+    pub fn has_buffered_appends(&self) -> bool {
+        (self.inode.buffer.get_pending()).is_some_and(|pending| pending.appended_bytes > 0)
+    }
+
     /// Sets whether the next changes through this handle clear the setuid and setgid bits that the file
     /// has at their commit.
     pub fn set_unprivileged(&self, is_unprivileged: bool) {

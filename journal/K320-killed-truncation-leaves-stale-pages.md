@@ -14,7 +14,7 @@ The mount abandons the request of a killed caller, so neither it nor the kernel 
 
 ## Fix
 
-After an abandoned truncation or `fallocate`, an `open` or a lock that finds a new version treats the whole file as changed, as it does without a mapping. A hole punch has the same code path, but none committed after its caller's death in 7 attempts.
+After an abandoned truncation or `fallocate`, an `open` or a lock that finds a new version treats the whole file as changed, as it does without a mapping. [K351](K351-unknown-outcome-leaves-stale-pages.md) covers open descriptors and calls that fail with `EIO`.
 
 ## Cost
 

@@ -25,7 +25,7 @@ use shinglefs_protocol::file::{
     AnnounceClose, FileLock, FindLockConflict, LockMode, LockWait, SetLock,
 };
 use shinglefs_protocol::session::Mutation;
-use shinglefs_protocol::{Error, FileError, Result, SessionId};
+use shinglefs_protocol::{Error, FileError, InodeId, Result, SessionId};
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::timeout;
 
@@ -33,7 +33,7 @@ pub use exclusive_locks::ExclusiveLock;
 pub use requests::LockRequest;
 
 use crate::open_inodes::OpenInode;
-use crate::{File, LockRequirement};
+use crate::{Client, File, LockRequirement};
 
 /// How long a cancelled request still tries to take a lock that is free.
 const CANCELLED_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
@@ -168,6 +168,29 @@ impl HeldLocks {
                 }))
             };
         self.holders.iter().flat_map(list_unlocks).collect()
+    }
+}
+
+impl Client {
+    /// Makes the next read of `inode` fetch its extents, which a change with an unknown outcome may have replaced.
+    pub fn invalidate_extents(&self, inode: InodeId) {
+        if let Some(inode) = self.find_open_inode(inode) {
+            inode.extent_cache.lock().clear_pages();
+        }
+    }
+
+    /// Waits for a mutation that changes nothing, and follows the abandoned changes of `inode` in the
+    /// shard's log. Reads then include those that have been committed.
+    pub async fn wait_for_abandoned_changes(&self, inode: InodeId) {
+        let request = SetLock {
+            inode,
+            lock: PROBE_LOCK,
+        };
+        // A session that has expired commits no further change either.
+        let _ = self.state.sessions.mutate(request).await;
+        if let Ok(attributes) = self.leases().fetch_attributes(inode).await {
+            self.observe_attributes(attributes, None);
+        }
     }
 }
 

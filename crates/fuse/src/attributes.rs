@@ -205,7 +205,8 @@ impl InodeAttributes {
         if let Some(cache) = &cache {
             cache.state.lock().has_been_extended |= size_bytes > Some(0);
         }
-        let guard = cache.as_ref().map(|cache| cache.begin_change());
+        let guard = (cache.as_ref().zip(size_bytes))
+            .map(|(cache, size_bytes)| cache.begin_change(size_bytes..u64::MAX));
         let result = match caller {
             Some(caller) => {
                 caller
@@ -215,7 +216,7 @@ impl InodeAttributes {
             None => self.client.set_attributes(changes).await,
         };
         if let Some(guard) = guard {
-            guard.finish_change();
+            guard.finish_change(&result);
         }
         let attributes = result?;
         if let Some(cache) = &cache {

@@ -11,9 +11,9 @@ use fuser::INodeNo;
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 use shinglefs_client::{Client, File};
-use shinglefs_protocol::InodeId;
 use shinglefs_protocol::data_changes::ListDataChanges;
 use shinglefs_protocol::file::Attributes;
+use shinglefs_protocol::{Error, InodeId};
 use tokio::task::JoinHandle;
 
 use crate::cache_state::CacheState;
@@ -42,24 +42,41 @@ pub struct PageCache {
     pub size_changes: LazyLock<Box<SizeChanges>>,
     pub racing_requests: LazyLock<Arc<RacingRequests>>,
     pub openers: Openers,
-    /// A killed caller's truncation or `fallocate` may commit at any time, and drops no pages.
+    /// Whether a truncation or `fallocate` has had an unknown outcome, for which the kernel drops no pages.
     has_abandoned_change: AtomicBool,
     /// An open or a lock must not return while another still drops the outdated pages.
     revalidation_lock: tokio::sync::Mutex<()>,
 }
 
-pub struct ChangeGuard<'a>(&'a PageCache);
+pub struct ChangeGuard<'a> {
+    cache: &'a Arc<PageCache>,
+    removed_range: Range<u64>,
+}
 
 impl ChangeGuard<'_> {
-    /// Call it once the change has a result.
-    pub fn finish_change(self) {
-        std::mem::forget(self);
+    /// Any error in `result` but a refusal leaves the outcome unknown, so the change counts as abandoned.
+    pub fn finish_change<T>(self, result: &Result<T, Error>) {
+        if matches!(result, Ok(_) | Err(Error::File(_))) {
+            std::mem::forget(self);
+        }
     }
 }
 
 impl Drop for ChangeGuard<'_> {
     fn drop(&mut self) {
-        self.0.has_abandoned_change.store(true, Ordering::Relaxed);
+        let (cache, range) = (self.cache.clone(), self.removed_range.clone());
+        cache.has_abandoned_change.store(true, Ordering::Relaxed);
+        if !range.is_empty()
+            && let Ok(runtime) = tokio::runtime::Handle::try_current()
+        {
+            cache.client.invalidate_extents(cache.inode);
+            runtime.spawn(async move {
+                // The change may have been committed already, or may follow the next fill.
+                cache.start_invalidation(range.clone());
+                cache.client.wait_for_abandoned_changes(cache.inode).await;
+                cache.drop_pages(range).await
+            });
+        }
     }
 }
 
@@ -119,8 +136,11 @@ impl PageCache {
     }
 
     /// The change counts as abandoned unless [`ChangeGuard::finish_change`] is called.
-    pub fn begin_change(&self) -> ChangeGuard<'_> {
-        ChangeGuard(self)
+    pub fn begin_change(self: &Arc<Self>, removed_range: Range<u64>) -> ChangeGuard<'_> {
+        ChangeGuard {
+            cache: self,
+            removed_range,
+        }
     }
 
     /// Returns the pages that other mounts or abandoned requests may have changed after `data_version`.

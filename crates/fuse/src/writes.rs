@@ -447,7 +447,7 @@ impl FileWriter {
             .begin_change(ChangeKind::Direct, changed_range.clone());
         self.prepare_change(open, &change, filter_caller(open, caller))
             .await?;
-        let guard = open.cache.begin_change();
+        let guard = open.cache.begin_change(changed_range.clone());
         let result = open
             .file
             .change_range(
@@ -457,7 +457,7 @@ impl FileWriter {
                 is_size_extended,
             )
             .await;
-        guard.finish_change();
+        guard.finish_change(&result);
         result?;
         change.mark_visible();
         if !is_size_extended {

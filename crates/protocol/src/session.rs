@@ -13,6 +13,8 @@ use crate::{InodeId, Request, Role, SessionId, ShardId, TrafficClass};
 
 /// A leader expires a session that has sent it no [`KeepAlive`] for this long.
 pub const SESSION_TIMEOUT: Duration = Duration::from_secs(30);
+/// A lower difference between two wall clocks may be an error of its measurement.
+pub const MIN_CLOCK_SKEW: Duration = Duration::from_millis(100);
 /// The most mutations that one session may have above its `completed_below`.
 pub const MAX_PENDING_MUTATION_COUNT: u64 = 4096;
 

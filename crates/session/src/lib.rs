@@ -33,6 +33,7 @@ pub use change_clock::ChangeClock;
 pub use handles::OpenHandle;
 use handles::PendingHandle;
 pub use leases::{FoundEntry, Leases};
+pub use shard_link::ClockStep;
 use shard_link::{Session, ShardLink};
 
 /// While a [`DeadlineGuard`] exists, a shard refuses a mutation that arrives this long after it was sent.
@@ -122,6 +123,10 @@ impl Sessions {
         let resume_time = self.0.cluster.environment().get_resume_time();
         (self.get_link(shard).requested_readings.lock())
             .list_upper_bounds(Instant::now(), resume_time)
+    }
+
+    pub fn get_clock_step(&self, shard: ShardId) -> ClockStep {
+        (self.get_link(shard)).get_clock_step(self.0.cluster.environment().get_wall_time())
     }
 
     /// Whether `session` is certain not to have expired.

@@ -2,12 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use shinglefs_cluster::ClusterClient;
-use shinglefs_protocol::session::{CloseSession, InodeList, KeepAlive, OpenSession, TermTime};
+use shinglefs_protocol::session::{
+    CloseSession, InodeList, KeepAlive, MIN_CLOCK_SKEW, OpenSession, TermTime,
+};
 use shinglefs_protocol::{Error, InodeId, SessionId, ShardId};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
@@ -46,6 +48,12 @@ impl Session {
     }
 }
 
+/// A step of this host's wall clock that a shard may not know yet. At most one field is above zero.
+pub struct ClockStep {
+    pub forward: Duration,
+    pub backward: Duration,
+}
+
 pub(crate) struct ShardLink {
     shard: ShardId,
     session: watch::Sender<Option<Arc<Session>>>,
@@ -56,6 +64,8 @@ pub(crate) struct ShardLink {
     session_requested: Notify,
     pub(crate) term_clocks: Mutex<TermClocks>,
     pub(crate) requested_readings: Mutex<RequestedReadings>,
+    /// The wall time of the last acknowledged keep-alive, and when it was read.
+    reported_clock: Mutex<Option<(SystemTime, Instant)>>,
 }
 
 impl ShardLink {
@@ -68,6 +78,21 @@ impl ShardLink {
             session_requested: Notify::new(),
             term_clocks: Mutex::default(),
             requested_readings: Mutex::default(),
+            reported_clock: Mutex::default(),
+        }
+    }
+
+    pub(crate) fn get_clock_step(&self, wall_time: SystemTime) -> ClockStep {
+        let expected = (self.reported_clock.lock())
+            .map_or(wall_time, |(reported, time)| reported + time.elapsed());
+        let subtract = |later: SystemTime, earlier| {
+            let step = later.duration_since(earlier).ok();
+            step.filter(|step| *step >= MIN_CLOCK_SKEW)
+                .unwrap_or_default()
+        };
+        ClockStep {
+            forward: subtract(wall_time, expected),
+            backward: subtract(expected, wall_time),
         }
     }
 
@@ -207,6 +232,7 @@ impl ShardLink {
                         *session.connection_time.lock() = Instant::now();
                     }
                     *session.renewal_time.lock() = send_time;
+                    *self.reported_clock.lock() = Some((wall_time, send_time));
                     if term != leader_term {
                         leader_term = term;
                         inherited_sequence = self.handles.get_last_sequence();

@@ -300,8 +300,12 @@ impl ShardBuffer {
         (!inodes.is_empty()).then(|| {
             state.commit_count += 1;
             let send_times = self.context.sessions.list_term_times(self.shard);
+            let clock_step = self.context.sessions.get_clock_step(self.shard);
             for update in &mut updates {
                 update.send_times.clone_from(&send_times);
+                for (_, time) in &mut update.write_times {
+                    *time = (std::time::SystemTime::from(*time) + clock_step.backward).into();
+                }
             }
             (
                 inodes,

@@ -10,7 +10,7 @@ use std::time::{Duration, SystemTime};
 use rangemap::RangeMap;
 use shinglefs_protocol::data_changes::{DataChange, DataChangeKind, ListDataChanges};
 use shinglefs_protocol::file::{Attributes, CommitWrites, Timestamp};
-use shinglefs_protocol::session::TermTime;
+use shinglefs_protocol::session::{MIN_CLOCK_SKEW, TermTime};
 use shinglefs_protocol::{FileError, InodeId};
 use tokio::time::Instant;
 
@@ -19,8 +19,6 @@ const RETENTION: Duration = Duration::from_secs(10);
 const MAX_WRITE_COUNT: usize = 256 * 1024;
 /// Above this count, the clocks of all mounts are forgotten until their next keep-alives.
 const MAX_MOUNT_COUNT: usize = 64 * 1024;
-/// A lower difference between two wall clocks may be an error of its measurement.
-const MIN_CLOCK_SKEW: Duration = Duration::from_millis(100);
 
 /// The inode and change time of an update.
 type UpdateKey = (InodeId, Timestamp);
@@ -32,14 +30,23 @@ pub(super) struct AppendTimes {
     times: Vec<(Range<u64>, Timestamp)>,
 }
 
+/// The start of this term on the wall clock of a mount.
+struct TermStart {
+    latest: Timestamp,
+    /// The extremes of the values that a recent write may refer to.
+    min: Timestamp,
+    max: Timestamp,
+    /// [`RETENTION`] after the last step of that clock.
+    step_deadline: Instant,
+}
+
 #[derive(Default)]
 pub(super) struct WriteTimes {
     updates: BTreeMap<UpdateKey, Vec<(Range<u64>, Timestamp)>>,
     /// Oldest first.
     arrivals: VecDeque<(Instant, UpdateKey)>,
     write_count: usize,
-    /// The start of this term on the wall clock of each mount.
-    term_starts: BTreeMap<u64, Timestamp>,
+    term_starts: BTreeMap<u64, TermStart>,
 }
 
 impl WriteTimes {
@@ -47,13 +54,31 @@ impl WriteTimes {
         if self.term_starts.len() > MAX_MOUNT_COUNT {
             self.term_starts.clear();
         }
-        self.term_starts.insert(mount_id, time);
+        let now = Instant::now();
+        let mut start = TermStart {
+            latest: time,
+            min: time,
+            max: time,
+            step_deadline: now,
+        };
+        if let Some(old) = self.term_starts.get(&mount_id) {
+            let step_ns = time.to_nanoseconds().abs_diff(old.latest.to_nanoseconds());
+            start.step_deadline = match Duration::from_nanos(step_ns) >= MIN_CLOCK_SKEW {
+                true => now + RETENTION,
+                false => old.step_deadline,
+            };
+            if start.step_deadline > now {
+                (start.min, start.max) = (old.min.min(time), old.max.max(time));
+            }
+        }
+        self.term_starts.insert(mount_id, start);
     }
 
     /// Converts `time` from the clock of one mount to that of another, if they are known to differ.
+    /// After a step of either, it returns the latest possible time, so the order of the commits decides.
     fn convert_time(&self, time: Timestamp, source_id: u64, target_id: u64) -> Option<Timestamp> {
-        let get_start_ns = |id| Some(self.term_starts.get(&id)?.to_nanoseconds());
-        let skew_ns = get_start_ns(target_id)?.checked_sub(get_start_ns(source_id)?)?;
+        let skew_ns = (self.term_starts.get(&target_id)?.max.to_nanoseconds())
+            .checked_sub(self.term_starts.get(&source_id)?.min.to_nanoseconds())?;
         let time_ns = u64::try_from(time.to_nanoseconds().checked_add(skew_ns)?).ok()?;
         (Duration::from_nanos(skew_ns.unsigned_abs()) >= MIN_CLOCK_SKEW)
             .then(|| (SystemTime::UNIX_EPOCH + Duration::from_nanos(time_ns)).into())
@@ -69,8 +94,10 @@ impl WriteTimes {
         let term_start = self.term_starts.get(&mount_id);
         for update in &mut request.updates {
             let first_time = update.write_times.iter().map(|(_, time)| *time).min();
-            update.min_write_time = first_time.zip(term_start).and_then(|(time, &start)| {
-                let elapsed = SystemTime::from(time).duration_since(start.into()).ok()?;
+            update.min_write_time = first_time.zip(term_start).and_then(|(time, start)| {
+                let elapsed = SystemTime::from(time)
+                    .duration_since(start.latest.into())
+                    .ok()?;
                 Some(TermTime {
                     term: arrival_time.term,
                     elapsed: elapsed.min(arrival_time.elapsed),

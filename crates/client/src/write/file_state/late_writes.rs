@@ -12,7 +12,7 @@
 //! Mapped pages are merged instead, unless they are late and a truncation may follow them.
 
 use std::ops::Range;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use rangemap::RangeSet;
 use shinglefs_environment::Environment;
@@ -149,6 +149,8 @@ pub(crate) struct DatedChange<'a> {
     /// It was proposed at or before this time. `None` if that precedes the start of the clock.
     max_time: Option<Instant>,
     resume_time: Option<Instant>,
+    /// The step of this mount's wall clock that the time of a [`DataChangeKind::Write`] may lack.
+    forward_step: Duration,
 }
 
 impl DatedChange<'_> {
@@ -170,6 +172,7 @@ pub(crate) struct ChangeReport {
     reply: DataChanges,
     request_time: Instant,
     reply_time: Instant,
+    forward_step: Duration,
 }
 
 impl ChangeReport {
@@ -183,6 +186,7 @@ impl ChangeReport {
         };
         let mut max_delay = INITIAL_MAX_REPLY_DELAY;
         loop {
+            let forward_step = sessions.get_clock_step(inode.shard()).forward;
             let request_time = Instant::now();
             let reply = sessions.cluster().call_shard(&request).await?;
             let reply_time = Instant::now();
@@ -191,6 +195,7 @@ impl ChangeReport {
                     reply,
                     request_time,
                     reply_time,
+                    forward_step,
                 });
             }
             max_delay *= 2;
@@ -215,6 +220,7 @@ impl ChangeReport {
     pub fn date_changes(&self, sessions: &Sessions) -> Vec<DatedChange<'_>> {
         let shard = self.reply.attributes.inode.shard();
         let resume_time = sessions.cluster().environment().get_resume_time();
+        let forward_step = self.forward_step;
         let changes = self.reply.changes.iter().map(|change| {
             let is_exact = change.age < self.reply.leader_age
                 && !matches!(change.kind, DataChangeKind::Unknown { .. });
@@ -236,6 +242,7 @@ impl ChangeReport {
                     .and_then(|time| sessions.find_lower_bound(shard, time)),
                 max_time,
                 resume_time,
+                forward_step,
             }
         });
         changes.collect()
@@ -269,7 +276,12 @@ impl Chunk {
             // A new leader may not know the difference between the two wall clocks yet.
             _ if dated.min_time.is_none() => time < min_time,
             // Both writes were buffered at once. So either order is valid, whatever the clocks say.
-            DataChangeKind::Write(other_time) if other_time <= wall_time => false,
+            DataChangeKind::Write(other_time)
+                if SystemTime::from(other_time) + dated.forward_step
+                    <= SystemTime::from(wall_time) =>
+            {
+                false
+            }
             _ => time < min_time,
         };
         let Some((length_bytes, ..)) = order.list_writes(self.data.len()).rfind(is_followed) else {

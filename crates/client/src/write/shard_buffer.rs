@@ -216,7 +216,10 @@ impl ShardBuffer {
             let deadline = deadline.unwrap_or_else(|| Instant::now() + MAX_QUEUE_TIME / 4);
             tokio::select! {
                 biased;
-                Some(result) = tasks.join_next() => result.expect("a write or commit does not panic"),
+                // The shutdown of the runtime cancels the tasks.
+                Some(result) = tasks.join_next() => {
+                    assert!(!result.is_err_and(|error| error.is_panic()), "a write or commit has panicked");
+                }
                 () = self.changed.notified() => {}
                 _ = stalled_write_count.changed(), if is_dirty && !is_stalled => {}
                 () = sleep_until(deadline), if is_dirty => {}

@@ -94,10 +94,12 @@ impl TaskTable {
 
     /// Waits for a task to end; for ever if none runs. Cancel-safe.
     pub async fn wait_for_task(&mut self) {
-        let Some(output) = self.tasks.join_next().await else {
-            return std::future::pending().await;
+        let (kind, subject, result) = match self.tasks.join_next().await {
+            Some(Ok(output)) => output,
+            Some(Err(error)) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+            // Only the shutdown of the runtime cancels a task.
+            _ => return std::future::pending().await,
         };
-        let (kind, subject, result) = output.expect("a task does not panic");
         *self.counts.entry(kind).or_default() -= 1;
         let lacks_zone = matches!(kind, TaskKind::Rebuild | TaskKind::UrgentRebuild)
             && matches!(result, Err(Error::NoWritableSegment { .. }));
@@ -147,11 +149,19 @@ impl TaskTable {
 mod tests {
     use std::future::ready;
 
-    use tokio::time::sleep;
+    use tokio::time::{sleep, timeout};
 
     use super::*;
 
     const SUBJECT: Subject = Subject::Segment(SegmentId(1));
+
+    #[tokio::test(start_paused = true)]
+    async fn cancelled_task_causes_no_panic() {
+        let mut table = TaskTable::default();
+        table.start_task(TaskKind::Cleaning, SUBJECT, std::future::pending());
+        table.tasks.abort_all();
+        assert!(timeout(MAX_BACKOFF, table.wait_for_task()).await.is_err());
+    }
 
     #[tokio::test(start_paused = true)]
     async fn backoff_doubles_with_each_failure_and_ends_after_success() {

@@ -23,6 +23,8 @@ A fixed limit of 150,000 ranges also cut lists that fitted, which failed writes 
 ## Why it stays open
 
 At a load average of about 250, a burst of 170,000 ranges still failed an overlapping write with `ESTALE` once. The cause is not known; a gap between keep-alives, as in K273, would explain it.
+With only 1,000 ranges, an 8 s pause of the overlapping writer's mount gave that error, and a 1 s pause did not, in one run each.
+Commits that take over 5 s are an untested alternative, because the shard then keeps only 65,536 ranges.
 
 ## Cost
 

@@ -9,6 +9,19 @@ A model-run test of clients.
 One mount fsyncs the first half of a page. Another stores to the second half, starts a write-back, and at once overwrites the first half with `pwrite`.
 Its `fsync` fails with `ESTALE` and the stores are lost, in 64 of 100 rounds on c6e99a02.
 
+## Cause
+
+The kernel can copy the write into a page whose write-back it has queued. The mount accounts only for earlier writes, so those bytes count as stores, and conflict with the other mount's.
+The attempt below supports this; the kernel was not traced.
+
+## Attempt
+
+After a failed merge, `merge_chunks` merged the page again without the ranges of later buffered writes. In a debug build, the scenario then lost none of 100 rounds, against 38. Two fuzzers found nothing in 30 s each.
+
+## Why it stays open
+
+The attempt did not fail, but the other scenarios of mapped pages had not run with it in time for the release. Earlier changes of the merge caused silent losses, and this loss is reported.
+
 ## Tests
 
 The `K339` scenario, which is expected to fail in some runs.

@@ -14,9 +14,13 @@ A file that is written without a link counts until garbage collection deletes it
 
 ## Fix
 
-The confirmation of a refusal, which waited for [link searches](K75-inexact-quotas.md), also waits while any shard has such a closed file under a quota. A mount reports the close of such a file at once.
+The confirmation of a refusal, which waited for [link searches](K75-inexact-quotas.md), also waits while any shard has such a closed file under a quota of the written file, or, for a creation, under one without free inodes. A mount reports the close of such a file at once.
 
-The kernel sends the release after `close` has returned, so a refusal can still overtake that report. Waiting for open files too would close that window, but one team's temporary file would then delay each `EDQUOT` of all others. That was not tried.
+The kernel sends the release after `close` has returned, so a refusal can still overtake that report. Waiting for open files too would close that window, but would delay each `EDQUOT` beside one. That was not tried.
+
+## Failed attempts
+
+A wait for closed files under any quota let one team's temporary files delay each `EDQUOT` of another by 2 s, and an `unlink` behind eight of them by 16 s.
 
 ## Cost
 
@@ -24,4 +28,4 @@ An `EDQUOT` can wait up to 2 s, and such a close takes one keep-alive.
 
 ## Tests
 
-The simulator's `quota_of_a_closed_unnamed_file_is_available` and `K334_closed_temporary_file_counts`. Both fail without the fix.
+The simulator's `quota_of_a_closed_unnamed_file_is_available` and `K334_closed_temporary_file_counts`. Both fail without the fix. `K334_temporary_files_delay_other_quota` fails with that attempt.

@@ -14,17 +14,20 @@ Wall times order two writes that were buffered at once. The leader converts them
 
 ## Fix
 
-Each error is bounded so that the committed write appears no earlier than it was. The order of the commits, which needs no wall clock, then decides.
+A mount dates its writes by the wall clock of its last acknowledged keep-alive, and its next one reports the step. The leader converts earlier commits with the old offset.
 
-- A mount compares its clock with that of its last keep-alive. It adds a backward step to the times that it sends, and a forward step to those that it receives.
-- For 10 s after a reported step, the leader uses the offset that gives the later time.
+## Why it stays open
 
-Steps below 100 ms are within the error of the offsets.
+By the source, the offset is still wrong for a commit or query that is in flight together with that keep-alive, and for a commit that two steps follow.
+
+## Failed attempts
+
+For 10 s after a step, the leader used whichever offset gave the later time. Of two writes that were buffered at once, the first to commit then stayed: 24 of 79 files had the earlier bytes.
 
 ## Cost
 
-For 10 s after a step, of two writes that were buffered at once, the earlier one can stay.
+None.
 
 ## Tests
 
-`K338_clock_step_reorders_buffered_write`, whose four cases fail without the fix.
+`K338_clock_step_reorders_buffered_write`, whose four cases fail without the fix. `K338_reported_clock_step_drops_later_write` fails with that attempt.

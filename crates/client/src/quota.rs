@@ -95,8 +95,7 @@ impl OpenInode {
         let range = offset..offset + length_bytes;
         let mut credit_bytes = self.fetch_quota_credit(range.clone()).await?;
         if credit_bytes.is_none() {
-            let shard = inode.shard();
-            (self.client.cluster().call_shard(&RefreshUsage { shard })).await?;
+            (self.client.cluster().call_shard(&RefreshUsage { inode })).await?;
             credit_bytes = self.fetch_quota_credit(range).await?;
         }
         self.quota_credit_bytes

@@ -178,10 +178,10 @@ pub struct ListInodeTrees {
     pub after: InodeId,
 }
 
-/// Makes `shard` learn every change of usage that was complete before this request.
+/// Makes the shard of `inode` learn every change of its quotas' usage that was complete before this request.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RefreshUsage {
-    pub shard: ShardId,
+    pub inode: InodeId,
 }
 
 /// Makes `shard` assign the entries of all its directories to their trees again, in the background.
@@ -211,7 +211,7 @@ define_queries! {
     661: SynchronizeQuotas => QuotaReport, Admin, |request| request.shard;
     662: GetTreeQuotas => Vec<(Amount, Amount)>, Client, |request| request.inode.shard();
     665: ListInodeTrees => Vec<(InodeId, TreeId)>, Admin, |request| request.shard;
-    666: RefreshUsage => (), Client, |request| request.shard;
+    666: RefreshUsage => (), Client, |request| request.inode.shard();
     667: RescanTrees => (), Admin, |request| request.shard;
     685: CorrectTrees => (), Admin, |request| request.shard;
 }

@@ -137,6 +137,8 @@ pub struct KeepAlive {
     pub asserted_term: u64,
     /// A term, and the time on the sender's wall clock at which its leader started.
     pub term_start: Option<(u64, crate::file::Timestamp)>,
+    /// Whether that clock has stepped since the last acknowledged keep-alive.
+    pub has_clock_stepped: bool,
 }
 
 /// A reading of the monotonic clock of one shard leader.

@@ -9,6 +9,7 @@ mod change_clock;
 mod handles;
 mod lease_cache;
 mod leases;
+mod reported_clock;
 mod shard_link;
 mod term_clocks;
 mod window;
@@ -33,7 +34,7 @@ pub use change_clock::ChangeClock;
 pub use handles::OpenHandle;
 use handles::PendingHandle;
 pub use leases::{FoundEntry, Leases};
-pub use shard_link::ClockStep;
+pub use reported_clock::ReportedClock;
 use shard_link::{Session, ShardLink};
 
 /// While a [`DeadlineGuard`] exists, a shard refuses a mutation that arrives this long after it was sent.
@@ -125,8 +126,8 @@ impl Sessions {
             .list_upper_bounds(Instant::now(), resume_time)
     }
 
-    pub fn get_clock_step(&self, shard: ShardId) -> ClockStep {
-        (self.get_link(shard)).get_clock_step(self.0.cluster.environment().get_wall_time())
+    pub fn get_reported_clock(&self, shard: ShardId) -> ReportedClock {
+        self.get_link(shard).get_reported_clock(&self.0.cluster)
     }
 
     /// Whether `session` is certain not to have expired.

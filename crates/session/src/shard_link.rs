@@ -7,13 +7,12 @@ use std::time::{Duration, SystemTime};
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use shinglefs_cluster::ClusterClient;
-use shinglefs_protocol::session::{
-    CloseSession, InodeList, KeepAlive, MIN_CLOCK_SKEW, OpenSession, TermTime,
-};
+use shinglefs_protocol::session::{CloseSession, InodeList, KeepAlive, OpenSession, TermTime};
 use shinglefs_protocol::{Error, InodeId, SessionId, ShardId};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::ReportedClock;
 use crate::handles::HandleSet;
 use crate::leases::MutationGuard;
 use crate::term_clocks::{RequestedReadings, TermClocks};
@@ -48,12 +47,6 @@ impl Session {
     }
 }
 
-/// A step of this host's wall clock that a shard may not know yet. At most one field is above zero.
-pub struct ClockStep {
-    pub forward: Duration,
-    pub backward: Duration,
-}
-
 pub(crate) struct ShardLink {
     shard: ShardId,
     session: watch::Sender<Option<Arc<Session>>>,
@@ -64,8 +57,8 @@ pub(crate) struct ShardLink {
     session_requested: Notify,
     pub(crate) term_clocks: Mutex<TermClocks>,
     pub(crate) requested_readings: Mutex<RequestedReadings>,
-    /// The wall time of the last acknowledged keep-alive, and when it was read.
-    reported_clock: Mutex<Option<(SystemTime, Instant)>>,
+    /// See [`ReportedClock`].
+    wall_reading: Mutex<Option<(SystemTime, Instant)>>,
 }
 
 impl ShardLink {
@@ -78,21 +71,14 @@ impl ShardLink {
             session_requested: Notify::new(),
             term_clocks: Mutex::default(),
             requested_readings: Mutex::default(),
-            reported_clock: Mutex::default(),
+            wall_reading: Mutex::default(),
         }
     }
 
-    pub(crate) fn get_clock_step(&self, wall_time: SystemTime) -> ClockStep {
-        let expected = (self.reported_clock.lock())
-            .map_or(wall_time, |(reported, time)| reported + time.elapsed());
-        let subtract = |later: SystemTime, earlier| {
-            let step = later.duration_since(earlier).ok();
-            step.filter(|step| *step >= MIN_CLOCK_SKEW)
-                .unwrap_or_default()
-        };
-        ClockStep {
-            forward: subtract(wall_time, expected),
-            backward: subtract(expected, wall_time),
+    pub(crate) fn get_reported_clock(&self, cluster: &ClusterClient) -> ReportedClock {
+        ReportedClock {
+            reading: *self.wall_reading.lock(),
+            resume_time: cluster.environment().get_resume_time(),
         }
     }
 
@@ -211,7 +197,10 @@ impl ShardLink {
             if handle_sequence >= inherited_sequence {
                 asserted_term = leader_term;
             }
-            let wall_time = cluster.environment().get_wall_time();
+            let (wall_time, send_time) = (cluster.environment().get_wall_time(), Instant::now());
+            let expected_time = self
+                .get_reported_clock(cluster)
+                .convert_time(wall_time.into(), send_time);
             let request = KeepAlive {
                 shard: self.shard,
                 session: session.id,
@@ -220,8 +209,8 @@ impl ShardLink {
                 open_inodes,
                 asserted_term,
                 term_start: self.term_clocks.lock().find_term_start(wall_time),
+                has_clock_stepped: expected_time != wall_time.into(),
             };
-            let send_time = Instant::now();
             match cluster.call_shard(&request).await {
                 Ok(time @ TermTime { term, .. }) => {
                     self.term_clocks.lock().record_reading(time, Instant::now());
@@ -232,7 +221,7 @@ impl ShardLink {
                         *session.connection_time.lock() = Instant::now();
                     }
                     *session.renewal_time.lock() = send_time;
-                    *self.reported_clock.lock() = Some((wall_time, send_time));
+                    *self.wall_reading.lock() = Some((wall_time, send_time));
                     if term != leader_term {
                         leader_term = term;
                         inherited_sequence = self.handles.get_last_sequence();

@@ -5,11 +5,10 @@ With --control, the clock does not step.
 """
 
 import os
-import sys
 import time
 
 from harness.calls import get_outcome
-from harness.commands import check_success, run_command
+from harness.clock_steps import restart_with_clock_offset
 from harness.files import read_file, write_file
 from harness.scenario import IS_CONTROL, run_scenario
 
@@ -18,34 +17,10 @@ STEP_SECONDS = 0 if IS_CONTROL else 2
 CASES = [(0, 1, 0), (0, 2, STEP_SECONDS), (1, 2, 0), (1, 0, STEP_SECONDS)]
 # It exceeds the interval of the keep-alives, which report a mount's clock.
 ROUND_INTERVAL_SECONDS = 4
-CLOCK_SOURCE = b"""
-#define _GNU_SOURCE
-#include <dlfcn.h>
-#include <fcntl.h>
-#include <sys/mman.h>
-#include <time.h>
-int clock_gettime(clockid_t clock_id, struct timespec *value) {
-    static int (*read_clock)(clockid_t, struct timespec *);
-    static volatile long *offset;
-    if (!read_clock) read_clock = dlsym(RTLD_NEXT, "clock_gettime");
-    if (!offset) offset = mmap(0, 8, PROT_READ, MAP_SHARED, open(OFFSET_PATH, O_RDONLY), 0);
-    int result = read_clock(clock_id, value);
-    if (result == 0 && clock_id == CLOCK_REALTIME) value->tv_sec += *offset;
-    return result;
-}"""
 
 
 def check_cluster(cluster):
-    offset_path, library_path = f"{cluster.directory}/offset", f"{cluster.directory}/clock.so"
-
-    def set_clock_offset(seconds):
-        write_file(offset_path, seconds.to_bytes(8, sys.byteorder), flags=0)
-
-    set_clock_offset(STEP_SECONDS)
-    flags = ["-shared", "-fPIC", f'-DOFFSET_PATH="{offset_path}"', "-o", library_path]
-    check_success(run_command("cc", *flags, "-x", "c", "-", "-ldl", input=CLOCK_SOURCE))
-    cluster.stop_processes(["mount-1"])
-    cluster.start_mount(1, {**os.environ, "LD_PRELOAD": library_path})
+    set_clock_offset = restart_with_clock_offset(cluster, 1, STEP_SECONDS)
     violations = []
     for index, (mount_index, write_count, offset_seconds) in enumerate(CASES):
         paths = [f"{mount}/file{index}" for mount in cluster.mounts]

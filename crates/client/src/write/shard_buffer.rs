@@ -290,11 +290,18 @@ impl ShardBuffer {
         let (mut updates, mut leases) = (Vec::new(), BTreeSet::new());
         // The other half is slack for the extents of the last chunk.
         let mut extent_allowance = MAX_EXTENT_COUNT / 2;
+        let clock = self.context.sessions.get_reported_clock(self.shard);
         let mut inodes = Vec::new();
         for inode in state.dirty_inodes.iter().copied().collect::<Vec<_>>() {
             let file = state.get_file(inode);
             file.reference_count += 1;
-            if file.begin_commit(inode, &mut updates, &mut leases, &mut extent_allowance) {
+            if file.begin_commit(
+                inode,
+                &mut updates,
+                &mut leases,
+                &mut extent_allowance,
+                clock,
+            ) {
                 inodes.push(inode);
             } else {
                 state.release_file(inode);
@@ -303,12 +310,8 @@ impl ShardBuffer {
         (!inodes.is_empty()).then(|| {
             state.commit_count += 1;
             let send_times = self.context.sessions.list_term_times(self.shard);
-            let clock_step = self.context.sessions.get_clock_step(self.shard);
             for update in &mut updates {
                 update.send_times.clone_from(&send_times);
-                for (_, time) in &mut update.write_times {
-                    *time = (std::time::SystemTime::from(*time) + clock_step.backward).into();
-                }
             }
             (
                 inodes,
@@ -414,7 +417,7 @@ impl ShardBuffer {
     async fn refresh_usage(&self, inode: InodeId) {
         let (cluster, shard) = (self.context.sessions.cluster(), self.shard);
         let wait = (self.context.writer.waits()).begin_wait(shard, WaitCause::Shard(shard));
-        let result = cluster.call_shard(&RefreshUsage { shard }).await;
+        let result = cluster.call_shard(&RefreshUsage { inode }).await;
         drop(wait);
         let mut state = self.state.lock();
         let file = state.get_file(inode);

@@ -306,6 +306,7 @@ mod tests {
         let open_inodes = InodeList::Whole(inodes.to_vec());
         KeepAlive {
             term_start: None,
+            has_clock_stepped: false,
             shard: ShardId::ROOT,
             session: SESSION,
             sequence,

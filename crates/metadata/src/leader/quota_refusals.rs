@@ -2,11 +2,13 @@
 //!
 //! A shard's own state lags behind the usage on the others, and behind the scan of a new tree.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use futures::future::try_join_all;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use shinglefs_protocol::quota::{QuotaKey, RefreshUsage};
 use shinglefs_protocol::{InodeId, Result, ShardId, TreeId, define_queries};
@@ -16,7 +18,7 @@ use super::ShardLeader;
 use super::quotas::EXCHANGE_INTERVAL;
 use crate::state::{Action, Operation, QuotaAction};
 
-/// The longest that a refusal waits for pending releases. A link search reads all entries, which can take minutes.
+/// The longest that a refusal waits for usage to be released. A link search reads all entries, which can take minutes.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Makes `shard` exchange its quotas and usage now.
@@ -29,8 +31,10 @@ pub struct ReportUsage {
 pub struct ScanReport {
     /// `None` while the shard is scanning.
     started_scan_count: Option<u64>,
-    /// Whether the reported usage may count a file for a tree in which it has no link, or a closed orphan.
-    has_pending_releases: bool,
+    /// Whether the reported usage may count a file for a tree in which it has no link.
+    has_link_searches: bool,
+    /// The quotas whose reported usage may count a closed orphan.
+    orphan_keys: BTreeSet<QuotaKey>,
 }
 
 /// See [`QuotaAction::AdoptUnnamedFile`]. It first waits for a link search, which may change the tree of `inode`.
@@ -50,29 +54,34 @@ pub struct PollState {
     request_count: AtomicU64,
     /// The `request_count` at the start of the last poll, and its result.
     last_poll: tokio::sync::Mutex<Option<(u64, Result<Option<u64>>)>>,
-    /// Whether a shard had a pending release in the last poll.
-    has_pending_releases: AtomicBool,
+    /// Whether a shard had a link search in the last poll.
+    has_link_searches: AtomicBool,
+    /// Those of all shards in the last poll.
+    orphan_keys: Mutex<BTreeSet<QuotaKey>>,
     /// The id of the last tree whose scan this leader has seen complete.
     last_scanned_tree: AtomicU64,
 }
 
 impl ShardLeader {
-    fn has_pending_releases(&self) -> bool {
+    fn collect_orphan_keys(&self) -> BTreeSet<QuotaKey> {
         let soft = self.soft_state.lock();
         self.group.read(|state| {
-            let mut orphans = soft.handles.list_unused_orphans(state.orphans());
-            !state.list_link_searches(1).is_empty()
-                || orphans.any(|inode| state.is_charged_to_quota(inode))
+            (soft.handles.list_unused_orphans(state.orphans()))
+                .filter(|inode| state.is_charged(*inode))
+                .flat_map(|inode| state.list_quota_keys(inode))
+                .collect()
         })
     }
 
     pub(crate) async fn report_usage(self: Arc<Self>, _: ReportUsage) -> Result<ScanReport> {
         self.synchronize_shard().await?;
-        let has_pending_releases = self.has_pending_releases();
+        let has_link_searches = (self.group).read(|state| !state.list_link_searches(1).is_empty());
+        let orphan_keys = self.collect_orphan_keys();
         self.exchange_quotas().await?;
         Ok(self.group.read(|state| ScanReport {
             started_scan_count: (!state.is_scanning()).then(|| state.started_scan_count()),
-            has_pending_releases,
+            has_link_searches,
+            orphan_keys,
         }))
     }
 
@@ -94,8 +103,10 @@ impl ShardLeader {
                     .map(|shard| async move { self.call_shard(&ReportUsage { shard }).await });
                 let reports = try_join_all(calls).await?;
                 if self.exchange_quotas().await? {
-                    let has_releases = reports.iter().any(|report| report.has_pending_releases);
-                    (self.poll_state.has_pending_releases).store(has_releases, SeqCst);
+                    let has_searches = reports.iter().any(|report| report.has_link_searches);
+                    (self.poll_state.has_link_searches).store(has_searches, SeqCst);
+                    let orphan_keys = reports.iter().flat_map(|report| &report.orphan_keys);
+                    *self.poll_state.orphan_keys.lock() = orphan_keys.copied().collect();
                     return Ok(reports.iter().map(|report| report.started_scan_count).sum());
                 }
                 sleep(EXCHANGE_INTERVAL).await;
@@ -104,20 +115,33 @@ impl ShardLeader {
         last_poll.insert((request_count, poll.await)).1.clone()
     }
 
-    /// Polls the shards before a refusal, until neither a link search nor garbage collection can still free quota.
-    pub(super) async fn confirm_usage(&self) -> Result<()> {
+    /// Polls the shards before a refusal, until no link search can still free quota, and no closed orphan
+    /// counts toward a quota that `may_refuse`.
+    async fn wait_for_releases(&self, may_refuse: impl Fn(&QuotaKey) -> bool) -> Result<()> {
         let deadline = Instant::now() + RELEASE_TIMEOUT;
         loop {
             self.poll_shards().await?;
-            if !self.poll_state.has_pending_releases.load(SeqCst) || Instant::now() >= deadline {
+            let is_release_pending = self.poll_state.has_link_searches.load(SeqCst)
+                || self.poll_state.orphan_keys.lock().iter().any(&may_refuse);
+            if !is_release_pending || Instant::now() >= deadline {
                 return Ok(());
             }
             sleep(EXCHANGE_INTERVAL).await;
         }
     }
 
-    pub(crate) async fn refresh_usage(self: Arc<Self>, _: RefreshUsage) -> Result<()> {
-        self.confirm_usage().await
+    /// Precedes the refusal of a creation or link.
+    pub(super) async fn confirm_usage(&self) -> Result<()> {
+        let has_no_inodes = |key: &QuotaKey| {
+            let headroom = self.get_quota_table().find_headroom(*key);
+            headroom.is_some_and(|headroom| headroom.inode_count == 0)
+        };
+        self.wait_for_releases(has_no_inodes).await
+    }
+
+    pub(crate) async fn refresh_usage(self: Arc<Self>, request: RefreshUsage) -> Result<()> {
+        let keys = (self.group).read(|state| Vec::from_iter(state.list_quota_keys(request.inode)));
+        self.wait_for_releases(|key| keys.contains(key)).await
     }
 
     pub(crate) async fn adopt_unnamed_file(

@@ -76,7 +76,11 @@ impl ShardLeader {
                 soft.renewal_time = Some(Instant::now());
             }
             if let Some((_, time)) = request.term_start.filter(|(term, _)| *term == self.term) {
-                self.write_times.lock().record_term_start(mount_id, time);
+                self.write_times.lock().record_term_start(
+                    mount_id,
+                    time,
+                    request.has_clock_stepped,
+                );
             }
             soft.handles.renew_session(&request, self.term)?;
             Ok(soft.handles.is_idle_time_recorded(request.session))

@@ -32,12 +32,9 @@ pub(super) struct AppendTimes {
 
 /// The start of this term on the wall clock of a mount.
 struct TermStart {
-    latest: Timestamp,
-    /// The extremes of the values that a recent write may refer to.
-    min: Timestamp,
-    max: Timestamp,
-    /// [`RETENTION`] after the last step of that clock.
-    step_deadline: Instant,
+    time: Timestamp,
+    /// When the last step of that clock was reported, and `time` before it.
+    last_step: Option<(Instant, Timestamp)>,
 }
 
 #[derive(Default)]
@@ -50,35 +47,39 @@ pub(super) struct WriteTimes {
 }
 
 impl WriteTimes {
-    pub(super) fn record_term_start(&mut self, mount_id: u64, time: Timestamp) {
+    pub(super) fn record_term_start(
+        &mut self,
+        mount_id: u64,
+        time: Timestamp,
+        has_clock_stepped: bool,
+    ) {
         if self.term_starts.len() > MAX_MOUNT_COUNT {
             self.term_starts.clear();
         }
-        let now = Instant::now();
-        let mut start = TermStart {
-            latest: time,
-            min: time,
-            max: time,
-            step_deadline: now,
-        };
-        if let Some(old) = self.term_starts.get(&mount_id) {
-            let step_ns = time.to_nanoseconds().abs_diff(old.latest.to_nanoseconds());
-            start.step_deadline = match Duration::from_nanos(step_ns) >= MIN_CLOCK_SKEW {
-                true => now + RETENTION,
-                false => old.step_deadline,
-            };
-            if start.step_deadline > now {
-                (start.min, start.max) = (old.min.min(time), old.max.max(time));
+        let last_step = (self.term_starts.get(&mount_id)).and_then(|old| {
+            // A repeated keep-alive has the same time.
+            match has_clock_stepped && time != old.time {
+                true => Some((Instant::now(), old.time)),
+                false => old.last_step,
             }
-        }
-        self.term_starts.insert(mount_id, start);
+        });
+        self.term_starts
+            .insert(mount_id, TermStart { time, last_step });
     }
 
-    /// Converts `time` from the clock of one mount to that of another, if they are known to differ.
-    /// After a step of either, it returns the latest possible time, so the order of the commits decides.
-    fn convert_time(&self, time: Timestamp, source_id: u64, target_id: u64) -> Option<Timestamp> {
-        let skew_ns = (self.term_starts.get(&target_id)?.max.to_nanoseconds())
-            .checked_sub(self.term_starts.get(&source_id)?.min.to_nanoseconds())?;
+    /// Converts a `time` in `change` to the clock of another mount, if they are known to differ.
+    fn convert_time(
+        &self,
+        time: Timestamp,
+        change: &DataChange,
+        target_id: u64,
+    ) -> Option<Timestamp> {
+        let source = self.term_starts.get(&change.mount_id)?;
+        let source_start = (source.last_step)
+            .filter(|(report_time, _)| report_time.elapsed() < change.age)
+            .map_or(source.time, |(_, time)| time);
+        let target_start = self.term_starts.get(&target_id)?.time;
+        let skew_ns = (target_start.to_nanoseconds()).checked_sub(source_start.to_nanoseconds())?;
         let time_ns = u64::try_from(time.to_nanoseconds().checked_add(skew_ns)?).ok()?;
         (Duration::from_nanos(skew_ns.unsigned_abs()) >= MIN_CLOCK_SKEW)
             .then(|| (SystemTime::UNIX_EPOCH + Duration::from_nanos(time_ns)).into())
@@ -91,13 +92,11 @@ impl WriteTimes {
         request: &mut CommitWrites,
         arrival_time: TermTime,
     ) {
-        let term_start = self.term_starts.get(&mount_id);
+        let term_start = self.term_starts.get(&mount_id).map(|start| &start.time);
         for update in &mut request.updates {
             let first_time = update.write_times.iter().map(|(_, time)| *time).min();
-            update.min_write_time = first_time.zip(term_start).and_then(|(time, start)| {
-                let elapsed = SystemTime::from(time)
-                    .duration_since(start.latest.into())
-                    .ok()?;
+            update.min_write_time = first_time.zip(term_start).and_then(|(time, &start)| {
+                let elapsed = SystemTime::from(time).duration_since(start.into()).ok()?;
                 Some(TermTime {
                     term: arrival_time.term,
                     elapsed: elapsed.min(arrival_time.elapsed),
@@ -191,9 +190,8 @@ impl WriteTimes {
                 .filter(|(range, _)| !range.is_empty());
             let times = RangeMap::from_iter(times);
             for change in update_changes {
-                let convert_time = |time| {
-                    (self.convert_time(time, change.mount_id, request.mount_id)).unwrap_or(time)
-                };
+                let convert_time =
+                    |time| (self.convert_time(time, change, request.mount_id)).unwrap_or(time);
                 parts.extend(
                     times
                         .overlapping(&change.range)

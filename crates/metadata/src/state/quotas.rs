@@ -167,12 +167,21 @@ impl ShardState {
         Some(self.find_allowance(uid, self.get_tree(inode))?.bytes)
     }
 
-    /// Whether `inode` counts toward a quota.
-    pub fn is_charged_to_quota(&self, inode: InodeId) -> bool {
-        self.get_inode(inode).is_ok_and(|record| {
-            record.get_charge() != Amount::default()
-                && self.find_allowed_bytes(inode, record.uid).is_some()
-        })
+    /// Whether `inode` counts toward its quotas.
+    pub fn is_charged(&self, inode: InodeId) -> bool {
+        (self.get_inode(inode)).is_ok_and(|record| record.get_charge() != Amount::default())
+    }
+
+    /// Lists the quotas that limit `inode`.
+    pub fn list_quota_keys(&self, inode: InodeId) -> impl Iterator<Item = QuotaKey> {
+        let user = self
+            .get_inode(inode)
+            .map(|record| QuotaKey::User(record.uid));
+        (self
+            .quota_table
+            .list_trees(self.get_tree(inode))
+            .chain(user.ok()))
+        .filter(|key| self.quota_table.find_limit(*key).is_some())
     }
 
     pub(super) fn check_inode_quotas(

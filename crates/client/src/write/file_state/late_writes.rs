@@ -12,7 +12,7 @@
 //! Mapped pages are merged instead, unless they are late and a truncation may follow them.
 
 use std::ops::Range;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use rangemap::RangeSet;
 use shinglefs_environment::Environment;
@@ -22,7 +22,7 @@ use shinglefs_protocol::data_changes::{
 use shinglefs_protocol::file::Timestamp;
 use shinglefs_protocol::segment::Extent;
 use shinglefs_protocol::{FileError, InodeId, Result};
-use shinglefs_session::Sessions;
+use shinglefs_session::{ReportedClock, Sessions};
 use tokio::time::Instant;
 
 use super::{Chunk, FileState};
@@ -149,8 +149,8 @@ pub(crate) struct DatedChange<'a> {
     /// It was proposed at or before this time. `None` if that precedes the start of the clock.
     max_time: Option<Instant>,
     resume_time: Option<Instant>,
-    /// The step of this mount's wall clock that the time of a [`DataChangeKind::Write`] may lack.
-    forward_step: Duration,
+    /// That of the time in a [`DataChangeKind::Write`].
+    clock: ReportedClock,
 }
 
 impl DatedChange<'_> {
@@ -172,7 +172,7 @@ pub(crate) struct ChangeReport {
     reply: DataChanges,
     request_time: Instant,
     reply_time: Instant,
-    forward_step: Duration,
+    clock: ReportedClock,
 }
 
 impl ChangeReport {
@@ -186,7 +186,6 @@ impl ChangeReport {
         };
         let mut max_delay = INITIAL_MAX_REPLY_DELAY;
         loop {
-            let forward_step = sessions.get_clock_step(inode.shard()).forward;
             let request_time = Instant::now();
             let reply = sessions.cluster().call_shard(&request).await?;
             let reply_time = Instant::now();
@@ -195,7 +194,7 @@ impl ChangeReport {
                     reply,
                     request_time,
                     reply_time,
-                    forward_step,
+                    clock: sessions.get_reported_clock(inode.shard()),
                 });
             }
             max_delay *= 2;
@@ -220,7 +219,6 @@ impl ChangeReport {
     pub fn date_changes(&self, sessions: &Sessions) -> Vec<DatedChange<'_>> {
         let shard = self.reply.attributes.inode.shard();
         let resume_time = sessions.cluster().environment().get_resume_time();
-        let forward_step = self.forward_step;
         let changes = self.reply.changes.iter().map(|change| {
             let is_exact = change.age < self.reply.leader_age
                 && !matches!(change.kind, DataChangeKind::Unknown { .. });
@@ -242,7 +240,7 @@ impl ChangeReport {
                     .and_then(|time| sessions.find_lower_bound(shard, time)),
                 max_time,
                 resume_time,
-                forward_step,
+                clock: self.clock,
             }
         });
         changes.collect()
@@ -277,8 +275,7 @@ impl Chunk {
             _ if dated.min_time.is_none() => time < min_time,
             // Both writes were buffered at once. So either order is valid, whatever the clocks say.
             DataChangeKind::Write(other_time)
-                if SystemTime::from(other_time) + dated.forward_step
-                    <= SystemTime::from(wall_time) =>
+                if other_time <= dated.clock.convert_time(wall_time, time) =>
             {
                 false
             }
@@ -379,7 +376,7 @@ impl FileState {
     }
 
     /// Returns the `write_times` of the update of the committing chunks.
-    pub(super) fn list_write_times(&self) -> Vec<(Range<u64>, Timestamp)> {
+    pub(super) fn list_write_times(&self, clock: ReportedClock) -> Vec<(Range<u64>, Timestamp)> {
         let mut group_time = self.chunks[0].order.first_write_time;
         let period = self.chunks[self.committing_count - 1].order.last_write_time - group_time;
         let resolution = period / TIME_RESOLUTION_DIVISOR;
@@ -407,7 +404,7 @@ impl FileState {
                     }
                     _ => {
                         group_time = time;
-                        write_times.push((start..end, wall_time));
+                        write_times.push((start..end, clock.convert_time(wall_time, time)));
                     }
                 }
                 start = end;

@@ -15,6 +15,7 @@ use shinglefs_protocol::file::{FileUpdate, MAX_EXTENT_COUNT, Precondition, Times
 use shinglefs_protocol::segment::{Extent, Lifetime, SegmentLease};
 use shinglefs_protocol::{Error, InodeId, SegmentId, SessionId};
 use shinglefs_segment::WrittenPiece;
+use shinglefs_session::ReportedClock;
 use tokio::sync::{Notify, OwnedSemaphorePermit};
 use tokio::time::Instant;
 
@@ -391,6 +392,7 @@ impl FileState {
         updates: &mut Vec<FileUpdate>,
         leases: &mut BTreeSet<SegmentLease>,
         extent_allowance: &mut usize,
+        clock: ReportedClock,
     ) -> bool {
         if self.is_commit_in_flight
             || self.has_committing_chunks()
@@ -494,7 +496,7 @@ impl FileState {
             let base_version = self.get_base_version();
             update.preconditions = vec![Precondition::RangesUnchanged(base_version)];
             update.local_versions = self.local_versions.list_versions_after(base_version);
-            update.write_times = self.list_write_times();
+            update.write_times = self.list_write_times(clock);
             *extent_allowance = extent_allowance.saturating_sub(
                 update
                     .write_times

@@ -22,7 +22,7 @@ At first the mount did not forget padding that it had dropped or truncated, so e
 
 ## Cost
 
-Unless the file has zeros there ([K352](K352-padded-records-stall-writes.md)), one invalidation for such a write, and 15 ms if the page was filled within the past second. The write waits 200 ms if the kernel has evicted that page and the write has locked it.
+One invalidation for such a write, and 15 ms if the page was filled within the past second. The write waits 200 ms if the kernel has evicted that page and the write has locked it.
 
 ## Tests
 

@@ -12,14 +12,10 @@ One process wrote records of 100 bytes at a stride of 128, and read each back. T
 
 The fix of [K277](K277-read-returns-zeros-below-own-write.md) dropped the padded page although no other mount had written to it. Each write then waited 15 ms for readers, and 200 ms twice if it had locked that page itself.
 
-## Fix
+## Why it stays open
 
-If the exposed padding is shorter than a page, the write reads that range through the client. If it is all zeros, the page stays, because a new fill would return the same. Other bytes, an error or a timeout of 1 s drop it as before.
-
-## Cost
-
-Such a write takes a round trip to the shard: both medians are about 1 ms in a debug build on a loaded host. During an outage, one such write waits 1 s.
+An attempt read the exposed padding through the client, and kept the page if it was all zeros. Both medians fell to about 1 ms, but that read opened the race of [K362](K362-write-back-beside-gap-write-zeroes-record.md) for every such write: 68 of 90 files lost a record, against none before. It was undone.
 
 ## Tests
 
-The `K352` and `K277` scenarios.
+`K352_padded_records_stall_writes` is expected to fail.

@@ -435,14 +435,9 @@ impl CacheState {
         range.start.min(self.padding_offset)..range.end
     }
 
-    /// Returns the padding that a cached write at `offset` turns into data, which may be empty.
-    pub fn get_exposed_padding(&self, offset: u64) -> Range<u64> {
-        self.padding_offset..self.padding_end_offset.min(offset)
-    }
-
-    /// Returns the same unless it is empty. The caller must drop its pages.
+    /// Returns the padding that a cached write at `offset` turns into data. The caller must drop its pages.
     pub fn take_exposed_padding(&mut self, offset: u64) -> Option<Range<u64>> {
-        let range = self.get_exposed_padding(offset);
+        let range = self.padding_offset..self.padding_end_offset.min(offset);
         let pages = round_to_pages(&range)?;
         if pages.end >= self.padding_end_offset {
             self.padding_end_offset = 0;

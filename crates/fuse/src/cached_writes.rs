@@ -26,8 +26,6 @@ const MAX_REQUEST_COUNT: usize = 256;
 pub const LOCKED_PAGE_TIMEOUT: Duration = Duration::from_millis(200);
 /// A write-back by invalidation can wait for that page too.
 const WRITE_BACK_TIMEOUT: Duration = Duration::from_secs(5);
-/// A buffered write must not wait for the end of an outage.
-const PADDING_READ_TIMEOUT: Duration = Duration::from_secs(1);
 /// Bounds the wait for the next request of a call.
 const CONTINUATION_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -223,7 +221,7 @@ impl<'a> CachedWrite<'a> {
         if is_append {
             // A wait would usually meet a locked page.
             cache.start_invalidation(self.range.clone());
-        } else if !self.is_exposed_padding_current().await {
+        } else {
             let padding_range = cache.state.lock().take_exposed_padding(self.range.start);
             if let Some(padding_range) = padding_range {
                 self.drop_unlocked_pages(padding_range).await;
@@ -235,21 +233,6 @@ impl<'a> CachedWrite<'a> {
             .lock()
             .finish_cached_write(self.range.end, is_append);
         cache.racing_requests.record_reply();
-    }
-
-    /// Whether the write turns padding of one page into data, for which a new fill would return zeros too.
-    async fn is_exposed_padding_current(&self) -> bool {
-        let get_range = || (self.open.cache.state.lock()).get_exposed_padding(self.range.start);
-        let range = get_range();
-        let length_bytes = range.end.saturating_sub(range.start) as usize;
-        if !(1..rustix::param::page_size()).contains(&length_bytes) || self.refilled_range.is_some()
-        {
-            return false;
-        }
-        let read = Box::pin(self.open.file.read(range.start, length_bytes));
-        let result = tokio::time::timeout(PADDING_READ_TIMEOUT, read).await;
-        matches!(result, Ok(Ok(buffers)) if buffers.concat() == vec![0; length_bytes])
-            && get_range() == range
     }
 
     /// Call it if `data` is refused, after the end of its change. In a dirty page, the kernel's copy may have

@@ -30,8 +30,12 @@ impl FileState {
             return max_count;
         }
         let max_count = self.list_durable_chunks().take(max_count).count();
+        // Mapped pages share no commit with appends, so a group that has some must be split.
+        let is_beside_stores = |count: usize| {
+            (self.chunks.range(count - 1..).take(2)).any(|chunk| chunk.stores.is_some())
+        };
         (1..=max_count)
-            .rfind(|count| !self.is_inside_group(*count))
+            .rfind(|count| !self.is_inside_group(*count) || is_beside_stores(*count))
             .unwrap_or(0)
     }
 

@@ -151,7 +151,12 @@ impl File {
         let (changes, range_bytes) = (&self.inode.mapped_pages.changes, range.end - range.start);
         loop {
             let next_id = changes.begin_fill(&range).await;
-            let data_version = self.get_cached_attributes().data_version;
+            // Until that write returns, a write-back zeroes the page above the kernel's old size. The
+            // version 0 makes the next one merge if another mount has changed the file.
+            let data_version = match changes.has_cached_write_above(range.start) {
+                true => 0,
+                false => self.get_cached_attributes().data_version,
+            };
             let mut length_bytes = range_bytes.min(get_max_size().saturating_sub(range.start));
             // An extension makes newer kernels zero the page above their size, which would count as stores.
             if length_bytes == 0 || !self.inode.is_writable() {

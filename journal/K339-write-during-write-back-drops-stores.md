@@ -12,15 +12,19 @@ Its `fsync` fails with `ESTALE` and the stores are lost, in 64 of 100 rounds on 
 ## Cause
 
 The kernel can copy the write into a page whose write-back it has queued. The mount accounts only for earlier writes, so those bytes count as stores, and conflict with the other mount's.
-The attempt below supports this; the kernel was not traced.
+The fix supports this; the kernel was not traced.
 
-## Attempt
+## Fix
 
-After a failed merge, `merge_chunks` merged the page again without the ranges of later buffered writes. In a debug build, the scenario then lost none of 100 rounds, against 38. Two fuzzers found nothing in 30 s each.
+After a failed merge, `merge_chunks` merges the page again without the ranges of later buffered writes. In a debug build, the scenario then lost none of 100 rounds, against 38. Two fuzzers found nothing in 30 s each.
 
 ## Why it stays open
 
-The attempt did not fail, but the other scenarios of mapped pages had not run with it in time for the release. Earlier changes of the merge caused silent losses, and this loss is reported.
+By the source, the merge can run before the mount has buffered that write. It was not seen in 500 rounds.
+
+## Cost
+
+None for a merge that succeeds.
 
 ## Tests
 

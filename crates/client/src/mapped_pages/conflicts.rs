@@ -3,6 +3,7 @@
 //! If a page's base is unknown or the changes overlap, the committed page stays, and the file's flushes
 //! fail with `WriteConflict`.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -65,7 +66,8 @@ impl OpenInode {
         let mut first_dropped_range = None;
         for (chunk, snapshot) in chunks.iter_mut().zip(snapshots) {
             let may_split = chunk.stores.parts.len() < MAX_CHUNK_PART_COUNT;
-            for mut part in std::mem::take(&mut chunk.stores.parts) {
+            let mut parts = VecDeque::from(std::mem::take(&mut chunk.stores.parts));
+            while let Some(mut part) = parts.pop_front() {
                 let page_index =
                     part.range.start as usize / PAGE_BYTES - chunk.offset as usize / PAGE_BYTES;
                 let page = pad_page(&snapshot.content[page_index * PAGE_BYTES..][..PAGE_BYTES]);
@@ -79,6 +81,16 @@ impl OpenInode {
                             && merge_part(chunk, &part, &base, &page, may_split)
                     });
                 if !is_merged {
+                    // The kernel can copy a write into a page whose write-back it has queued. That write
+                    // replaces its range or reports its own failure, so only the rest must merge.
+                    let ranges = self.buffer.list_unwritten_ranges(&part.range);
+                    if ranges.first() != Some(&part.range) {
+                        for range in ranges.into_iter().rev() {
+                            part.range = range;
+                            parts.push_front(part.clone());
+                        }
+                        continue;
+                    }
                     first_dropped_range.get_or_insert(part.range.clone());
                     (self.buffer).record_dropped_range(part.range, FileError::WriteConflict.into());
                 }

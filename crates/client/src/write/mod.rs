@@ -458,6 +458,11 @@ impl FileBuffer {
         (!chunks.is_empty()).then_some(chunks)
     }
 
+    /// See [`FileState::list_unwritten_ranges`].
+    pub(crate) fn list_unwritten_ranges(&self, range: &Range<u64>) -> Vec<Range<u64>> {
+        self.access_file(|file| file.list_unwritten_ranges(range))
+    }
+
     pub(crate) fn finish_merge(&self, chunks: Vec<ConflictingChunk>) {
         let sequence = self.0.merge_sequence.load(Ordering::Relaxed);
         self.access_file(|file| file.has_chunk(sequence).then(|| file.finish_merge(chunks)));

@@ -258,6 +258,15 @@ impl FileState {
             .collect()
     }
 
+    /// Returns the parts of `range` that no buffered write covers. Each follows the conflicting chunks.
+    pub(crate) fn list_unwritten_ranges(&self, range: &Range<u64>) -> Vec<Range<u64>> {
+        let written_ranges = (self.list_ranges())
+            .filter(|(_, stores)| stores.is_none())
+            .map(|(other, _)| other.start.max(range.start)..other.end.min(range.end))
+            .filter(|overlap| !overlap.is_empty());
+        RangeSet::from_iter(written_ranges).gaps(range).collect()
+    }
+
     /// Replaces the conflicting chunks, and queues those whose bytes have changed for another write.
     pub(crate) fn finish_merge(&mut self, merged_chunks: Vec<ConflictingChunk>) {
         // After a failure, no chunk is left.

@@ -21,19 +21,19 @@ Stores are then merged by value, and a write commits unless its range has a late
 Each extent stores the data version of its commit, and relocation keeps it. A commit lists the later versions that its own mount has produced, whose writes it may replace.
 
 A truncation or hole leaves no extent, so it still failed a write anywhere in the file. From the rules `V6` on, the state and its snapshots have the ranges of the last 65,536, as a list for each file.
-A removal of the whole file, as by `O_TRUNC`, needs no row and ends that list.
+A removal of the whole file, as by `O_TRUNC`, deletes the earlier rows of that list.
 
 Only commands from rules version `V5` on set these fields. A mount keeps no buffered bytes across an upgrade, so earlier changes do not matter.
 
 ## Cost
 
 By calculation, an extent takes 0 to 3 more bytes of memory and 3 to 5 more in a snapshot, while its file has had under 65,536 commits.
-The removed ranges take up to 10 MiB for each replica and 3 MiB of a snapshot, outside the memory cap. They need protocol version 8.
+The removed ranges take up to 13 MiB for each replica and 4 MiB of a snapshot, outside the memory cap. They need protocol version 8.
 
 ## Why it stays open
 
 After 65,536 later removals on its shard, a truncation or hole again fails a write anywhere in the file. Without a limit the table would grow with every removal, because a shard does not know the oldest buffered write.
-The same holds for a file whose data version exceeds 2³² − 2, as it can after a recovery.
+The same holds for a file whose data version exceeds 2³² − 2, as it can after a recovery, if its last removal preceded the rules `V6`.
 If a relocation merges the extent under a write with another mount's later one, both have the later version.
 
 ## Tests

@@ -25,11 +25,14 @@ c6e99a02 has both.
 
 ## Cost
 
-By calculation, up to 3 MiB in each snapshot of a shard with mapped files. The record is new with the rules `V6`.
+By calculation, up to 64 KiB or 3% of the shard's memory, and at most 3 MiB, in each snapshot of a shard with mapped files. The record is new with the rules `V6`.
+
+At first, a snapshot kept 65,536 changes and ranges whatever the shard's size. In a model-run test of ff41aed8, seven shards then filled metadata drives of 16 MiB, and writes failed with `ENOSPC`.
+The limit is now one for each 2 KiB of the shard's memory, and at least 1,024. `snapshot_of_a_small_shard_keeps_few_changes` checks it.
 
 ## What stays open
 
-A write beside stores still fails if the shard has forgotten a change of that file: after 65,536 later ranges, or after a restart from a snapshot that preceded the file's first write-back or omitted a commit of 4,096 ranges.
+A write beside stores still fails if the shard has forgotten a change of that file: after 65,536 later ranges, or after a restart from a snapshot that preceded the file's first write-back or omitted that change for its limits.
 A shard does not know the oldest buffered write, so its history needs a limit.
 
 From the code, a read of a refused write also takes a forgotten change to cover the whole file. No fix was tried, and no test shows it.

@@ -16,10 +16,21 @@ A shard checks an append as a range above the largest file size. The range of a 
 
 Both have the same range, and a removal whose range is unknown includes appends too. The writer gets `ESTALE`.
 
+A model-run test of ff41aed8 showed that this alone dropped two kinds of append that c6e99a02 kept:
+
+- One that followed the truncation, whose row had no time. Each removal now has a row with its proposal time. Only the range of appends gets that time, since any other range also stands for later forgotten writes.
+- Any append to a recovered file with an earlier truncation, whose version did not fit in 32 bits. Rows now have 64-bit versions, and a removal of unknown version excludes appends.
+
 ## Cost
 
-Like any other write, an append now also fails where the order or the range is in doubt: if the forgotten truncation preceded it but its mount had not seen that, and the shard has no time for it; or after a hole or an extension in the open cases of K260.
+A truncation to 0 takes one of the shard's 65,536 rows of removed ranges.
+
+## What stays open
+
+Once 65,536 later removals have evicted a row, its range and time are unknown. An append then fails if its mount had not seen that removal, even a hole or an earlier truncation. c6e99a02 kept such an append, but also let a late one change a published file without an error, which is worse.
+From the code, a late append to a recovered file still commits after such an eviction. No test shows it.
 
 ## Tests
 
-`K342_late_append_follows_forgotten_truncation` and `forgotten_truncation_conflicts_with_an_append_unless_it_extends_the_file`.
+`K342_late_append_follows_forgotten_truncation`, `K342_earlier_truncation_drops_append`, `K342_recovered_log_drops_append`, and the unit tests `forgotten_truncation_conflicts_with_an_append_unless_it_extends_the_file` and `forgotten_truncation_keeps_its_version_and_time`.
+`K342_evicted_truncation_drops_later_append` is expected to fail.

@@ -30,6 +30,11 @@ const MAX_BURST_ITEM_COUNT: usize = 8 * MAX_ITEM_COUNT;
 const MAX_OLD_TRUNCATION_COUNT: usize = 16 * 1024;
 /// A snapshot omits a change with more items, which could take its chunk above 1 MiB.
 const MAX_ROW_ITEM_COUNT: usize = 4 * 1024;
+/// A snapshot keeps one item, of under 64 bytes, for this much of the shard's estimated memory.
+/// The estimate of a snapshot's size omits the items, so they must stay a small part of it.
+const MEMORY_BYTES_PER_SNAPSHOT_ITEM: u64 = 2048;
+/// The same limit for a small shard.
+pub(super) const MIN_SNAPSHOT_ITEM_COUNT: usize = 1024;
 /// Each truncation overlaps this range, also one above the committed size.
 const SIZE_RANGE: Range<u64> = MAX_FILE_SIZE_BYTES - 1..MAX_FILE_SIZE_BYTES;
 
@@ -234,14 +239,17 @@ impl ShardState {
             .map(|(&(inode, _), _)| inode)
             .collect();
         inodes.retain(|&inode| self.get_inode(inode).is_ok());
+        let max_item_count = ((self.estimate_memory_bytes() / MEMORY_BYTES_PER_SNAPSHOT_ITEM)
+            as usize)
+            .clamp(MIN_SNAPSHOT_ITEM_COUNT, MAX_ITEM_COUNT);
         let mut item_count = 0;
         let mut rows: Vec<_> = (recent.keys.iter().rev())
             .filter(|(inode, _)| inodes.contains(inode))
             .filter_map(|key| Some((*key, recent.changes.get(key)?.clone())))
-            .filter(|(_, change)| change.count_items() <= MAX_ROW_ITEM_COUNT)
+            .filter(|(_, change)| change.count_items() <= MAX_ROW_ITEM_COUNT.min(max_item_count))
             .take_while(|(_, change)| {
                 item_count += change.count_items();
-                item_count <= MAX_ITEM_COUNT
+                item_count <= max_item_count
             })
             .collect();
         rows.reverse();
@@ -280,7 +288,16 @@ impl ShardState {
                 proposal_time: recent.start_term_time,
                 min_write_time: None,
             };
-            let removed = self.collect_removed_ranges(inode, request.data_version, missing_version);
+            let (mut removed, truncation_time) =
+                self.collect_removed_ranges(inode, request.data_version, missing_version);
+            // Any other range also stands for the forgotten writes there, which may be later.
+            if truncation_time.is_some() {
+                removed.remove(APPEND_RANGE);
+                changes.push(DataChange {
+                    proposal_time: truncation_time,
+                    ..create_change(APPEND_RANGE, true)
+                });
+            }
             changes.extend((removed.iter()).map(|range| create_change(range.clone(), true)));
             let kept = removed.gaps(&(0..MAX_FILE_SIZE_BYTES));
             changes.extend(kept.map(|range| create_change(range, false)));

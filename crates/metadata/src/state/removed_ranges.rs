@@ -10,26 +10,32 @@ use imbl::OrdMap;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 use shinglefs_protocol::InodeId;
+use shinglefs_protocol::data_changes::APPEND_RANGE;
+use shinglefs_protocol::file::MAX_FILE_SIZE_BYTES;
+use shinglefs_protocol::session::TermTime;
 
 use super::{RulesVersion, ShardState};
 
-/// They take about 10 MiB.
+/// They take about 13 MiB.
 pub(super) const MAX_REMOVAL_COUNT: usize = 64 * 1024;
 /// Stands for this data version and all later ones.
 const SATURATED_VERSION: u32 = u32::MAX;
+/// Stands for the version of a removal that has [`SATURATED_VERSION`] and no row.
+const UNKNOWN_VERSION: u64 = u64::MAX;
 /// That of a truncation to 0. It includes the range that stands for appends.
 const FILE_RANGE: Range<u64> = 0..u64::MAX;
 
 /// The inode and the resulting data version.
-pub(super) type RemovalKey = (InodeId, u32);
+pub(super) type RemovalKey = (InodeId, u64);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct RemovedRange {
     /// Orders the removals of a shard.
     sequence: u64,
     /// The data version of the file's preceding removal, or 0.
-    previous_version: u32,
+    previous_version: u64,
     range: Range<u64>,
+    proposal_time: Option<TermTime>,
 }
 
 #[derive(Clone, Default)]
@@ -75,23 +81,39 @@ impl ShardState {
         if self.rules_version < RulesVersion::V5 {
             return;
         }
+        let previous_version = self.get_last_removal_version(inode);
         let file = (self.inodes.get_mut(&inode)).expect("the inode was validated");
-        let version = u32::try_from(file.data_version).unwrap_or(SATURATED_VERSION);
-        let previous_version = std::mem::replace(&mut file.device_number, version);
+        let version = file.data_version;
+        file.device_number = u32::try_from(version).unwrap_or(SATURATED_VERSION);
         let table = &mut self.removed_ranges;
-        if range == FILE_RANGE || version == SATURATED_VERSION {
+        let has_row = self.rules_version >= RulesVersion::V6;
+        if range == FILE_RANGE || !has_row && version >= SATURATED_VERSION.into() {
             table.remove_inode(inode);
-        } else if self.rules_version >= RulesVersion::V6 {
+        }
+        if has_row {
             let row = RemovedRange {
                 sequence: table.keys.get_max().map_or(0, |(sequence, _)| sequence + 1),
                 previous_version,
                 range,
+                proposal_time: self.explicit_times.proposal_time,
             };
             table.insert_row((inode, version), row);
         }
     }
 
-    /// Returns the bytes that the changes of `inode` after `base_version`, up to `max_version`, may have removed.
+    /// Returns the data version of the latest removal of `inode`, 0 without one, or [`UNKNOWN_VERSION`].
+    fn get_last_removal_version(&self, inode: InodeId) -> u64 {
+        let version = (self.get_regular_file(inode)).map_or(0, |file| file.device_number);
+        if version != SATURATED_VERSION {
+            return version.into();
+        }
+        let keys = (inode, u64::from(version))..=(inode, u64::MAX);
+        let last_row = self.removed_ranges.rows.get_prev(keys.end());
+        (last_row.filter(|(key, _)| keys.contains(key))).map_or(UNKNOWN_VERSION, |(key, _)| key.1)
+    }
+
+    /// Returns the bytes that the changes of `inode` after `base_version`, up to `max_version`, may have removed,
+    /// and the proposal time of the last one that covers [`APPEND_RANGE`], if that is known.
     ///
     /// Rules before [`RulesVersion::V5`] have recorded none, but no mount keeps a buffered write across an upgrade.
     pub(super) fn collect_removed_ranges(
@@ -99,18 +121,26 @@ impl ShardState {
         inode: InodeId,
         base_version: u64,
         max_version: u64,
-    ) -> RangeSet<u64> {
-        let mut ranges = RangeSet::new();
-        let mut version = (self.get_regular_file(inode)).map_or(0, |file| file.device_number);
-        while version == SATURATED_VERSION || u64::from(version) > base_version {
+    ) -> (RangeSet<u64>, Option<TermTime>) {
+        let (mut ranges, mut truncation_time) = (RangeSet::new(), None);
+        let mut version = self.get_last_removal_version(inode);
+        while version > base_version {
             let Some(row) = self.removed_ranges.rows.get(&(inode, version)) else {
-                return RangeSet::from([FILE_RANGE]);
+                // `UNKNOWN_VERSION` exceeds each `base_version`, so it would fail appends indefinitely.
+                ranges.insert(match version {
+                    UNKNOWN_VERSION => 0..MAX_FILE_SIZE_BYTES,
+                    _ => FILE_RANGE,
+                });
+                break;
             };
-            if u64::from(version) <= max_version && !row.range.is_empty() {
+            if version <= max_version && !row.range.is_empty() {
+                if row.range.end == APPEND_RANGE.end && !ranges.overlaps(&APPEND_RANGE) {
+                    truncation_time = row.proposal_time;
+                }
                 ranges.insert(row.range.clone());
             }
             version = row.previous_version;
         }
-        ranges
+        (ranges, truncation_time)
     }
 }

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use shinglefs_protocol::data_changes::{DataChangeKind, ListDataChanges};
+use shinglefs_protocol::data_changes::{APPEND_RANGE, DataChangeKind, ListDataChanges};
 use shinglefs_protocol::file::{ChangeRange, Precondition, SetAttributes, StoredRange};
 use shinglefs_protocol::session::TermTime;
 
 use super::*;
+use crate::state::recent_changes::MIN_SNAPSHOT_ITEM_COUNT;
 use crate::state::removed_ranges::MAX_REMOVAL_COUNT;
 
 #[tokio::test(start_paused = true)]
@@ -269,4 +270,58 @@ fn forgotten_truncation_conflicts_with_an_append_unless_it_extends_the_file() {
         });
         assert_eq!(actual, [expected, false], "size_bytes={size_bytes}");
     }
+}
+
+#[test]
+fn forgotten_truncation_keeps_its_version_and_time() {
+    for (first_version, last_size_bytes) in [(0, 0), (0, 3), (1 << 40, 0), (1 << 40, 3)] {
+        let mut shard = TestShard::new(ShardId::ROOT);
+        let inode = shard.create_file("file");
+        shard.state.inodes.get_mut(&inode).unwrap().data_version = first_version;
+        for (seconds, size_bytes) in (1..).zip([5, 4, last_size_bytes, 9]) {
+            shard.term_time = Some(TermTime {
+                term: 1,
+                elapsed: Duration::from_secs(seconds),
+            });
+            let change = Change::SetAttributes {
+                request: SetAttributes {
+                    inode,
+                    size_bytes: Some(size_bytes),
+                    ..SetAttributes::default()
+                },
+                is_lease_expired: true,
+            };
+            shard.mutate::<Attributes>(change).unwrap();
+        }
+        shard.restore_from_snapshot();
+        let actual = [1, 2, 3].map(|change_count| {
+            let changes = shard.state.list_data_changes(&ListDataChanges {
+                inode,
+                data_version: first_version + change_count,
+                mount_id: 2,
+            });
+            Vec::from_iter(
+                (changes.iter())
+                    .filter(|change| change.range.contains(&APPEND_RANGE.start))
+                    .map(|change| change.proposal_time.map(|time| time.elapsed.as_secs())),
+            )
+        });
+        assert_eq!(actual, [vec![Some(3)], vec![Some(3)], vec![]]);
+    }
+}
+
+#[test]
+fn snapshot_of_a_small_shard_keeps_few_changes() {
+    let mut shard = TestShard::new(ShardId::ROOT);
+    let inode = shard.create_file("file");
+    let mut update = shard.build_update(inode, build_extent(SegmentId(1), 0, 0, 9), false);
+    update.preconditions = vec![Precondition::DataVersion(0)];
+    shard.state.rules_version = RulesVersion::V6;
+    for data_version in 1..=5000 {
+        shard.state.inodes.get_mut(&inode).unwrap().data_version = data_version;
+        shard.state.record_update(&update, 0);
+    }
+    let rows = shard.state.list_snapshot_changes();
+    assert_eq!(rows.len(), MIN_SNAPSHOT_ITEM_COUNT / 2);
+    assert_eq!(rows.last().unwrap().0, (inode, 5000));
 }

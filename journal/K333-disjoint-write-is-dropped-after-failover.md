@@ -34,6 +34,7 @@ The limit is now one for each 2 KiB of the shard's memory, and at least 1,024. `
 
 A write beside stores still fails if the shard has forgotten a change of that file: after 65,536 later ranges, or after a restart from a snapshot that preceded the file's first write-back or omitted that change for its limits.
 A shard does not know the oldest buffered write, so its history needs a limit.
+In a test of shared pages under pauses and restarts, a writer stopped in 2 of 4 runs with this limit, in none of 2 with the first one, and in both runs of c6e99a02. Only on c6e99a02 was the error recorded as `ESTALE`.
 
 From the code, a read of a refused write also takes a forgotten change to cover the whole file. No fix was tried, and no test shows it.
 

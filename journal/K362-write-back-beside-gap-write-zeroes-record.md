@@ -16,16 +16,20 @@ A fill during the write has bytes above the kernel's size, which the kernel zero
 
 ## Fix
 
-A fill below the end of a cached write in progress has the version 0.
+A fill below the end of a cached write in progress has the version 0 if it finds data in the padding of an earlier fill.
 
 ## Why it stays open
 
-The first case still lost 3 of 150 files, and the second 2 of 30. Their cause is not known.
+The first case still lost 4 of 150 files. The cause is not known.
+
+## Failed attempts
+
+With the version 0 for every fill during a cached write, one earlier write of another mount caused the merges of K330: 49 of 3,600 records lost stores.
 
 ## Cost
 
-The write-backs of such a page merge if another mount has changed the file since the last `open` or lock.
+The write-backs of such a page, and of up to 63 around it, merge if another mount has changed the file since the last `open` or lock.
 
 ## Tests
 
-`K362_write_back_beside_gap_write_zeroes_record` is expected to fail in some runs.
+`K362_write_back_beside_gap_write_zeroes_record` is expected to fail in some runs. `K362_earlier_remote_write_loses_stores` fails with that attempt.

@@ -151,23 +151,35 @@ impl File {
         let (changes, range_bytes) = (&self.inode.mapped_pages.changes, range.end - range.start);
         loop {
             let next_id = changes.begin_fill(&range).await;
-            // Until that write returns, a write-back zeroes the page above the kernel's old size. The
-            // version 0 makes the next one merge if another mount has changed the file.
-            let data_version = match changes.has_cached_write_above(range.start) {
-                true => 0,
-                false => self.get_cached_attributes().data_version,
-            };
+            let mut data_version = self.get_cached_attributes().data_version;
+            let is_during_write = changes.has_cached_write_above(range.start);
             let mut length_bytes = range_bytes.min(get_max_size().saturating_sub(range.start));
             // An extension makes newer kernels zero the page above their size, which would count as stores.
             if length_bytes == 0 || !self.inode.is_writable() {
                 length_bytes = length_bytes.max(self.clamp_to_known_size(range.start, range_bytes));
             }
             let buffers = self.read(range.start, length_bytes as usize).await?;
+            // Until that write returns, a write-back zeroes the page above the kernel's old size. The
+            // version 0 makes the next one merge.
+            if is_during_write && self.has_data_in_padding(&range, &buffers) {
+                data_version = 0;
+            }
             self.record_fill(&range, &buffers, data_version);
             if changes.finish_fill(&range, next_id) {
                 return Ok(buffers);
             }
         }
+    }
+
+    /// Whether the `buffers` of a fill of `range` have other bytes than zeros in the padding of an earlier one.
+    fn has_data_in_padding(&self, range: &Range<u64>, buffers: &[Bytes]) -> bool {
+        let content = buffers.concat();
+        let get_index =
+            |offset: u64| (offset.saturating_sub(range.start) as usize).min(content.len());
+        let state = self.inode.mapped_pages.state.lock();
+        (state.padding_ranges.overlapping(range))
+            .flat_map(|padding| &content[get_index(padding.start)..get_index(padding.end)])
+            .any(|byte| *byte != 0)
     }
 
     fn record_fill(&self, range: &Range<u64>, buffers: &[Bytes], data_version: u64) {
